@@ -1,0 +1,284 @@
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, PublicKey};
+
+/// The configuration that all members agree on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Charter {
+    /// The member that holds the labels and the roster, and runs the hub.
+    pub label_holder: String,
+    /// Decline above this probability of default. It is policy, because a cut-off tuned on
+    /// served scores would let one member move the votes of panels it is not on.
+    pub cutoff: f64,
+    /// Seeds the first weights and the order of rows. It is public.
+    pub seed: u64,
+    /// How many past versions stay in the stores, for rollbacks.
+    #[serde(default = "default_keep_versions")]
+    pub keep_versions: usize,
+    #[serde(default)]
+    pub privacy: Privacy,
+    #[serde(default)]
+    pub learning: Learning,
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub name: String,
+    pub public_key: PublicKey,
+    /// The certificate, in PEM, of the authority that vouches for this member's nodes.
+    pub authority: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Privacy {
+    pub label_epsilon: Epsilon,
+    /// Draw everyone's noisy label afresh after this long, spending another ε. Unset means never.
+    pub redraw_days: Option<u32>,
+}
+
+/// The model's shape and pace. Whatever is unset is chosen from the number of labelled rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Learning {
+    pub tower_hidden: usize,
+    pub embedding_width: usize,
+    pub head_hidden: usize,
+    pub epochs: Option<u32>,
+    /// Rows in one synchronous update.
+    pub step_rows: Option<usize>,
+    /// Rows in one message. It has no effect on the weights.
+    pub batch_rows: Option<usize>,
+    /// Steps in one commit. It has no effect on the weights.
+    pub commit_steps: Option<u64>,
+}
+
+impl Default for Learning {
+    fn default() -> Self {
+        Self {
+            tower_hidden: 32,
+            embedding_width: 4,
+            head_hidden: 32,
+            epochs: None,
+            step_rows: None,
+            batch_rows: None,
+            commit_steps: None,
+        }
+    }
+}
+
+fn default_keep_versions() -> usize {
+    3
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CharterError {
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error("`{field}` {rule}")]
+    Field { field: &'static str, rule: String },
+}
+
+impl Charter {
+    /// A charter with the default policy.
+    pub fn new(members: Vec<Member>, label_holder: &str, seed: u64) -> Self {
+        Self {
+            label_holder: label_holder.to_owned(),
+            cutoff: 0.12,
+            seed,
+            keep_versions: default_keep_versions(),
+            privacy: Privacy::default(),
+            learning: Learning::default(),
+            members,
+        }
+    }
+
+    pub fn from_toml(text: &str) -> Result<Self, CharterError> {
+        let charter: Self = toml::from_str(text)?;
+        charter.validate()?;
+        Ok(charter)
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a charter is a table of plain values")
+    }
+
+    pub fn digest(&self) -> Digest {
+        Digest::of(self.to_toml().as_bytes())
+    }
+
+    pub fn everyone(&self) -> MemberSet {
+        MemberSet::all(self.members.len())
+    }
+
+    pub fn member(&self, name: &str) -> Option<MemberId> {
+        self.everyone().iter().find(|&member| self.name(member) == name)
+    }
+
+    pub fn name(&self, member: MemberId) -> &str {
+        &self.members[member.index()].name
+    }
+
+    pub fn names(&self, members: MemberSet) -> Vec<String> {
+        members.iter().map(|member| self.name(member).to_owned()).collect()
+    }
+
+    /// The label holder, whatever its name.
+    pub fn bank(&self) -> MemberId {
+        self.member(&self.label_holder).expect("a valid charter lists its label holder")
+    }
+
+    pub fn validate(&self) -> Result<(), CharterError> {
+        let count = self.members.len();
+        require(
+            (MIN_MEMBERS..=MAX_MEMBERS).contains(&count),
+            "members",
+            format!("must list {MIN_MEMBERS} to {MAX_MEMBERS} members, not {count}"),
+        )?;
+        for (index, member) in self.members.iter().enumerate() {
+            let name = &member.name;
+            let plain = name.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-' || c == b'_');
+            require(
+                plain && (1..=40).contains(&name.len()),
+                "members.name",
+                format!("must be 1 to 40 letters, digits, `-` or `_`, not {name:?}"),
+            )?;
+            let shared = |other: &Member| {
+                other.name == *name
+                    || other.authority == member.authority
+                    || other.public_key == member.public_key
+            };
+            require(
+                !self.members[..index].iter().any(shared),
+                "members",
+                format!("gives {name} the name, key or authority of an earlier member"),
+            )?;
+        }
+        require(self.member(&self.label_holder).is_some(), "label_holder", "must name one of the members")?;
+        require(self.cutoff > 0.0 && self.cutoff < 1.0, "cutoff", "must lie strictly between 0 and 1")?;
+        require(self.keep_versions <= 16, "keep_versions", "must be at most 16")?;
+        require(self.privacy.redraw_days != Some(0), "privacy.redraw_days", "must be at least 1")?;
+        self.learning.validate()
+    }
+}
+
+impl Learning {
+    fn validate(&self) -> Result<(), CharterError> {
+        let bounded = [
+            ("learning.tower_hidden", Some(self.tower_hidden as u64), 512),
+            ("learning.embedding_width", Some(self.embedding_width as u64), 32),
+            ("learning.head_hidden", Some(self.head_hidden as u64), 512),
+            ("learning.epochs", self.epochs.map(u64::from), 100_000),
+            ("learning.step_rows", self.step_rows.map(|rows| rows as u64), 1 << 20),
+            ("learning.batch_rows", self.batch_rows.map(|rows| rows as u64), 1 << 13),
+            ("learning.commit_steps", self.commit_steps, 1 << 20),
+        ];
+        bounded.into_iter().try_for_each(|(field, value, most)| {
+            require(
+                value.is_none_or(|value| (1..=most).contains(&value)),
+                field,
+                format!("must be 1 to {most}"),
+            )
+        })
+    }
+}
+
+fn require(holds: bool, field: &'static str, rule: impl Into<String>) -> Result<(), CharterError> {
+    if holds { Ok(()) } else { Err(CharterError::Field { field, rule: rule.into() }) }
+}
+
+/// How much a customer's own label may show in what members are sent. Written as a number, or `"off"`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "toml::Value", into = "toml::Value")]
+pub enum Epsilon {
+    Off,
+    Of(f64),
+}
+
+impl Default for Epsilon {
+    fn default() -> Self {
+        Self::Of(1.0)
+    }
+}
+
+impl FromStr for Epsilon {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.parse::<f64>() {
+            Ok(epsilon) if epsilon > 0.0 && epsilon.is_finite() => Ok(Self::Of(epsilon)),
+            _ if text == "off" => Ok(Self::Off),
+            _ => Err(format!("the label epsilon must be a positive number or \"off\", not {text}")),
+        }
+    }
+}
+
+impl TryFrom<toml::Value> for Epsilon {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        value.as_str().map_or_else(|| value.to_string().parse(), str::parse)
+    }
+}
+
+impl From<Epsilon> for toml::Value {
+    fn from(epsilon: Epsilon) -> Self {
+        match epsilon {
+            Epsilon::Off => "off".into(),
+            Epsilon::Of(epsilon) => epsilon.into(),
+        }
+    }
+}
+
+impl fmt::Display for Epsilon {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Off => f.write_str("off"),
+            Self::Of(epsilon) => epsilon.fmt(f),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Secret;
+
+    fn sample() -> Charter {
+        let member = |name: &str| Member {
+            name: name.to_owned(),
+            public_key: PublicKey::of(&Secret::new([0; 32]).derive(name)),
+            authority: format!("{name}'s certificate"),
+        };
+        Charter::new(["bank", "insurer", "telecom"].map(member).into(), "bank", u64::MAX)
+    }
+
+    #[test]
+    fn a_charter_reads_back_as_written() {
+        for label_epsilon in [Epsilon::Off, Epsilon::Of(0.5)] {
+            let charter = Charter { privacy: Privacy { label_epsilon, redraw_days: Some(90) }, ..sample() };
+            assert_eq!(Charter::from_toml(&charter.to_toml()).unwrap(), charter);
+        }
+    }
+
+    #[test]
+    fn errors_name_the_field() {
+        let edits = [
+            ("cutoff = 0.12", "cutoff = 0.12\ncutof = 0.2", "cutof"),
+            ("cutoff = 0.12", "cutoff = 1.0", "cutoff"),
+            ("label_epsilon = 1.0", "label_epsilon = -1", "label_epsilon"),
+            ("tower_hidden = 32", "tower_hidden = 0", "learning.tower_hidden"),
+            ("label_holder = \"bank\"", "label_holder = \"baker\"", "label_holder"),
+            ("name = \"insurer\"", "name = \"bank\"", "members"),
+        ];
+        for (from, to, field) in edits {
+            let error = Charter::from_toml(&sample().to_toml().replace(from, to)).unwrap_err().to_string();
+            assert!(error.contains(field), "{error}");
+        }
+    }
+}

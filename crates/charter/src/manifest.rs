@@ -1,0 +1,100 @@
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{Charter, Digest, RunId, Secret, Version};
+
+/// Everything that a version's embeddings were computed from. Every sealed leaf binds its digest.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Contents {
+    /// The run that sealed these contents, under which every store files them.
+    pub run: RunId,
+    pub charter: Digest,
+    pub roster: Digest,
+    pub heads: Digest,
+    /// Each member's weights, in the charter's order, as are the lists below.
+    pub towers: Vec<Digest>,
+    pub preprocessing: Vec<Digest>,
+    pub tables: Vec<Digest>,
+}
+
+impl Contents {
+    pub fn digest(&self) -> Digest {
+        Digest::of_json(self)
+    }
+
+    /// The digest of all weights, and of nothing else.
+    pub fn model_digest(&self) -> Digest {
+        self.towers.iter().copied().fold(self.heads, Digest::then)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    pub contents: Contents,
+    /// The Merkle root of each member's seal.
+    pub roots: Vec<Digest>,
+}
+
+impl Manifest {
+    pub fn sign(&self, version: Version, secret: &Secret) -> Signature {
+        Signature(signing_key(secret).sign(&self.statement(version).0).to_bytes())
+    }
+
+    pub fn is_signed(&self, version: Version, key: &PublicKey, signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        VerifyingKey::from_bytes(&key.0)
+            .and_then(|key| key.verify_strict(&self.statement(version).0, &signature))
+            .is_ok()
+    }
+
+    fn statement(&self, version: Version) -> Digest {
+        Digest::of_json(&("tribunal version", version, self))
+    }
+}
+
+/// A manifest under a version number, with every member's signature on both.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Publication {
+    pub version: Version,
+    pub manifest: Manifest,
+    pub signatures: Vec<Signature>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("version {version} lacks a valid signature from {member}")]
+pub struct Unsigned {
+    pub version: Version,
+    pub member: String,
+}
+
+impl Publication {
+    pub fn verify(&self, charter: &Charter) -> Result<(), Unsigned> {
+        for (index, member) in charter.members.iter().enumerate() {
+            let valid = |signature| self.manifest.is_signed(self.version, &member.public_key, signature);
+            if !self.signatures.get(index).is_some_and(valid) {
+                return Err(Unsigned { version: self.version, member: member.name.clone() });
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
+
+/// The Ed25519 key that checks a member's signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicKey(#[serde(with = "hex")] [u8; 32]);
+
+impl PublicKey {
+    pub fn of(secret: &Secret) -> Self {
+        Self(signing_key(secret).verifying_key().to_bytes())
+    }
+}
+
+fn signing_key(secret: &Secret) -> SigningKey {
+    SigningKey::from_bytes(secret.derive("signing").expose())
+}
