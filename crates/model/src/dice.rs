@@ -1,0 +1,30 @@
+//! Seeded randomness. Only ChaCha's raw words are taken from a library, so that no upgrade can
+//! change a model's bits.
+
+use rand_chacha::{
+    ChaCha8Rng,
+    rand_core::{Rng, SeedableRng},
+};
+
+pub struct Dice(ChaCha8Rng);
+
+impl Dice {
+    /// An independent stream for each seed and purpose.
+    pub fn new(seed: u64, purpose: &str) -> Self {
+        let key = blake3::Hasher::new().update(&seed.to_le_bytes()).update(purpose.as_bytes()).finalize();
+        Self(ChaCha8Rng::from_seed(key.into()))
+    }
+
+    /// Uniform in `-limit..limit`.
+    pub fn within(&mut self, limit: f32) -> f32 {
+        ((self.0.next_u32() >> 8) as f32 / (1 << 23) as f32 - 1.0) * limit
+    }
+
+    /// Fisher and Yates's shuffle.
+    pub fn shuffle<T>(&mut self, items: &mut [T]) {
+        for last in 1..items.len() {
+            let other = (u128::from(self.0.next_u64()) * (last as u128 + 1)) >> 64;
+            items.swap(last, other as usize);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! Towers, heads and how they learn: pure mathematics, no I/O.
+//!
+//! Two rules hold throughout. The same inputs give the same bits, whatever the threads or the
+//! processor. And panels share nothing: no sum, norm, seed or decision spans two of them.
+
+mod dice;
+mod encoding;
+mod heads;
+mod kernel;
+mod layout;
+mod learner;
+mod matrix;
+mod network;
+mod plan;
+mod privacy;
+mod schedule;
+mod tensors;
+mod towers;
+
+pub use heads::{HeadTraining, Heads};
+pub use layout::Layout;
+pub use learner::Pace;
+pub use plan::Plan;
+pub use privacy::randomised_response;
+pub use schedule::Schedule;
+pub use tensors::WeightsError;
+pub use towers::{TowerTraining, Towers};

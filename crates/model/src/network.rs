@@ -1,0 +1,278 @@
+//! The one kind of network we train: a stack of two-layer perceptrons that read the same inputs.
+//!
+//! A member's towers are one stack, so their first layers are one matrix product. A head is a
+//! stack of one. Nothing here mixes one perceptron's numbers with another's.
+
+use std::ops::Range;
+
+use crate::{
+    dice::Dice,
+    kernel::{add_product, add_transposed_product},
+    matrix::{Floats, view, view_mut},
+};
+
+/// Rows that go through a network together: few enough to stay in cache, and whole kernel tiles.
+pub const BLOCK_ROWS: usize = 96;
+
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub inputs: usize,
+    pub stacked: usize,
+    /// Of each perceptron, as is `outputs`.
+    pub hidden: usize,
+    pub outputs: usize,
+}
+
+/// A network's weights, or anything that has one number for each of them.
+pub struct Parts<T> {
+    pub hidden_weight: T,
+    pub hidden_bias: T,
+    pub output_weight: T,
+    pub output_bias: T,
+}
+
+impl Shape {
+    pub fn all_hidden(self) -> usize {
+        self.stacked * self.hidden
+    }
+
+    pub fn all_outputs(self) -> usize {
+        self.stacked * self.outputs
+    }
+
+    /// Each part's name and dimensions, in the order they are stored.
+    pub fn tensors(self) -> [(&'static str, Vec<usize>); 4] {
+        let Self { inputs, stacked, hidden, outputs } = self;
+        [
+            ("hidden.weight", vec![inputs, stacked, hidden]),
+            ("hidden.bias", vec![stacked, hidden]),
+            ("output.weight", vec![stacked, hidden, outputs]),
+            ("output.bias", vec![stacked, outputs]),
+        ]
+    }
+
+    pub fn ranges(self) -> Parts<Range<usize>> {
+        let mut end = 0;
+        let mut next = |len| {
+            end += len;
+            end - len..end
+        };
+        Parts {
+            hidden_weight: next(self.inputs * self.all_hidden()),
+            hidden_bias: next(self.all_hidden()),
+            output_weight: next(self.all_hidden() * self.outputs),
+            output_bias: next(self.all_outputs()),
+        }
+    }
+
+    pub fn weights(self) -> usize {
+        self.ranges().output_bias.end
+    }
+
+    /// Where each perceptron lies among the hidden units, the outputs and the output weights.
+    fn perceptrons(self) -> impl Iterator<Item = [Range<usize>; 3]> {
+        let first = self.ranges().output_weight.start;
+        (0..self.stacked).map(move |index| {
+            let nth = |start, len| start + index * len..start + (index + 1) * len;
+            [nth(0, self.hidden), nth(0, self.outputs), nth(first, self.hidden * self.outputs)]
+        })
+    }
+}
+
+#[derive(Clone)]
+pub struct Network {
+    pub shape: Shape,
+    pub weights: Floats,
+}
+
+/// One block of rows on its way through a network, and back. Everything is row-major.
+#[derive(Clone, Default)]
+pub struct Block {
+    rows: usize,
+    inputs: Floats,
+    hidden: Floats,
+    /// The outputs after `forward`. The caller turns them into the loss's gradient for `backward`.
+    pub outputs: Floats,
+}
+
+impl Network {
+    /// Each perceptron draws its first weights from dice of its own.
+    pub fn seeded(shape: Shape, dice: impl IntoIterator<Item = Dice>) -> Self {
+        let mut weights = Floats::zeros(shape.weights());
+        let limit = |fan_in: usize| 1.0 / (fan_in as f32).sqrt();
+        for ([units, _, output_weight], mut dice) in shape.perceptrons().zip(dice) {
+            for input in weights[shape.ranges().hidden_weight].chunks_exact_mut(shape.all_hidden()) {
+                input[units.clone()].fill_with(|| dice.within(limit(shape.inputs)));
+            }
+            weights[output_weight].fill_with(|| dice.within(limit(shape.hidden)));
+        }
+        Self { shape, weights }
+    }
+
+    /// Computes `block.outputs` from the inputs that `fill` writes. A row's bits depend on no other row.
+    pub fn forward(&self, block: &mut Block, rows: usize, fill: impl FnOnce(&mut [f32])) {
+        let (shape, at) = (self.shape, self.shape.ranges());
+        block.rows = rows;
+        fill(block.inputs.reuse(rows * shape.inputs));
+
+        let hidden = repeat(&mut block.hidden, rows, &self.weights[at.hidden_bias]);
+        add_product(
+            view_mut(hidden, rows, shape.all_hidden()),
+            view(&block.inputs, rows, shape.inputs),
+            view(&self.weights[at.hidden_weight], shape.inputs, shape.all_hidden()),
+        );
+        hidden.iter_mut().for_each(|unit| *unit = if *unit > 0.0 { *unit } else { 0.0 });
+
+        let outputs = repeat(&mut block.outputs, rows, &self.weights[at.output_bias]);
+        for [units, own_outputs, weight] in shape.perceptrons() {
+            add_product(
+                view_mut(outputs, rows, shape.all_outputs()).narrow(own_outputs),
+                view(hidden, rows, shape.all_hidden()).narrow(units),
+                view(&self.weights[weight], shape.hidden, shape.outputs),
+            );
+        }
+    }
+
+    /// Adds the block's share to the weights' gradient.
+    pub fn backward(&self, block: &Block, gradient: &mut Gradient) {
+        let (shape, at, rows) = (self.shape, self.shape.ranges(), block.rows);
+        let at_outputs = view(&block.outputs, rows, shape.all_outputs());
+        let at_hidden = gradient.at_hidden.reuse(rows * shape.all_hidden());
+        at_hidden.fill(0.0);
+        for [units, own_outputs, weight] in shape.perceptrons() {
+            add_transposed_product(
+                view_mut(&mut gradient.at_weights[weight.clone()], shape.hidden, shape.outputs),
+                view(&block.hidden, rows, shape.all_hidden()).narrow(units.clone()),
+                at_outputs.narrow(own_outputs.clone()),
+            );
+            let transposed = view(&self.weights[weight], shape.hidden, shape.outputs).transposed();
+            add_product(
+                view_mut(at_hidden, rows, shape.all_hidden()).narrow(units),
+                at_outputs.narrow(own_outputs),
+                view(&transposed, shape.outputs, shape.hidden),
+            );
+        }
+        for (slope, &unit) in at_hidden.iter_mut().zip(block.hidden.iter()) {
+            *slope = if unit > 0.0 { *slope } else { 0.0 };
+        }
+        let at_hidden = view(at_hidden, rows, shape.all_hidden());
+        add_transposed_product(
+            view_mut(&mut gradient.at_weights[at.hidden_weight], shape.inputs, shape.all_hidden()),
+            view(&block.inputs, rows, shape.inputs),
+            at_hidden,
+        );
+        for (bias, slopes) in [(at.hidden_bias, at_hidden), (at.output_bias, at_outputs)] {
+            let sums = view_mut(&mut gradient.at_weights[bias], 1, slopes.columns);
+            add_product(sums, view(&[1.0; BLOCK_ROWS][..rows], 1, rows), slopes);
+        }
+    }
+
+    /// The gradient at the inputs of the block that last went `backward`.
+    pub fn input_gradient(&self, gradient: &Gradient) -> Vec<f32> {
+        let (inputs, hidden) = (self.shape.inputs, self.shape.all_hidden());
+        let rows = gradient.at_hidden.len() / hidden;
+        let transposed = view(&self.weights[self.shape.ranges().hidden_weight], inputs, hidden).transposed();
+        let mut at_inputs = vec![0.0; rows * inputs];
+        add_product(
+            view_mut(&mut at_inputs, rows, inputs),
+            view(&gradient.at_hidden, rows, hidden),
+            view(&transposed, hidden, inputs),
+        );
+        at_inputs
+    }
+}
+
+/// The loss's gradient, summed over the blocks that have gone backward since it was cleared.
+#[derive(Clone, Default)]
+pub struct Gradient {
+    pub at_weights: Floats,
+    at_hidden: Floats,
+}
+
+impl Gradient {
+    pub fn clear(&mut self, shape: Shape) {
+        self.at_weights.reuse(shape.weights()).fill(0.0);
+    }
+}
+
+fn repeat<'a>(out: &'a mut Floats, rows: usize, row: &[f32]) -> &'a mut [f32] {
+    let out = out.reuse(rows * row.len());
+    match row {
+        [only] => out.fill(*only),
+        _ => out.chunks_exact_mut(row.len()).for_each(|out| out.copy_from_slice(row)),
+    }
+    out
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        encoding::{squash, squash_slope},
+        privacy::Noise,
+    };
+
+    const ROWS: usize = 9;
+
+    /// Checks the gradient at every weight and input of a loss that is summed over the outputs.
+    fn check(shape: Shape, loss: impl Fn(usize, f32) -> f32, slope: impl Fn(usize, f32) -> f32) {
+        let mut dice = Dice::new(3, "test");
+        let mut random = |len| (0..len).map(|_| dice.within(0.8)).collect::<Vec<_>>();
+        let point = random(shape.weights() + ROWS * shape.inputs);
+        let run = |point: &[f32]| {
+            let (weights, inputs) = point.split_at(shape.weights());
+            let network = Network { shape, weights: weights.into() };
+            let mut block = Block::default();
+            network.forward(&mut block, ROWS, |out| out.copy_from_slice(inputs));
+            (network, block)
+        };
+
+        let (network, mut block) = run(&point);
+        block.outputs.iter_mut().enumerate().for_each(|(at, output)| *output = slope(at, *output));
+        let mut gradient = Gradient::default();
+        gradient.clear(shape);
+        network.backward(&block, &mut gradient);
+
+        let claimed = [gradient.at_weights.to_vec(), network.input_gradient(&gradient)].concat();
+        assert_eq!(claimed.len(), point.len());
+        for (index, claimed) in claimed.into_iter().enumerate() {
+            let nudged = |by: f32| -> f64 {
+                let mut point = point.clone();
+                point[index] += by;
+                run(&point)
+                    .1
+                    .outputs
+                    .iter()
+                    .enumerate()
+                    .map(|(at, &output)| f64::from(loss(at, output)))
+                    .sum()
+            };
+            let measured = ((nudged(1e-3) - nudged(-1e-3)) / 2e-3) as f32;
+            assert!((measured - claimed).abs() < 2e-3, "at {index}: measured {measured}, claimed {claimed}");
+        }
+    }
+
+    #[test]
+    fn tower_gradients_match_finite_differences() {
+        let pull = |at: usize| (at % 5) as f32 / 2.0 - 1.1;
+        check(
+            Shape { inputs: 5, stacked: 3, hidden: 6, outputs: 4 },
+            |at, output| pull(at) * squash(output),
+            |at, output| pull(at) * squash_slope(output),
+        );
+    }
+
+    #[test]
+    fn head_gradients_match_finite_differences() {
+        for (epsilon, flip) in [(charter::Epsilon::Off, 0.0), (charter::Epsilon::Of(1.0), 0.268_941_4)] {
+            let label = |row: usize| row.is_multiple_of(3);
+            let loss = |row, logit: f32| {
+                let risk = 1.0 / (1.0 + (-logit).exp());
+                let seen = risk * (1.0 - flip) + (1.0 - risk) * flip;
+                -(if label(row) { seen } else { 1.0 - seen }).ln()
+            };
+            let shape = Shape { inputs: 12, stacked: 1, hidden: 7, outputs: 1 };
+            check(shape, loss, |row, logit| Noise::of(epsilon).loss_slope(logit, label(row)));
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Randomised response: how labels are blurred, and how the loss allows for it.
+
+use charter::{CustomerId, Epsilon, Secret};
+
+/// The label that training may see. The same coins always give a customer the same toss.
+pub fn randomised_response(coins: &Secret, epsilon: Epsilon, customer: CustomerId, label: bool) -> bool {
+    let mut toss = [0; 8];
+    toss.copy_from_slice(&blake3::keyed_hash(coins.expose(), &customer.0.to_le_bytes()).as_bytes()[..8]);
+    label ^ (u64::from_le_bytes(toss) < (Noise::of(epsilon).flip * u64::MAX as f64) as u64)
+}
+
+/// The chance that a label was flipped.
+#[derive(Clone, Copy)]
+pub struct Noise {
+    flip: f64,
+}
+
+impl Noise {
+    pub const NONE: Self = Self { flip: 0.0 };
+
+    pub fn of(epsilon: Epsilon) -> Self {
+        match epsilon {
+            Epsilon::Off => Self::NONE,
+            Epsilon::Of(epsilon) => Self { flip: 1.0 / (1.0 + libm::exp(epsilon)) },
+        }
+    }
+
+    /// What a noisy label tells about the risk, as a share of what the true one would (their Fisher
+    /// information), for a customer of this risk.
+    pub fn information(self, risk: f64) -> f64 {
+        let kept = 1.0 - 2.0 * self.flip;
+        let seen = self.flip + kept * risk;
+        kept * kept * risk * (1.0 - risk) / (seen * (1.0 - seen))
+    }
+
+    /// The slope, at a head's logit, of the negative log-likelihood of the label as it was seen.
+    /// The head thus learns the risk of a true default, though it meets only noisy labels.
+    pub fn loss_slope(self, logit: f32, label: bool) -> f32 {
+        // The clamp keeps the risk off 0 and 1, where the ratio below would be 0/0.
+        let risk = sigmoid(logit.clamp(-15.0, 15.0));
+        let kept = (1.0 - 2.0 * self.flip) as f32;
+        let (sign, chance) = if label { (-1.0, risk) } else { (1.0, 1.0 - risk) };
+        sign * kept * risk * (1.0 - risk) / (self.flip as f32 + kept * chance)
+    }
+}
+
+pub fn sigmoid(logit: f32) -> f32 {
+    1.0 / (1.0 + libm::expf(-logit))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn labels_are_kept_at_the_promised_rate() {
+        let coins = Secret::new([7; 32]);
+        for (epsilon, promised) in
+            [(Epsilon::Of(0.1), 0.525), (Epsilon::Of(1.0), 0.731), (Epsilon::Of(3.0), 0.953)]
+        {
+            for label in [false, true] {
+                let kept = |&id: &u64| randomised_response(&coins, epsilon, CustomerId(id), label) == label;
+                let rate = (0..100_000).filter(kept).count() as f64 / 100_000.0;
+                assert!((rate - promised).abs() < 0.005, "{rate} at {epsilon}");
+            }
+        }
+    }
+
+    #[test]
+    fn nothing_is_flipped_when_privacy_is_off() {
+        let coins = Secret::new([7; 32]);
+        assert!((0..10_000).all(|id| randomised_response(&coins, Epsilon::Off, CustomerId(id), true)));
+    }
+}

@@ -1,0 +1,90 @@
+//! Weights and checkpoints as safetensors.
+//!
+//! A network is four tensors under one prefix: `towers` for a member's, `head.00` and so on for the
+//! heads, in the order of the layout's panels. In NumPy, with `x` of shape (rows, inputs):
+//!
+//! ```text
+//! h = maximum(einsum("ri,ish->rsh", x, hidden.weight) + hidden.bias, 0)
+//! z = einsum("rsh,sho->rso", h, output.weight) + output.bias
+//! ```
+//!
+//! Tower `s` sends `round(127 * z / sqrt(1 + z * z))`. A head's `x` is its members' embeddings side
+//! by side, over 127, and its risk is `1 / (1 + exp(-z))`. A checkpoint adds the optimiser's tensors.
+
+use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
+
+use crate::{matrix::Floats, network::Shape};
+
+#[derive(Debug, thiserror::Error)]
+pub enum WeightsError {
+    #[error("the weights are not a whole safetensors file of this model: {0}")]
+    Format(#[from] SafeTensorError),
+    #[error(
+        "tensor `{name}` is {found}, not {expected}: it was trained under another charter or on other columns"
+    )]
+    Shape { name: String, found: String, expected: String },
+}
+
+#[derive(Default)]
+pub struct Writer(Vec<(String, Dtype, Vec<usize>, Vec<u8>)>);
+
+impl Writer {
+    pub fn weights(&mut self, prefix: &str, shape: Shape, values: &[f32]) {
+        let mut values = values.iter();
+        for (name, dimensions) in shape.tensors() {
+            let part = values.by_ref().take(dimensions.iter().product());
+            let bytes = part.flat_map(|value| value.to_le_bytes()).collect();
+            self.0.push((format!("{prefix}.{name}"), Dtype::F32, dimensions, bytes));
+        }
+    }
+
+    pub fn count(&mut self, name: &str, count: u64) {
+        self.0.push((name.to_owned(), Dtype::U64, Vec::new(), count.to_le_bytes().into()));
+    }
+
+    /// There is no metadata, whose order safetensors does not keep stable.
+    pub fn finish(self) -> Vec<u8> {
+        let views = self.0.iter().map(|(name, dtype, dimensions, bytes)| {
+            (name, TensorView::new(*dtype, dimensions.clone(), bytes).expect("the bytes fill the dimensions"))
+        });
+        safetensors::serialize(views, None).expect("the header is small")
+    }
+}
+
+pub struct Reader<'a>(SafeTensors<'a>);
+
+impl<'a> Reader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Result<Self, WeightsError> {
+        Ok(Self(SafeTensors::deserialize(bytes)?))
+    }
+
+    /// How many inputs the network under this prefix says that it has.
+    pub fn inputs(&self, prefix: &str) -> Result<usize, WeightsError> {
+        Ok(self.0.tensor(&format!("{prefix}.hidden.weight"))?.shape().first().copied().unwrap_or(0))
+    }
+
+    pub fn weights(&self, prefix: &str, shape: Shape) -> Result<Floats, WeightsError> {
+        let mut values = Vec::new();
+        for (name, dimensions) in shape.tensors() {
+            let bytes = self.bytes(&format!("{prefix}.{name}"), Dtype::F32, &dimensions)?;
+            values.extend(bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes));
+        }
+        Ok(Floats::from(values.as_slice()))
+    }
+
+    pub fn count(&self, name: &str) -> Result<u64, WeightsError> {
+        Ok(u64::from_le(bytemuck::pod_read_unaligned(self.bytes(name, Dtype::U64, &[])?)))
+    }
+
+    fn bytes(&self, name: &str, dtype: Dtype, dimensions: &[usize]) -> Result<&'a [u8], WeightsError> {
+        let tensor = self.0.tensor(name)?;
+        if (tensor.dtype(), tensor.shape()) == (dtype, dimensions) {
+            return Ok(tensor.data());
+        }
+        Err(WeightsError::Shape {
+            name: name.to_owned(),
+            found: format!("{} {:?}", tensor.dtype(), tensor.shape()),
+            expected: format!("{dtype} {dimensions:?}"),
+        })
+    }
+}

@@ -1,0 +1,144 @@
+//! A member's half of every panel that seats it.
+
+use std::ops::Range;
+
+use charter::MemberId;
+use rayon::prelude::*;
+
+use crate::{
+    Layout, Plan,
+    dice::Dice,
+    encoding::{GRADIENT_BYTES, decode_gradient, encode_embedding, squash, squash_slope},
+    layout::seed_name,
+    learner::{Learner, shard_rows},
+    network::{BLOCK_ROWS, Block, Gradient, Network},
+    tensors::{Reader, WeightsError, Writer},
+};
+
+const PREFIX: &str = "towers";
+
+/// One member's towers.
+///
+/// Their inputs come from a closure, `fill(range, out)`, that writes those rows of the call into
+/// `out`, row by row. Inputs should be finite and roughly standardised.
+#[derive(Clone)]
+pub struct Towers(Network);
+
+impl Towers {
+    pub fn inputs(&self) -> usize {
+        self.0.shape.inputs
+    }
+
+    pub fn embed(&self, rows: usize, fill: impl Fn(Range<usize>, &mut [f32]) + Sync) -> Vec<u8> {
+        let width = self.0.shape.all_outputs();
+        let mut embeddings = vec![0; rows * width];
+        let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).enumerate();
+        blocks.for_each_init(Block::default, |block, (index, out)| {
+            embed_block(&self.0, block, index, &fill, out)
+        });
+        embeddings
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut writer = Writer::default();
+        writer.weights(PREFIX, self.0.shape, &self.0.weights);
+        writer.finish()
+    }
+
+    pub fn from_bytes(layout: &Layout, member: MemberId, bytes: &[u8]) -> Result<Self, WeightsError> {
+        let reader = Reader::new(bytes)?;
+        let shape = layout.towers_shape(member, reader.inputs(PREFIX)?);
+        Ok(Self(Network { shape, weights: reader.weights(PREFIX, shape)? }))
+    }
+}
+
+/// One member's towers, with their optimiser.
+pub struct TowerTraining {
+    learner: Learner,
+    /// The rows of the last `forward`, until their gradients come.
+    pending_rows: Option<usize>,
+    blocks: Vec<Block>,
+    shards: Vec<Gradient>,
+}
+
+impl TowerTraining {
+    pub fn new(layout: &Layout, member: MemberId, inputs: usize, plan: &Plan, seed: u64) -> Self {
+        let dice = |panel| Dice::new(seed, &format!("tower {} of {}", member.0, seed_name(panel)));
+        let network =
+            Network::seeded(layout.towers_shape(member, inputs), layout.panels_of(member).map(dice));
+        let learner = Learner::new(network, plan.tower_pace(inputs));
+        Self { learner, pending_rows: None, blocks: Vec::new(), shards: Vec::new() }
+    }
+
+    /// Embeds all the rows of a step, exactly as [`Towers::embed`] would.
+    pub fn forward(&mut self, rows: usize, fill: impl Fn(Range<usize>, &mut [f32]) + Sync) -> Vec<u8> {
+        let network = &self.learner.network;
+        let width = network.shape.all_outputs();
+        let mut embeddings = vec![0; rows * width];
+        self.pending_rows = Some(rows);
+        self.blocks.resize_with(rows.div_ceil(BLOCK_ROWS), Block::default);
+        let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).zip(&mut self.blocks).enumerate();
+        blocks.for_each(|(index, (out, block))| embed_block(network, block, index, &fill, out));
+        embeddings
+    }
+
+    /// Applies one update, for the rows of the last `forward`.
+    ///
+    /// # Panics
+    /// Unless it follows a `forward`, with [`Layout::gradient_bytes`] for each of its rows.
+    pub fn backward(&mut self, gradients: &[u8]) {
+        let rows = self.pending_rows.take().expect("every backward follows a forward of its own");
+        let network = &self.learner.network;
+        let width = network.shape.all_outputs();
+        assert_eq!(gradients.len(), rows * width * GRADIENT_BYTES);
+
+        let shard_rows = shard_rows(rows);
+        self.shards.resize_with(rows.div_ceil(shard_rows), Gradient::default);
+        let shards = (
+            &mut self.shards,
+            self.blocks.par_chunks_mut(shard_rows / BLOCK_ROWS),
+            gradients.as_chunks().0.par_chunks(shard_rows * width),
+        );
+        shards.into_par_iter().for_each(|(gradient, blocks, received)| {
+            gradient.clear(network.shape);
+            for (block, received) in blocks.iter_mut().zip(received.chunks(BLOCK_ROWS * width)) {
+                for (output, &bytes) in block.outputs.iter_mut().zip(received) {
+                    *output = decode_gradient(bytes) * squash_slope(*output);
+                }
+                network.backward(block, gradient);
+            }
+        });
+        self.learner.update(&self.shards.iter().collect::<Vec<_>>(), rows);
+    }
+
+    pub fn checkpoint(&self) -> Vec<u8> {
+        let mut writer = Writer::default();
+        self.learner.write(PREFIX, &mut writer);
+        writer.finish()
+    }
+
+    /// Changes nothing if it fails.
+    pub fn restore(&mut self, checkpoint: &[u8]) -> Result<(), WeightsError> {
+        self.learner = self.learner.read(PREFIX, &Reader::new(checkpoint)?)?;
+        self.pending_rows = None;
+        Ok(())
+    }
+
+    pub fn towers(&self) -> Towers {
+        Towers(self.learner.network.clone())
+    }
+}
+
+fn embed_block(
+    network: &Network,
+    block: &mut Block,
+    index: usize,
+    fill: impl Fn(Range<usize>, &mut [f32]),
+    out: &mut [u8],
+) {
+    let (first, rows) = (index * BLOCK_ROWS, out.len() / network.shape.all_outputs());
+    network.forward(block, rows, |inputs| fill(first..first + rows, inputs));
+    for (byte, &output) in out.iter_mut().zip(block.outputs.iter()) {
+        *byte = encode_embedding(squash(output));
+    }
+}

@@ -1,0 +1,243 @@
+//! Whole training runs in one process, on a toy world.
+
+use std::ops::Range;
+
+use charter::{Charter, CustomerId, Epsilon, Member, MemberId, PublicKey, Secret, Step};
+use model::{HeadTraining, Heads, Layout, Plan, Schedule, TowerTraining, Towers, randomised_response};
+
+const SEED: u64 = 11;
+
+/// Uniform in -1..1, and a fixed function of its arguments.
+fn noise(a: usize, b: usize, c: usize) -> f32 {
+    let hash = blake3::hash(format!("{a} {b} {c}").as_bytes());
+    f32::from(i16::from_le_bytes([hash.as_bytes()[0], hash.as_bytes()[1]])) / 32768.0
+}
+
+fn charter(members: usize) -> Charter {
+    let member = |index: usize| Member {
+        name: format!("m{index}"),
+        public_key: PublicKey::of(&Secret::new([index as u8; 32])),
+        authority: index.to_string(),
+    };
+    Charter::new((0..members).map(member).collect(), "m0", SEED)
+}
+
+/// Member `m` has `3 * m` columns, so the first has none. Every column hints at one hidden risk.
+#[derive(Clone)]
+struct World {
+    layout: Layout,
+    plan: Plan,
+    tables: Vec<Vec<Vec<f32>>>,
+    labels: Vec<bool>,
+    risks: Vec<f32>,
+}
+
+impl World {
+    fn new(members: usize, rows: usize, epochs: Option<u32>, step_rows: Option<usize>) -> Self {
+        let mut charter = charter(members);
+        charter.learning.step_rows = step_rows;
+        let hidden: Vec<_> = (0..rows).map(|row| noise(row, 99, 0)).collect();
+        let risks: Vec<_> = hidden.iter().map(|hidden| 1.0 / (1.0 + (2.5 - 3.0 * hidden).exp())).collect();
+        let cells = |member, row: usize| {
+            (0..3 * member).map(|c| 1.5 * hidden[row] + 0.5 * noise(row, member, c)).collect()
+        };
+        Self {
+            layout: Layout::of(&charter),
+            plan: Plan::new(&charter, rows, epochs),
+            tables: (0..members).map(|member| (0..rows).map(|row| cells(member, row)).collect()).collect(),
+            labels: (0..rows).map(|row| noise(row, 99, 1) < 2.0 * risks[row] - 1.0).collect(),
+            risks,
+        }
+    }
+
+    /// Six steps, each of several shards and a ragged last block.
+    fn brief(members: usize) -> Self {
+        Self::new(members, 1000, Some(4), Some(701))
+    }
+
+    fn fill(&self, member: usize, positions: &[u32]) -> impl Fn(Range<usize>, &mut [f32]) + Sync {
+        move |range, out| {
+            let cells = positions[range].iter().flat_map(|&position| &self.tables[member][position as usize]);
+            out.iter_mut().zip(cells).for_each(|(out, cell)| *out = *cell);
+        }
+    }
+}
+
+struct Run<'a> {
+    world: &'a World,
+    towers: Vec<TowerTraining>,
+    heads: HeadTraining,
+}
+
+impl<'a> Run<'a> {
+    fn new(world: &'a World) -> Self {
+        let World { layout, plan, .. } = world;
+        let towers = |member: MemberId| TowerTraining::new(layout, member, 3 * member.index(), plan, SEED);
+        let heads = HeadTraining::new(layout, plan, SEED, Epsilon::default());
+        Self { world, towers: layout.members().iter().map(towers).collect(), heads }
+    }
+
+    fn whole(world: &'a World) -> Self {
+        Self::new(world).train(0..world.plan.steps)
+    }
+
+    fn train(mut self, steps: Range<u64>) -> Self {
+        let mut schedule = Schedule::new(&self.world.plan, SEED);
+        for step in steps {
+            let positions = schedule.positions(Step(step));
+            let noisy = |&position: &u32| {
+                let label = self.world.labels[position as usize];
+                randomised_response(
+                    &Secret::new([1; 32]),
+                    Epsilon::default(),
+                    CustomerId(position.into()),
+                    label,
+                )
+            };
+            let labels: Vec<_> = positions.iter().map(noisy).collect();
+            let embeddings: Vec<_> = (self.towers.iter_mut().enumerate())
+                .map(|(member, towers)| towers.forward(positions.len(), self.world.fill(member, &positions)))
+                .collect();
+            let gradients = self.heads.step(&slices(&embeddings), &labels);
+            self.towers.iter_mut().zip(gradients).for_each(|(towers, gradients)| towers.backward(&gradients));
+        }
+        self
+    }
+
+    fn checkpoints(&self) -> Vec<Vec<u8>> {
+        self.towers.iter().map(TowerTraining::checkpoint).chain([self.heads.checkpoint()]).collect()
+    }
+
+    /// Everyone's embeddings, from towers that have been through their file format.
+    fn embeddings(&self) -> Vec<Vec<u8>> {
+        let positions = self.world.plan.refit_positions();
+        let embed = |member: MemberId| {
+            let bytes = self.towers[member.index()].towers().to_bytes();
+            let towers = Towers::from_bytes(&self.world.layout, member, &bytes).unwrap();
+            towers.embed(positions.len(), self.world.fill(member.index(), &positions))
+        };
+        self.world.layout.members().iter().map(embed).collect()
+    }
+
+    fn refitted(&self) -> Heads {
+        let heads = self.heads.heads().refit(&slices(&self.embeddings()), &self.world.labels, SEED);
+        Heads::from_bytes(&self.world.layout, &heads.to_bytes()).unwrap()
+    }
+
+    /// For each panel, its risk for every row.
+    fn risks(&self, heads: &Heads) -> Vec<Vec<f32>> {
+        let embeddings = self.embeddings();
+        let risks =
+            heads.risks(&slices(&embeddings).into_iter().map(Some).collect::<Vec<_>>(), self.world.plan.rows);
+        let panels = self.world.layout.panels().len();
+        (0..panels).map(|panel| risks.iter().copied().skip(panel).step_by(panels).collect()).collect()
+    }
+}
+
+fn slices(embeddings: &[Vec<u8>]) -> Vec<&[u8]> {
+    embeddings.iter().map(Vec::as_slice).collect()
+}
+
+#[test]
+fn the_defaults_learn_the_true_risk_through_noisy_labels() {
+    let world = World::new(3, 30_000, None, None);
+    let run = Run::whole(&world);
+    for (heads, tolerance) in [(run.heads.heads(), 0.04), (run.refitted(), 0.025)] {
+        let bench = run.risks(&heads).pop().unwrap();
+        let error = bench.iter().zip(&world.risks).map(|(a, b)| (a - b).abs()).sum::<f32>() / 30_000.0;
+        assert!(error < tolerance, "{error}");
+    }
+}
+
+#[test]
+fn the_number_of_threads_changes_no_bit() {
+    let world = World::brief(5);
+    let [one, three, eight] = [1, 3, 8].map(|threads| {
+        rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(|| {
+            let run = Run::whole(&world);
+            (run.checkpoints(), run.embeddings(), run.refitted().to_bytes())
+        })
+    });
+    assert!(one == three && one == eight);
+}
+
+#[test]
+fn a_restored_run_ends_as_an_unbroken_one() {
+    let world = World::brief(5);
+    let saved = Run::new(&world).train(0..3).checkpoints();
+    let mut run = Run::new(&world).train(0..5);
+    run.towers.iter_mut().zip(&saved).for_each(|(towers, checkpoint)| towers.restore(checkpoint).unwrap());
+    run.heads.restore(&saved[5]).unwrap();
+    assert!(run.train(3..world.plan.steps).checkpoints() == Run::whole(&world).checkpoints());
+}
+
+#[test]
+fn a_wrong_checkpoint_is_refused_and_changes_nothing() {
+    let world = World::brief(3);
+    let mut run = Run::whole(&world);
+    let saved = run.checkpoints();
+    let error = run.towers[1].restore(&saved[2]).unwrap_err().to_string();
+    assert!(error.contains("towers.hidden.weight"), "{error}");
+    assert!(run.towers[1].restore(&saved[1][..100]).is_err());
+    assert!(run.heads.restore(&saved[1]).is_err());
+    assert!(run.checkpoints() == saved);
+}
+
+#[test]
+fn poison_reaches_only_the_panels_that_seat_the_poisoner() {
+    for (members, poison) in [(3, f32::NAN), (5, f32::MAX), (5, -4.0), (8, 40.0)] {
+        let (honest, poisoner) = (World::brief(members), MemberId(2));
+        let mut poisoned = honest.clone();
+        poisoned.tables[poisoner.index()].iter_mut().step_by(3).for_each(|row| row.fill(poison));
+        let [before, after] = [&honest, &poisoned].map(|world| {
+            let run = Run::whole(world);
+            run.risks(&run.refitted())
+        });
+        for (index, panel) in honest.layout.panels().iter().enumerate() {
+            assert_eq!(before[index] != after[index], panel.contains(poisoner), "{panel:?} of {members}");
+        }
+    }
+}
+
+#[test]
+fn a_row_scores_the_same_alone_and_without_members_that_its_panel_lacks() {
+    let world = World::brief(5);
+    let run = Run::whole(&world);
+    let (heads, embeddings, missing) = (run.heads.heads(), run.embeddings(), MemberId(3));
+    let together = run.risks(&heads);
+    for row in [0, 95, 96, 999] {
+        let embed = |member: MemberId| {
+            run.towers[member.index()].towers().embed(1, world.fill(member.index(), &[row]))
+        };
+        let alone: Vec<_> = world.layout.members().iter().map(embed).collect();
+        for (alone, all) in alone.iter().zip(&embeddings) {
+            assert_eq!(alone[..], all[row as usize * alone.len()..][..alone.len()]);
+        }
+        let mut sent: Vec<_> = slices(&alone).into_iter().map(Some).collect();
+        sent[missing.index()] = None;
+        for ((risk, panel), together) in
+            heads.risks(&sent, 1).into_iter().zip(world.layout.panels()).zip(&together)
+        {
+            assert!(if panel.contains(missing) { risk.is_nan() } else { risk == together[row as usize] });
+        }
+    }
+}
+
+#[test]
+fn plans_are_sound_at_every_size() {
+    for rows in [1, 2, 300, 10_000, 400_000, (1 << 20) + 1, 40_000_000] {
+        let plan = Plan::new(&charter(5), rows, None);
+        assert!(plan.steps * plan.step_rows as u64 >= rows as u64 * u64::from(plan.epochs));
+        assert!(plan.steps <= 5000 && plan.steps / plan.commit_steps >= plan.steps.min(20));
+        let positions = plan.refit_positions();
+        assert!(positions.is_sorted_by(|a, b| a < b) && (positions[positions.len() - 1] as usize) < rows);
+        assert_eq!(
+            plan.warning(Epsilon::Of(1.0)).is_some_and(|text| text.contains("epsilon")),
+            rows <= 10_000
+        );
+        assert_eq!(plan.warning(Epsilon::Off), None);
+    }
+    let world = World::new(3, 1, None, None);
+    let run = Run::whole(&world);
+    assert!(run.risks(&run.refitted()).concat().iter().all(|risk| (0.0..=1.0).contains(risk)));
+}
