@@ -71,6 +71,11 @@ impl<Values: AsRef<[f32]>> Matrix<Values> {
         assert_eq!(values.as_ref().len(), rows * columns);
         Self { values, rows, columns, stride: columns }
     }
+
+    pub fn is_within_its_values(&self) -> bool {
+        let end = self.rows.saturating_sub(1).saturating_mul(self.stride).saturating_add(self.columns);
+        self.rows == 0 || end <= self.values.as_ref().len()
+    }
 }
 
 pub fn view(values: &[f32], rows: usize, columns: usize) -> View<'_> {
