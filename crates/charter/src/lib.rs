@@ -9,5 +9,5 @@ mod members;
 pub use charter::{Charter, CharterError, Epsilon, Learning, Member, Privacy};
 pub use digest::{Digest, Secret};
 pub use ids::{CustomerId, Role, Row, RunId, Step, Term, Version};
-pub use manifest::{Contents, Manifest, PublicKey, Publication, Signature, Unsigned};
+pub use manifest::{Contents, Manifest, PublicKey, Publication, Seal, Signature, Unsigned};
 pub use members::{MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Panel};

@@ -33,8 +33,17 @@ impl Contents {
 #[serde(deny_unknown_fields)]
 pub struct Manifest {
     pub contents: Contents,
-    /// The Merkle root of each member's seal.
-    pub roots: Vec<Digest>,
+    pub seals: Vec<Seal>,
+}
+
+/// One member's commitment to the embedding of every customer on the roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seal {
+    /// The Merkle root, which gateways check contributions against.
+    pub root: Digest,
+    /// The list of sealed shards in the member's store, which its embedders load.
+    pub index: Digest,
 }
 
 impl Manifest {

@@ -1,0 +1,14 @@
+//! The protocols as plain state machines: events in, actions out, no sockets, disks or clocks.
+//! The nodes drive them with real ones, and the simulator with faulty ones.
+
+mod chain;
+mod record;
+pub mod rollout;
+mod run;
+mod stillness;
+pub mod training;
+
+pub use chain::{Chain, ChainError, Link};
+pub use record::{Draw, Next, Record, Serving};
+pub use run::{Commit, Ingested, Inputs, Job, Order, Outcome, Run, Stage};
+pub use stillness::{Moment, Stillness};

@@ -1,0 +1,155 @@
+use charter::{Digest, Manifest, Publication, RunId, Term, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{Chain, Commit, Order, Outcome, Run};
+
+/// Enough that a store restored from a recent copy rarely sends training back to step 0.
+const KEPT_COMMITS: usize = 4;
+/// Enough that a slow `train` still finds how its run ended.
+const KEPT_RUNS: usize = 3;
+
+/// All that the cluster has decided. The leading coordinator replaces it whole, by
+/// compare-and-swap, so every change is atomic.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    /// Counts the writes, to tell a ledger that was restored from an old copy.
+    pub sequence: u64,
+    pub term: Term,
+    pub chain: Chain,
+    /// Oldest first. Only the last can be active.
+    pub runs: Vec<Run>,
+    pub draw: Option<Draw>,
+    /// The highest number ever offered for signing. None is offered twice.
+    pub numbered: Version,
+    pub serving: Serving,
+}
+
+/// The noisy labels in force.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Draw {
+    /// The ε of every draw so far, this one last, as the charter wrote them.
+    pub epsilons: Vec<String>,
+    pub drawn_unix_ms: u64,
+    /// The run that last added customers to it, under which the bank's store files it.
+    pub run: RunId,
+    pub digest: Digest,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Serving {
+    pub active: Option<Publication>,
+    pub next: Option<Next>,
+    /// What a rollback can return to, oldest first.
+    pub past: Vec<Publication>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Next {
+    pub publication: Publication,
+    /// Gateways are giving up their leases, and there is no way back.
+    pub switching: bool,
+}
+
+impl Serving {
+    pub fn version(&self) -> Option<Version> {
+        self.active.as_ref().map(|active| active.version)
+    }
+
+    /// The versions that gateways should hold ready, oldest first.
+    pub fn wanted(&self) -> impl Iterator<Item = &Publication> {
+        self.active.iter().chain(self.next.as_ref().map(|next| &next.publication))
+    }
+
+    /// The versions whose objects the stores must keep, oldest first.
+    pub fn kept(&self) -> impl Iterator<Item = &Publication> {
+        self.past.iter().chain(self.wanted())
+    }
+}
+
+impl Record {
+    pub fn last_run(&self) -> RunId {
+        self.runs.last().map_or(RunId(0), |run| run.id)
+    }
+
+    pub fn active_run(&self) -> Option<&Run> {
+        self.runs.last().filter(|run| run.outcome.is_none())
+    }
+
+    /// # Panics
+    /// If no run is active.
+    pub fn run_mut(&mut self) -> &mut Run {
+        self.runs.last_mut().filter(|run| run.outcome.is_none()).expect("a run is active")
+    }
+
+    pub fn awaits(&self, order: &Order) -> bool {
+        self.active_run().is_none() && order.run > self.last_run()
+    }
+
+    pub fn start(&mut self, run: Run) {
+        assert!(self.active_run().is_none() && run.id > self.last_run(), "runs start one at a time");
+        push_bounded(&mut self.runs, run, KEPT_RUNS);
+    }
+
+    pub fn commit(&mut self, commit: Commit) {
+        let run = self.run_mut();
+        assert!(commit.step > run.committed_step(), "the committed step only rises");
+        let event = Digest::of_json(&(run.id, &commit));
+        push_bounded(&mut run.commits, commit, KEPT_COMMITS);
+        self.chain.push(event);
+    }
+
+    /// Gives the run's manifest the next version number.
+    pub fn number(&mut self, manifest: Manifest) {
+        self.numbered = self.numbered.next();
+        self.run_mut().sealed = Some((self.numbered, manifest));
+    }
+
+    pub fn announce(&mut self, publication: Publication) {
+        assert!(Some(publication.version) > self.serving.version(), "versions only rise");
+        assert!(self.serving.next.is_none(), "versions roll out one at a time");
+        self.serving.next = Some(Next { publication, switching: false });
+    }
+
+    pub fn switch(&mut self) {
+        self.serving.next.as_mut().expect("a version was announced").switching = true;
+    }
+
+    pub fn is_switching(&self) -> bool {
+        self.serving.next.as_ref().is_some_and(|next| next.switching)
+    }
+
+    /// Makes the announced version the one that is served, which ends its run.
+    pub fn activate(&mut self, keep_versions: usize) {
+        let next = self.serving.next.take().expect("a version was announced").publication;
+        self.chain.push(Digest::of_json(&next));
+        if let Some(previous) = self.serving.active.replace(next) {
+            push_bounded(&mut self.serving.past, previous, keep_versions);
+        }
+        self.end(Outcome::Served);
+    }
+
+    pub fn end(&mut self, outcome: Outcome) {
+        assert!(!self.is_switching(), "a switch always finishes");
+        self.serving.next = None;
+        let run = self.run_mut();
+        run.commits.drain(..run.commits.len().saturating_sub(1));
+        run.outcome = Some(outcome);
+    }
+
+    /// Turns the bank's copy of a lost record into one that is safe to go on from. The copy may
+    /// lack the last write, so this assumes that write was made and seen. No gateway may still
+    /// hold a lease.
+    #[must_use]
+    pub fn restored(mut self, keep_versions: usize) -> Self {
+        self.sequence += 2;
+        if self.serving.next.is_some() {
+            self.activate(keep_versions);
+        }
+        self
+    }
+}
+
+fn push_bounded<T>(items: &mut Vec<T>, item: T, most: usize) {
+    items.push(item);
+    items.drain(..items.len().saturating_sub(most));
+}

@@ -1,0 +1,77 @@
+use std::{collections::BTreeMap, time::Duration};
+
+use charter::Version;
+
+use super::{LEASE, Presence};
+use crate::{Moment, Next, Stillness};
+
+/// Covers clocks that tick at different rates, many times over.
+const LEASE_SLACK: Duration = Duration::from_secs(1);
+/// A gateway this quiet may not yield in time, so the switch waits for it to speak or expire.
+const UNRESPONSIVE: Duration = Duration::from_secs(1);
+/// A gateway that takes this much longer to load than the first is left to catch up afterwards.
+const LOADING_PATIENCE: Duration = Duration::from_secs(60);
+
+/// One gateway's entry, as listed from the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Sighting {
+    pub gateway: String,
+    pub revision: i64,
+    pub presence: Presence,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Decision {
+    /// For these gateways, or for there to be any.
+    Wait(Vec<String>),
+    Switch,
+    Activate,
+}
+
+/// The coordinator's watch on the gateways.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Rollout {
+    gateways: BTreeMap<String, Watched>,
+    first_ready: Stillness<Option<Version>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Watched {
+    revision: Stillness<i64>,
+    quiet: Duration,
+    presence: Presence,
+}
+
+impl Rollout {
+    /// Takes in a listing that ended before `now`, and returns the entries whose leases have run
+    /// out. Delete each of those, unless its revision has changed.
+    pub fn observe(&mut self, sightings: Vec<Sighting>, now: Moment) -> Vec<Sighting> {
+        self.gateways.retain(|gateway, _| sightings.iter().any(|sighting| sighting.gateway == *gateway));
+        let expired = |sighting: &Sighting| {
+            let watched = self.gateways.entry(sighting.gateway.clone()).or_default();
+            watched.quiet = watched.revision.observe(sighting.revision, now);
+            watched.presence = sighting.presence;
+            watched.quiet > LEASE + LEASE_SLACK
+        };
+        sightings.into_iter().filter(expired).collect()
+    }
+
+    /// The last listing must have begun after `next` was written to the ledger as it is.
+    pub fn decide(&mut self, next: &Next, now: Moment) -> Decision {
+        let version = Some(next.publication.version);
+        if next.switching {
+            let holding = self.names(|gateway| gateway.presence.yielded < version);
+            return if holding.is_empty() { Decision::Activate } else { Decision::Wait(holding) };
+        }
+        let any_ready = self.gateways.values().any(|gateway| gateway.presence.ready == version);
+        let patient = self.first_ready.observe(version.filter(|_| any_ready), now) < LOADING_PATIENCE;
+        let late = self.names(|gateway| {
+            gateway.quiet > UNRESPONSIVE || gateway.presence.ready != version && (patient || !any_ready)
+        });
+        if any_ready && late.is_empty() { Decision::Switch } else { Decision::Wait(late) }
+    }
+
+    fn names(&self, chosen: impl Fn(&Watched) -> bool) -> Vec<String> {
+        self.gateways.iter().filter(|(_, gateway)| chosen(gateway)).map(|(name, _)| name.clone()).collect()
+    }
+}

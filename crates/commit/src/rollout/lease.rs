@@ -1,0 +1,67 @@
+use charter::{Digest, Version};
+
+use super::LEASE;
+use crate::{Moment, Record};
+
+/// What one gateway knows about which version it may serve.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Lease {
+    sequence: u64,
+    active: Option<(Version, Digest)>,
+    /// No client can see a later version than `active` before this moment.
+    until: Option<Moment>,
+    yielded: Option<Version>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the ledger is behind what this gateway has already seen, or has forked from it")]
+pub struct StaleLedger;
+
+impl Lease {
+    /// No lease yet, and none to come from a ledger that is behind `record`.
+    pub fn not_behind(record: &Record) -> Self {
+        Self { sequence: record.sequence, active: active(record), ..Self::default() }
+    }
+
+    /// Whether a request that arrived at this moment may be answered from [`Self::version`].
+    pub fn covers(&self, arrived: Moment) -> bool {
+        Some(arrived) < self.until
+    }
+
+    pub fn version(&self) -> Option<Version> {
+        self.active.map(|(version, _)| version)
+    }
+
+    pub fn yielded(&self) -> Option<Version> {
+        self.yielded
+    }
+
+    /// Takes in a read of the record that began at `read_at`. If a write of this gateway's
+    /// presence succeeded before that read, `renewed_at` is when the write began.
+    pub fn observe(
+        &mut self,
+        record: &Record,
+        read_at: Moment,
+        renewed_at: Option<Moment>,
+    ) -> Result<(), StaleLedger> {
+        let active = active(record);
+        let continues = record.serving.version() > self.version() || active == self.active;
+        if record.sequence < self.sequence || !continues {
+            return Err(StaleLedger);
+        }
+        self.sequence = record.sequence;
+        self.active = active;
+        match &record.serving.next {
+            Some(next) if next.switching => {
+                self.until = Some(read_at);
+                self.yielded = Some(next.publication.version);
+            }
+            _ => self.until = self.until.max(Some(read_at)).max(renewed_at.map(|at| at + LEASE)),
+        }
+        Ok(())
+    }
+}
+
+fn active(record: &Record) -> Option<(Version, Digest)> {
+    record.serving.active.as_ref().map(|active| (active.version, active.manifest.contents.digest()))
+}

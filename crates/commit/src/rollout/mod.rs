@@ -1,0 +1,31 @@
+//! Changing the served version so that no client ever sees it go backwards.
+//!
+//! A gateway serves under a [`Lease`], which it renews by writing its [`Presence`] to the ledger
+//! and then reading the record. The coordinator's [`Rollout`] announces a version, waits until the
+//! gateways have loaded it, and marks the record as switching. A gateway that reads that yields
+//! its lease, and checks the ledger before each batch. When every gateway has yielded or let its
+//! lease run out, the coordinator activates the version.
+
+mod coordinator;
+mod lease;
+
+use std::time::Duration;
+
+use charter::Version;
+use serde::{Deserialize, Serialize};
+
+pub use coordinator::{Decision, Rollout, Sighting};
+pub use lease::{Lease, StaleLedger};
+
+/// How long scoring outlives the ledger, and so how long a dead gateway can delay a roll-out.
+pub const LEASE: Duration = Duration::from_secs(15);
+pub const RENEWAL: Duration = Duration::from_millis(250);
+
+/// What one gateway process says about itself in the ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Presence {
+    /// The newest version that it could give full answers from.
+    pub ready: Option<Version>,
+    /// It will never again hold a lease on a version below this.
+    pub yielded: Option<Version>,
+}
