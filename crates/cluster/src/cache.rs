@@ -1,0 +1,109 @@
+//! A node's own disk, in front of its member's store. Nothing on it is believed until it matches
+//! its digest, so a disk that is old, empty or corrupt costs only time.
+
+use std::{fs::File, io, path::Path};
+
+use bytes::Bytes;
+use charter::Digest;
+use memmap2::{Mmap, MmapMut};
+
+use crate::store::{
+    Store, StoreError,
+    folder::{Durability, Folder},
+    name_by_digest,
+};
+
+/// When the disk is full or broken, an object up to this size is served from memory.
+pub const MAX_IN_MEMORY_BYTES: usize = 16 << 20;
+
+#[derive(Clone)]
+pub struct Cache {
+    disk: Folder,
+    store: Store,
+}
+
+impl Cache {
+    /// `dir` must be the cache's alone: [`Self::retain`] deletes whatever else is there.
+    pub fn open(dir: &Path, store: Store) -> io::Result<Self> {
+        let disk = Folder::open(dir, Durability::Unsynced).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot keep a cache at {}: {error}", dir.display()))
+        })?;
+        Ok(Self { disk, store })
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// The object, mapped into memory and so aligned to a page. One that is on the disk needs no store.
+    pub async fn load(&self, folder: &str, digest: Digest) -> Result<Bytes, StoreError> {
+        let name = name_by_digest(folder, digest)?;
+        let cached = self.disk.run(&name, move |disk, name| {
+            disk.file(name)?.map(|file| map_if_intact(&file, digest)).transpose()
+        });
+        match cached.await {
+            Ok(Some(bytes)) => return Ok(bytes),
+            Ok(None) => {}
+            Err(error) => tracing::warn!("fetching {name} again: {error}"),
+        }
+
+        let fetched = self.store.load(folder, digest).await?;
+        let bytes = fetched.clone();
+        let kept = self.disk.run(&name, move |disk, name| map_if_intact(&disk.put(name, &bytes)?, digest));
+        match kept.await {
+            Err(error) if fetched.len() <= MAX_IN_MEMORY_BYTES => {
+                tracing::warn!("{}", self.disk_error(&name, &error));
+                copy_to_pages(&fetched)
+            }
+            kept => kept,
+        }
+        .map_err(|error| self.disk_error(&name, &error))
+    }
+
+    /// Saves to the store, and keeps a copy if the disk will take it.
+    pub async fn save(&self, folder: &str, bytes: Bytes) -> Result<Digest, StoreError> {
+        let digest = self.store.save(folder, bytes.clone()).await?;
+        let name = name_by_digest(folder, digest)?;
+        if let Err(error) = self.disk.run(&name, move |disk, name| disk.put(name, &bytes)).await {
+            tracing::warn!("{}", self.disk_error(&name, &error));
+        }
+        Ok(digest)
+    }
+
+    /// Deletes the copies in every folder that `keep` does not want, each folder named as it was
+    /// to [`Self::load`]. Objects that are already loaded stay readable.
+    pub async fn retain(&self, keep: impl Fn(&str) -> bool) {
+        let mut unwanted = self.disk.run("", Folder::list).await.unwrap_or_default();
+        unwanted.retain(|name| name.rsplit_once('/').is_some_and(|(folder, _)| !keep(folder)));
+        for name in unwanted {
+            if let Err(error) = self.disk.run(&name, Folder::delete).await {
+                tracing::warn!("cannot drop {name} from the cache: {error}");
+            }
+        }
+    }
+
+    fn disk_error(&self, name: &str, error: &io::Error) -> StoreError {
+        StoreError::Disk {
+            dir: self.disk.root().to_owned(),
+            name: name.to_owned(),
+            reason: error.to_string(),
+        }
+    }
+}
+
+#[expect(unsafe_code, reason = "tables larger than memory are read in place")]
+fn map_if_intact(file: &File, digest: Digest) -> io::Result<Bytes> {
+    // SAFETY: the cache is this node's alone, and a `Folder` never changes a file in place. It
+    // renames a new one over it or unlinks it, and neither disturbs a map.
+    let map = unsafe { Mmap::map(file) }?;
+    if Digest::of(&map) != digest {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the copy on disk does not match its digest"));
+    }
+    Ok(Bytes::from_owner(map))
+}
+
+fn copy_to_pages(bytes: &[u8]) -> io::Result<Bytes> {
+    let mut pages = MmapMut::map_anon(bytes.len())?;
+    pages.copy_from_slice(bytes);
+    Ok(Bytes::from_owner(pages))
+}

@@ -1,0 +1,83 @@
+//! The embedded ledger: one node that answers as etcd would, from one file.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use charter::Role;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use tonic::{Request, Response, Status, service::Routes};
+
+use super::{
+    LedgerError,
+    etcd::{self, compare::Target, kv_server},
+    records::Records,
+};
+use crate::{
+    blocking,
+    identity::{Identity, Peer},
+    net,
+};
+
+/// Serves the ledger in `file`, which is made if absent, to the label holder's hub and operator.
+pub async fn serve_embedded(
+    listener: TcpListener,
+    identity: &Identity,
+    file: &Path,
+    shutdown: CancellationToken,
+) -> Result<(), LedgerError> {
+    let ledger = Arc::new(Embedded { file: file.to_owned(), records: Mutex::default() });
+    ledger.with_records(|_| Ok(())).await?;
+    let bank = identity.charter().bank();
+    let admit = move |peer: Peer| {
+        peer.member == bank && matches!(peer.role, Role::Coordinator | Role::Gateway | Role::Operator)
+    };
+    Ok(net::serve(listener, identity, admit, Routes::new(kv_server::KvServer::new(ledger)), shutdown).await?)
+}
+
+struct Embedded {
+    file: PathBuf,
+    /// After a disk error, redb refuses everything until the file is opened again. So an error
+    /// closes it, and the ledger comes back by itself when the disk does.
+    records: Mutex<Option<Arc<Records>>>,
+}
+
+impl Embedded {
+    async fn with_records<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Records) -> Result<T, redb::Error> + Send + 'static,
+    ) -> Result<T, LedgerError> {
+        let ledger = self.clone();
+        let done = blocking(move || {
+            let slot = || ledger.records.lock().unwrap_or_else(PoisonError::into_inner);
+            let records = match &mut *slot() {
+                Some(records) => records.clone(),
+                closed => closed.insert(Arc::new(Records::open(&ledger.file)?)).clone(),
+            };
+            work(&records).inspect_err(|_| *slot() = None)
+        });
+        done.await.map_err(|error| LedgerError::File { file: self.file.clone(), reason: error.to_string() })
+    }
+}
+
+#[tonic::async_trait]
+impl kv_server::Kv for Arc<Embedded> {
+    async fn range(&self, request: Request<etcd::RangeRequest>) -> Reply<etcd::RangeResponse> {
+        reply(self.with_records(move |records| records.read(request.get_ref())).await)
+    }
+
+    async fn txn(&self, request: Request<etcd::TxnRequest>) -> Reply<etcd::TxnResponse> {
+        if request.get_ref().compare.iter().any(|condition| condition.target() != Target::Mod) {
+            return Err(Status::unimplemented("the embedded ledger compares only `mod_revision`"));
+        }
+        reply(self.with_records(move |records| records.write(request.get_ref())).await)
+    }
+}
+
+type Reply<T> = Result<Response<T>, Status>;
+
+fn reply<T>(result: Result<T, LedgerError>) -> Reply<T> {
+    result.map(Response::new).map_err(|error| Status::unavailable(error.to_string()))
+}

@@ -1,0 +1,182 @@
+//! The few records that change: a linearizable key-value store, written by compare-and-swap.
+//!
+//! There is one client, and it speaks etcd's protocol. The embedded ledger serves the same.
+
+mod config;
+mod embedded;
+mod records;
+
+mod etcd {
+    tonic::include_proto!("etcdserverpb");
+}
+
+use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+pub use config::{LedgerConfig, TlsFiles};
+pub use embedded::serve_embedded;
+use etcd::{kv_client::KvClient, request_op::Request as Change};
+use serde::{Deserialize, Serialize};
+use tonic::{Response, Status, transport::Channel};
+
+use crate::{explain, identity::Identity, net::NetError, rota::Rota};
+
+/// How long one server gets to answer one call.
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Under etcd's own limit, so that both ledgers refuse the same writes.
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+const MAX_REPLY_BYTES: usize = 64 << 20;
+
+/// When a key was last written. Revisions rise across the whole ledger, and are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Revision(pub i64);
+
+impl Revision {
+    /// The revision of a key that does not exist.
+    pub const ABSENT: Self = Self(0);
+}
+
+impl fmt::Display for Revision {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub key: String,
+    pub value: Bytes,
+    pub revision: Revision,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LedgerError {
+    #[error("the ledger's configuration is wrong: {0}")]
+    Config(String),
+    #[error("the ledger's configuration is wrong: {0}")]
+    Net(#[from] NetError),
+    /// After a write, this means that it may have happened, or may yet.
+    #[error("the ledger did not answer: {0}")]
+    Unanswered(String),
+    #[error("the ledger's record {key} would be {bytes} bytes, over the limit of {MAX_VALUE_BYTES}")]
+    TooLarge { key: String, bytes: usize },
+    #[error("cannot use the ledger's file {file}: {reason}")]
+    File { file: PathBuf, reason: String },
+}
+
+#[derive(Clone)]
+pub struct Ledger {
+    servers: Arc<Rota<Server>>,
+    prefix: Arc<str>,
+}
+
+struct Server {
+    url: String,
+    client: KvClient<Channel>,
+}
+
+impl Ledger {
+    /// Checks the configuration, and connects on the first call. Call this inside the runtime.
+    pub fn connect(config: &LedgerConfig, identity: &Identity) -> Result<Self, LedgerError> {
+        let server = |url: &String| {
+            let client = KvClient::new(config.channel(url, identity)?);
+            Ok(Server { url: url.clone(), client: client.max_decoding_message_size(MAX_REPLY_BYTES) })
+        };
+        let servers = config.urls.iter().map(server).collect::<Result<_, LedgerError>>()?;
+        let servers = Rota::new(servers).ok_or_else(|| LedgerError::Config("`urls` is empty".to_owned()))?;
+        Ok(Self { servers: Arc::new(servers), prefix: config.key_prefix().into() })
+    }
+
+    pub async fn get(&self, key: &str) -> Result<Option<Entry>, LedgerError> {
+        Ok(self.read(self.full_key(key), Bytes::new()).await?.pop())
+    }
+
+    /// Every entry whose key starts with `prefix`, in order of key, as of one moment.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<Entry>, LedgerError> {
+        let first = self.full_key(prefix);
+        // UTF-8 never uses this byte, so it sorts after whatever follows the prefix.
+        let end = [&first[..], &[0xff]].concat();
+        self.read(first, end.into()).await
+    }
+
+    /// Writes `key` if every key in `unchanged` is still at the given revision; if not, returns `None`.
+    pub async fn put(
+        &self,
+        key: &str,
+        value: Bytes,
+        unchanged: &[(&str, Revision)],
+    ) -> Result<Option<Revision>, LedgerError> {
+        if value.len() > MAX_VALUE_BYTES {
+            return Err(LedgerError::TooLarge { key: key.to_owned(), bytes: value.len() });
+        }
+        self.write(Change::Put(etcd::PutRequest { key: self.full_key(key), value }), unchanged).await
+    }
+
+    /// Returns whether the conditions held, even if `key` was already absent.
+    pub async fn delete(&self, key: &str, unchanged: &[(&str, Revision)]) -> Result<bool, LedgerError> {
+        let change = Change::DeleteRange(etcd::DeleteRangeRequest { key: self.full_key(key) });
+        Ok(self.write(change, unchanged).await?.is_some())
+    }
+
+    async fn read(&self, key: Bytes, range_end: Bytes) -> Result<Vec<Entry>, LedgerError> {
+        let request = etcd::RangeRequest { key, range_end };
+        let call = |mut client: KvClient<Channel>| {
+            let request = request.clone();
+            async move { client.range(request).await }
+        };
+        let found = self.ask(usize::MAX, call).await?.kvs;
+        let entry = |found: etcd::KeyValue| Entry {
+            key: String::from_utf8_lossy(found.key.get(self.prefix.len()..).unwrap_or_default()).into_owned(),
+            value: found.value,
+            revision: Revision(found.mod_revision),
+        };
+        Ok(found.into_iter().map(entry).collect())
+    }
+
+    /// Tried once. A second try could fail its conditions because the first had succeeded.
+    async fn write(
+        &self,
+        change: Change,
+        unchanged: &[(&str, Revision)],
+    ) -> Result<Option<Revision>, LedgerError> {
+        let condition = |&(key, revision): &(&str, Revision)| etcd::Compare {
+            target: etcd::compare::Target::Mod.into(),
+            key: self.full_key(key),
+            mod_revision: Some(revision.0),
+        };
+        let request = etcd::TxnRequest {
+            compare: unchanged.iter().map(condition).collect(),
+            success: vec![etcd::RequestOp { request: Some(change) }],
+        };
+        let call = |mut client: KvClient<Channel>| {
+            let request = request.clone();
+            async move { client.txn(request).await }
+        };
+        let reply = self.ask(1, call).await?;
+        Ok(reply.succeeded.then_some(Revision(reply.header.unwrap_or_default().revision)))
+    }
+
+    /// Tries up to `most` servers, each once, until one answers.
+    async fn ask<T, F>(&self, most: usize, call: impl Fn(KvClient<Channel>) -> F) -> Result<T, LedgerError>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        let mut failures = Vec::new();
+        for turn in self.servers.turns().take(most) {
+            let Server { url, client } = turn.server;
+            match tokio::time::timeout(CALL_TIMEOUT, call(client.clone())).await {
+                Ok(Ok(reply)) => {
+                    turn.answered();
+                    return Ok(reply.into_inner());
+                }
+                Ok(Err(status)) => failures.push(format!("{url}: {}", explain(&status))),
+                Err(_) => failures.push(format!("{url}: silent for {CALL_TIMEOUT:?}")),
+            }
+        }
+        Err(LedgerError::Unanswered(failures.join("; ")))
+    }
+
+    fn full_key(&self, key: &str) -> Bytes {
+        format!("{}{key}", self.prefix).into()
+    }
+}

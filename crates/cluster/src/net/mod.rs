@@ -1,0 +1,39 @@
+//! gRPC over mutual TLS, with both ends checked against the charter.
+
+pub(crate) mod client;
+mod server;
+
+use std::{net::IpAddr, time::Duration};
+
+pub use client::channel;
+pub use server::{listen, serve};
+
+use crate::identity::IdentityError;
+
+/// To connect and shake hands.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// Longer than the pauses that a connection should outlive.
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
+
+// A stream's window fills 3 Gbit/s over a round trip of 20 ms.
+const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
+const FRAME_BYTES: u32 = 256 << 10;
+
+/// Calls in flight on one connection. When a peer pauses, all of them may be cancelled at once,
+/// which HTTP/2's default limits would take for an attack and answer by hanging up.
+const MAX_STREAMS: usize = 16_384;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetError {
+    #[error("{0:?} is not an address: write it as host:port")]
+    Address(String),
+    #[error(transparent)]
+    Identity(#[from] IdentityError),
+}
+
+/// Whether a URL's host is this machine, the only place that plain text may go.
+pub(crate) fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+}

@@ -1,0 +1,163 @@
+//! Named objects as files under one directory, which several processes may share.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use tempfile::NamedTempFile;
+
+/// Where a file is written before it takes its name. No object's name begins with a dot.
+const DRAFTS: &str = ".drafts";
+/// A delete elsewhere may remove an empty directory between our making it and moving into it.
+const PLACING_ATTEMPTS: usize = 64;
+const EMPTY_DRAFT_LIFETIME: Duration = Duration::from_secs(3600);
+/// Far longer than the largest object takes on a slow disk.
+const DISK_TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Durability {
+    /// A put survives a loss of power.
+    Synced,
+    /// After a loss of power, a file may hold anything.
+    Unsynced,
+}
+
+#[derive(Clone)]
+pub struct Folder {
+    root: Arc<Path>,
+    durability: Durability,
+}
+
+impl Folder {
+    pub fn open(root: &Path, durability: Durability) -> io::Result<Self> {
+        fs::create_dir_all(root)?;
+        let folder = Self { root: std::path::absolute(root)?.into(), durability };
+        folder.sweep_drafts();
+        Ok(folder)
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// Calls the methods below from async code, and gives up on a disk that hangs.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Self, &str) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (folder, name) = (self.clone(), name.to_owned());
+        tokio::time::timeout(DISK_TIMEOUT, crate::blocking(move || work(&folder, &name))).await?
+    }
+
+    /// Replaces the object in one step, and returns its file. No file is ever changed in place.
+    pub fn put(&self, name: &str, bytes: &[u8]) -> io::Result<File> {
+        self.sweep_drafts();
+        fs::create_dir_all(self.drafts())?;
+        let mut draft = NamedTempFile::new_in(self.drafts())?;
+        draft.as_file().lock()?;
+        draft.write_all(bytes)?;
+        if self.durability == Durability::Synced {
+            draft.as_file().sync_all()?;
+        }
+        let path = self.root.join(name);
+        let file = place(draft, &path)?;
+        if self.durability == Durability::Synced {
+            self.sync_directories_above(&path)?;
+        }
+        Ok(file)
+    }
+
+    pub fn file(&self, name: &str) -> io::Result<Option<File>> {
+        unless_absent(File::open(self.root.join(name)))
+    }
+
+    pub fn get(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        unless_absent(fs::read(self.root.join(name)))
+    }
+
+    pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let (mut names, mut unread) = (Vec::new(), vec![PathBuf::from(prefix)]);
+        while let Some(directory) = unread.pop() {
+            for entry in unless_absent(fs::read_dir(self.root.join(&directory)))?.into_iter().flatten() {
+                let entry = entry?;
+                let name = directory.join(entry.file_name());
+                match unless_absent(entry.file_type())? {
+                    _ if entry.file_name().as_encoded_bytes().starts_with(b".") => {}
+                    Some(kind) if kind.is_dir() => unread.push(name),
+                    Some(_) => names.extend(name.to_str().map(str::to_owned)),
+                    None => {}
+                }
+            }
+        }
+        Ok(names)
+    }
+
+    pub fn delete(&self, name: &str) -> io::Result<()> {
+        let path = self.root.join(name);
+        unless_absent(fs::remove_file(&path))?;
+        // Removing a directory fails unless it is empty, which is where to stop.
+        let mut parents = path.ancestors().skip(1).take_while(|&parent| parent != self.root());
+        let _ = parents.try_for_each(|parent| unless_absent(fs::remove_dir(parent)).map(drop));
+        Ok(())
+    }
+
+    /// All of them, not only those we made: another process may have made one and not synced it yet.
+    fn sync_directories_above(&self, path: &Path) -> io::Result<()> {
+        let top = self.root.parent().unwrap_or(&self.root);
+        for directory in path.ancestors().skip(1).take_while(|directory| directory.starts_with(top)) {
+            // A directory that has gone took our object with it: a delete came after us.
+            unless_absent(File::open(directory))?.map_or(Ok(()), |directory| directory.sync_all())?;
+        }
+        Ok(())
+    }
+
+    /// Removes what crashed writers left. A writer locks its draft before the first byte, and holds
+    /// the lock until the draft has its name, so an unlocked draft that is not empty is an orphan.
+    fn sweep_drafts(&self) {
+        let sweep = |path: PathBuf| {
+            let draft = File::open(&path)?;
+            let metadata = draft.metadata()?;
+            let old = metadata.modified()?.elapsed().is_ok_and(|age| age > EMPTY_DRAFT_LIFETIME);
+            if (metadata.len() > 0 || old) && draft.try_lock().is_ok() {
+                fs::remove_file(path)
+            } else {
+                Ok(())
+            }
+        };
+        for draft in fs::read_dir(self.drafts()).into_iter().flatten().flatten() {
+            let _: io::Result<()> = sweep(draft.path());
+        }
+    }
+
+    fn drafts(&self) -> PathBuf {
+        self.root.join(DRAFTS)
+    }
+}
+
+fn place(mut draft: NamedTempFile, path: &Path) -> io::Result<File> {
+    let mut attempts = 1..PLACING_ATTEMPTS;
+    loop {
+        let made = path.parent().map_or(Ok(()), fs::create_dir_all);
+        match draft.persist(path) {
+            Ok(file) => return Ok(file),
+            Err(failed) if failed.error.kind() == ErrorKind::NotFound && attempts.next().is_some() => {
+                draft = failed.file;
+            }
+            Err(failed) => return made.and(Err(failed.error)),
+        }
+    }
+}
+
+/// As in S3, a name that leads to a directory, or through a file, names no object.
+fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    use ErrorKind::{IsADirectory, NotADirectory, NotFound};
+    match result {
+        Err(error) if matches!(error.kind(), NotFound | IsADirectory | NotADirectory) => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,192 @@
+//! A member's durable objects, in a folder or in an S3 bucket.
+//!
+//! A name is a path such as `runs/3/towers`. No call waits for ever, and a write that returned an
+//! error may still take effect.
+
+mod bucket;
+pub(crate) mod folder;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bucket::{Bucket, Failure};
+use bytes::Bytes;
+use charter::Digest;
+use folder::{Durability, Folder};
+use serde::{Deserialize, Serialize};
+
+use crate::blocking;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreConfig {
+    /// `file:///path` or `s3://bucket/prefix`. The other fields are for S3 alone.
+    pub url: String,
+    /// The servers that hold the bucket, as `https://host:port`. The default is Amazon's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub endpoints: Vec<String>,
+    pub region: Option<String>,
+    /// A TOML file with `access_key_id` and `secret_access_key`. The default is the `AWS_*` environment.
+    pub credentials: Option<PathBuf>,
+    /// A PEM file that vouches for the servers. The default is the system's authorities.
+    pub authority: Option<PathBuf>,
+}
+
+impl StoreConfig {
+    pub fn folder(path: &Path) -> Self {
+        let path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
+        Self { url: format!("file://{}", path.display()), ..Self::default() }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("cannot open the store {store}: {reason}")]
+    Config { store: String, reason: String },
+    #[error(
+        "{0:?} cannot name an object: use letters, digits and `-_.`, between single slashes, with no leading dot"
+    )]
+    Name(String),
+    #[error("cannot {verb} {name:?} in the store {store}: {reason}")]
+    Unreachable { store: String, verb: &'static str, name: String, reason: String },
+    #[error("the store {store} has lost {name}")]
+    Absent { store: String, name: String },
+    #[error("{name} in the store {store} does not match its digest")]
+    Corrupt { store: String, name: String },
+    #[error("cannot keep {name} on this node's disk at {dir}: {reason}")]
+    Disk { dir: PathBuf, name: String, reason: String },
+}
+
+impl StoreError {
+    /// Whether the store answered and does not have the object, so that waiting will not help.
+    pub fn is_lost(&self) -> bool {
+        matches!(self, Self::Absent { .. } | Self::Corrupt { .. })
+    }
+}
+
+#[derive(Clone)]
+pub struct Store {
+    url: Arc<str>,
+    place: Place,
+}
+
+#[derive(Clone)]
+enum Place {
+    Folder(Folder),
+    Bucket(Arc<Bucket>),
+}
+
+impl Store {
+    /// Makes a folder that is absent. A bucket must exist, but is not contacted yet.
+    pub fn open(config: &StoreConfig) -> Result<Self, StoreError> {
+        let url = &config.url;
+        let place = Place::open(config)
+            .map_err(|reason| StoreError::Config { store: url.clone(), reason: crate::explain(&*reason) })?;
+        Ok(Self { url: url.as_str().into(), place })
+    }
+
+    /// Replaces the object in one step. When this returns, it is durable.
+    pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
+        check(name)?;
+        let done = match &self.place {
+            Place::Folder(folder) => {
+                let put = move |folder: &Folder, name: &str| folder.put(name, &bytes).map(drop);
+                folder.run(name, put).await.map_err(Failure::from)
+            }
+            Place::Bucket(bucket) => bucket.put(name, bytes).await,
+        };
+        done.map_err(|reason| self.unreachable("write", name, &reason))
+    }
+
+    pub async fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        check(name)?;
+        let found = match &self.place {
+            Place::Folder(folder) => {
+                let get = |folder: &Folder, name: &str| Ok(folder.get(name)?.map(Bytes::from));
+                folder.run(name, get).await.map_err(Failure::from)
+            }
+            Place::Bucket(bucket) => bucket.get(name).await,
+        };
+        found.map_err(|reason| self.unreachable("read", name, &reason))
+    }
+
+    /// The full names, sorted, of all objects below the folder `prefix`. So `runs/1` and `runs/1/`
+    /// both cover `runs/1/a/b`, and neither covers `runs/10/a`. The empty prefix covers everything.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<String>, StoreError> {
+        let prefix = prefix.strip_suffix('/').unwrap_or(prefix);
+        if !prefix.is_empty() {
+            check(prefix)?;
+        }
+        let names = match &self.place {
+            Place::Folder(folder) => folder.run(prefix, Folder::list).await.map_err(Failure::from),
+            Place::Bucket(bucket) => bucket.list(prefix).await,
+        };
+        let mut names = names.map_err(|reason| self.unreachable("list", prefix, &reason))?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// It is fine if the object is absent.
+    pub async fn delete(&self, name: &str) -> Result<(), StoreError> {
+        check(name)?;
+        let done = match &self.place {
+            Place::Folder(folder) => folder.run(name, Folder::delete).await.map_err(Failure::from),
+            Place::Bucket(bucket) => bucket.delete(name).await,
+        };
+        done.map_err(|reason| self.unreachable("delete", name, &reason))
+    }
+
+    /// Puts the object at `<folder>/<its digest>`.
+    pub async fn save(&self, folder: &str, bytes: Bytes) -> Result<Digest, StoreError> {
+        let digest = digest(bytes.clone()).await;
+        self.put(&name_by_digest(folder, digest)?, bytes).await?;
+        Ok(digest)
+    }
+
+    /// Gets what [`Self::save`] put, and checks it against its digest.
+    pub async fn load(&self, folder: &str, expected: Digest) -> Result<Bytes, StoreError> {
+        let (store, name) = (self.url.to_string(), name_by_digest(folder, expected)?);
+        match self.get(&name).await? {
+            Some(bytes) if digest(bytes.clone()).await == expected => Ok(bytes),
+            Some(_) => Err(StoreError::Corrupt { store, name }),
+            None => Err(StoreError::Absent { store, name }),
+        }
+    }
+
+    fn unreachable(&self, verb: &'static str, name: &str, reason: &Failure) -> StoreError {
+        let (store, name) = (self.url.to_string(), name.to_owned());
+        StoreError::Unreachable { store, verb, name, reason: reason.to_string() }
+    }
+}
+
+impl Place {
+    fn open(config: &StoreConfig) -> Result<Self, Failure> {
+        let url_alone = StoreConfig { url: config.url.clone(), ..StoreConfig::default() };
+        match config.url.split_once("://") {
+            Some(("file", _)) if *config != url_alone => Err("a folder takes no setting but `url`".into()),
+            Some(("file", path)) if path.starts_with('/') => {
+                Ok(Self::Folder(Folder::open(Path::new(path), Durability::Synced)?))
+            }
+            Some(("s3", location)) => Ok(Self::Bucket(Arc::new(Bucket::open(location, config)?))),
+            _ => Err("`url` must be file:///path or s3://bucket/prefix".into()),
+        }
+    }
+}
+
+pub(crate) fn name_by_digest(folder: &str, digest: Digest) -> Result<String, StoreError> {
+    let name = format!("{folder}/{digest}");
+    check(&name).map(|()| name)
+}
+
+/// Names may come from the network, so none may lead out of a folder or need escaping in a URL.
+fn check(name: &str) -> Result<(), StoreError> {
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    let valid = |part: &str| !part.is_empty() && !part.starts_with('.') && part.bytes().all(plain);
+    if name.split('/').all(valid) { Ok(()) } else { Err(StoreError::Name(name.to_owned())) }
+}
+
+async fn digest(bytes: Bytes) -> Digest {
+    blocking(move || Digest::of(&bytes)).await
+}

@@ -1,0 +1,64 @@
+use std::fs;
+
+use bytes::Bytes;
+use cluster::cache::{Cache, MAX_IN_MEMORY_BYTES};
+use tempfile::TempDir;
+
+fn cache() -> (Cache, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    (Cache::open(&dir.path().join("disk"), crate::store::folder(&dir.path().join("store"))).unwrap(), dir)
+}
+
+#[tokio::test]
+async fn a_saved_or_loaded_object_needs_no_store() {
+    let (cache, dir) = cache();
+    let saved = cache.save("runs/1", "towers".into()).await.unwrap();
+    let loaded = cache.store().save("runs/1", Bytes::new()).await.unwrap();
+    cache.load("runs/1", loaded).await.unwrap();
+
+    fs::remove_dir_all(dir.path().join("store")).unwrap();
+    let towers = cache.load("runs/1", saved).await.unwrap();
+    assert_eq!((&towers[..], towers.as_ptr().addr() % 4096), (&b"towers"[..], 0));
+    assert_eq!(cache.load("runs/1", loaded).await.unwrap(), "");
+}
+
+#[tokio::test]
+async fn a_corrupt_or_wiped_disk_is_refilled() {
+    let (cache, dir) = cache();
+    let digest = cache.save("runs/1", "towers".into()).await.unwrap();
+    let copy = dir.path().join(format!("disk/runs/1/{digest}"));
+    fs::write(&copy, "tower$").unwrap();
+    assert_eq!(cache.load("runs/1", digest).await.unwrap(), "towers");
+
+    fs::remove_dir_all(dir.path().join("disk")).unwrap();
+    assert_eq!(cache.load("runs/1", digest).await.unwrap(), "towers");
+    assert_eq!(fs::read(&copy).unwrap(), b"towers");
+}
+
+#[tokio::test]
+async fn a_broken_disk_serves_small_objects_and_does_not_call_large_ones_lost() {
+    let (cache, dir) = cache();
+    fs::remove_dir_all(dir.path().join("disk")).unwrap();
+    fs::write(dir.path().join("disk"), "not a directory").unwrap();
+    let small = cache.save("runs/1", "towers".into()).await.unwrap();
+    let large = cache.save("runs/1", vec![0; MAX_IN_MEMORY_BYTES + 1].into()).await.unwrap();
+
+    let towers = cache.load("runs/1", small).await.unwrap();
+    assert_eq!((&towers[..], towers.as_ptr().addr() % 4096), (&b"towers"[..], 0));
+    let error = cache.load("runs/1", large).await.err().unwrap();
+    assert!(!error.is_lost() && error.to_string().contains("this node's disk"), "{error}");
+}
+
+#[tokio::test]
+async fn retain_drops_other_folders_but_not_what_is_in_use() {
+    let (cache, dir) = cache();
+    let old = cache.save("runs/1/tables", "old".into()).await.unwrap();
+    let new = cache.save("runs/2/tables", "new".into()).await.unwrap();
+    let in_use = cache.load("runs/1/tables", old).await.unwrap();
+
+    cache.retain(|folder| folder == "runs/2/tables").await;
+    assert!(!dir.path().join("disk/runs/1").exists());
+    assert!(dir.path().join(format!("disk/runs/2/tables/{new}")).exists());
+    assert_eq!(in_use, "old");
+    assert_eq!(cache.store().load("runs/1/tables", old).await.unwrap(), "old");
+}

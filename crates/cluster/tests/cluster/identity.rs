@@ -1,0 +1,122 @@
+use std::sync::Arc;
+
+use charter::Role;
+use cluster::identity::{Authority, Credentials, Identity, IdentityError, Peer, provider};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rustls::{
+    ClientConfig, RootCertStore,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tokio_rustls::TlsConnector;
+
+use crate::consortium::*;
+
+#[tokio::test]
+async fn a_node_learns_its_caller_from_the_certificate() {
+    let consortium = Consortium::new();
+    let node = Node::start(consortium.identity(EMBEDDER));
+    let gateway = consortium.identity(GATEWAY);
+    assert_eq!(gateway.peer(), GATEWAY);
+    let reply = call(&node.channel(&gateway, EMBEDDER), "/who").await.unwrap();
+    assert_eq!(reply["who"], format!("{GATEWAY:?}"));
+}
+
+#[tokio::test]
+async fn a_caller_of_the_wrong_member_or_role_is_refused() {
+    let consortium = Consortium::new();
+    let node = Node::start(consortium.identity(EMBEDDER));
+    for caller in [Peer { member: INSURER, ..GATEWAY }, Peer { role: Role::Trainer, ..GATEWAY }] {
+        call(&node.channel(&consortium.identity(caller), EMBEDDER), "/who").await.unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn a_server_of_the_wrong_member_or_role_or_a_forged_authority_is_refused() {
+    let consortium = Consortium::new();
+    let impostors = [
+        consortium.identity(Peer { member: INSURER, ..EMBEDDER }),
+        consortium.identity(Peer { role: Role::Trainer, ..EMBEDDER }),
+        Consortium::new().identity(EMBEDDER),
+    ];
+    for impostor in impostors {
+        let channel = Node::start(impostor).channel(&consortium.identity(GATEWAY), EMBEDDER);
+        let error = call(&channel, "/who").await.unwrap_err();
+        assert!(error.contains("invalid peer certificate"), "{error}");
+    }
+}
+
+/// Whether an embedder speaks HTTP/2 to a client that presents whatever it likes.
+async fn is_admitted(consortium: &Consortium, credentials: Option<Credentials>) -> bool {
+    let node = Node::start(consortium.identity(EMBEDDER));
+    let certificates =
+        |pem: &str| CertificateDer::pem_slice_iter(pem.as_bytes()).flatten().collect::<Vec<_>>();
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(certificates(&consortium.charter.members[TELECOM.index()].authority));
+    let config = ClientConfig::builder_with_provider(provider().into()).with_safe_default_protocol_versions();
+    let config = config.unwrap().with_root_certificates(roots);
+    let config = match credentials {
+        Some(Credentials { certificate_pem, key_pem }) => {
+            let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes()).unwrap();
+            config.with_client_auth_cert(certificates(&certificate_pem), key).unwrap()
+        }
+        None => config.with_no_client_auth(),
+    };
+    let socket = TcpStream::connect(node.address).await.unwrap();
+    let connecting =
+        TlsConnector::from(Arc::new(config)).connect("embedder.tribunal".try_into().unwrap(), socket);
+    let mut stream = connecting.await.unwrap();
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.is_ok() && stream.read_u8().await.is_ok()
+}
+
+#[tokio::test]
+async fn a_caller_with_no_certificate_or_a_forged_authority_is_refused() {
+    let consortium = Consortium::new();
+    let gateway = |authority: &Authority| Some(authority.issue("gateway", Role::Gateway).unwrap());
+    assert!(is_admitted(&consortium, gateway(&consortium.authorities[BANK.index()])).await);
+    assert!(!is_admitted(&consortium, gateway(&Authority::generate("bank").unwrap())).await);
+    assert!(!is_admitted(&consortium, None).await);
+}
+
+#[tokio::test]
+async fn a_member_cannot_vouch_for_a_look_alike_of_another_authority() {
+    let consortium = Consortium::new();
+    let insurer = &consortium.authorities[INSURER.index()];
+    let insurer_key = KeyPair::from_pem(&insurer.key_pem()).unwrap();
+    let insurer = Issuer::from_ca_cert_pem(&insurer.certificate_pem(), insurer_key).unwrap();
+
+    let (mut params, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+    params.distinguished_name.push(DnType::CommonName, "Tribunal authority of bank");
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let look_alike = params.signed_by(&key, &insurer).unwrap().pem();
+    let forger = Authority::from_pem(&look_alike, &key.serialize_pem()).unwrap();
+    let mut credentials = forger.issue("gateway", Role::Gateway).unwrap();
+    credentials.certificate_pem += &look_alike;
+
+    assert!(!is_admitted(&consortium, Some(credentials)).await);
+}
+
+#[test]
+fn a_charter_whose_authorities_share_a_name_is_refused() {
+    let consortium =
+        Consortium::of(["bank", "bank", "telecom"].map(|name| Authority::generate(name).unwrap()));
+    let credentials = consortium.authorities[0].issue("gateway", Role::Gateway).unwrap();
+    let refused = Identity::new(consortium.charter, &credentials);
+    assert!(matches!(refused, Err(IdentityError::SharedAuthority(..))));
+}
+
+#[test]
+fn credentials_need_a_role_and_the_matching_key() {
+    let Consortium { charter, authorities: [_, bank, _] } = Consortium::new();
+    let bank = Authority::from_pem(&bank.certificate_pem(), &bank.key_pem()).unwrap();
+    let issue = || bank.issue("gateway", Role::Gateway).unwrap();
+    assert_eq!(Identity::new(charter.clone(), &issue()).unwrap().peer(), GATEWAY);
+
+    let roleless = bank.issue_for_host("gateway", "example.com").unwrap();
+    assert!(matches!(Identity::new(charter.clone(), &roleless), Err(IdentityError::NoRole)));
+    let mismatched = Credentials { key_pem: issue().key_pem, ..issue() };
+    assert!(matches!(Identity::new(charter, &mismatched), Err(IdentityError::Unusable { .. })));
+}

@@ -1,0 +1,8 @@
+//! The crate's tests, on real sockets, disks and servers.
+
+mod cache;
+mod consortium;
+mod identity;
+mod ledger;
+mod net;
+mod store;

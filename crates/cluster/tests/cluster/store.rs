@@ -1,0 +1,117 @@
+use std::{fs, path::Path};
+
+use bytes::Bytes;
+use charter::Digest;
+use cluster::store::{Store, StoreConfig, StoreError};
+use futures::future::join_all;
+
+/// What every store must do. It starts and ends with `store` empty.
+async fn conforms(store: &Store) {
+    an_object_is_put_replaced_and_deleted(store).await;
+    a_list_covers_whole_folders(store).await;
+    a_load_tells_lost_from_found(store).await;
+    a_reader_sees_one_whole_put_of_many(store).await;
+    a_put_survives_the_emptying_of_its_folder(store).await;
+    for name in ["", "/a", "a/", "a//b", "../a", "a/../b", ".drafts/a", "a b", "a#1"] {
+        assert!(matches!(store.put(name, Bytes::new()).await, Err(StoreError::Name(_))), "{name}");
+    }
+    for name in store.list("").await.unwrap() {
+        store.delete(&name).await.unwrap();
+    }
+    assert!(store.list("").await.unwrap().is_empty());
+}
+
+async fn an_object_is_put_replaced_and_deleted(store: &Store) {
+    assert_eq!(store.get("chain/head").await.unwrap(), None);
+    for value in ["first", "", "third"] {
+        store.put("chain/head", value.into()).await.unwrap();
+        assert_eq!(store.get("chain/head").await.unwrap().unwrap(), value);
+    }
+    for _ in 0..2 {
+        store.delete("chain/head").await.unwrap();
+        assert_eq!(store.get("chain/head").await.unwrap(), None);
+    }
+}
+
+async fn a_list_covers_whole_folders(store: &Store) {
+    for name in ["runs/10/a", "runs/1/b/c", "runs/1/a"] {
+        store.put(name, name.into()).await.unwrap();
+    }
+    for prefix in ["runs/1", "runs/1/"] {
+        assert_eq!(store.list(prefix).await.unwrap(), ["runs/1/a", "runs/1/b/c"]);
+    }
+    assert_eq!(store.list("").await.unwrap().len(), 3);
+    assert!(store.list("runs/2").await.unwrap().is_empty());
+    assert!(store.list("runs/1/a").await.unwrap().is_empty());
+}
+
+async fn a_load_tells_lost_from_found(store: &Store) {
+    let table: Bytes = (0..20_000_000u32).map(|at| (at % 251) as u8).collect();
+    assert!(store.load("tables", Digest::of(&table)).await.unwrap_err().is_lost());
+    let digest = store.save("tables", table.clone()).await.unwrap();
+    assert!(store.load("tables", digest).await.unwrap() == table);
+    store.put(&format!("tables/{digest}"), "rot".into()).await.unwrap();
+    assert!(store.load("tables", digest).await.unwrap_err().is_lost());
+}
+
+async fn a_reader_sees_one_whole_put_of_many(store: &Store) {
+    let version = |writer: u8| Bytes::from(vec![writer; 100_000 + usize::from(writer)]);
+    let contend = async |writer| {
+        for _ in 0..8 {
+            store.put("contended", version(writer)).await.unwrap();
+            let seen = store.get("contended").await.unwrap().unwrap();
+            assert!(seen == version(seen[0]));
+        }
+    };
+    join_all((0..6).map(contend)).await;
+}
+
+async fn a_put_survives_the_emptying_of_its_folder(store: &Store) {
+    let churn = async |writer| {
+        let name = format!("churn/deep/down/{writer}");
+        for _ in 0..30 {
+            store.put(&name, "here".into()).await.unwrap();
+            assert_eq!(store.get(&name).await.unwrap().unwrap(), "here");
+            store.delete(&name).await.unwrap();
+        }
+    };
+    join_all((0..3).map(churn)).await;
+}
+
+pub fn folder(dir: &Path) -> Store {
+    Store::open(&StoreConfig::folder(dir)).unwrap()
+}
+
+fn entries(dir: &Path) -> Vec<String> {
+    fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn a_folder_conforms_and_leaves_no_litter() {
+    let dir = tempfile::tempdir().unwrap();
+    conforms(&folder(dir.path())).await;
+    assert_eq!(entries(dir.path()), [".drafts"]);
+
+    let drafts = dir.path().join(".drafts");
+    for draft in ["crashed", "in-progress"] {
+        fs::write(drafts.join(draft), "half").unwrap();
+    }
+    let writer = fs::File::open(drafts.join("in-progress")).unwrap();
+    writer.lock().unwrap();
+    folder(dir.path()).put("next", Bytes::new()).await.unwrap();
+    assert_eq!(entries(&drafts), ["in-progress"]);
+}
+
+#[test]
+fn a_wrong_configuration_says_what_to_fix() {
+    let mistakes = [
+        ("url = 'stores/bank'", "file:///path"),
+        ("url = 'file:///stores'\nregion = 'north'", "no setting but `url`"),
+        ("url = 's3://bank'\nendpoints = ['http://s3.example']", "must be https://"),
+        ("url = 's3://bank'\ncredentials = 'absent.toml'", "absent.toml"),
+    ];
+    for (config, advice) in mistakes {
+        let error = Store::open(&toml::from_str(config).unwrap()).err().unwrap().to_string();
+        assert!(error.contains(advice), "{error}");
+    }
+}
