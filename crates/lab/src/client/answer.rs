@@ -1,0 +1,58 @@
+//! An answer as an outside client reads it. The gateway's own types are not used here, so that a
+//! change to the public format breaks a test.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    pub customer_id: String,
+    pub version: Option<u64>,
+    pub status: Status,
+    pub prediction: Option<Prediction>,
+    pub action: Action,
+    pub risk: Option<f64>,
+    pub risk_bounds: Option<[f64; 2]>,
+    #[serde(default)]
+    pub could_flip: Vec<String>,
+    #[serde(default)]
+    pub missing: Vec<String>,
+    #[serde(default)]
+    pub alerts: Vec<Alert>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub panels: Option<Vec<PanelRisk>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alert {
+    pub member: String,
+    pub kind: AlertKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PanelRisk {
+    pub members: Vec<String>,
+    pub risk: f64,
+}
+
+macro_rules! words {
+    ($name:ident { $($word:ident),+ }) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum $name { $($word),+ }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.serialize(f)
+            }
+        }
+    };
+}
+
+words!(Status { Certified, Flagged, Degraded, Refused });
+words!(Prediction { Approve, Decline });
+words!(Action { Approve, Decline, Refer });
+words!(AlertKind { SealMismatch, Replay, Anomaly });

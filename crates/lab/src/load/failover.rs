@@ -1,0 +1,156 @@
+//! One request's way to an answer: which gateway to ask, and when to ask another.
+//!
+//! A *retry* follows an error or a 5xx at once. A *hedge* is a second attempt beside one that is
+//! still waiting. Hedges away from a sick gateway are free, since it is not doing the work. The
+//! rest are rationed, so that a cluster that is merely slow gets at most a tenth more to do.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, anyhow};
+use charter::CustomerId;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use http::StatusCode;
+use tokio::time::{sleep_until, timeout_at};
+
+use super::{DEADLINE, PATIENCE, link::Link};
+use crate::client::application;
+
+/// Longer than a healthy answer takes (45 ms), and early enough for a second one to be on time.
+const HEDGE_AFTER: Duration = Duration::from_millis(60);
+const REQUESTS_PER_HEDGE: usize = 10;
+const MAX_SAVED_HEDGES: usize = 1_000;
+const MAX_ATTEMPTS: usize = 4;
+
+pub struct Outcome {
+    pub customer: CustomerId,
+    pub due: Instant,
+    pub sent: Instant,
+    pub received: Instant,
+    /// Who gave `reply`.
+    pub gateway: usize,
+    pub reply: Result<(StatusCode, Vec<u8>)>,
+    pub retries: u32,
+    pub hedges: u32,
+}
+
+pub struct Failover {
+    links: Vec<Arc<Link>>,
+    explain: bool,
+    turn: AtomicUsize,
+    /// Each request earns one, and a rationed hedge costs `REQUESTS_PER_HEDGE`.
+    credit: AtomicUsize,
+}
+
+impl Failover {
+    pub fn new(links: Vec<Arc<Link>>, explain: bool) -> Self {
+        Self { links, explain, turn: AtomicUsize::new(0), credit: AtomicUsize::new(0) }
+    }
+
+    /// Warms every link and starts its heartbeat. Fails only if no gateway can be reached.
+    pub async fn connect(&self) -> Result<()> {
+        let admissions = self.links.iter().map(|link| async {
+            let reached = link.admit().await;
+            tokio::spawn(link.clone().watch());
+            reached
+        });
+        join_all(admissions).await.into_iter().reduce(Result::or).unwrap_or(Ok(()))
+    }
+
+    pub async fn score(self: Arc<Self>, customer: CustomerId, due: Instant) -> Outcome {
+        let (sent, give_up) = (Instant::now(), due + PATIENCE);
+        let body = application(customer, self.explain);
+        let attempt = |gateway: usize| {
+            let (link, body) = (self.links[gateway].clone(), body.clone());
+            async move { (gateway, link.score(body).await) }
+        };
+        self.earn_credit();
+
+        let (mut tried, mut waiting) = (Vec::new(), FuturesUnordered::new());
+        let (mut retries, mut hedges) = (0, 0);
+        let mut best = None;
+        let mut next = self.choose(&tried, sent);
+        let mut review = sent;
+        loop {
+            if let Some(gateway) = next.take() {
+                tried.push(gateway);
+                waiting.push(attempt(gateway));
+                review = Instant::now() + HEDGE_AFTER;
+            }
+            tokio::select! {
+                biased;
+                ended = waiting.next() => {
+                    let Some((gateway, reply)) = ended else { break };
+                    let failed = reply.as_ref().map_or(true, |(status, _)| status.is_server_error());
+                    // A refusal says more than an error does.
+                    if reply.is_ok() || !matches!(best, Some((_, Ok(_)))) {
+                        best = Some((gateway, reply));
+                    }
+                    if !failed {
+                        break;
+                    }
+                    if waiting.is_empty() {
+                        next = self.choose(&tried, Instant::now());
+                        retries += u32::from(next.is_some());
+                    }
+                }
+                () = sleep_until(review.min(give_up).into()) => {
+                    let now = Instant::now();
+                    if now >= give_up {
+                        break;
+                    }
+                    next = self.hedge(&tried, due, now);
+                    hedges += u32::from(next.is_some());
+                    // Ever more rarely, or a long stall's backlog would take the whole thread.
+                    review = now + (now - sent) / 6;
+                }
+            }
+        }
+
+        let received = Instant::now();
+        if !waiting.is_empty() {
+            // Dropping an HTTP/1.1 request closes its connection, so let the losers finish.
+            tokio::spawn(timeout_at(give_up.into(), waiting.count()));
+        }
+        let (gateway, reply) =
+            best.unwrap_or_else(|| (tried[0], Err(anyhow!("no answer within {PATIENCE:?}"))));
+        // Copied, since the reply is a slice of the connection's buffer and would keep all of it alive.
+        let reply = reply.map(|(status, body)| (status, body.to_vec()));
+        Outcome { customer, due, sent, received, gateway, reply, retries, hedges }
+    }
+
+    /// Takes turns among the well gateways not yet tried, or failing those, among the sick.
+    fn choose(&self, tried: &[usize], now: Instant) -> Option<usize> {
+        if tried.len() == MAX_ATTEMPTS {
+            return None;
+        }
+        let untried = (0..self.links.len()).filter(|gateway| !tried.contains(gateway));
+        let mut candidates: Vec<_> = untried.clone().filter(|&at| self.links[at].is_well(now)).collect();
+        if candidates.is_empty() {
+            candidates.extend(untried);
+        }
+        let turn = self.turn.fetch_add(usize::from(tried.is_empty()), Relaxed);
+        Some(candidates[turn.checked_rem(candidates.len())?])
+    }
+
+    fn hedge(&self, tried: &[usize], due: Instant, now: Instant) -> Option<usize> {
+        let other = self.choose(tried, now).filter(|&other| self.links[other].is_well(now))?;
+        let stranded = tried.iter().all(|&gateway| !self.links[gateway].is_well(now));
+        (stranded || (now < due + DEADLINE && self.spend_credit())).then_some(other)
+    }
+
+    fn earn_credit(&self) {
+        if self.credit.load(Relaxed) < MAX_SAVED_HEDGES * REQUESTS_PER_HEDGE {
+            self.credit.fetch_add(1, Relaxed);
+        }
+    }
+
+    fn spend_credit(&self) -> bool {
+        self.credit.try_update(Relaxed, Relaxed, |credit| credit.checked_sub(REQUESTS_PER_HEDGE)).is_ok()
+    }
+}

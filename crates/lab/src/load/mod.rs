@@ -1,0 +1,120 @@
+//! An open-loop load generator: requests fall due on a schedule that ignores how the gateways are
+//! doing, and each is timed from when it was due.
+//!
+//! The calling thread keeps the schedule and deals each request to a sender. A sender is a thread
+//! with its own connections and its own view of the gateways. One more thread keeps the record.
+
+mod failover;
+mod history;
+mod keys;
+mod link;
+mod report;
+mod sender;
+mod tally;
+mod trace;
+mod traffic;
+
+use std::{
+    path::PathBuf,
+    sync::mpsc::{Receiver, TryRecvError, sync_channel},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+
+use crate::client::{Gateways, endpoint::Endpoint};
+use failover::Outcome;
+pub use history::Line;
+use history::{Clock, History};
+pub use keys::Keys;
+pub use report::{ByStatus, Report, Second};
+use sender::{Connections, Sender};
+use tally::Tally;
+pub use traffic::Traffic;
+use traffic::{Arrival, Schedule};
+
+/// The users' deadline for an answer.
+const DEADLINE: Duration = Duration::from_millis(150);
+/// A request is given up this long after it was due.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// The schedule's shortest sleep. Waking for every request would cost more than sending it.
+const TICK: Duration = Duration::from_micros(200);
+/// Leaves a sender room for bursts and for catching up after a stall.
+const REQUESTS_PER_THREAD_PER_S: f64 = 20_000.0;
+const MAX_UNRECORDED: usize = 1 << 18;
+
+pub struct Load {
+    pub gateways: Gateways,
+    pub traffic: Traffic,
+    /// Where to write a [`Line`] of JSON for each request, in the order that they end.
+    pub history: Option<PathBuf>,
+    pub explain: bool,
+    /// How many threads send. By default, enough for the rate.
+    pub threads: Option<usize>,
+}
+
+impl Load {
+    /// Blocks until every request is answered or given up.
+    pub fn run(self) -> Result<Report> {
+        let endpoints = Endpoint::all(&self.gateways)?;
+        let schedule = self.traffic.schedule()?;
+        let threads = self.threads.unwrap_or_else(|| threads_for(schedule.per_second()));
+        ensure!(threads > 0, "the load needs at least one thread");
+        let connections = Connections::plan(schedule.per_second(), threads * endpoints.len());
+        let tally = Tally::new(schedule.seconds)?;
+        let history = self.history.as_deref().map(History::create).transpose()?;
+
+        thread::scope(|scope| {
+            let (outcomes, unrecorded) = sync_channel(MAX_UNRECORDED);
+            let start = |_| Sender::start(scope, &endpoints, connections, self.explain, outcomes.clone());
+            let senders: Vec<_> = (0..threads).map(start).collect::<Result<_>>()?;
+            drop(outcomes);
+            senders.iter().try_for_each(Sender::wait_until_warm)?;
+
+            let clock = Clock::start();
+            let recorder = scope.spawn(move || record(unrecorded, clock, tally, history));
+            let dealt = deal(schedule, clock.started, senders);
+            let report = recorder.join().map_err(|_| anyhow!("the load's recorder panicked"))??;
+            dealt.map(|()| report)
+        })
+    }
+}
+
+fn threads_for(per_second: f64) -> usize {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    ((per_second / REQUESTS_PER_THREAD_PER_S).ceil() as usize).clamp(1, cores)
+}
+
+fn deal(schedule: Schedule, started: Instant, senders: Vec<Sender>) -> Result<()> {
+    for (Arrival { due_s, customer }, sender) in schedule.arrivals.zip(senders.iter().cycle()) {
+        let due = started + Duration::from_secs_f64(due_s);
+        if let Some(early) = due.checked_duration_since(Instant::now()) {
+            thread::sleep(early.max(TICK));
+        }
+        sender.send(customer, due).context("a thread of the load stopped early")?;
+    }
+    Ok(())
+}
+
+fn record(
+    outcomes: Receiver<Outcome>,
+    clock: Clock,
+    mut tally: Tally,
+    mut history: Option<History>,
+) -> Result<Report> {
+    loop {
+        match outcomes.try_recv() {
+            Ok(outcome) => {
+                let (line, status) = Line::new(outcome, clock);
+                tally.add(&line, status);
+                history.iter_mut().try_for_each(|history| history.append(&line))?;
+            }
+            // Polling spares the senders a system call to wake this thread for each answer.
+            Err(TryRecvError::Empty) => thread::sleep(Duration::from_millis(10)),
+            Err(TryRecvError::Disconnected) => break,
+        }
+    }
+    history.map(History::finish).transpose()?;
+    tally.report(clock.started_unix)
+}

@@ -1,0 +1,110 @@
+//! A thread that sends its share of the requests.
+
+use std::{
+    panic::resume_unwind,
+    sync::{Arc, mpsc as blocking},
+    thread::Scope,
+    time::Instant,
+};
+
+use anyhow::{Context, Result};
+use charter::CustomerId;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{sync::mpsc, task::JoinSet};
+
+use super::{
+    DEADLINE,
+    failover::{Failover, Outcome},
+    link::Link,
+};
+use crate::client::endpoint::Endpoint;
+
+/// Beyond this, requests wait unsent. They are still timed from when they were due.
+const MAX_IN_FLIGHT: usize = 1 << 16;
+const MAX_QUEUED: usize = 1 << 14;
+/// One address has some 28,000 ports from which to reach another.
+const MAX_CONNECTIONS: u64 = 24_000;
+
+/// How many connections one sender keeps to one gateway.
+#[derive(Clone, Copy)]
+pub struct Connections {
+    pub warm: usize,
+    pub max: usize,
+}
+
+impl Connections {
+    /// HTTP/1.1 needs a connection for each request in flight. Enough are opened beforehand for every
+    /// answer to take until the deadline, and up to four times as many when they take longer.
+    pub fn plan(per_second: f64, links: usize) -> Self {
+        let warm = (per_second * DEADLINE.as_secs_f64() / links as f64).ceil() as usize + 4;
+        let affordable = (raise_file_limit() / 8 * 7).min(MAX_CONNECTIONS) as usize / links;
+        let max = (4 * warm).max(256).min(affordable).max(1);
+        Self { warm: warm.min(max), max }
+    }
+}
+
+/// Returns how many files this process may now have open.
+fn raise_file_limit() -> u64 {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    raised.map_or(current, |()| maximum).unwrap_or(u64::MAX)
+}
+
+/// The thread finishes what it was given, and ends, once this is dropped.
+pub struct Sender {
+    requests: mpsc::Sender<(CustomerId, Instant)>,
+    warm: blocking::Receiver<Result<()>>,
+}
+
+impl Sender {
+    pub fn start<'scope>(
+        scope: &'scope Scope<'scope, '_>,
+        endpoints: &[Endpoint],
+        connections: Connections,
+        explain: bool,
+        outcomes: blocking::SyncSender<Outcome>,
+    ) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let links = endpoints.iter().map(|endpoint| Arc::new(Link::new(endpoint, connections))).collect();
+        let failover = Arc::new(Failover::new(links, explain));
+        let (requests, queue) = mpsc::channel(MAX_QUEUED);
+        let (report_warm, warm) = blocking::channel();
+        scope.spawn(move || {
+            if report_warm.send(runtime.block_on(failover.connect())).is_ok() {
+                runtime.block_on(send_all(failover, queue, outcomes));
+            }
+        });
+        Ok(Self { requests, warm })
+    }
+
+    pub fn wait_until_warm(&self) -> Result<()> {
+        self.warm.recv()?.context("no gateway can be reached: is the cluster up?")
+    }
+
+    pub fn send(&self, customer: CustomerId, due: Instant) -> Result<()> {
+        // Not tokio's `blocking_send`, which panics if the caller happens to be inside a runtime.
+        Ok(futures::executor::block_on(self.requests.send((customer, due)))?)
+    }
+}
+
+async fn send_all(
+    failover: Arc<Failover>,
+    mut queue: mpsc::Receiver<(CustomerId, Instant)>,
+    outcomes: blocking::SyncSender<Outcome>,
+) {
+    let mut in_flight = JoinSet::new();
+    loop {
+        tokio::select! {
+            Some((customer, due)) = queue.recv(), if in_flight.len() < MAX_IN_FLIGHT => {
+                in_flight.spawn(failover.clone().score(customer, due));
+            }
+            Some(ended) = in_flight.join_next() => {
+                let outcome = ended.unwrap_or_else(|error| resume_unwind(error.into_panic()));
+                if outcomes.send(outcome).is_err() {
+                    return;
+                }
+            }
+            else => return,
+        }
+    }
+}
