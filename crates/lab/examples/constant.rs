@@ -1,8 +1,9 @@
 //! The gateway's HTTP stack with no work to do: the yardstick for requests per gateway core.
 //!
+//!     ulimit -n hard
 //!     cargo run --release -p lab --example constant -- 127.0.0.1:8080
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use axum::{
     Router,
@@ -12,7 +13,10 @@ use axum::{
     serve::ListenerExt,
 };
 use clap::Parser;
+use tokio::net::TcpSocket;
 
+/// The default of 128 overflows when a client opens its connections, and each one lost waits a second.
+const BACKLOG: u32 = 4096;
 const ANSWER: &str = concat!(
     r#"{"customer_id":"42","version":3,"status":"certified","prediction":"approve","action":"approve","#,
     r#""risk":0.08100000023841858,"risk_bounds":[0.052000001072883606,0.10899999737739563],"#,
@@ -23,13 +27,25 @@ const ANSWER: &str = concat!(
 #[derive(Parser)]
 struct Arguments {
     listen: SocketAddr,
+    /// Hold each answer this long, as a gateway does while it waits for the members
+    #[arg(long)]
+    delay_ms: Option<u64>,
 }
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let listener = tokio::net::TcpListener::bind(Arguments::parse().listen).await?;
+    let Arguments { listen, delay_ms } = Arguments::parse();
+    let socket = if listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(listen)?;
+    let listener = socket.listen(BACKLOG)?;
     println!("http://{}", listener.local_addr()?);
-    let score = async |_application: Bytes| ([(header::CONTENT_TYPE, "application/json")], ANSWER);
+    let score = move |_application: Bytes| async move {
+        if let Some(delay_ms) = delay_ms {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        }
+        ([(header::CONTENT_TYPE, "application/json")], ANSWER)
+    };
     let routes = Router::new().route("/v1/score", post(score)).route("/readyz", get(async || ()));
     Ok(axum::serve(listener.tap_io(|stream| drop(stream.set_nodelay(true))), routes).await?)
 }

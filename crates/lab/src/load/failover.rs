@@ -26,6 +26,7 @@ const HEDGE_AFTER: Duration = Duration::from_millis(60);
 const REQUESTS_PER_HEDGE: usize = 10;
 const MAX_SAVED_HEDGES: usize = 1_000;
 const MAX_ATTEMPTS: usize = 4;
+const WARM_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Outcome {
     pub customer: CustomerId,
@@ -55,7 +56,7 @@ impl Failover {
     /// Warms every link and starts its heartbeat. Fails only if no gateway can be reached.
     pub async fn connect(&self) -> Result<()> {
         let admissions = self.links.iter().map(|link| async {
-            let reached = link.admit().await;
+            let reached = link.admit(WARM_TIMEOUT).await;
             tokio::spawn(link.clone().watch());
             reached
         });

@@ -27,7 +27,7 @@ const SILENCE: Duration = Duration::from_millis(50);
 /// A gateway that has failed is left alone for this long before it is asked whether it is ready.
 const REST: Duration = Duration::from_millis(400);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
-const WARM_TIMEOUT: Duration = Duration::from_secs(1);
+const REWARM_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Link {
     scoring: Pool,
@@ -59,10 +59,10 @@ impl Link {
     }
 
     /// Takes the gateway into use if it is ready. Fails if it cannot even be reached.
-    pub async fn admit(&self) -> Result<()> {
+    pub async fn admit(&self, warm_timeout: Duration) -> Result<()> {
         if self.is_ready().await? {
             // Connections that are not open by then are opened by the requests that need them.
-            let _ = timeout(WARM_TIMEOUT, self.scoring.warm(self.warm_connections)).await;
+            let _ = timeout(warm_timeout, self.scoring.warm(self.warm_connections)).await;
             *self.heard() = Some(Instant::now());
         }
         Ok(())
@@ -75,7 +75,7 @@ impl Link {
                 sleep(HEARTBEAT).await;
             }
             sleep(REST).await;
-            let _still_down = self.admit().await;
+            let _still_down = self.admit(REWARM_TIMEOUT).await;
         }
     }
 
