@@ -1,0 +1,66 @@
+//! Times each stage from a synthetic world to decoded rows, for the bank's file.
+//!
+//!     cargo run --release -p data --example throughput -- FOLDER [CUSTOMERS FEATURES MEMBERS]
+//!
+//! With a size it first writes a world of that size into the folder. `RAYON_NUM_THREADS` sets the threads.
+
+use std::{env, error::Error, fs, hint::black_box, path::Path, sync::atomic::AtomicBool, time::Instant};
+
+use charter::Row;
+use data::{
+    Preprocessing, Source, Table, ingest,
+    synth::{Settings, World},
+};
+
+/// The shards kept for decoding: enough to overflow the caches, too few to hide ingest's own memory.
+const KEPT_SHARDS: usize = 16;
+const SAMPLES: usize = 2_000_000;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<String> = env::args().skip(1).collect();
+    let folder = Path::new(arguments.first().ok_or("give a folder")?);
+    if let [_, customers, features, members] = &arguments[..] {
+        let (customers, features, members) = (customers.parse()?, features.parse()?, members.parse()?);
+        let world = World::new(Settings { customers, features, members, ..Settings::default() })?;
+        timed("synth", customers as usize, || world.write(folder, |_| {}))?;
+    }
+
+    let source = Source::find(folder, "bank")?;
+    let rows = source.labels()?.0.len();
+    let (roster, _) = timed("labels", rows, || source.labels())?;
+    let preprocessing = timed("fit", rows, || Preprocessing::fit(&source, &roster, true))?;
+    println!("{} columns, {} inputs", preprocessing.columns().len(), preprocessing.inputs());
+    let mut shards = Vec::new();
+    timed("ingest", rows, || {
+        ingest(&source, &roster, &preprocessing, folder, &AtomicBool::new(false), |shard| {
+            shards.push(shard);
+            shards.truncate(KEPT_SHARDS);
+            Ok(())
+        })
+    })?;
+
+    let scattered = |rows: usize| (0..SAMPLES).map(move |index| Row((index * 2_654_435_761 % rows) as u32));
+    let customers: Vec<_> = scattered(rows).map(|row| roster.customer(row)).collect();
+    timed("look up", SAMPLES, || black_box(customers.iter().filter_map(|&id| roster.row(id)).count()));
+
+    let table = Table::new(preprocessing, shards)?;
+    let picks: Vec<Row> = scattered(table.rows()).collect();
+    let mut inputs = vec![0.0; 128 * table.inputs()];
+    timed("decode", SAMPLES, || {
+        picks.chunks_exact(128).for_each(|rows| table.decode(rows, black_box(&mut inputs)))
+    });
+    Ok(())
+}
+
+fn timed<T>(stage: &str, rows: usize, work: impl FnOnce() -> T) -> T {
+    // Linux resets the peak when told to. Elsewhere no peak is printed.
+    drop(fs::write("/proc/self/clear_refs", "5"));
+    let start = Instant::now();
+    let outcome = work();
+    let seconds = start.elapsed().as_secs_f64();
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("?").trim();
+    let (rate, each_ns) = (rows as f64 / seconds, seconds * 1e9 / rows as f64);
+    println!("{stage:8} {seconds:7.2} s {rate:11.0} rows/s {each_ns:8.0} ns a row   peak {peak}");
+    outcome
+}

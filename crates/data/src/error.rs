@@ -1,0 +1,80 @@
+//! Errors cross the network to the operator, so they may hold names, row numbers and customer IDs, but
+//! never a cell. That is why no parser's message is passed on: parsers quote what they choke on.
+
+use std::{io, path::PathBuf};
+
+use charter::CustomerId;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DataError {
+    #[error("{}: {problem}", path.display())]
+    File { path: PathBuf, problem: Problem },
+    #[error("the stored {what} is damaged: {reason}; train again to rebuild it")]
+    Damaged { what: &'static str, reason: String },
+    #[error("cannot make that world: {0}")]
+    Settings(String),
+    #[error("cannot write to {}: {cause}; check the disk's free space and permissions", path.display())]
+    Disk { path: PathBuf, cause: io::Error },
+    #[error("cannot keep a shard: {0}")]
+    Emit(io::Error),
+    #[error("the ingest was cancelled")]
+    Cancelled,
+}
+
+impl DataError {
+    /// Whether the same input would fail again. If not, a retry is worth it.
+    pub fn is_bad_input(&self) -> bool {
+        matches!(self, Self::File { .. } | Self::Damaged { .. } | Self::Settings(_))
+    }
+
+    pub(crate) fn disk(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
+        |cause| Self::Disk { path: path.into(), cause }
+    }
+}
+
+/// What is wrong with a member's file. Rows count from 1, after any header.
+#[derive(Debug, thiserror::Error)]
+pub enum Problem {
+    #[error("cannot be read: {0}; check the path and its permissions")]
+    Unreadable(#[from] io::Error),
+    #[error("holds neither {0}.parquet nor {0}.csv; add one")]
+    NoFile(String),
+    #[error("holds both {0}.parquet and {0}.csv; remove one")]
+    TwoFiles(String),
+    #[error("changed while it was being read; finish writing it, then run the command again")]
+    Changed,
+    #[error("has no rows; export it again")]
+    Empty,
+    #[error("is not Parquet, or is corrupt or cut short; export it again")]
+    Corrupt,
+    #[error("column `{column}` is corrupt at or after row {row}; export the file again")]
+    CorruptColumn { column: String, row: u64 },
+    #[error("row {row} has {found} cells but the header has {expected}; quote any cell that holds a comma")]
+    Ragged { row: u64, found: usize, expected: usize },
+    #[error("row {row} never ends; close its quotes")]
+    Endless { row: u64 },
+    #[error("has more than {limit} {what}; remove some")]
+    TooMany { what: &'static str, limit: usize },
+    #[error("has no `customer_id` column; add one (a CSV file needs a header, commas and UTF-8)")]
+    NoIds,
+    #[error("has no `default` column; the label holder's file needs one, holding 0, 1 or null")]
+    NoLabels,
+    #[error("has more than one column named `{0}`; rename or remove the duplicate")]
+    DuplicateColumn(String),
+    #[error("column `{column}` has the unsupported type {found}; export it as {wanted}")]
+    Unsupported { column: String, found: String, wanted: &'static str },
+    #[error("column `customer_id`, row {row}: null, or not a whole number from 0 to 2^64 - 1; correct it")]
+    BadId { row: u64 },
+    #[error("column `customer_id`, row {row}: duplicate ID {customer}; keep one row for each customer")]
+    DuplicateId { row: u64, customer: CustomerId },
+    #[error("column `default`, row {row}: the label is not 0 or 1; correct it, or make it null")]
+    BadLabel { row: u64 },
+    #[error("column `customer_id` holds none of the roster's customers; use the label holder's IDs")]
+    Strangers,
+    #[error("column `{0}` is gone, but the model was trained on it; restore it, or train afresh")]
+    ColumnGone(String),
+    #[error(
+        "column `{column}`, row {row}: the model was trained on {trained_on} here; restore them, or train afresh"
+    )]
+    KindChanged { column: String, row: u64, trained_on: &'static str },
+}

@@ -1,0 +1,24 @@
+//! Parquet and CSV to binned tables, and synthetic worlds.
+//!
+//! A member finds its [`Source`], fits a [`Preprocessing`] on it, and [`ingest`]s it into shards that
+//! follow the [`Roster`]. A [`Table`] over those shards decodes rows into the towers' inputs.
+//!
+//! Everything here blocks, and runs on rayon's ambient pool. The bytes that come out depend on the data
+//! alone: not on threads, the processor, or the order of the file's rows and columns.
+
+mod error;
+mod ingest;
+mod preprocessing;
+mod roster;
+mod source;
+mod spill;
+pub mod synth;
+mod table;
+mod tensor;
+
+pub use error::{DataError, Problem};
+pub use ingest::ingest;
+pub use preprocessing::Preprocessing;
+pub use roster::Roster;
+pub use source::{Source, members_in};
+pub use table::{SHARD_ROWS, Table};

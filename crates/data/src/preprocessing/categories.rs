@@ -1,0 +1,49 @@
+//! The frequent categories have a byte and an input each. The rest, and the unseen, share "other".
+
+use std::{cmp::Reverse, ops::Range};
+
+use serde::{Deserialize, Serialize};
+
+use super::{MISSING, is_common};
+use crate::source::Category;
+
+const MAX_FREQUENT: usize = 24;
+const OTHER: u8 = 1;
+const FIRST_FREQUENT: u8 = 2;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CategoryBins {
+    frequent: Vec<Category>,
+    /// If it is not, an input for it would never be trained, and "other" decodes to all zeros instead.
+    other_is_common: bool,
+}
+
+impl CategoryBins {
+    pub fn fit(mut sample: Vec<Category>, sampled_rows: usize) -> Self {
+        sample.sort_unstable();
+        let mut groups: Vec<&[Category]> = sample.chunk_by(|a, b| a == b).collect();
+        groups.retain(|group| group.len() > 1 && is_common(group.len(), sampled_rows));
+        groups.sort_by_key(|group| Reverse(group.len()));
+        groups.truncate(MAX_FREQUENT);
+        let others = sample.len() - groups.iter().map(|group| group.len()).sum::<usize>();
+        Self {
+            frequent: groups.iter().map(|group| group[0]).collect(),
+            other_is_common: is_common(others, sampled_rows),
+        }
+    }
+
+    /// The bytes that have an input each. There are none if the column cannot tell customers apart.
+    pub fn one_hot_bytes(&self) -> Range<u8> {
+        let first = if self.other_is_common { OTHER } else { FIRST_FREQUENT };
+        let bytes = first..FIRST_FREQUENT + self.frequent.len().min(MAX_FREQUENT) as u8;
+        if bytes.len() > 1 { bytes } else { 0..0 }
+    }
+
+    pub fn bin(&self, categories: &[Option<Category>]) -> Vec<u8> {
+        let byte = |category: Category| {
+            let mut bytes = (FIRST_FREQUENT..u8::MAX).zip(&self.frequent);
+            bytes.find(|(_, frequent)| **frequent == category).map_or(OTHER, |(byte, _)| byte)
+        };
+        categories.iter().map(|category| category.map_or(MISSING, byte)).collect()
+    }
+}

@@ -1,0 +1,71 @@
+//! From a row's bytes to its inputs: the scores, then the one-hot groups, then the missing marks.
+
+use std::ops::Range;
+
+use super::{Bins, MISSING, Preprocessing, numbers::SCORE_STEP};
+
+pub(crate) struct Layout {
+    /// This many leading bytes are scores.
+    scores: usize,
+    one_hots: Vec<(usize, Range<u8>)>,
+    one_hot_inputs: usize,
+    marked_missing: Vec<usize>,
+    marks_absent: bool,
+}
+
+impl Layout {
+    pub fn of(preprocessing: &Preprocessing) -> Self {
+        let columns = || preprocessing.columns.iter().enumerate();
+        let one_hots: Vec<_> = columns()
+            .filter_map(|(index, column)| match &column.bins {
+                Bins::Categories(bins) => Some((index, bins.one_hot_bytes())),
+                _ => None,
+            })
+            .filter(|(_, bytes)| !bytes.is_empty())
+            .collect();
+        Self {
+            scores: columns().take_while(|(_, column)| column.is_scored()).count(),
+            one_hot_inputs: one_hots.iter().map(|(_, bytes)| bytes.len()).sum(),
+            one_hots,
+            marked_missing: columns()
+                .filter(|(_, column)| column.marks_missing)
+                .map(|(index, _)| index)
+                .collect(),
+            marks_absent: preprocessing.marks_absent,
+        }
+    }
+
+    pub fn inputs(&self) -> usize {
+        self.scores + self.one_hot_inputs + self.marked_missing.len() + usize::from(self.marks_absent)
+    }
+
+    pub fn decode(&self, row: &[u8], inputs: &mut [f32]) {
+        let (scores, rest) = inputs.split_at_mut(self.scores);
+        let (one_hots, rest) = rest.split_at_mut(self.one_hot_inputs);
+        let (missing, absent) = rest.split_at_mut(self.marked_missing.len());
+
+        for (score, &byte) in scores.iter_mut().zip(row) {
+            *score = f32::from(byte as i8) * SCORE_STEP;
+        }
+        one_hots.fill(0.0);
+        let mut group = 0;
+        for (column, bytes) in &self.one_hots {
+            // A byte with no input of its own writes a zero over a zero, which is cheaper than a branch.
+            let (hot, width) =
+                (usize::from(row[*column].wrapping_sub(bytes.start)), usize::from(bytes.end - bytes.start));
+            one_hots[group + hot.min(width - 1)] = flag(hot < width);
+            group += width;
+        }
+        for (mark, &column) in missing.iter_mut().zip(&self.marked_missing) {
+            *mark = flag(row[column] == MISSING);
+        }
+        if let [mark] = absent {
+            *mark = flag(row.iter().all(|&byte| byte == MISSING));
+        }
+    }
+}
+
+/// 1 or 0, by way of an integer: x86 compiles a choice between two floats to a branch.
+fn flag(set: bool) -> f32 {
+    f32::from_bits(u32::from(set) * 1f32.to_bits())
+}

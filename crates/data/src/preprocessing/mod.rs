@@ -1,0 +1,136 @@
+//! How each of a member's columns becomes one byte, and which inputs those bytes become.
+
+mod categories;
+mod layout;
+mod numbers;
+mod sample;
+
+use std::cmp::Reverse;
+
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::layout::Layout;
+use self::{
+    categories::CategoryBins,
+    numbers::NumberBins,
+    sample::{ColumnSample, Sample},
+};
+use crate::{
+    DataError, Problem, Roster, Source,
+    source::{Batch, Cells, Misfit},
+};
+
+/// The byte of a null in any column, and so of every column of a customer that the member lacks.
+pub(crate) const MISSING: u8 = 0;
+/// What fewer rows than this have in common is not worth an input.
+const COMMON_SHARE: f64 = 0.005;
+
+/// What a member learned about its own columns. It holds quantiles of raw values, so it never leaves the
+/// member's store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Preprocessing {
+    /// In the order of a row's bytes: the numbers that vary, by name, then the rest, by name.
+    columns: Vec<Column>,
+    /// Whether one input says that the whole row is missing.
+    marks_absent: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Column {
+    name: String,
+    bins: Bins,
+    /// Whether one input says that this column is missing.
+    marks_missing: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Bins {
+    Numbers(NumberBins),
+    Categories(CategoryBins),
+    /// Only nulls were seen, so the model learned nothing here, and whatever comes later counts as null.
+    Nothing,
+}
+
+impl Preprocessing {
+    /// Fits on a bounded sample of the roster's customers. The label holder's labels are never read.
+    pub fn fit(source: &Source, roster: &Roster, is_label_holder: bool) -> Result<Self, DataError> {
+        let names = source.features(is_label_holder);
+        let sample = Sample::draw(source, roster, &names)?;
+        let marked = worth_marking_missing(&sample);
+        let mut columns: Vec<Column> = (sample.columns.into_par_iter().zip(names).enumerate())
+            .map(|(index, (values, name))| Column {
+                name: name.into(),
+                bins: Bins::fit(values, sample.rows),
+                marks_missing: marked.contains(&index),
+            })
+            .collect();
+        columns.sort_by_key(|column| !column.is_scored());
+        Ok(Self { marks_absent: !columns.is_empty() && sample.absent >= COMMON_SHARE, columns })
+    }
+
+    /// The width of a decoded row. It is 0 if no column varies.
+    pub fn inputs(&self) -> usize {
+        Layout::of(self).inputs()
+    }
+
+    /// The names of the columns, one for each byte of a shard's row.
+    pub fn columns(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.columns.iter().map(|column| column.name.as_str())
+    }
+
+    /// The bytes of each column of a batch that was read by [`Self::columns`].
+    pub(crate) fn bin(&self, batch: &Batch) -> Result<Vec<Vec<u8>>, Problem> {
+        let bin = |(column, cells): (&Column, &Cells)| {
+            column.bins.bin(cells, batch.customers.len()).map_err(|Misfit(position)| Problem::KindChanged {
+                column: column.name.clone(),
+                row: batch.row_number(position),
+                trained_on: if matches!(column.bins, Bins::Numbers(_)) { "numbers" } else { "strings" },
+            })
+        };
+        // Collected twice, so that the error is the first column's whichever thread finishes first.
+        self.columns.par_iter().zip(&batch.columns).map(bin).collect::<Vec<_>>().into_iter().collect()
+    }
+}
+
+impl Column {
+    fn is_scored(&self) -> bool {
+        matches!(&self.bins, Bins::Numbers(bins) if bins.varies())
+    }
+}
+
+impl Bins {
+    fn fit(sample: ColumnSample, sampled_rows: usize) -> Self {
+        match sample.numbers {
+            _ if sample.presence().rows == 0 => Self::Nothing,
+            Some(numbers) => Self::Numbers(NumberBins::fit(numbers)),
+            None => Self::Categories(CategoryBins::fit(sample.categories, sampled_rows)),
+        }
+    }
+
+    fn bin(&self, cells: &Cells, rows: usize) -> Result<Vec<u8>, Misfit> {
+        Ok(match self {
+            Self::Numbers(bins) => bins.bin(&cells.numbers()?),
+            Self::Categories(bins) => bins.bin(&cells.categories(0..rows)?),
+            Self::Nothing => vec![MISSING; rows],
+        })
+    }
+}
+
+fn is_common(rows: usize, sampled_rows: usize) -> bool {
+    rows as f64 >= COMMON_SHARE * sampled_rows as f64
+}
+
+/// The columns whose nulls get an input. Columns that are null together share one, and since every input
+/// costs arithmetic in every tower, a wide table keeps only the most evenly split.
+fn worth_marking_missing(sample: &Sample) -> Vec<usize> {
+    let rarer_side = |present: usize| present.min(sample.rows - present);
+    let mut columns: Vec<_> = sample.columns.iter().map(ColumnSample::presence).enumerate().collect();
+    columns.retain(|(_, presence)| is_common(rarer_side(presence.rows), sample.rows));
+    columns.sort_by_key(|&(_, presence)| (Reverse(rarer_side(presence.rows)), presence));
+    columns.dedup_by_key(|(_, presence)| *presence);
+    columns.into_iter().map(|(index, _)| index).take((sample.columns.len() / 8).max(32)).collect()
+}

@@ -1,0 +1,94 @@
+//! Numbers are binned by rank. A bin's byte *is* its normal score, in fixed point, so decoding needs no
+//! look-up table and vectorises.
+
+use serde::{Deserialize, Serialize};
+
+use super::MISSING;
+
+/// A byte is a signed count of these. So scores reach almost ±4, and missing decodes to the mean.
+pub(crate) const SCORE_STEP: f32 = 1.0 / 32.0;
+const MAX_STEPS: f64 = i8::MAX as f64;
+
+/// Each bin's highest number and its score in steps, both rising.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct NumberBins(Vec<(f64, i8)>);
+
+impl NumberBins {
+    /// The sample must hold no NaN.
+    pub fn fit(mut sample: Vec<f64>) -> Self {
+        // JSON has no infinities, and adding zero turns -0 into 0.
+        sample.iter_mut().for_each(|number| *number = number.clamp(f64::MIN, f64::MAX) + 0.0);
+        sample.sort_unstable_by(f64::total_cmp);
+        let ties: Vec<&[f64]> = sample.chunk_by(|a, b| a == b).collect();
+        let mut bins: Vec<(f64, i8)> = Vec::new();
+        for (index, steps) in scores_in_steps(&ties, sample.len() as f64).enumerate() {
+            let highest = ties.get(index + 1).map_or(f64::MAX, |next| between(ties[index][0], next[0]));
+            match bins.last_mut() {
+                Some(last) if last.1 == steps => last.0 = highest,
+                _ => bins.push((highest, steps)),
+            }
+        }
+        Self(bins)
+    }
+
+    pub fn varies(&self) -> bool {
+        self.0.len() > 1
+    }
+
+    pub fn bin(&self, numbers: &[f64]) -> Vec<u8> {
+        const LANES: usize = 8;
+        let (mut highest, mut bytes) = ([f64::INFINITY; 256], [MISSING; 256]);
+        for (index, &(edge, steps)) in self.0.iter().take(256).enumerate() {
+            highest[index] = if index + 1 < self.0.len() { edge } else { f64::INFINITY };
+            bytes[index] = steps as u8;
+        }
+        let first_stride = (self.0.len().min(256).next_power_of_two() / 2) as u8;
+        let mut binned = Vec::with_capacity(numbers.len());
+        // Bisection without branches, on several numbers at once so that their loads overlap.
+        for chunk in numbers.chunks(LANES) {
+            let lanes: [f64; LANES] = std::array::from_fn(|lane| chunk.get(lane).copied().unwrap_or(0.0));
+            let (mut bins, mut stride) = ([0u8; LANES], first_stride);
+            while stride > 0 {
+                for (bin, number) in bins.iter_mut().zip(lanes) {
+                    let above = highest[usize::from(*bin | (stride - 1))] < number;
+                    *bin = std::hint::select_unpredictable(above, *bin | stride, *bin);
+                }
+                stride /= 2;
+            }
+            let byte =
+                |(number, bin): (&f64, u8)| if number.is_nan() { MISSING } else { bytes[usize::from(bin)] };
+            binned.extend(chunk.iter().zip(bins).map(byte));
+        }
+        binned
+    }
+}
+
+/// The normal score of each run of equal numbers at its mid-rank, standardised and never zero.
+fn scores_in_steps(ties: &[&[f64]], total: f64) -> impl Iterator<Item = i8> {
+    let mut below = 0.0;
+    let scored = ties.iter().map(|tie| {
+        let share = tie.len() as f64 / total;
+        below += share;
+        (share, normal_score(below - share / 2.0))
+    });
+    let scores: Vec<(f64, f64)> = scored.collect();
+    let mean: f64 = scores.iter().map(|(share, score)| share * score).sum();
+    let variance: f64 = scores.iter().map(|(share, score)| share * (score - mean) * (score - mean)).sum();
+    let furthest = scores.iter().map(|(_, score)| (score - mean).abs()).fold(0.0, f64::max);
+    // Beside a spike, unit variance would push the whole tail out of range and into one bin.
+    let step = (variance.sqrt() * f64::from(SCORE_STEP)).max(furthest / MAX_STEPS).max(f64::MIN_POSITIVE);
+    scores.into_iter().map(move |(_, score)| {
+        let steps = (score - mean) / step;
+        steps.abs().round().clamp(1.0, MAX_STEPS).copysign(steps) as i8
+    })
+}
+
+/// Tukey's lambda approximation of the normal quantile function.
+fn normal_score(rank: f64) -> f64 {
+    4.91 * (libm::pow(rank, 0.14) - libm::pow(1.0 - rank, 0.14))
+}
+
+/// An edge half-way between two numbers survives their being rounded by another export.
+fn between(low: f64, high: f64) -> f64 {
+    Some(low.midpoint(high)).filter(|&middle| middle < high).unwrap_or(low)
+}

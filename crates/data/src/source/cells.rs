@@ -1,0 +1,174 @@
+//! What a column's cells mean: IDs, labels, numbers or categories.
+
+use std::sync::LazyLock;
+
+use arrow_array::{
+    Array, ArrayRef, BinaryArray,
+    cast::AsArray,
+    timezone::Tz,
+    types::{Float64Type, UInt64Type},
+};
+use arrow_cast::{cast, parse::string_to_datetime};
+use arrow_schema::{DataType, TimeUnit};
+use charter::CustomerId;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::ID_COLUMN;
+use crate::Problem;
+
+/// How CSV writers spell null.
+const NULLS: [&[u8]; 9] = [b"", b"NA", b"N/A", b"#N/A", b"NULL", b"null", b"NaN", b"nan", b"\\N"];
+
+/// The hash of a string, so that a category costs eight bytes however long its name is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Category(u64);
+
+/// The position within its batch of the first cell that is not of the kind asked for.
+pub(crate) struct Misfit(pub usize);
+
+/// One column of a batch.
+pub(crate) enum Cells {
+    /// From Parquet, where the column's type says whether it holds numbers.
+    Typed(ArrayRef),
+    /// From CSV, where only the cells can say.
+    Text(BinaryArray),
+}
+
+impl Cells {
+    pub(super) fn supports(kind: &DataType) -> bool {
+        let time = kind.is_temporal() && !matches!(kind, DataType::Interval(_));
+        kind.is_numeric() || time || is_string(kind) || matches!(kind, DataType::Boolean | DataType::Null)
+    }
+
+    /// Nulls are NaN, booleans are 0 and 1, and times are seconds, whatever unit the file uses.
+    pub fn numbers(&self) -> Result<Vec<f64>, Misfit> {
+        match self {
+            Self::Text(cells) => parse_numbers(cells),
+            Self::Typed(cells) => match strings(cells) {
+                None => cast_numbers(cells).ok_or(Misfit(0)),
+                Some(strings) => match strings.iter().position(|cell| !cell.unwrap_or_default().is_empty()) {
+                    None => Ok(vec![f64::NAN; cells.len()]),
+                    Some(position) => Err(Misfit(position)),
+                },
+            },
+        }
+    }
+
+    /// The categories at some positions. An empty string counts as null.
+    pub fn categories(&self, at: impl Iterator<Item = usize>) -> Result<Vec<Option<Category>>, Misfit> {
+        let category = |name: &[u8]| Category(xxh3_64(name));
+        match self {
+            Self::Text(cells) => Ok(at.map(|at| unless_null(cells.value(at)).map(category)).collect()),
+            Self::Typed(cells) => match strings(cells) {
+                Some(cells) => {
+                    let name =
+                        |at| cells.is_valid(at).then(|| cells.value(at)).filter(|name| !name.is_empty());
+                    Ok(at.map(|at| name(at).map(category)).collect())
+                }
+                None => match self.numbers()?.iter().position(|number| !number.is_nan()) {
+                    None => Ok(at.map(|_| None).collect()),
+                    Some(position) => Err(Misfit(position)),
+                },
+            },
+        }
+    }
+
+    pub(super) fn labels(&self) -> Result<Vec<Option<bool>>, Misfit> {
+        let numbers = self.text().map_or_else(|| self.numbers(), |text| parse_numbers(&text))?;
+        let label = |(position, number): (usize, f64)| match number {
+            0.0 => Ok(Some(false)),
+            1.0 => Ok(Some(true)),
+            _ if number.is_nan() => Ok(None),
+            _ => Err(Misfit(position)),
+        };
+        numbers.into_iter().enumerate().map(label).collect()
+    }
+
+    pub(super) fn customers(&self, first_row: u64) -> Result<Vec<CustomerId>, Problem> {
+        let parse = |cell: Option<&[u8]>| str::from_utf8(cell?.trim_ascii()).ok()?.parse().ok();
+        let ids: Vec<Option<u64>> = match self {
+            Self::Text(cells) => cells.iter().map(parse).collect(),
+            Self::Typed(cells) => match strings(cells) {
+                Some(cells) => cells.iter().map(parse).collect(),
+                None => cast_ids(cells)?,
+            },
+        };
+        (first_row..).zip(ids).map(|(row, id)| id.map(CustomerId).ok_or(Problem::BadId { row })).collect()
+    }
+
+    fn text(&self) -> Option<BinaryArray> {
+        match self {
+            Self::Text(cells) => Some(cells.clone()),
+            Self::Typed(cells) => strings(cells),
+        }
+    }
+}
+
+fn is_string(kind: &DataType) -> bool {
+    matches!(kind, DataType::Utf8 | DataType::Binary | DataType::FixedSizeBinary(_))
+}
+
+fn strings(cells: &ArrayRef) -> Option<BinaryArray> {
+    let cells = is_string(cells.data_type()).then(|| cast(cells, &DataType::Binary))?.ok()?;
+    cells.as_binary_opt().cloned()
+}
+
+/// A negative or oversized ID becomes `None`. Floats are refused, because they have already lost digits.
+fn cast_ids(cells: &ArrayRef) -> Result<Vec<Option<u64>>, Problem> {
+    let kind = cells.data_type();
+    let whole = kind.is_integer() || matches!(kind, DataType::Decimal128(_, 0));
+    match cast(cells, &DataType::UInt64) {
+        Ok(ids) if whole => Ok(ids.as_primitive::<UInt64Type>().iter().collect()),
+        _ => Err(Problem::Unsupported {
+            column: ID_COLUMN.into(),
+            found: kind.to_string(),
+            wanted: "integers or strings of digits",
+        }),
+    }
+}
+
+fn cast_numbers(cells: &ArrayRef) -> Option<Vec<f64>> {
+    let per_second = |unit: &TimeUnit| match unit {
+        TimeUnit::Second => 1.0,
+        TimeUnit::Millisecond => 1e3,
+        TimeUnit::Microsecond => 1e6,
+        TimeUnit::Nanosecond => 1e9,
+    };
+    let ticks = || cast(&cast(cells, &DataType::Int64)?, &DataType::Float64);
+    let (floats, scale) = match cells.data_type() {
+        DataType::Date32 => (ticks(), 86_400.0),
+        DataType::Timestamp(unit, _) | DataType::Time32(unit) | DataType::Time64(unit) => {
+            (ticks(), 1.0 / per_second(unit))
+        }
+        _ => (cast(cells, &DataType::Float64), 1.0),
+    };
+    let floats = floats.ok()?;
+    let floats = floats.as_primitive_opt::<Float64Type>()?;
+    let mut numbers: Vec<f64> = floats.values().iter().map(|number| number * scale).collect();
+    if let Some(nulls) = floats.nulls() {
+        (!nulls.inner()).set_indices().for_each(|position| numbers[position] = f64::NAN);
+    }
+    Some(numbers)
+}
+
+fn unless_null(cell: &[u8]) -> Option<&[u8]> {
+    Some(cell.trim_ascii()).filter(|cell| !NULLS.contains(cell))
+}
+
+fn parse_numbers(cells: &BinaryArray) -> Result<Vec<f64>, Misfit> {
+    let number = |cell: Option<&[u8]>| cell.and_then(unless_null).map_or(Some(f64::NAN), parse_number);
+    cells.iter().enumerate().map(|(position, cell)| number(cell).ok_or(Misfit(position))).collect()
+}
+
+fn parse_number(cell: &[u8]) -> Option<f64> {
+    static UTC: LazyLock<Option<Tz>> = LazyLock::new(|| "+00:00".parse().ok());
+    match str::from_utf8(cell).ok()? {
+        "true" | "True" | "TRUE" => Some(1.0),
+        "false" | "False" | "FALSE" => Some(0.0),
+        text => text.parse().ok().or_else(|| {
+            let time = string_to_datetime(UTC.as_ref()?, text).ok()?;
+            Some(time.timestamp_micros() as f64 / 1e6)
+        }),
+    }
+}

@@ -1,0 +1,197 @@
+//! A member's file, read as batches of rows whatever its format.
+
+mod cells;
+mod csv;
+mod parquet;
+mod snapshot;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use charter::{CustomerId, Row};
+use rayon::prelude::*;
+
+pub(crate) use self::cells::{Category, Cells, Misfit};
+use self::{csv::CsvReader, parquet::Footer, snapshot::Snapshot};
+use crate::{DataError, Problem, Roster};
+
+pub(crate) const ID_COLUMN: &str = "customer_id";
+pub(crate) const LABEL_COLUMN: &str = "default";
+/// Where pandas leaves its row numbers, in CSV and in Parquet. They would only teach the export's order.
+const INDEX_COLUMNS: [&str; 2] = ["", "__index_level_0__"];
+const EXTENSIONS: [&str; 2] = ["parquet", "csv"];
+const MAX_COLUMNS: usize = 4_096;
+const BATCH_ROWS: usize = 16_384;
+
+/// The sorted stems of a folder's data files.
+pub fn members_in(folder: &Path) -> Result<Vec<String>, DataError> {
+    let paths: io::Result<Vec<_>> =
+        fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let paths = paths.map_err(|cause| DataError::File { path: folder.into(), problem: cause.into() })?;
+    let member = |path: &PathBuf| {
+        let (stem, extension) = (path.file_stem()?.to_str()?, path.extension()?.to_str()?);
+        (EXTENSIONS.contains(&extension) && !stem.starts_with('.')).then(|| stem.to_owned())
+    };
+    Ok(paths.iter().filter_map(member).collect::<BTreeSet<_>>().into_iter().collect())
+}
+
+/// One member's file, as it was when found. Every read gives that version or an error.
+#[derive(Debug)]
+pub struct Source {
+    path: PathBuf,
+    file: Snapshot,
+    format: Format,
+    columns: BTreeMap<String, usize>,
+}
+
+#[derive(Debug)]
+enum Format {
+    Parquet(Footer),
+    Csv,
+}
+
+trait Reader: Send {
+    /// The chosen columns of the next rows, or `None` after the last.
+    fn read(&mut self, first_row: u64) -> Result<Option<Vec<Cells>>, Problem>;
+}
+
+/// Consecutive rows of the file.
+pub(crate) struct Batch {
+    first_row: u64,
+    pub customers: Vec<CustomerId>,
+    pub columns: Vec<Cells>,
+}
+
+impl Batch {
+    /// The number by which errors name the row at a position.
+    pub fn row_number(&self, position: usize) -> u64 {
+        self.first_row + position as u64
+    }
+
+    pub fn rows_in(&self, roster: &Roster) -> Vec<Option<Row>> {
+        self.customers.par_iter().with_min_len(1_024).map(|&customer| roster.row(customer)).collect()
+    }
+}
+
+impl Source {
+    /// Opens `<member>.parquet` or `<member>.csv`, and no other file.
+    pub fn find(folder: &Path, member: &str) -> Result<Self, DataError> {
+        let [parquet, csv] = EXTENSIONS.map(|extension| folder.join(format!("{member}.{extension}")));
+        let blame = |path: &Path, problem| DataError::File { path: path.into(), problem };
+        let exists = |path: &Path| path.try_exists().map_err(|cause| blame(path, cause.into()));
+        match (exists(&parquet)?, exists(&csv)?) {
+            (true, false) => Self::open(&parquet, true).map_err(|problem| blame(&parquet, problem)),
+            (false, true) => Self::open(&csv, false).map_err(|problem| blame(&csv, problem)),
+            (true, true) => Err(blame(folder, Problem::TwoFiles(member.into()))),
+            (false, false) => Err(blame(folder, Problem::NoFile(member.into()))),
+        }
+    }
+
+    fn open(path: &Path, is_parquet: bool) -> Result<Self, Problem> {
+        let file = Snapshot::open(path)?;
+        let (names, format) = if is_parquet {
+            let footer = Footer::read(&file)?;
+            (footer.names(), Format::Parquet(footer))
+        } else {
+            (CsvReader::open(&file, &[])?.names(), Format::Csv)
+        };
+        // This check comes first: in a CSV file with no header the names are cells, and must not be quoted.
+        if !names.iter().any(|name| name == ID_COLUMN) {
+            return Err(Problem::NoIds);
+        }
+        if names.len() > MAX_COLUMNS {
+            return Err(Problem::TooMany { what: "columns", limit: MAX_COLUMNS });
+        }
+        let mut columns = BTreeMap::new();
+        for (position, name) in names.into_iter().enumerate() {
+            if !INDEX_COLUMNS.contains(&name.as_str()) && columns.insert(name.clone(), position).is_some() {
+                return Err(Problem::DuplicateColumn(name));
+            }
+        }
+        Ok(Self { path: path.into(), file, format, columns })
+    }
+
+    pub fn has_labels(&self) -> Result<bool, DataError> {
+        Ok(self.columns.contains_key(LABEL_COLUMN))
+    }
+
+    /// The label holder's customers as a roster, and their labels in its order.
+    pub fn labels(&self) -> Result<(Roster, Vec<Option<bool>>), DataError> {
+        if !self.has_labels()? {
+            return Err(self.error(Problem::NoLabels));
+        }
+        let mut rows: Vec<(CustomerId, u32, Option<bool>)> = Vec::new();
+        self.scan(&[LABEL_COLUMN], |batch| {
+            let labels = (batch.columns[0].labels())
+                .map_err(|Misfit(at)| self.error(Problem::BadLabel { row: batch.row_number(at) }))?;
+            if rows.len() + labels.len() > Roster::MAX_ROWS {
+                return Err(self.error(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS }));
+            }
+            let row = |(at, label)| (batch.customers[at], batch.row_number(at) as u32, label);
+            rows.extend(labels.into_iter().enumerate().map(row));
+            Ok(())
+        })?;
+        rows.par_sort_unstable();
+        if let Some(&[_, (customer, row, _)]) = rows.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            return Err(self.error(Problem::DuplicateId { row: row.into(), customer }));
+        }
+        let labels = rows.iter().map(|&(_, _, label)| label).collect();
+        Ok((Roster::from_sorted(rows.into_iter().map(|(customer, ..)| customer))?, labels))
+    }
+
+    /// The names of the feature columns, sorted.
+    pub(crate) fn features(&self, is_label_holder: bool) -> Vec<&str> {
+        let reserved = |name: &str| name == ID_COLUMN || (is_label_holder && name == LABEL_COLUMN);
+        self.columns.keys().map(String::as_str).filter(|name| !reserved(name)).collect()
+    }
+
+    /// Visits every row in the file's order, reading each batch while the one before is being visited.
+    /// Nothing seen may be relied on until this returns `Ok`.
+    pub(crate) fn scan(
+        &self,
+        names: &[&str],
+        mut visit: impl FnMut(Batch) -> Result<(), DataError> + Send,
+    ) -> Result<(), DataError> {
+        let mut scan = || {
+            let mut reader = self.reader(names).map_err(|problem| self.error(problem))?;
+            let mut read = |row| next_batch(reader.as_mut(), row).map_err(|problem| self.error(problem));
+            let mut next = Some(read(1)?.ok_or_else(|| self.error(Problem::Empty))?);
+            while let Some(batch) = next {
+                let next_row = batch.row_number(batch.customers.len());
+                let (ahead, visited) = rayon::join(|| read(next_row), || visit(batch));
+                next = visited.and(ahead)?;
+            }
+            Ok(())
+        };
+        let outcome = scan();
+        // A change explains any other error, so it takes precedence.
+        match self.file.has_changed() {
+            Ok(false) => outcome,
+            Ok(true) => Err(self.error(Problem::Changed)),
+            Err(cause) => Err(self.error(cause.into())),
+        }
+    }
+
+    /// A reader of the named columns, and after them the IDs.
+    fn reader(&self, names: &[&str]) -> Result<Box<dyn Reader>, Problem> {
+        let position = |&name: &&str| self.columns.get(name).copied().ok_or(Problem::ColumnGone(name.into()));
+        let columns: Vec<usize> = names.iter().chain(&[ID_COLUMN]).map(position).collect::<Result<_, _>>()?;
+        Ok(match &self.format {
+            Format::Parquet(footer) => Box::new(footer.reader(&self.file, &columns)?),
+            Format::Csv => Box::new(CsvReader::open(&self.file, &columns)?),
+        })
+    }
+
+    pub(crate) fn error(&self, problem: Problem) -> DataError {
+        DataError::File { path: self.path.clone(), problem }
+    }
+}
+
+fn next_batch(reader: &mut dyn Reader, first_row: u64) -> Result<Option<Batch>, Problem> {
+    let Some(mut columns) = reader.read(first_row)? else { return Ok(None) };
+    let customers = columns.pop().ok_or(Problem::NoIds)?.customers(first_row)?;
+    Ok(Some(Batch { first_row, customers, columns }))
+}

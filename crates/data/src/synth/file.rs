@@ -1,0 +1,130 @@
+//! One member's Parquet file, made a row group at a time with the columns shared among threads.
+
+use std::{fs::File, io::BufWriter, ops::Range, sync::Arc};
+
+use arrow_array::{ArrayRef, Int8Array, UInt64Array};
+use arrow_schema::{DataType, Field, Schema};
+use parquet::{
+    arrow::{ArrowWriter, arrow_writer::compute_leaves},
+    basic::Compression,
+    errors::Result,
+    file::properties::{EnabledStatistics, WriterProperties},
+};
+use rayon::prelude::*;
+
+use super::{
+    Purpose, World,
+    columns::{self, Column, Habit},
+    dice::Dice,
+};
+use crate::source::{ID_COLUMN, LABEL_COLUMN};
+
+const GROUP_ROWS: u64 = 131_072;
+/// A prime above any number of customers, so that stepping by a power of it visits each exactly once.
+const STRIDE_PRIME: u128 = (1 << 61) - 1;
+
+pub(super) struct MemberFile<'a> {
+    world: &'a World,
+    member: usize,
+    dice: Dice,
+    habits: Vec<Habit>,
+    columns: Vec<Column>,
+}
+
+impl<'a> MemberFile<'a> {
+    pub fn new(world: &'a World, member: usize) -> Self {
+        let dice = world.dice(Purpose::Columns, member as u64);
+        let (habits, columns) =
+            columns::draw(&world.settings, member, world.settings.columns_of(member), dice);
+        Self { world, member, dice: world.dice(Purpose::Cells, member as u64), habits, columns }
+    }
+
+    /// Calls `advance` with the number of customers that each row group has dealt with.
+    pub fn write(&self, file: File, mut advance: impl FnMut(u64)) -> Result<()> {
+        let schema = Arc::new(Schema::new(self.fields()));
+        let (mut writer, factory) =
+            ArrowWriter::try_new(BufWriter::new(file), schema.clone(), Some(properties(&schema)))?
+                .into_serialized_writer()?;
+        let customers = self.world.settings.customers;
+        for (group, first) in (0..customers).step_by(GROUP_ROWS as usize).enumerate() {
+            let end = customers.min(first + GROUP_ROWS);
+            let indices = self.customers_at(first..end);
+            let dice = self.dice.fork(group as u64);
+            let habits = self.habits_of(&indices);
+            let encoders = factory.create_column_writers(group)?.into_par_iter().enumerate();
+            let chunks = encoders.map(|(position, mut encoder)| {
+                let cells = self.cells(position, &indices, &habits, dice.fork(position as u64));
+                compute_leaves(schema.field(position), &cells)?
+                    .iter()
+                    .try_for_each(|leaf| encoder.write(leaf))?;
+                encoder.close()
+            });
+            let mut row_group = writer.next_row_group()?;
+            for chunk in chunks.collect::<Result<Vec<_>>>()? {
+                chunk.append_to_row_group(&mut row_group)?;
+            }
+            row_group.close()?;
+            advance(end - first);
+        }
+        writer.close().map(drop)
+    }
+
+    fn fields(&self) -> Vec<Field> {
+        let labels = (self.member == 0).then(|| Field::new(LABEL_COLUMN, DataType::Int8, true));
+        let ids = Field::new(ID_COLUMN, DataType::UInt64, false);
+        [ids].into_iter().chain(self.columns.iter().map(Column::field)).chain(labels).collect()
+    }
+
+    /// The cells of the field at `position`.
+    fn cells(&self, position: usize, indices: &[u64], habits: &[Vec<f32>], dice: Dice) -> ArrayRef {
+        let world = self.world;
+        match position.checked_sub(1).map(|column| self.columns.get(column)) {
+            None => {
+                Arc::new(UInt64Array::from_iter_values(indices.iter().map(|&index| world.customer(index).0)))
+            }
+            Some(Some(column)) => column.cells(&habits[column.habit], dice),
+            Some(None) => {
+                let label = |&index: &u64| world.is_labelled(index).then(|| i8::from(world.defaults(index)));
+                Arc::new(Int8Array::from(indices.par_iter().map(label).collect::<Vec<_>>()))
+            }
+        }
+    }
+
+    /// The customers at some places of this member's own order, less those that it lacks.
+    fn customers_at(&self, places: Range<u64>) -> Vec<u64> {
+        let customers = u128::from(self.world.settings.customers);
+        let stride = (0..=self.member).fold(1, |stride, _| stride * STRIDE_PRIME % customers);
+        let start = u128::from(self.world.dice(Purpose::Order, self.member as u64).bits());
+        let index = |place: u64| ((start + u128::from(place) * stride) % customers) as u64;
+        places.map(index).filter(|&index| self.world.holds(self.member, index)).collect()
+    }
+
+    /// For each habit, every customer's.
+    fn habits_of(&self, indices: &[u64]) -> Vec<Vec<f32>> {
+        let customer = |&index: &u64| {
+            (self.world.factors(index), self.world.dice(Purpose::Quirks, index).fork(self.member as u64))
+        };
+        let customers: Vec<_> = indices.par_iter().map(customer).collect();
+        let habit = |(key, habit): (usize, &Habit)| {
+            customers
+                .iter()
+                .map(|(factors, quirks)| habit.of(factors, &mut quirks.fork(key as u64)))
+                .collect()
+        };
+        self.habits.par_iter().enumerate().map(habit).collect()
+    }
+}
+
+fn properties(schema: &Schema) -> WriterProperties {
+    // Statistics and page indexes would be held in memory until the footer, and nothing here reads them.
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::SNAPPY)
+        .set_statistics_enabled(EnabledStatistics::None)
+        .set_offset_index_disabled(true);
+    let distinct = |field: &&Arc<Field>| matches!(field.data_type(), DataType::Float32 | DataType::UInt64);
+    (schema.fields().iter().filter(distinct))
+        .fold(properties, |properties, field| {
+            properties.set_column_dictionary_enabled(field.name().as_str().into(), false)
+        })
+        .build()
+}

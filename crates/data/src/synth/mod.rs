@@ -1,0 +1,188 @@
+//! A made-up consortium whose files look like real ones, at any size.
+//!
+//! Hidden factors decide who defaults (`risk`), and each member records noisy traces of those it can see
+//! (`columns`). A customer is a function of the seed and their index, so nothing is kept for each.
+
+mod catalogue;
+mod columns;
+mod dice;
+mod file;
+mod risk;
+
+use std::{fs, io, path::Path};
+
+use charter::{CustomerId, MAX_MEMBERS, MIN_MEMBERS};
+
+use self::{
+    catalogue::BUSINESSES,
+    dice::Dice,
+    file::MemberFile,
+    risk::{Factors, Risk},
+};
+use crate::{DataError, Roster};
+
+const MAX_FEATURES: usize = 8_000;
+/// How the columns are shared among the members, in the catalogue's order.
+const COLUMN_WEIGHTS: [usize; MAX_MEMBERS] = [12, 9, 11, 8, 10, 9, 8, 10];
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Settings {
+    pub customers: u64,
+    /// Columns of all members together.
+    pub features: usize,
+    pub members: usize,
+    /// Of the additive signal's variance, the share that every member sees. The rest is private to one.
+    pub shared: f64,
+    /// Of all the signal's variance, the share that only two members together can see.
+    pub interactions: f64,
+    /// The share of cells that are null.
+    pub missing: f64,
+    /// The share of columns that are strings.
+    pub categories: f64,
+    /// The share of customers that each member but the bank lacks.
+    pub absent: f64,
+    pub unlabelled: f64,
+    pub default_rate: f64,
+    pub seed: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            customers: 100_000,
+            features: 200,
+            members: 5,
+            shared: 0.5,
+            interactions: 0.05,
+            missing: 0.05,
+            categories: 0.05,
+            absent: 0.02,
+            unlabelled: 0.0,
+            default_rate: 0.08,
+            seed: 0,
+        }
+    }
+}
+
+impl Settings {
+    fn check(&self) -> Result<(), DataError> {
+        let bounds = [
+            ("customers", self.customers as f64, 1.0, Roster::MAX_ROWS as f64),
+            ("members", self.members as f64, MIN_MEMBERS as f64, MAX_MEMBERS as f64),
+            ("features", self.features as f64, self.members as f64, MAX_FEATURES as f64),
+            ("shared", self.shared, 0.0, 1.0),
+            ("interactions", self.interactions, 0.0, 1.0),
+            ("missing", self.missing, 0.0, 0.9),
+            ("categories", self.categories, 0.0, 1.0),
+            ("absent", self.absent, 0.0, 0.9),
+            ("unlabelled", self.unlabelled, 0.0, 1.0),
+            ("default_rate", self.default_rate, 0.001, 0.999),
+        ];
+        match bounds.into_iter().find(|&(_, value, low, high)| !(low..=high).contains(&value)) {
+            Some((name, value, low, high)) => {
+                Err(DataError::Settings(format!("`{name}` is {value}, but must be from {low} to {high}")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Every member has one column, and the rest go by weight.
+    fn columns_of(&self, member: usize) -> usize {
+        let weight_before = |member: usize| COLUMN_WEIGHTS[..member].iter().sum::<usize>();
+        let before =
+            |member| (self.features - self.members) * weight_before(member) / weight_before(self.members);
+        1 + before(member + 1) - before(member)
+    }
+}
+
+/// Each has dice of its own, so that changing one setting leaves the rest of the world as it was.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Id,
+    Factors,
+    Outcome,
+    Labelled,
+    Absence,
+    Calibration,
+    Columns,
+    Order,
+    Quirks,
+    Cells,
+}
+
+/// Customers are numbered from 0 to `customers`. The numbers appear in no file.
+#[derive(Clone, Debug)]
+pub struct World {
+    settings: Settings,
+    root: Dice,
+    risk: Risk,
+}
+
+impl World {
+    pub fn new(settings: Settings) -> Result<Self, DataError> {
+        settings.check()?;
+        let root = Dice::new(settings.seed);
+        Ok(Self { risk: Risk::calibrate(&settings, root.fork(Purpose::Calibration as u64)), root, settings })
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// The members' names, the bank's first.
+    pub fn members(&self) -> impl Iterator<Item = &'static str> + use<> {
+        BUSINESSES[..self.settings.members].iter().map(|business| business.member)
+    }
+
+    /// Writes `<member>.parquet` for each member; a file appears only once it is whole. `progress` is told
+    /// the running total of rows, counting those that a member lacks, so it ends at `customers * members`.
+    pub fn write(&self, folder: &Path, progress: impl Fn(u64) + Sync) -> Result<(), DataError> {
+        fs::create_dir_all(folder).map_err(DataError::disk(folder))?;
+        let mut rows = 0;
+        for (member, name) in self.members().enumerate() {
+            let (path, partial) =
+                (folder.join(format!("{name}.parquet")), folder.join(format!(".{name}.partial")));
+            let advance = |more| {
+                rows += more;
+                progress(rows);
+            };
+            fs::File::create(&partial)
+                .and_then(|file| MemberFile::new(self, member).write(file, advance).map_err(io::Error::other))
+                .and_then(|()| fs::rename(&partial, &path))
+                .inspect_err(|_| drop(fs::remove_file(&partial)))
+                .map_err(DataError::disk(path))?;
+        }
+        Ok(())
+    }
+
+    /// No two indices have the same ID.
+    pub fn customer(&self, index: u64) -> CustomerId {
+        CustomerId(self.dice(Purpose::Id, index).bits())
+    }
+
+    /// The true probability of default, which no model can beat.
+    pub fn probability(&self, index: u64) -> f64 {
+        self.risk.probability(&self.factors(index))
+    }
+
+    /// The outcome, whether or not the bank's file shows it.
+    pub fn defaults(&self, index: u64) -> bool {
+        self.dice(Purpose::Outcome, index).chance(self.probability(index))
+    }
+
+    pub fn is_labelled(&self, index: u64) -> bool {
+        !self.dice(Purpose::Labelled, index).chance(self.settings.unlabelled)
+    }
+
+    fn holds(&self, member: usize, index: u64) -> bool {
+        member == 0 || !self.dice(Purpose::Absence, index).fork(member as u64).chance(self.settings.absent)
+    }
+
+    fn factors(&self, index: u64) -> Factors {
+        Factors::draw(self.dice(Purpose::Factors, index))
+    }
+
+    fn dice(&self, purpose: Purpose, key: u64) -> Dice {
+        self.root.fork(purpose as u64).fork(key)
+    }
+}

@@ -1,0 +1,97 @@
+//! The hidden truth: each customer's factors, and how they add up to a probability of default.
+
+use charter::MAX_MEMBERS;
+
+use super::{Settings, dice::Dice};
+
+pub(super) const COMMON_FACTORS: usize = 3;
+pub(super) const PRIVATE_FACTORS: usize = 2;
+/// The standard deviation of the log-odds of default. It sets the best AUC that any model can reach.
+const SPREAD: f32 = 1.5;
+/// The bank sees repayments, so its private signal has twice the variance of another member's.
+const BANK_WEIGHT: f32 = 2.0;
+const CALIBRATION_CUSTOMERS: u64 = 50_000;
+
+/// Independent standard normals. Every member's columns reflect the common ones, and only its own the
+/// private ones.
+pub(super) struct Factors {
+    pub common: [f32; COMMON_FACTORS],
+    pub private: [[f32; PRIVATE_FACTORS]; MAX_MEMBERS],
+}
+
+impl Factors {
+    pub fn draw(mut dice: Dice) -> Self {
+        Self {
+            common: std::array::from_fn(|_| dice.normal()),
+            private: std::array::from_fn(|_| std::array::from_fn(|_| dice.normal())),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Risk {
+    members: usize,
+    common_weight: f32,
+    private_weight: f32,
+    interaction_weight: f32,
+    intercept: f32,
+}
+
+impl Risk {
+    /// Shares the variance out as the settings say, and finds the intercept that gives their default rate.
+    pub fn calibrate(settings: &Settings, dice: Dice) -> Self {
+        let weight = |share: f64| SPREAD * share.sqrt() as f32;
+        let additive = 1.0 - settings.interactions;
+        let mut risk = Self {
+            members: settings.members,
+            common_weight: weight(additive * settings.shared),
+            private_weight: weight(additive * (1.0 - settings.shared)),
+            interaction_weight: weight(settings.interactions),
+            intercept: 0.0,
+        };
+        let signals: Vec<f32> =
+            (0..CALIBRATION_CUSTOMERS).map(|index| risk.signal(&Factors::draw(dice.fork(index)))).collect();
+        for halvings in 0..16 {
+            let defaults: f64 = signals.iter().map(|signal| sigmoid(risk.intercept + signal)).sum();
+            let shortfall = settings.default_rate - defaults / signals.len() as f64;
+            risk.intercept += (16.0 / (1 << halvings) as f32).copysign(shortfall as f32);
+        }
+        risk
+    }
+
+    pub fn probability(&self, factors: &Factors) -> f64 {
+        sigmoid(self.intercept + self.signal(factors))
+    }
+
+    /// Each of the three parts has unit variance before it is weighted.
+    fn signal(&self, factors: &Factors) -> f32 {
+        let [strain, instability, thin_means] = factors.common;
+        let common = 0.74 * strain + 0.5 * hinge(instability) + 0.4 * thin_means + 0.2 * strain * thin_means;
+
+        let members = &factors.private[..self.members];
+        let own = |[conduct, usage]: [f32; 2]| 0.85 * conduct + 0.45 * hinge(usage) + 0.27 * u_shape(conduct);
+        let others: f32 = members[1..].iter().copied().map(own).sum();
+        let private = (BANK_WEIGHT.sqrt() * own(members[0]) + others)
+            / (BANK_WEIGHT + (self.members - 1) as f32).sqrt();
+
+        // Each member's conduct matters more when the next member's usage is high, which neither sees alone.
+        let products = members.iter().zip(members.iter().cycle().skip(1)).map(|(one, next)| one[0] * next[1]);
+        let interactions = products.sum::<f32>() / (self.members as f32).sqrt();
+
+        self.common_weight * common + self.private_weight * private + self.interaction_weight * interactions
+    }
+}
+
+/// Harmless until above average. Standardised.
+fn hinge(factor: f32) -> f32 {
+    (factor.max(0.0) - 0.399) / 0.584
+}
+
+/// Risky at both extremes. Standardised.
+fn u_shape(factor: f32) -> f32 {
+    (factor.abs() - 0.798) / 0.603
+}
+
+fn sigmoid(log_odds: f32) -> f64 {
+    f64::from(1.0 / (1.0 + libm::expf(-log_odds)))
+}

@@ -1,0 +1,84 @@
+use bytes::Bytes;
+use charter::Row;
+use safetensors::Dtype;
+
+use crate::{DataError, Preprocessing, preprocessing::Layout, tensor::Tensor};
+
+/// Every shard but the last has this many rows.
+pub const SHARD_ROWS: usize = 65_536;
+pub(crate) const SHARD: Tensor = Tensor { name: "shard", dtype: Dtype::U8 };
+/// Far enough ahead to hide a fetch from memory behind the decoding of the rows before it.
+const PREFETCH_ROWS: usize = 4;
+const CACHE_LINE_BYTES: usize = 64;
+
+/// A member's features for every customer of a roster, at one byte a cell.
+pub struct Table {
+    preprocessing: Preprocessing,
+    layout: Layout,
+    shards: Vec<Bytes>,
+    columns: usize,
+    rows: usize,
+}
+
+impl Table {
+    /// Takes the shards in the order that [`ingest`](crate::ingest) emitted them, and does not copy them.
+    pub fn new(preprocessing: Preprocessing, mut shards: Vec<Bytes>) -> Result<Self, DataError> {
+        let columns = preprocessing.columns().len();
+        let mut rows = 0;
+        for (index, shard) in shards.iter_mut().enumerate() {
+            let ([height, width], cells) = SHARD.read(shard)?;
+            if width != columns {
+                return Err(SHARD.damaged(format!("it has {width} columns, not {columns}")));
+            }
+            if rows != index * SHARD_ROWS || !(1..=SHARD_ROWS).contains(&height) {
+                return Err(SHARD.damaged(format!("number {index} has {height} rows and follows {rows}")));
+            }
+            rows += height;
+            *shard = cells;
+        }
+        Ok(Self { layout: Layout::of(&preprocessing), preprocessing, shards, columns, rows })
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn inputs(&self) -> usize {
+        self.layout.inputs()
+    }
+
+    pub fn preprocessing(&self) -> &Preprocessing {
+        &self.preprocessing
+    }
+
+    /// Overwrites `out` with the rows' inputs, row after row. They are all within ±4.
+    ///
+    /// # Panics
+    /// If a row is not in the table, or `out` does not hold exactly `rows.len() * inputs()` values.
+    pub fn decode(&self, rows: &[Row], out: &mut [f32]) {
+        assert_eq!(out.len(), rows.len() * self.inputs(), "the output must fit the rows exactly");
+        for (index, inputs) in out.chunks_exact_mut(self.inputs().max(1)).enumerate() {
+            if let Some(&ahead) = rows.get(index + PREFETCH_ROWS) {
+                let cells = self.cells(ahead);
+                cells.iter().step_by(CACHE_LINE_BYTES).chain(cells.last()).for_each(prefetch);
+            }
+            self.layout.decode(self.cells(rows[index]), inputs);
+        }
+    }
+
+    fn cells(&self, row: Row) -> &[u8] {
+        let row = row.0 as usize;
+        &self.shards[row / SHARD_ROWS][row % SHARD_ROWS * self.columns..][..self.columns]
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+fn prefetch(byte: &u8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has SSE, and a prefetch changes nothing that a program can see.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch(_: &u8) {}
