@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use charter::CustomerId;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use http::StatusCode;
@@ -34,8 +34,9 @@ pub struct Outcome {
     pub sent: Instant,
     pub received: Instant,
     /// Who gave `reply`.
-    pub gateway: usize,
-    pub reply: Result<(StatusCode, Vec<u8>)>,
+    pub gateway: Option<usize>,
+    /// The error is plain text: with backtraces on, making an `anyhow` error costs more than a request.
+    pub reply: Result<(StatusCode, Vec<u8>), String>,
     pub retries: u32,
     pub hedges: u32,
 }
@@ -64,7 +65,8 @@ impl Failover {
     }
 
     pub async fn score(self: Arc<Self>, customer: CustomerId, due: Instant) -> Outcome {
-        let (sent, give_up) = (Instant::now(), due + PATIENCE);
+        let sent = Instant::now();
+        let give_up = sent + PATIENCE;
         let body = application(customer, self.explain);
         let attempt = |gateway: usize| {
             let (link, body) = (self.links[gateway].clone(), body.clone());
@@ -75,7 +77,7 @@ impl Failover {
         let (mut tried, mut waiting) = (Vec::new(), FuturesUnordered::new());
         let (mut retries, mut hedges) = (0, 0);
         let mut best = None;
-        let mut next = self.choose(&tried, sent);
+        let mut next = self.choose(&tried, sent).filter(|_| sent < due + PATIENCE);
         let mut review = sent;
         loop {
             if let Some(gateway) = next.take() {
@@ -118,8 +120,11 @@ impl Failover {
             // Dropping an HTTP/1.1 request closes its connection, so let the losers finish.
             tokio::spawn(timeout_at(give_up.into(), waiting.count()));
         }
-        let (gateway, reply) =
-            best.unwrap_or_else(|| (tried[0], Err(anyhow!("no answer within {PATIENCE:?}"))));
+        let (gateway, reply) = match best {
+            Some((gateway, reply)) => (Some(gateway), reply.map_err(|error| format!("{error:#}"))),
+            None if tried.is_empty() => (None, Err(format!("no connection was free within {PATIENCE:?}"))),
+            None => (None, Err(format!("no answer within {PATIENCE:?}"))),
+        };
         // Copied, since the reply is a slice of the connection's buffer and would keep all of it alive.
         let reply = reply.map(|(status, body)| (status, body.to_vec()));
         Outcome { customer, due, sent, received, gateway, reply, retries, hedges }

@@ -26,8 +26,8 @@ pub struct Line {
     pub started_unix: f64,
     /// Who was asked about.
     pub customer_id: String,
-    /// Who answered or failed, as a position in the list of URLs.
-    pub gateway: usize,
+    /// Who answered or failed, as a position in the list of URLs. Null if all that were asked kept silent.
+    pub gateway: Option<usize>,
     pub http_status: Option<u16>,
     pub retries: u32,
     pub hedges: u32,
@@ -47,8 +47,8 @@ impl Line {
         let http_status = outcome.reply.as_ref().ok().map(|(status, _)| status.as_u16());
         let read = outcome
             .reply
-            .and_then(|(status, body)| read_answer(&body).with_context(|| not_an_answer(status, &body)));
-        let error = read.as_ref().err().map(|error| format!("{error:#}"));
+            .and_then(|(status, body)| read_answer(&body).ok_or_else(|| not_an_answer(status, &body)));
+        let error = read.as_ref().err().cloned();
         let (answer, status) = read.ok().unzip();
         let line = Self {
             due: clock.seconds(outcome.due),

@@ -36,7 +36,7 @@ use traffic::{Arrival, Schedule};
 
 /// The users' deadline for an answer.
 const DEADLINE: Duration = Duration::from_millis(150);
-/// A request is given up this long after it was due.
+/// A request is given up when it has waited this long to be sent, or this long to be answered.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The schedule's shortest sleep. Waking for every request would cost more than sending it.
 const TICK: Duration = Duration::from_micros(200);

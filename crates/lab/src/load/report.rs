@@ -7,8 +7,8 @@ use serde::Serialize;
 use super::DEADLINE;
 use crate::client::Status;
 
-/// Latency runs from when a request was due. A request with no answer counts as taking 5 s, the
-/// time at which it would be given up, however early it failed.
+/// Latency runs from when a request was due. A request with no answer counts as taking at least 5 s,
+/// however early it failed.
 ///
 /// Windows are by due time, start at every whole second, and are the whole load if that is shorter.
 #[derive(Clone, Debug, Serialize)]
@@ -28,7 +28,8 @@ pub struct Report {
     pub retries: u64,
     /// Further attempts beside one that was still waiting.
     pub hedges: u64,
-    /// How late the generator itself sent. It is part of every latency above.
+    /// How late the generator itself sent, for want of processor time or of a free connection. It is
+    /// part of every latency above.
     pub send_lag_p99_ms: f64,
     pub send_lag_max_ms: f64,
     /// Why the first unanswered request had no answer.

@@ -19,8 +19,6 @@ use super::{
 };
 use crate::client::endpoint::Endpoint;
 
-/// Beyond this, requests wait unsent. They are still timed from when they were due.
-const MAX_IN_FLIGHT: usize = 1 << 16;
 const MAX_QUEUED: usize = 1 << 14;
 /// One address has some 28,000 ports from which to reach another.
 const MAX_CONNECTIONS: u64 = 24_000;
@@ -69,9 +67,10 @@ impl Sender {
         let failover = Arc::new(Failover::new(links, explain));
         let (requests, queue) = mpsc::channel(MAX_QUEUED);
         let (report_warm, warm) = blocking::channel();
+        let max_in_flight = connections.max * endpoints.len();
         scope.spawn(move || {
             if report_warm.send(runtime.block_on(failover.connect())).is_ok() {
-                runtime.block_on(send_all(failover, queue, outcomes));
+                runtime.block_on(send_all(failover, max_in_flight, queue, outcomes));
             }
         });
         Ok(Self { requests, warm })
@@ -87,15 +86,18 @@ impl Sender {
     }
 }
 
+/// Requests beyond `max_in_flight` would only wait for a connection. They wait in the queue instead,
+/// where they cost nothing, and are still timed from when they were due.
 async fn send_all(
     failover: Arc<Failover>,
+    max_in_flight: usize,
     mut queue: mpsc::Receiver<(CustomerId, Instant)>,
     outcomes: blocking::SyncSender<Outcome>,
 ) {
     let mut in_flight = JoinSet::new();
     loop {
         tokio::select! {
-            Some((customer, due)) = queue.recv(), if in_flight.len() < MAX_IN_FLIGHT => {
+            Some((customer, due)) = queue.recv(), if in_flight.len() < max_in_flight => {
                 in_flight.spawn(failover.clone().score(customer, due));
             }
             Some(ended) = in_flight.join_next() => {
