@@ -1,7 +1,7 @@
 //! An open-loop load generator: requests fall due on a schedule that ignores how the gateways are
 //! doing, and each is timed from when it was due.
 //!
-//! The calling thread keeps the schedule and deals each request to a sender. A sender is a thread
+//! The calling thread keeps the schedule and deals the requests to senders. A sender is a thread
 //! with its own connections and its own view of the gateways. One more thread keeps the record.
 
 mod failover;
@@ -15,8 +15,9 @@ mod trace;
 mod traffic;
 
 use std::{
+    iter,
     path::PathBuf,
-    sync::mpsc::{Receiver, TryRecvError, sync_channel},
+    sync::mpsc::{Receiver, sync_channel},
     thread,
     time::{Duration, Instant},
 };
@@ -29,7 +30,7 @@ pub use history::Line;
 use history::{Clock, History};
 pub use keys::Keys;
 pub use report::{ByStatus, Report, Second};
-use sender::{Connections, Sender};
+use sender::{Connections, MAX_ROUND, Sender};
 use tally::Tally;
 pub use traffic::Traffic;
 use traffic::{Arrival, Schedule};
@@ -42,12 +43,12 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_micros(200);
 /// Leaves a sender room for bursts and for catching up after a stall.
 const REQUESTS_PER_THREAD_PER_S: f64 = 20_000.0;
-const MAX_UNRECORDED: usize = 1 << 18;
+const MAX_UNRECORDED_BUNDLES: usize = 1 << 10;
 
 pub struct Load {
     pub gateways: Gateways,
     pub traffic: Traffic,
-    /// Where to write a [`Line`] of JSON for each request, in the order that they end.
+    /// Where to write a [`Line`] of JSON for each request, in no fixed order.
     pub history: Option<PathBuf>,
     pub explain: bool,
     /// How many threads send. By default, enough for the rate.
@@ -66,7 +67,7 @@ impl Load {
         let history = self.history.as_deref().map(History::create).transpose()?;
 
         thread::scope(|scope| {
-            let (outcomes, unrecorded) = sync_channel(MAX_UNRECORDED);
+            let (outcomes, unrecorded) = sync_channel(MAX_UNRECORDED_BUNDLES);
             let start = |_| Sender::start(scope, &endpoints, connections, self.explain, outcomes.clone());
             let senders: Vec<_> = (0..threads).map(start).collect::<Result<_>>()?;
             drop(outcomes);
@@ -86,34 +87,32 @@ fn threads_for(per_second: f64) -> usize {
     ((per_second / REQUESTS_PER_THREAD_PER_S).ceil() as usize).clamp(1, cores)
 }
 
+/// Gives all that is due to one sender. Waking a sender for each request would be too much for one thread.
 fn deal(schedule: Schedule, started: Instant, senders: Vec<Sender>) -> Result<()> {
-    for (Arrival { due_s, customer }, sender) in schedule.arrivals.zip(senders.iter().cycle()) {
-        let due = started + Duration::from_secs_f64(due_s);
-        if let Some(early) = due.checked_duration_since(Instant::now()) {
+    let on_clock = |Arrival { due_s, customer }| (customer, started + Duration::from_secs_f64(due_s));
+    let mut requests = schedule.arrivals.map(on_clock).peekable();
+    for sender in senders.iter().cycle() {
+        let Some((_, first_due)) = requests.peek() else { break };
+        if let Some(early) = first_due.checked_duration_since(Instant::now()) {
             thread::sleep(early.max(TICK));
         }
-        sender.send(customer, due).context("a thread of the load stopped early")?;
+        let now = Instant::now();
+        let round = iter::from_fn(|| requests.next_if(|(_, due)| *due <= now)).take(MAX_ROUND);
+        sender.send(round.collect()).context("a thread of the load stopped early")?;
     }
     Ok(())
 }
 
 fn record(
-    outcomes: Receiver<Outcome>,
+    outcomes: Receiver<Vec<Outcome>>,
     clock: Clock,
     mut tally: Tally,
     mut history: Option<History>,
 ) -> Result<Report> {
-    loop {
-        match outcomes.try_recv() {
-            Ok(outcome) => {
-                let (line, status) = Line::new(outcome, clock);
-                tally.add(&line, status);
-                history.iter_mut().try_for_each(|history| history.append(&line))?;
-            }
-            // Polling spares the senders a system call to wake this thread for each answer.
-            Err(TryRecvError::Empty) => thread::sleep(Duration::from_millis(10)),
-            Err(TryRecvError::Disconnected) => break,
-        }
+    for outcome in outcomes.into_iter().flatten() {
+        let (line, status) = Line::new(outcome, clock);
+        tally.add(&line, status);
+        history.iter_mut().try_for_each(|history| history.append(&line))?;
     }
     history.map(History::finish).transpose()?;
     tally.report(clock.started_unix)

@@ -1,6 +1,7 @@
 //! A thread that sends its share of the requests.
 
 use std::{
+    mem,
     panic::resume_unwind,
     sync::{Arc, mpsc as blocking},
     thread::Scope,
@@ -10,7 +11,10 @@ use std::{
 use anyhow::{Context, Result};
 use charter::CustomerId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{
+    sync::mpsc,
+    task::{JoinSet, yield_now},
+};
 
 use super::{
     DEADLINE,
@@ -19,9 +23,19 @@ use super::{
 };
 use crate::client::endpoint::Endpoint;
 
-const MAX_QUEUED: usize = 1 << 14;
+/// A sender that is behind starts this many, and then does all the other work that is ready. If it
+/// started all it could, they would spread over thousands of cold connections and it would slow down.
+pub const MAX_ROUND: usize = 64;
+/// Enough that the runtime runs out of ready tasks before it starts the next round.
+const POLLS_PER_ROUND: u32 = 4096;
+/// Outcomes go to the recorder in bundles, since waking it costs more than recording one.
+const BUNDLE: usize = 256;
+const MAX_QUEUED_ROUNDS: usize = 1 << 12;
 /// One address has some 28,000 ports from which to reach another.
 const MAX_CONNECTIONS: u64 = 24_000;
+
+/// Who to ask about, and when each request was due.
+type Round = Vec<(CustomerId, Instant)>;
 
 /// How many connections one sender keeps to one gateway.
 #[derive(Clone, Copy)]
@@ -50,7 +64,7 @@ fn raise_file_limit() -> u64 {
 
 /// The thread finishes what it was given, and ends, once this is dropped.
 pub struct Sender {
-    requests: mpsc::Sender<(CustomerId, Instant)>,
+    requests: mpsc::Sender<Round>,
     warm: blocking::Receiver<Result<()>>,
 }
 
@@ -60,12 +74,15 @@ impl Sender {
         endpoints: &[Endpoint],
         connections: Connections,
         explain: bool,
-        outcomes: blocking::SyncSender<Outcome>,
+        outcomes: blocking::SyncSender<Vec<Outcome>>,
     ) -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .event_interval(POLLS_PER_ROUND)
+            .build()?;
         let links = endpoints.iter().map(|endpoint| Arc::new(Link::new(endpoint, connections))).collect();
         let failover = Arc::new(Failover::new(links, explain));
-        let (requests, queue) = mpsc::channel(MAX_QUEUED);
+        let (requests, queue) = mpsc::channel(MAX_QUEUED_ROUNDS);
         let (report_warm, warm) = blocking::channel();
         let max_in_flight = connections.max * endpoints.len();
         scope.spawn(move || {
@@ -80,9 +97,9 @@ impl Sender {
         self.warm.recv()?.context("no gateway can be reached: is the cluster up?")
     }
 
-    pub fn send(&self, customer: CustomerId, due: Instant) -> Result<()> {
+    pub fn send(&self, round: Round) -> Result<()> {
         // Not tokio's `blocking_send`, which panics if the caller happens to be inside a runtime.
-        Ok(futures::executor::block_on(self.requests.send((customer, due)))?)
+        Ok(futures::executor::block_on(self.requests.send(round))?)
     }
 }
 
@@ -91,22 +108,28 @@ impl Sender {
 async fn send_all(
     failover: Arc<Failover>,
     max_in_flight: usize,
-    mut queue: mpsc::Receiver<(CustomerId, Instant)>,
-    outcomes: blocking::SyncSender<Outcome>,
+    mut queue: mpsc::Receiver<Round>,
+    outcomes: blocking::SyncSender<Vec<Outcome>>,
 ) {
-    let mut in_flight = JoinSet::new();
+    let (mut in_flight, mut bundle) = (JoinSet::new(), Vec::new());
     loop {
         tokio::select! {
-            Some((customer, due)) = queue.recv(), if in_flight.len() < max_in_flight => {
-                in_flight.spawn(failover.clone().score(customer, due));
-            }
+            biased;
             Some(ended) = in_flight.join_next() => {
-                let outcome = ended.unwrap_or_else(|error| resume_unwind(error.into_panic()));
-                if outcomes.send(outcome).is_err() {
+                bundle.push(ended.unwrap_or_else(|error| resume_unwind(error.into_panic())));
+                if bundle.len() == BUNDLE && outcomes.send(mem::take(&mut bundle)).is_err() {
                     return;
                 }
             }
-            else => return,
+            Some(round) = queue.recv(), if in_flight.len() < max_in_flight => {
+                for (customer, due) in round {
+                    in_flight.spawn(failover.clone().score(customer, due));
+                }
+                yield_now().await;
+            }
+            else => break,
         }
     }
+    // If the recorder has stopped, it reports why.
+    let _ = outcomes.send(bundle);
 }
