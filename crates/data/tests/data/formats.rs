@@ -1,0 +1,153 @@
+//! However the same data is exported, it gives the same table.
+
+use std::{fmt::Write, fs};
+
+use arrow_array::{
+    ArrayRef, BooleanArray, Date32Array, Float64Array, Int64Array, StringArray, TimestampMillisecondArray,
+};
+use arrow_cast::cast;
+use arrow_schema::{DataType, TimeUnit};
+use charter::CustomerId;
+use data::{SHARD_ROWS, Table, members_in};
+
+use crate::support::{Export, column, decode, ids, on_threads, parquet_bytes, roster};
+
+#[test]
+fn the_bytes_do_not_depend_on_format_order_row_groups_or_threads() {
+    let rows = 2 * SHARD_ROWS as u64 + 99;
+    let amount = |id: u64| (!id.is_multiple_of(11)).then_some((id * 7_919 % 10_007) as f64 / 8.0);
+    let plan = |id: u64| format!("plan {}", id % 5);
+    let columns = |order: &[u64]| {
+        vec![
+            ids(order.iter().copied()),
+            column("amount", order.iter().copied().map(amount).collect::<Float64Array>()),
+            column("plan", StringArray::from_iter_values(order.iter().copied().map(plan))),
+        ]
+    };
+    let sorted: Vec<u64> = (0..rows).collect();
+    let shuffled: Vec<u64> = (0..rows).map(|row| row * 1_000_003 % rows).collect();
+    let mut csv = String::from("plan,amount,customer_id\n");
+    for &id in shuffled.iter().rev() {
+        writeln!(csv, "{},{},{id}", plan(id), amount(id).unwrap_or(f64::NAN)).unwrap();
+    }
+    let roster = roster(rows);
+    let bytes = |threads, export: Export| {
+        on_threads(threads, || {
+            let fitted = export.fit(&roster).unwrap();
+            (serde_json::to_vec(&fitted).unwrap(), export.shards(&roster, &fitted).unwrap())
+        })
+    };
+
+    let expected = bytes(1, Export::parquet(columns(&sorted)));
+    assert!(bytes(3, Export::of("bank.parquet", parquet_bytes(columns(&shuffled), 1_001))) == expected);
+    assert!(bytes(2, Export::csv(csv)) == expected);
+    assert_eq!(expected.1.len(), 3);
+}
+
+#[test]
+fn rows_that_were_spilled_to_disk_come_back_in_roster_order() {
+    let (rows, width) = (2 * SHARD_ROWS + 40_000, 30);
+    let mut csv = (0..width).fold("customer_id".to_owned(), |header, bit| format!("{header},bit{bit:02}"));
+    let bit = |id: usize, column: usize| (id >> (column % 18)) & 1;
+    for id in (0..rows).map(|row| row * 1_000_003 % rows) {
+        write!(csv, "\n{id}").unwrap();
+        (0..width).for_each(|column| write!(csv, ",{}", bit(id, column)).unwrap());
+    }
+    let (export, roster) = (Export::csv(csv), roster(rows as u64));
+    let fitted = export.fit(&roster).unwrap();
+    let table = Table::new(fitted.clone(), export.shards(&roster, &fitted).unwrap()).unwrap();
+    assert_eq!((table.rows(), table.inputs()), (rows, width));
+    for (id, inputs) in decode(&table).iter().enumerate() {
+        assert!((0..width).all(|column| (inputs[column] > 0.0) == (bit(id, column) == 1)), "row {id}");
+    }
+}
+
+fn inputs_as(cells: &ArrayRef, kind: &DataType) -> Vec<Vec<f32>> {
+    let rows = cells.len() as u64;
+    Export::parquet(vec![ids(0..rows), ("x", cast(cells, kind).unwrap())]).inputs(&roster(rows)).unwrap()
+}
+
+fn dictionary_of(values: DataType) -> DataType {
+    DataType::Dictionary(DataType::Int32.into(), values.into())
+}
+
+#[test]
+fn every_type_of_number_reads_alike() {
+    use DataType::*;
+    let (_, cells) = column("x", Int64Array::from(vec![Some(3), None, Some(0), Some(100), Some(3)]));
+    let zoned = Timestamp(TimeUnit::Nanosecond, Some("+01:00".into()));
+    let times = [Date32, Date64, zoned, Time64(TimeUnit::Microsecond), Duration(TimeUnit::Second)];
+    let numbers = [Int8, UInt16, UInt64, Float16, Float32, Decimal128(9, 2), Decimal256(50, 4)];
+    for kind in times.into_iter().chain(numbers).chain([dictionary_of(Int64)]) {
+        assert_eq!(inputs_as(&cells, &kind), inputs_as(&cells, &Int64), "{kind}");
+    }
+}
+
+#[test]
+fn every_type_of_string_reads_alike() {
+    use DataType::*;
+    let (_, cells) = column("x", StringArray::from(vec![Some("a"), Some("é"), None, Some("a"), Some("é")]));
+    assert_eq!(inputs_as(&cells, &Utf8)[0].len(), 3);
+    for kind in [LargeUtf8, Utf8View, Binary, LargeBinary, dictionary_of(Utf8)] {
+        assert_eq!(inputs_as(&cells, &kind), inputs_as(&cells, &Utf8), "{kind}");
+    }
+}
+
+#[test]
+fn a_quirky_csv_file_refreshes_a_model_trained_on_parquet() {
+    let parquet = Export::parquet(vec![
+        ids(0..4),
+        column("born", Date32Array::from(vec![Some(0), Some(365), None, Some(31)])),
+        column("owner", BooleanArray::from(vec![Some(true), Some(false), Some(true), None])),
+        column("seen", TimestampMillisecondArray::from(vec![1_000, 60_000, 0, 3_600_000])),
+        column("town", StringArray::from(vec!["a,\"b\"\nc", "d", "a,\"b\"\nc", "d"])),
+    ]);
+    let csv = Export::csv(
+        "\u{feff}customer_id,, born,owner,seen,town\r\n\
+         0,0,1970-01-01,True,1970-01-01 00:00:01,\"a,\"\"b\"\"\nc\"\r\n\
+         \"1\",1,1971-01-01,false,1970-01-01T00:01:00Z, d\r\n\r\n\
+         2,2,NA,1,1970-01-01T01:00:00+01:00,\"a,\"\"b\"\"\nc\"\r\n\
+         3,3,1970-02-01,,1970-01-01 01:00:00.000,\"d\"",
+    );
+    let roster = roster(4);
+    let expected = parquet.inputs(&roster).unwrap();
+    assert_eq!(csv.inputs(&roster).unwrap(), expected);
+    assert_eq!(csv.refresh(&roster, &parquet.fit(&roster).unwrap()).unwrap(), expected);
+}
+
+#[test]
+fn a_csv_column_may_show_its_kind_in_the_last_row() {
+    let mut csv = String::from("customer_id,code,late\n");
+    (0..50_000).for_each(|id| writeln!(csv, "{id},{},", id % 3).unwrap());
+    let rows = Export::csv(csv + "50000,X1,2.5").inputs(&roster(50_001)).unwrap();
+    assert!(rows[..3].iter().all(|row| row.iter().sum::<f32>() == 1.0));
+    assert!(rows[0] != rows[1] && rows[1] != rows[2] && rows[0] == rows[3]);
+    assert_eq!(rows[50_000], [0.0; 3]);
+}
+
+#[test]
+fn ids_and_labels_of_any_type_come_out_sorted() {
+    use DataType::*;
+    let (_, labels) = column("default", Int64Array::from(vec![Some(1), None, Some(0)]));
+    let cases = [(UInt64, Int8, u64::MAX), (Utf8, Utf8, u64::MAX), (Decimal128(20, 0), Float32, u64::MAX)];
+    for (id_kind, label_kind, highest) in
+        cases.into_iter().chain([(Int64, Boolean, u64::MAX >> 1), (Int8, UInt8, 9)])
+    {
+        let export = Export::parquet(vec![
+            ("customer_id", cast(&ids([highest, 0, 5]).1, &id_kind).unwrap()),
+            ("default", cast(&labels, &label_kind).unwrap()),
+        ]);
+        let (roster, labels) = export.source().unwrap().labels().unwrap();
+        assert!(roster.customers().eq([0, 5, highest].map(CustomerId)), "{id_kind}");
+        assert_eq!(labels, [None, Some(false), Some(true)], "{label_kind}");
+    }
+}
+
+#[test]
+fn members_are_the_stems_of_the_data_files() {
+    let export = Export::csv("");
+    for name in ["telecom.parquet", "bank.parquet", "README.md", "._bank.csv", "insurer.csv"] {
+        fs::write(export.0.path().join(name), "").unwrap();
+    }
+    assert_eq!(members_in(export.0.path()).unwrap(), ["bank", "insurer", "telecom"]);
+}

@@ -1,0 +1,6 @@
+mod bad_input;
+mod decoding;
+mod formats;
+mod roster;
+mod support;
+mod synth;

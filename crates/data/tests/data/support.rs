@@ -1,0 +1,107 @@
+use std::{fs, sync::Arc, sync::atomic::AtomicBool};
+
+use arrow_array::{Array, ArrayRef, RecordBatch, UInt64Array};
+use bytes::Bytes;
+use charter::{CustomerId, Row};
+use data::{DataError, Preprocessing, Roster, Source, Table, ingest};
+use parquet::{arrow::ArrowWriter, file::properties::WriterProperties};
+use tempfile::TempDir;
+
+pub type Column = (&'static str, ArrayRef);
+
+pub fn column(name: &'static str, cells: impl Array + 'static) -> Column {
+    (name, Arc::new(cells))
+}
+
+pub fn ids(ids: impl IntoIterator<Item = u64>) -> Column {
+    column("customer_id", UInt64Array::from_iter_values(ids))
+}
+
+/// Customers 0, 1, 2 and so on, so that an ID is also a row.
+pub fn roster(customers: u64) -> Roster {
+    Roster::from_sorted((0..customers).map(CustomerId)).unwrap()
+}
+
+pub fn parquet_bytes(columns: Vec<Column>, group_rows: usize) -> Vec<u8> {
+    let batch = RecordBatch::try_from_iter_with_nullable(
+        columns.into_iter().map(|(name, cells)| (name, cells, true)),
+    )
+    .unwrap();
+    let properties = WriterProperties::builder().set_max_row_group_row_count(Some(group_rows)).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+/// A folder that holds the bank's file.
+pub struct Export(pub TempDir);
+
+impl Export {
+    pub fn of(name: &str, contents: impl AsRef<[u8]>) -> Self {
+        let folder = TempDir::new().unwrap();
+        fs::write(folder.path().join(name), contents).unwrap();
+        Self(folder)
+    }
+
+    pub fn csv(text: impl AsRef<[u8]>) -> Self {
+        Self::of("bank.csv", text)
+    }
+
+    pub fn parquet(columns: Vec<Column>) -> Self {
+        Self::of("bank.parquet", parquet_bytes(columns, 1 << 20))
+    }
+
+    pub fn source(&self) -> Result<Source, DataError> {
+        Source::find(self.0.path(), "bank")
+    }
+
+    pub fn fit(&self, roster: &Roster) -> Result<Preprocessing, DataError> {
+        Preprocessing::fit(&self.source()?, roster, true)
+    }
+
+    pub fn shards(&self, roster: &Roster, preprocessing: &Preprocessing) -> Result<Vec<Bytes>, DataError> {
+        shards_of(&self.source()?, roster, preprocessing)
+    }
+
+    /// Every customer's inputs, under a preprocessing fitted earlier.
+    pub fn refresh(&self, roster: &Roster, fitted: &Preprocessing) -> Result<Vec<Vec<f32>>, DataError> {
+        Ok(decode(&Table::new(fitted.clone(), self.shards(roster, fitted)?)?))
+    }
+
+    pub fn inputs(&self, roster: &Roster) -> Result<Vec<Vec<f32>>, DataError> {
+        self.refresh(roster, &self.fit(roster)?)
+    }
+}
+
+pub fn shards_of(source: &Source, roster: &Roster, fitted: &Preprocessing) -> Result<Vec<Bytes>, DataError> {
+    let (scratch, mut shards) = (TempDir::new().unwrap(), Vec::new());
+    let outcome = ingest(source, roster, fitted, scratch.path(), &AtomicBool::new(false), |shard| {
+        shards.push(shard);
+        Ok(())
+    });
+    assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0, "scratch must be left empty");
+    assert!(outcome.is_ok() || shards.is_empty(), "a bad file must emit nothing");
+    outcome.map(|()| shards)
+}
+
+pub fn decode(table: &Table) -> Vec<Vec<f32>> {
+    let (rows, width): (Vec<Row>, _) = ((0..table.rows() as u32).map(Row).collect(), table.inputs());
+    let mut inputs = vec![f32::NAN; rows.len() * width];
+    table.decode(&rows, &mut inputs);
+    assert!(inputs.iter().all(|input| input.abs() <= 4.0));
+    (0..rows.len()).map(|row| inputs[row * width..][..width].to_vec()).collect()
+}
+
+pub fn on_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T {
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(work)
+}
+
+/// Bad cells in these tests contain 31337, which no message may repeat.
+#[track_caller]
+pub fn assert_refused<T>(outcome: Result<T, DataError>, phrases: &[&str]) {
+    let error = outcome.err().expect("the input should be refused");
+    let message = error.to_string();
+    assert!(error.is_bad_input(), "{message}");
+    assert!(phrases.iter().all(|phrase| message.contains(phrase)), "{message}");
+    assert!(!format!("{message} {error:?}").contains("31337"), "{message}");
+}

@@ -1,0 +1,127 @@
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    path::Path,
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+use arrow_array::{RecordBatch, cast::AsArray, types::UInt64Type};
+use arrow_schema::DataType;
+use data::{
+    Preprocessing, Source, Table, members_in,
+    synth::{Settings, World},
+};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use tempfile::TempDir;
+
+use crate::support::{assert_refused, decode, on_threads, shards_of};
+
+fn written(settings: Settings) -> (World, TempDir) {
+    let (world, folder, rows) = (World::new(settings).unwrap(), TempDir::new().unwrap(), AtomicU64::new(0));
+    world.write(folder.path(), |total| rows.store(total, Ordering::Relaxed)).unwrap();
+    assert_eq!(rows.into_inner(), world.settings().customers * world.settings().members as u64);
+    (world, folder)
+}
+
+fn contents(folder: &Path, member: &str) -> RecordBatch {
+    let file = File::open(folder.join(format!("{member}.parquet"))).unwrap();
+    ParquetRecordBatchReader::try_new(file, 1 << 20).unwrap().next().unwrap().unwrap()
+}
+
+#[test]
+fn the_seed_alone_decides_the_files() {
+    let files = |threads, seed| {
+        let settings = Settings { customers: 140_000, features: 9, members: 3, seed, ..Settings::default() };
+        let (world, folder) = on_threads(threads, || written(settings));
+        let read = |member| fs::read(folder.path().join(format!("{member}.parquet"))).unwrap();
+        world.members().map(read).collect::<Vec<_>>()
+    };
+    let expected = files(1, 1);
+    assert!(files(3, 1) == expected);
+    assert!(files(2, 2).iter().zip(&expected).all(|(file, other)| file != other));
+}
+
+#[test]
+fn the_banks_file_holds_the_worlds_outcomes() {
+    let customers = 140_000;
+    let (world, folder) =
+        written(Settings { customers, features: 5, unlabelled: 0.25, ..Settings::default() });
+    let (roster, labels) = Source::find(folder.path(), "bank").unwrap().labels().unwrap();
+    assert_eq!(roster.len() as u64, customers);
+    for index in 0..customers {
+        let label = labels[roster.row(world.customer(index)).unwrap().0 as usize];
+        assert_eq!(label, world.is_labelled(index).then(|| world.defaults(index)));
+    }
+    let share = |label| labels.iter().filter(|&&other| other == label).count() as f64 / customers as f64;
+    assert!((share(None) - 0.25).abs() < 0.01 && (share(Some(true)) / 0.75 - 0.08).abs() < 0.004);
+    assert!(roster.customers().any(|customer| customer.0 >> 63 == 1));
+}
+
+#[test]
+fn the_files_follow_the_settings() {
+    let customers = 5_000;
+    let untidy = Settings { missing: 0.2, categories: 0.25, absent: 0.1, ..Settings::default() };
+    let (world, folder) = written(Settings { customers, members: 8, features: 400, ..untidy });
+    assert_eq!(members_in(folder.path()).unwrap().len(), 8);
+    let files: Vec<_> = world.members().map(|member| contents(folder.path(), member)).collect();
+
+    assert_eq!(files[0].num_rows(), 5_000);
+    assert!(files[1..].iter().all(|file| file.num_rows().abs_diff(4_500) < 100));
+    assert!(files[1..].iter().all(|file| file.column_by_name("default").is_none()));
+    let first_id = |file: &RecordBatch| file.column(0).as_primitive::<UInt64Type>().value(0);
+    assert_eq!(files.iter().map(first_id).collect::<BTreeSet<_>>().len(), 8);
+    assert!(files.iter().map(RecordBatch::num_columns).collect::<BTreeSet<_>>().len() > 3);
+
+    let columns: Vec<_> = files.iter().flat_map(|file| &file.columns()[1..]).collect();
+    assert_eq!(columns.len(), 400 + 1);
+    assert!(columns.iter().filter(|cells| *cells.data_type() == DataType::Utf8).count().abs_diff(100) < 5);
+    let nulls: f64 = columns.iter().map(|cells| cells.null_count() as f64 / cells.len() as f64).sum();
+    assert!((nulls / 400.0 - 0.2).abs() < 0.04);
+}
+
+/// For each member, a score for each customer: their inputs, weighted by covariance with default.
+fn solo_scores(shared: f64) -> (Vec<Vec<f32>>, Vec<f32>) {
+    let (world, folder) =
+        written(Settings { customers: 30_000, features: 100, shared, ..Settings::default() });
+    let (roster, labels) = Source::find(folder.path(), "bank").unwrap().labels().unwrap();
+    let labels: Vec<f32> = labels.iter().map(|&label| f32::from(label == Some(true))).collect();
+    let scores = |member: &str| {
+        let source = Source::find(folder.path(), member).unwrap();
+        let fitted = Preprocessing::fit(&source, &roster, member == "bank").unwrap();
+        let shards = shards_of(&source, &roster, &fitted).unwrap();
+        let rows = decode(&Table::new(fitted, shards).unwrap());
+        let weight = |input| covariance(&rows.iter().map(|row| row[input]).collect::<Vec<f32>>(), &labels);
+        let weights: Vec<f32> = (0..rows[0].len()).map(weight).collect();
+        rows.iter().map(|row| row.iter().zip(&weights).map(|(input, weight)| input * weight).sum()).collect()
+    };
+    (world.members().map(scores).collect(), labels)
+}
+
+fn covariance(a: &[f32], b: &[f32]) -> f32 {
+    let mean = |values: &[f32]| values.iter().sum::<f32>() / values.len() as f32;
+    a.iter().zip(b).map(|(a, b)| a * b).sum::<f32>() / a.len() as f32 - mean(a) * mean(b)
+}
+
+fn correlation(a: &[f32], b: &[f32]) -> f32 {
+    covariance(a, b) / (covariance(a, a) * covariance(b, b)).sqrt()
+}
+
+#[test]
+fn every_member_has_signal_and_sharing_makes_them_agree() {
+    for (shared, agreement) in [(0.0, -0.2..0.2), (1.0, 0.5..0.95)] {
+        let (scores, labels) = solo_scores(shared);
+        for (member, next) in scores.iter().zip(&scores[1..]) {
+            assert!(correlation(member, &labels).min(correlation(next, &labels)) > 0.08);
+            assert!(agreement.contains(&correlation(member, next)), "{}", correlation(member, next));
+        }
+    }
+}
+
+#[test]
+fn impossible_settings_are_named() {
+    let refuse = |settings, name| assert_refused(World::new(settings), &[name]);
+    refuse(Settings { customers: 0, ..Settings::default() }, "`customers`");
+    refuse(Settings { members: 9, ..Settings::default() }, "`members`");
+    refuse(Settings { features: 4, ..Settings::default() }, "`features`");
+    refuse(Settings { shared: f64::NAN, ..Settings::default() }, "`shared`");
+}
