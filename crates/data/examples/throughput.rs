@@ -44,11 +44,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     timed("look up", SAMPLES, || black_box(customers.iter().filter_map(|&id| roster.row(id)).count()));
 
     let table = Table::new(preprocessing, shards)?;
-    let picks: Vec<Row> = scattered(table.rows()).collect();
     let mut inputs = vec![0.0; 128 * table.inputs()];
-    timed("decode", SAMPLES, || {
-        picks.chunks_exact(128).for_each(|rows| table.decode(rows, black_box(&mut inputs)))
-    });
+    for (stage, span) in [("decode, any row", table.rows()), ("decode, 4,096 rows", table.rows().min(4_096))]
+    {
+        let picks: Vec<Row> = scattered(span).collect();
+        timed(stage, SAMPLES, || {
+            picks.chunks_exact(128).for_each(|rows| table.decode(rows, black_box(&mut inputs)))
+        });
+    }
     Ok(())
 }
 
@@ -61,6 +64,6 @@ fn timed<T>(stage: &str, rows: usize, work: impl FnOnce() -> T) -> T {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("?").trim();
     let (rate, each_ns) = (rows as f64 / seconds, seconds * 1e9 / rows as f64);
-    println!("{stage:8} {seconds:7.2} s {rate:11.0} rows/s {each_ns:8.0} ns a row   peak {peak}");
+    println!("{stage:18} {seconds:7.2} s {rate:11.0} rows/s {each_ns:8.0} ns a row   peak {peak}");
     outcome
 }

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use charter::{CustomerId, Row};
 use rayon::prelude::*;
 
-use crate::{DataError, Preprocessing, Problem, Roster, Source, spill::Spill, table::SHARD};
+use crate::{
+    DataError, Preprocessing, Problem, Roster, Source, preprocessing::Binner, spill::Spill, table::SHARD,
+};
 
 /// IDs outside the roster cannot affect the model, so only this many are checked for duplicates.
 const MAX_STRANGERS: usize = 8 << 20;
@@ -29,11 +31,12 @@ pub fn ingest(
     let names: Vec<&str> = preprocessing.columns().collect();
     let width = names.len();
     let mut spill = Spill::new(scratch, roster.len(), width).map_err(DataError::disk(scratch))?;
+    let mut binner = Binner::new(preprocessing);
     let mut seen = Seen { rows: vec![false; roster.len()], strangers: Vec::new() };
 
     source.scan(&names, |batch| {
         carry_on()?;
-        let (rows, columns) = rayon::join(|| batch.rows_in(roster), || preprocessing.bin(&batch));
+        let (rows, columns) = rayon::join(|| batch.rows_in(roster), || binner.bin(&batch));
         let cells = transpose(&columns.map_err(|problem| source.error(problem))?, rows.len());
         for (at, (&customer, row)) in batch.customers.iter().zip(rows).enumerate() {
             seen.note(customer, row, batch.row_number(at)).map_err(|problem| source.error(problem))?;
@@ -43,7 +46,7 @@ pub fn ingest(
         }
         Ok(())
     })?;
-    seen.finish().map_err(|problem| source.error(problem))?;
+    seen.finish().and(binner.finish()).map_err(|problem| source.error(problem))?;
 
     for shard in spill.into_shards() {
         carry_on()?;

@@ -9,6 +9,8 @@ pub const SHARD_ROWS: usize = 65_536;
 pub(crate) const SHARD: Tensor = Tensor { name: "shard", dtype: Dtype::U8 };
 /// Far enough ahead to hide a fetch from memory behind the decoding of the rows before it.
 const PREFETCH_ROWS: usize = 4;
+/// A prefetch stalls while its page is looked up, unless the look-ups of several rows are made together.
+const PAGE_WALK_ROWS: usize = 16;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// A member's features for every customer of a roster, at one byte a cell.
@@ -58,6 +60,10 @@ impl Table {
     pub fn decode(&self, rows: &[Row], out: &mut [f32]) {
         assert_eq!(out.len(), rows.len() * self.inputs(), "the output must fit the rows exactly");
         for (index, inputs) in out.chunks_exact_mut(self.inputs().max(1)).enumerate() {
+            if index % PAGE_WALK_ROWS == 0 {
+                let soon = rows[index..].iter().skip(PREFETCH_ROWS).take(PAGE_WALK_ROWS);
+                soon.filter_map(|&row| self.cells(row).first()).for_each(prefetch);
+            }
             if let Some(&ahead) = rows.get(index + PREFETCH_ROWS) {
                 let cells = self.cells(ahead);
                 cells.iter().step_by(CACHE_LINE_BYTES).chain(cells.last()).for_each(prefetch);

@@ -41,13 +41,15 @@ impl Layout {
 
     pub fn decode(&self, row: &[u8], inputs: &mut [f32]) {
         let (scores, rest) = inputs.split_at_mut(self.scores);
+        // Flags are written as integers, because x86 compiles a choice between two floats to a branch.
+        let rest: &mut [u32] = bytemuck::cast_slice_mut(rest);
         let (one_hots, rest) = rest.split_at_mut(self.one_hot_inputs);
         let (missing, absent) = rest.split_at_mut(self.marked_missing.len());
 
         for (score, &byte) in scores.iter_mut().zip(row) {
             *score = f32::from(byte as i8) * SCORE_STEP;
         }
-        one_hots.fill(0.0);
+        one_hots.fill(flag(false));
         let mut group = 0;
         for (column, bytes) in &self.one_hots {
             // A byte with no input of its own writes a zero over a zero, which is cheaper than a branch.
@@ -65,7 +67,7 @@ impl Layout {
     }
 }
 
-/// 1 or 0, by way of an integer: x86 compiles a choice between two floats to a branch.
-fn flag(set: bool) -> f32 {
-    f32::from_bits(u32::from(set) * 1f32.to_bits())
+/// The bits of 1.0 or 0.0.
+fn flag(set: bool) -> u32 {
+    std::hint::select_unpredictable(set, 1f32.to_bits(), 0)
 }

@@ -1,5 +1,6 @@
 //! How each of a member's columns becomes one byte, and which inputs those bytes become.
 
+mod binner;
 mod categories;
 mod layout;
 mod numbers;
@@ -10,16 +11,13 @@ use std::cmp::Reverse;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::layout::Layout;
+pub(crate) use self::{binner::Binner, layout::Layout};
 use self::{
     categories::CategoryBins,
     numbers::NumberBins,
     sample::{ColumnSample, Sample},
 };
-use crate::{
-    DataError, Problem, Roster, Source,
-    source::{Batch, Cells, Misfit},
-};
+use crate::{DataError, Roster, Source};
 
 /// The byte of a null in any column, and so of every column of a customer that the member lacks.
 pub(crate) const MISSING: u8 = 0;
@@ -81,19 +79,6 @@ impl Preprocessing {
     pub fn columns(&self) -> impl ExactSizeIterator<Item = &str> {
         self.columns.iter().map(|column| column.name.as_str())
     }
-
-    /// The bytes of each column of a batch that was read by [`Self::columns`].
-    pub(crate) fn bin(&self, batch: &Batch) -> Result<Vec<Vec<u8>>, Problem> {
-        let bin = |(column, cells): (&Column, &Cells)| {
-            column.bins.bin(cells, batch.customers.len()).map_err(|Misfit(position)| Problem::KindChanged {
-                column: column.name.clone(),
-                row: batch.row_number(position),
-                trained_on: if matches!(column.bins, Bins::Numbers(_)) { "numbers" } else { "strings" },
-            })
-        };
-        // Collected twice, so that the error is the first column's whichever thread finishes first.
-        self.columns.par_iter().zip(&batch.columns).map(bin).collect::<Vec<_>>().into_iter().collect()
-    }
 }
 
 impl Column {
@@ -109,14 +94,6 @@ impl Bins {
             Some(numbers) => Self::Numbers(NumberBins::fit(numbers)),
             None => Self::Categories(CategoryBins::fit(sample.categories, sampled_rows)),
         }
-    }
-
-    fn bin(&self, cells: &Cells, rows: usize) -> Result<Vec<u8>, Misfit> {
-        Ok(match self {
-            Self::Numbers(bins) => bins.bin(&cells.numbers()?),
-            Self::Categories(bins) => bins.bin(&cells.categories(0..rows)?),
-            Self::Nothing => vec![MISSING; rows],
-        })
     }
 }
 

@@ -1,6 +1,8 @@
 //! Numbers are binned by rank. A bin's byte *is* its normal score, in fixed point, so decoding needs no
 //! look-up table and vectorises.
 
+use std::hint::select_unpredictable;
+
 use serde::{Deserialize, Serialize};
 
 use super::MISSING;
@@ -36,30 +38,20 @@ impl NumberBins {
     }
 
     pub fn bin(&self, numbers: &[f64]) -> Vec<u8> {
-        const LANES: usize = 8;
         let (mut highest, mut bytes) = ([f64::INFINITY; 256], [MISSING; 256]);
         for (index, &(edge, steps)) in self.0.iter().take(256).enumerate() {
             highest[index] = if index + 1 < self.0.len() { edge } else { f64::INFINITY };
             bytes[index] = steps as u8;
         }
-        let first_stride = (self.0.len().min(256).next_power_of_two() / 2) as u8;
-        let mut binned = Vec::with_capacity(numbers.len());
-        // Bisection without branches, on several numbers at once so that their loads overlap.
-        for chunk in numbers.chunks(LANES) {
-            let lanes: [f64; LANES] = std::array::from_fn(|lane| chunk.get(lane).copied().unwrap_or(0.0));
-            let (mut bins, mut stride) = ([0u8; LANES], first_stride);
-            while stride > 0 {
-                for (bin, number) in bins.iter_mut().zip(lanes) {
-                    let above = highest[usize::from(*bin | (stride - 1))] < number;
-                    *bin = std::hint::select_unpredictable(above, *bin | stride, *bin);
-                }
-                stride /= 2;
-            }
-            let byte =
-                |(number, bin): (&f64, u8)| if number.is_nan() { MISSING } else { bytes[usize::from(bin)] };
-            binned.extend(chunk.iter().zip(bins).map(byte));
-        }
-        binned
+        // A fixed number of steps and no branches, so the processor overlaps one number's with the next's.
+        let byte = |&number: &f64| {
+            let halve = |bin: usize, stride: usize| {
+                select_unpredictable(highest[bin + stride - 1] < number, bin + stride, bin)
+            };
+            let bin = [128, 64, 32, 16, 8, 4, 2, 1].into_iter().fold(0, halve);
+            select_unpredictable(number.is_nan(), MISSING, bytes[bin])
+        };
+        numbers.iter().map(byte).collect()
     }
 }
 

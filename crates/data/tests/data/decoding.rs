@@ -151,6 +151,8 @@ fn a_refresh_matches_columns_by_name_and_kind() {
     assert_refused(refresh(vec![age(), numbers("plan", |_| Some(31337.0))]), &["`plan`, row 1", "strings"]);
     let csv = |rows: &str| Export::csv(format!("customer_id,age,plan\n{rows}")).refresh(&roster, &fitted);
     assert_refused(csv("0,1,2\n1,x31337,2"), &["`age`, row 2"]);
+    assert_refused(csv("0,1,\n1,1,31337"), &["`plan`, row 2", "strings"]);
+    assert!(csv("0,1,31337\n1,1,unseen").is_ok());
     assert_eq!(csv("0,0,0").unwrap()[0], trained.inputs(&roster).unwrap()[0]);
 }
 

@@ -1,0 +1,66 @@
+use rayon::prelude::*;
+
+use super::{Bins, Column, MISSING, Preprocessing, categories::OTHER};
+use crate::{
+    Problem,
+    source::{Batch, Cells, Misfit},
+};
+
+/// Bins one file's batches, and refuses a column that is no longer of the kind it was fitted on.
+pub(crate) struct Binner<'a>(Vec<(&'a Column, Evidence)>);
+
+/// What a column of categories has held so far. In CSV a number may just be a category's name, so only the
+/// whole file can show that the column has turned into numbers.
+#[derive(Clone, Copy, PartialEq)]
+enum Evidence {
+    Nothing,
+    OnlyNewNumbers { first_row: u64 },
+    Categories,
+}
+
+impl<'a> Binner<'a> {
+    pub fn new(preprocessing: &'a Preprocessing) -> Self {
+        Self(preprocessing.columns.iter().map(|column| (column, Evidence::Nothing)).collect())
+    }
+
+    /// The bytes of each column of a batch that was read by [`Preprocessing::columns`].
+    pub fn bin(&mut self, batch: &Batch) -> Result<Vec<Vec<u8>>, Problem> {
+        let rows = batch.customers.len();
+        let columns = self.0.par_iter_mut().zip(&batch.columns).map(|((column, evidence), cells)| {
+            let bytes = match &column.bins {
+                Bins::Numbers(bins) => cells.numbers().map(|numbers| bins.bin(&numbers)),
+                Bins::Categories(bins) => (cells.categories(0..rows))
+                    .map(|categories| bins.bin(&categories))
+                    .inspect(|bytes| evidence.weigh(batch, cells, bytes)),
+                Bins::Nothing => Ok(vec![MISSING; rows]),
+            };
+            bytes.map_err(|Misfit(position)| kind_changed(column, batch.row_number(position)))
+        });
+        // Collected twice, so that the error is the first column's whichever thread finishes first.
+        columns.collect::<Vec<_>>().into_iter().collect()
+    }
+
+    pub fn finish(self) -> Result<(), Problem> {
+        self.0.into_iter().try_for_each(|(column, evidence)| match evidence {
+            Evidence::OnlyNewNumbers { first_row } => Err(kind_changed(column, first_row)),
+            Evidence::Nothing | Evidence::Categories => Ok(()),
+        })
+    }
+}
+
+impl Evidence {
+    fn weigh(&mut self, batch: &Batch, cells: &Cells, bytes: &[u8]) {
+        let is_known = |byte: &u8| ![MISSING, OTHER].contains(byte);
+        if *self == Self::Categories || bytes.iter().any(is_known) || cells.numbers().is_err() {
+            *self = Self::Categories;
+        } else if let (Self::Nothing, Some(position)) = (*self, bytes.iter().position(|&byte| byte == OTHER))
+        {
+            *self = Self::OnlyNewNumbers { first_row: batch.row_number(position) };
+        }
+    }
+}
+
+fn kind_changed(column: &Column, row: u64) -> Problem {
+    let trained_on = if matches!(column.bins, Bins::Numbers(_)) { "numbers" } else { "strings" };
+    Problem::KindChanged { column: column.name.clone(), row, trained_on }
+}
