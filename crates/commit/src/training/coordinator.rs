@@ -4,12 +4,10 @@ use bytes::Bytes;
 use charter::{Digest, MemberId, MemberSet, Step};
 
 use super::{
-    Batch, Breach, Course, FromTrainer, Halt, Message, Rows, Slots, ToTrainer, Transcript, Widths, differing,
+    Batch, Breach, Course, FromTrainer, Halt, Message, Rows, Slots, ToTrainer, Transcript,
+    UNCOMMITTED_GROUPS, Widths, differing,
 };
 use crate::Commit;
-
-/// How many commit groups training may run ahead of the ledger before it waits.
-const UNCOMMITTED_GROUPS: usize = 4;
 
 /// The bank's half of the mathematics. It must be deterministic.
 pub trait Top {
@@ -31,6 +29,7 @@ pub enum CoordinatorAction {
     },
     /// Write this to the ledger, fenced by the term, and only then call [`Coordinator::committed`].
     Commit(Commit),
+    /// Checkpoints only: blame needs every [`Transcript`] until the run ends.
     Discard {
         below: Step,
     },
@@ -83,11 +82,12 @@ impl<T: Top> Coordinator<T> {
         from: Option<&Commit>,
     ) -> Self {
         let step = from.map_or(Step(0), |commit| commit.step);
+        let sent = from.map_or_else(|| vec![Digest::default(); widths.len()], |commit| commit.sent.clone());
         Self {
             current: Exchange::open(&course, &mut top, step, widths.len()),
             previous: None,
-            sent: from.map_or_else(|| vec![Digest::default(); widths.len()], |commit| commit.sent.clone()),
-            transcript: Transcript::default(),
+            transcript: Transcript::starting_from(&sent),
+            sent,
             groups: BTreeMap::new(),
             settled: step,
             committing: false,
@@ -235,7 +235,8 @@ impl<T: Top> Coordinator<T> {
         if self.course.ends_group(self.step) {
             let group = Group { heads: None, towers: vec![None; self.widths.len()], sent: self.sent.clone() };
             self.groups.insert(self.step, group);
-            let (checkpoint, transcript) = (self.top.checkpoint(), mem::take(&mut self.transcript));
+            let checkpoint = self.top.checkpoint();
+            let transcript = mem::replace(&mut self.transcript, Transcript::starting_from(&self.sent));
             actions.push(CoordinatorAction::Store { step: self.step, checkpoint, transcript });
         }
         let next = Exchange::open(&self.course, &mut self.top, self.step, self.widths.len());

@@ -19,6 +19,9 @@ pub use coordinator::{Coordinator, CoordinatorAction, Top};
 pub use recovery::{Transcript, resume_point};
 pub use trainer::{Bottom, Trainer, TrainerAction};
 
+/// How many commit groups training may run ahead of the ledger before it waits.
+const UNCOMMITTED_GROUPS: usize = 4;
+
 /// What all parties to a term agree on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Course {
@@ -154,8 +157,8 @@ pub enum Halt {
         breach: Breach,
     },
     /// Recomputing a committed step gave other digests than the ledger's, for these members or, if
-    /// there are none, for the heads. A liar's embeddings soon change everyone's, so the
-    /// [`Transcript`]s may narrow the suspects down.
+    /// there are none, for the heads. A liar's embeddings soon change everyone's, so look
+    /// first at the earliest group that has two different [`Transcript`]s. It may be long before `step`.
     Diverged {
         step: Step,
         suspects: MemberSet,

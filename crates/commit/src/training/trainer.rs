@@ -3,7 +3,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use charter::{Digest, Step};
 
-use super::{Batch, Breach, Course, FromTrainer, Message, Rows, Slots, ToTrainer, Widths};
+use super::{
+    Batch, Breach, Course, FromTrainer, Message, Rows, Slots, ToTrainer, UNCOMMITTED_GROUPS, Widths,
+};
 
 /// A member's half of the mathematics. It must be deterministic.
 pub trait Bottom {
@@ -77,6 +79,10 @@ impl<B: Bottom> Trainer<B> {
 
     pub fn stored(&mut self, step: Step, checkpoint: Digest) -> Vec<TrainerAction> {
         self.uncommitted.insert(step, checkpoint);
+        // The coordinator would not have come this far without committing the oldest. The news was lost.
+        if self.uncommitted.len() > UNCOMMITTED_GROUPS {
+            self.uncommitted.pop_first();
+        }
         vec![self.send(step, FromTrainer::Stored(checkpoint))]
     }
 

@@ -1,0 +1,5 @@
+//! Single faults, told one step at a time. The lab's simulator tries them in every combination.
+
+mod rollout;
+mod stage;
+mod training;

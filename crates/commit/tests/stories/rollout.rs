@@ -1,0 +1,83 @@
+use std::time::Duration;
+
+use charter::{Contents, Digest, Manifest, Publication, RunId, Version};
+use commit::{
+    Job, Moment, Order, Record, Run,
+    rollout::{Decision, Lease, Presence, Rollout, Sighting, StaleLedger},
+};
+
+const V1: Option<Version> = Some(Version(1));
+const V2: Option<Version> = Some(Version(2));
+
+fn at(seconds: u64) -> Moment {
+    Moment(Duration::from_secs(seconds))
+}
+
+fn seen(gateway: &str, revision: i64, yielded: Option<Version>) -> Sighting {
+    Sighting { gateway: gateway.into(), revision, presence: Presence { ready: V2, yielded } }
+}
+
+fn write(record: &mut Record, change: impl FnOnce(&mut Record)) {
+    change(record);
+    record.sequence += 1;
+}
+
+/// Version 1 is active, and version 2 is announced.
+fn announced() -> Record {
+    let mut record = Record::default();
+    for number in 1..=2 {
+        let (run, none) = (RunId(number), Digest::default());
+        let (towers, preprocessing, tables) = Default::default();
+        let contents =
+            Contents { run, charter: none, roster: none, heads: none, towers, preprocessing, tables };
+        let manifest = Manifest { contents, seals: Vec::new() };
+        record.start(Run::new(&Order { run, job: Job::Refresh, cancelled: false }, none, 0));
+        record.announce(Publication { version: Version(number), manifest, signatures: Vec::new() });
+        if number == 1 {
+            record.activate(1);
+        }
+    }
+    record
+}
+
+fn decide(rollout: &mut Rollout, record: &Record, now: Moment) -> Decision {
+    rollout.decide(record.serving.next.as_ref().unwrap(), now)
+}
+
+#[test]
+fn a_gateway_that_sleeps_through_a_switch_wakes_without_a_lease() {
+    let (mut record, mut rollout) = (announced(), Rollout::default());
+    let (mut awake, mut sleeper) = (Lease::default(), Lease::default());
+    sleeper.observe(&record, at(0), Some(at(0))).unwrap();
+    rollout.observe(vec![seen("awake", 1, None), seen("sleeper", 2, None)], at(0));
+    assert_eq!(decide(&mut rollout, &record, at(0)), Decision::Switch);
+    write(&mut record, Record::switch);
+
+    // One yields, and from now on asks the ledger about each request. The other may still answer.
+    awake.observe(&record, at(1), Some(at(1))).unwrap();
+    assert!(!awake.covers(at(1)) && sleeper.covers(at(14)));
+    let listing = |revision| vec![seen("awake", revision, awake.yielded()), seen("sleeper", 2, None)];
+    assert_eq!(rollout.observe(listing(3), at(14)), []);
+    assert_eq!(decide(&mut rollout, &record, at(14)), Decision::Wait(vec!["sleeper".into()]));
+
+    assert_eq!(rollout.observe(listing(4), at(17)), [seen("sleeper", 2, None)]);
+    rollout.observe(vec![seen("awake", 5, awake.yielded())], at(17));
+    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Activate);
+    write(&mut record, |record| record.activate(1));
+
+    assert!(sleeper.version() == V1 && !sleeper.covers(at(17)));
+    sleeper.observe(&record, at(18), None).unwrap();
+    assert!(sleeper.version() == V2 && sleeper.covers(at(17)));
+}
+
+#[test]
+fn a_late_reply_does_not_give_back_a_lease_that_was_yielded() {
+    let mut record = announced();
+    let before_the_switch = record.clone();
+    write(&mut record, Record::switch);
+
+    let mut lease = Lease::default();
+    lease.observe(&record, at(2), None).unwrap();
+    assert_eq!(lease.observe(&before_the_switch, at(1), Some(at(1))), Err(StaleLedger));
+    assert!(!lease.covers(at(3)));
+}
