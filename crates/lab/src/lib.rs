@@ -1,7 +1,9 @@
-//! The outside view of a consortium: a scoring client, a load generator and measures of quality.
+//! The outside view of a consortium: a scoring client, a load generator, a simulator and measures of
+//! quality.
 
 mod auc;
 pub mod client;
 pub mod load;
+pub mod simulator;
 
 pub use auc::auc;

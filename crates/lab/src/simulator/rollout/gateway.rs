@@ -1,0 +1,118 @@
+//! What a gateway does around its lease.
+
+use std::time::Duration;
+
+use charter::Version;
+use commit::{
+    Moment, Record,
+    rollout::{Lease, Presence},
+};
+
+use super::{Event, Process, Read};
+use crate::simulator::{Broken, Flaw, promise::require};
+
+/// A node's monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Clock {
+    pub offset: Duration,
+    pub drift_ppm: i32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Gateway {
+    pub process: Process,
+    clock: Clock,
+    flaw: Option<Flaw>,
+    lease: Lease,
+    loading: Option<Version>,
+    ready: Option<Version>,
+    waiting: Vec<Request>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Request {
+    arrived: Moment,
+    /// For the check alone: the newest version that any client could have seen by then.
+    active: Option<Version>,
+}
+
+impl Clock {
+    pub fn read(&self, now: Duration) -> Moment {
+        let nanos = now.as_micros() as i64 * (1_000_000 + i64::from(self.drift_ppm)) / 1_000;
+        Moment(self.offset + Duration::from_nanos(nanos as u64))
+    }
+}
+
+impl Gateway {
+    pub fn new(process: Process, clock: Clock, flaw: Option<Flaw>) -> Self {
+        Self {
+            process,
+            clock,
+            flaw,
+            lease: Lease::default(),
+            loading: None,
+            ready: None,
+            waiting: Vec::new(),
+        }
+    }
+
+    pub fn holds_lease(&self, now: Duration) -> bool {
+        self.lease.covers(self.clock.read(now))
+    }
+
+    /// A request may arrive at any instant, so this holds at all of them, paused or not.
+    pub fn check_lease(&self, now: Duration, active: Option<Version>) -> Result<(), Broken> {
+        if self.holds_lease(now) { check_answer(self.lease.version(), active) } else { Ok(()) }
+    }
+
+    pub fn apply(
+        &mut self,
+        event: Event,
+        now: Duration,
+        active: Option<Version>,
+    ) -> Result<Vec<Event>, Broken> {
+        let (by, now) = (self.process, self.clock.read(now));
+        let mut events = Vec::new();
+        match event {
+            Event::Renew(to) if to == by => {
+                let presence = Presence { ready: self.ready, yielded: self.lease.yielded() };
+                events.push(Event::Put { by, presence, began: Some(now) });
+            }
+            Event::PutReturned { to, began } if to == by => {
+                let renewed_at = match self.flaw {
+                    Some(Flaw::LeaseFromReply) => began.map(|_| now),
+                    Some(Flaw::LeaseWithoutPresence) => began.or(Some(now)),
+                    _ => began,
+                };
+                events.push(Event::Read(Read { by, read_at: now, renewed_at, in_loop: true }));
+            }
+            Event::ReadReturned(read, record) if read.by == by => {
+                events.extend(record.and_then(|record| self.observe(&record.0, read)));
+                events.extend(read.in_loop.then_some(Event::Renew(by)));
+            }
+            Event::Loaded(to, version) if to == by => self.ready = self.ready.max(Some(version)),
+            Event::Request(_) => {
+                self.waiting.push(Request { arrived: now, active });
+                let read = Read { by, read_at: now, renewed_at: None, in_loop: false };
+                events.extend((!self.lease.covers(now)).then_some(Event::Read(read)));
+            }
+            // It was meant for a process that has crashed.
+            _ => {}
+        }
+        let mut answered = self.waiting.extract_if(.., |request| self.lease.covers(request.arrived));
+        answered.try_for_each(|request| check_answer(self.lease.version(), request.active))?;
+        Ok(events)
+    }
+
+    fn observe(&mut self, record: &Record, read: Read) -> Option<Event> {
+        // A read that another has overtaken is refused, and there is nothing to do about it.
+        self.lease.observe(record, read.read_at, read.renewed_at).ok()?;
+        let newest = record.serving.wanted().last()?.version;
+        (self.loading.replace(newest) != Some(newest)).then_some(Event::Loaded(self.process, newest))
+    }
+}
+
+/// Stricter than the promise: once a version is active, some client could have seen it.
+pub fn check_answer(answered: Option<Version>, active: Option<Version>) -> Result<(), Broken> {
+    require(answered >= active, Broken::WentBackwards { answered, active })
+}

@@ -1,0 +1,147 @@
+//! Versions rolling out, one after another: gateways, two coordinators and the ledger.
+
+mod coordinator;
+mod event;
+mod gateway;
+mod schedule;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use charter::RunId;
+use commit::{
+    Job, Order, Record,
+    rollout::{Presence, Sighting},
+};
+
+use super::{
+    Broken, Flaw, World,
+    ledger::{COORDINATORS, Ledger},
+};
+use coordinator::CoordinatorNode;
+pub use event::Event;
+use event::{Party, Process, Read, Snapshot};
+pub use gateway::Clock;
+use gateway::Gateway;
+pub use schedule::simulate;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Serving {
+    /// Real time, which no node can read.
+    pub now: Duration,
+    pub ledger: Ledger,
+    flaw: Option<Flaw>,
+    order: Order,
+    pub presences: BTreeMap<String, Sighting>,
+    presence_revision: i64,
+    gateways: BTreeMap<usize, Gateway>,
+    coordinators: [CoordinatorNode; COORDINATORS],
+}
+
+impl World for Serving {
+    type Event = Event;
+
+    fn apply(&mut self, event: Event) -> Result<Vec<Event>, Broken> {
+        let events = match event.party() {
+            Party::Ledger => self.at_ledger(event)?.into_iter().collect(),
+            Party::Gateway(machine) => self.at_gateway(machine, event)?,
+            Party::Coordinator(node) => {
+                self.coordinators[node].apply(event, &mut self.ledger, &self.order, self.now)
+            }
+            Party::Outside => {
+                self.operate(&event);
+                Vec::new()
+            }
+        };
+        let active = self.ledger.record.serving.version();
+        self.gateways.values().try_for_each(|gateway| gateway.check_lease(self.now, active))?;
+        Ok(events)
+    }
+}
+
+impl Serving {
+    /// Version 1 is active, and the next is on order.
+    pub fn new(coordinators: [Clock; COORDINATORS], flaw: Option<Flaw>) -> Self {
+        let mut order = Order { run: RunId(1), job: Job::Refresh, cancelled: false };
+        let mut record = Record::default();
+        coordinator::announce(&mut record, &order);
+        record.activate(coordinator::KEPT_VERSIONS);
+        order.run = order.run.next();
+        Self {
+            now: Duration::ZERO,
+            ledger: Ledger::new(record),
+            flaw,
+            order,
+            presences: BTreeMap::new(),
+            presence_revision: 0,
+            gateways: BTreeMap::new(),
+            coordinators: std::array::from_fn(|node| CoordinatorNode::new(node, coordinators[node], flaw)),
+        }
+    }
+
+    /// Whether the last order has been carried out or cancelled.
+    pub fn is_idle(&self) -> bool {
+        self.ledger.record.active_run().is_none() && self.ledger.record.last_run() == self.order.run
+    }
+
+    fn is_led(&self) -> bool {
+        self.coordinators.iter().any(|node| node.leadership.truly_leads(&self.ledger))
+    }
+
+    fn operate(&mut self, event: &Event) {
+        match *event {
+            Event::Order { rollback } if self.is_idle() => {
+                let past = self.ledger.record.serving.past.last().filter(|_| rollback);
+                let job = past.map_or(Job::Refresh, |past| Job::Rollback { to: past.version });
+                self.order = Order { run: self.order.run.next(), job, cancelled: false };
+            }
+            Event::Cancel => self.order.cancelled = true,
+            _ => {}
+        }
+    }
+
+    fn at_ledger(&mut self, event: Event) -> Result<Option<Event>, Broken> {
+        Ok(match event {
+            Event::Put { by, presence, began } => {
+                self.put(by, presence);
+                began.map(|_| Event::PutReturned { to: by, began })
+            }
+            Event::Read(read) => Some(Event::ReadReturned(read, Some(Snapshot(self.ledger.record.clone())))),
+            Event::Write(write) => {
+                let (attempt, active) = (write.attempt, self.ledger.record.serving.version());
+                let accepted = self.ledger.write(write, self.flaw)?;
+                gateway::check_answer(self.ledger.record.serving.version(), active)?;
+                Some(if accepted { Event::Written(attempt) } else { Event::Failed(attempt) })
+            }
+            Event::List(attempt) => Some(Event::Listed(attempt, self.presences.values().cloned().collect())),
+            Event::Expire(seen) => {
+                let unchanged =
+                    self.presences.get(&seen.gateway).is_some_and(|it| it.revision == seen.revision);
+                if unchanged || self.flaw == Some(Flaw::UnconditionalExpiry) {
+                    self.presences.remove(&seen.gateway);
+                }
+                None
+            }
+            _ => unreachable!("{event:?} does not happen at the ledger"),
+        })
+    }
+
+    fn put(&mut self, by: Process, presence: Presence) {
+        self.presence_revision += 1;
+        let gateway = format!("{}-{}", by.machine, by.incarnation);
+        self.presences
+            .insert(gateway.clone(), Sighting { gateway, revision: self.presence_revision, presence });
+    }
+
+    fn at_gateway(&mut self, machine: usize, event: Event) -> Result<Vec<Event>, Broken> {
+        if let Event::Start(_, clock) = event {
+            let incarnation = self.gateways.get(&machine).map_or(0, |last| last.process.incarnation + 1);
+            let process = Process { machine, incarnation };
+            self.gateways.insert(machine, Gateway::new(process, clock, self.flaw));
+            return Ok(vec![Event::Renew(process)]);
+        }
+        let active = self.ledger.record.serving.version();
+        self.gateways
+            .get_mut(&machine)
+            .map_or(Ok(Vec::new()), |gateway| gateway.apply(event, self.now, active))
+    }
+}

@@ -1,0 +1,74 @@
+//! The simulator's schedules, and the proof that its checks can fail.
+
+use lab::simulator::{Broken, Failure, Flaw, Protocol, Simulation, Tally, run};
+
+const SCHEDULES: u64 = 3_000;
+
+fn simulation(protocol: Protocol, flaw: Option<Flaw>) -> Simulation {
+    Simulation { protocol, flaw, trace: false }
+}
+
+fn assert_reached(tally: &Tally, situations: &[&str]) {
+    for situation in situations {
+        assert!(tally.0.contains_key(situation), "there were no {situation}:\n{tally}");
+    }
+}
+
+#[test]
+fn training_keeps_its_promises() -> Result<(), Failure> {
+    let tally = run(simulation(Protocol::Training, None), 0..SCHEDULES)?;
+    let situations = [
+        "checkpoints collected",
+        "runs that halted naming the liar alone",
+        "terms that resumed below the committed step",
+        "writes fenced off",
+    ];
+    assert_reached(&tally, &situations);
+    Ok(())
+}
+
+#[test]
+fn rollout_keeps_its_promises() -> Result<(), Failure> {
+    let tally = run(simulation(Protocol::Rollout, None), 0..SCHEDULES)?;
+    assert_reached(&tally, &["activations in a storm", "ambiguous writes", "presences expired"]);
+    Ok(())
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for protocol in [Protocol::Training, Protocol::Rollout] {
+        let once = |seeds| run(simulation(protocol, None), seeds);
+        assert_eq!(once(0..50), once(0..50));
+        assert_ne!(once(0..50), once(50..100));
+    }
+}
+
+/// The first promise that the flaw breaks, which its seed must break again alone.
+fn catch(protocol: Protocol, flaw: Flaw) -> Broken {
+    let flawed = simulation(protocol, Some(flaw));
+    let failure = run(flawed, 0..SCHEDULES).expect_err("the flaw went unseen");
+    assert_eq!(run(flawed, failure.seed..failure.seed + 1).as_ref(), Err(&failure));
+    failure.broken
+}
+
+#[test]
+fn each_flaw_in_training_is_caught() {
+    let catch = |flaw| catch(Protocol::Training, flaw);
+    assert!(matches!(catch(Flaw::EarlyAcknowledgement), Broken::NotDurable { .. }));
+    assert!(matches!(catch(Flaw::NoLeaderFence), Broken::DeposedWrote));
+    assert!(matches!(catch(Flaw::NoRevisionFence), Broken::StepFell { .. } | Broken::SharedTerm { .. }));
+    assert!(matches!(catch(Flaw::MistakenWrite), Broken::SharedTerm { .. }));
+    assert!(matches!(
+        catch(Flaw::UncheckedCheckpoint),
+        Broken::WrongBlame { .. } | Broken::WrongWeights { .. }
+    ));
+}
+
+#[test]
+fn each_flaw_in_rollout_is_caught() {
+    for flaw in
+        [Flaw::LeaseFromReply, Flaw::LeaseWithoutPresence, Flaw::UnconditionalExpiry, Flaw::StaleListing]
+    {
+        assert!(matches!(catch(Protocol::Rollout, flaw), Broken::WentBackwards { .. }), "{flaw:?}");
+    }
+}
