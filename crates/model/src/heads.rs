@@ -11,14 +11,18 @@ use rayon::prelude::*;
 use crate::{
     Layout, Plan, Schedule,
     dice::Dice,
-    encoding::{GRADIENT_BYTES, decode_embedding, encode_gradient},
+    embeddings::{Embeddings, Replies},
     layout::seed_name,
     learner::{Learner, shard_rows},
     matrix::cut,
     network::{BLOCK_ROWS, Block, Gradient, Network},
+    pace::Pace,
     privacy::{Noise, sigmoid},
     tensors::{Reader, WeightsError, Writer},
 };
+
+/// A guess at any lender's odds of default. The true odds would leak into the first gradients.
+const FIRST_LOG_ODDS: f32 = -2.0;
 
 /// One head for each of the layout's panels.
 #[derive(Clone)]
@@ -58,7 +62,7 @@ impl Heads {
             Embeddings::new(&self.layout, embeddings.iter().copied().map(Some), true_labels.len());
         let plan = Plan::refit(true_labels.len());
         let refit = |(panel, head)| {
-            let mut learner = Learner::new(head, plan.head_pace());
+            let mut learner = Learner::new(head, Pace::of_heads(&plan));
             let mut schedule = Schedule::new(&plan, seed);
             let (mut block, mut gradient) = (Block::default(), Gradient::default());
             for step in 0..plan.steps {
@@ -108,9 +112,8 @@ impl HeadTraining {
         let learner = |&panel| {
             let dice = Dice::new(seed, &format!("head of {}", seed_name(panel)));
             let mut head = Network::seeded(layout.head_shape(panel), [dice]);
-            // A guess that holds for any lender. The true rate would leak into the first gradients.
-            head.weights[head.shape.ranges().output_bias].fill(-2.0);
-            Learner::new(head, plan.head_pace())
+            head.weights[head.shape.ranges().output_bias].fill(FIRST_LOG_ODDS);
+            Learner::new(head, Pace::of_heads(plan))
         };
         let learners = layout.panels().iter().map(learner).collect();
         Self { layout: layout.clone(), noise: Noise::of(epsilon), learners }
@@ -120,46 +123,41 @@ impl HeadTraining {
     pub fn step(&mut self, embeddings: &[&[u8]], noisy_labels: &[bool]) -> Vec<Vec<u8>> {
         let rows = noisy_labels.len();
         let embeddings = Embeddings::new(&self.layout, embeddings.iter().copied().map(Some), rows);
-        let shards: Vec<_> = cut(rows, shard_rows(rows)).collect();
+        let blank = |member| vec![0; rows * self.layout.gradient_bytes(member)];
+        let mut gradients: Vec<_> = self.layout.members().iter().map(blank).collect();
+        let shard_rows = shard_rows(rows);
+        let ranges: Vec<_> = cut(rows, shard_rows).collect();
+        let shards = (ranges, Replies::shards(&self.layout, &mut gradients, shard_rows)).into_par_iter();
         let shards: Vec<_> =
-            shards.into_par_iter().map(|rows| self.shard(&embeddings, noisy_labels, rows)).collect();
+            shards.map(|(rows, replies)| self.shard(&embeddings, noisy_labels, rows, replies)).collect();
         self.learners.par_iter_mut().enumerate().for_each(|(panel, learner)| {
-            learner.update(&shards.iter().map(|shard| &shard.by_panel[panel]).collect::<Vec<_>>(), rows);
+            learner.update(&shards.iter().map(|by_panel| &by_panel[panel]).collect::<Vec<_>>(), rows);
         });
-        let joined = |member: usize| {
-            shards.iter().map(|shard| shard.by_member[member].as_flattened()).collect::<Vec<_>>().concat()
-        };
-        (0..self.layout.members().len()).map(joined).collect()
+        gradients
     }
 
-    fn shard(&self, embeddings: &Embeddings, labels: &[bool], rows: Range<usize>) -> Shard {
-        let width = self.layout.embedding_width();
-        let blank = |member| vec![[0; GRADIENT_BYTES]; rows.len() * self.layout.embedding_bytes(member)];
-        let mut shard = Shard {
-            by_panel: vec![Gradient::default(); self.learners.len()],
-            by_member: self.layout.members().iter().map(blank).collect(),
-        };
+    /// Writes the members' gradients for some of a step's rows, and returns each head's own.
+    fn shard(
+        &self,
+        embeddings: &Embeddings,
+        labels: &[bool],
+        rows: Range<usize>,
+        mut replies: Replies,
+    ) -> Vec<Gradient> {
         let mut block = Block::default();
-        for (panel, (learner, gradient)) in self.learners.iter().zip(&mut shard.by_panel).enumerate() {
+        let through = |(panel, learner): (usize, &Learner)| {
             let head = &learner.network;
+            let mut gradient = Gradient::default();
             gradient.clear(head.shape);
             for within in cut(rows.len(), BLOCK_ROWS) {
                 let rows = rows.start + within.start..rows.start + within.end;
                 head.forward(&mut block, rows.len(), |inputs| embeddings.gather(panel, rows.clone(), inputs));
-                learn(head, &mut block, self.noise, labels[rows].iter().copied(), gradient);
-
-                let at_inputs: Vec<_> =
-                    head.input_gradient(gradient).into_iter().map(encode_gradient).collect();
-                for (index, seat) in self.layout.seats(panel).iter().enumerate() {
-                    let out = &mut shard.by_member[seat.member.index()];
-                    for (row, values) in within.clone().zip(at_inputs.chunks_exact(head.shape.inputs)) {
-                        out[row * seat.stride + seat.start..][..width]
-                            .copy_from_slice(&values[index * width..][..width]);
-                    }
-                }
+                learn(head, &mut block, self.noise, labels[rows].iter().copied(), &mut gradient);
+                replies.scatter(panel, within, &head.input_gradient(&gradient));
             }
-        }
-        shard
+            gradient
+        };
+        self.learners.iter().enumerate().map(through).collect()
     }
 
     pub fn checkpoint(&self) -> Vec<u8> {
@@ -182,47 +180,6 @@ impl HeadTraining {
     pub fn heads(&self) -> Heads {
         let networks = self.learners.iter().map(|learner| learner.network.clone()).collect();
         Heads { layout: self.layout.clone(), networks }
-    }
-}
-
-/// The gradients from some of a step's rows: at each head's weights, and at each member's embeddings.
-struct Shard {
-    by_panel: Vec<Gradient>,
-    by_member: Vec<Vec<[u8; GRADIENT_BYTES]>>,
-}
-
-/// What the members sent for some rows.
-struct Embeddings<'a> {
-    layout: &'a Layout,
-    by_member: Vec<Option<&'a [u8]>>,
-}
-
-impl<'a> Embeddings<'a> {
-    fn new(layout: &'a Layout, by_member: impl Iterator<Item = Option<&'a [u8]>>, rows: usize) -> Self {
-        let by_member: Vec<_> = by_member.collect();
-        assert_eq!(by_member.len(), layout.members().len());
-        for (member, bytes) in layout.members().iter().zip(&by_member) {
-            assert!(bytes.is_none_or(|bytes| bytes.len() == rows * layout.embedding_bytes(member)));
-        }
-        Self { layout, by_member }
-    }
-
-    fn cover(&self, panel: usize) -> bool {
-        self.layout.seats(panel).iter().all(|seat| self.by_member[seat.member.index()].is_some())
-    }
-
-    /// Writes a covered panel's inputs. This is the only place where a head meets members' bytes.
-    fn gather(&self, panel: usize, rows: impl Iterator<Item = usize> + Clone, inputs: &mut [f32]) {
-        let (seats, width) = (self.layout.seats(panel), self.layout.embedding_width());
-        for (index, seat) in seats.iter().enumerate() {
-            let bytes = self.by_member[seat.member.index()].unwrap_or_default();
-            for (row, inputs) in rows.clone().zip(inputs.chunks_exact_mut(seats.len() * width)) {
-                let tower = &bytes[row * seat.stride + seat.start..][..width];
-                for (input, &byte) in inputs[index * width..][..width].iter_mut().zip(tower) {
-                    *input = decode_embedding(byte);
-                }
-            }
-        }
     }
 }
 

@@ -1,16 +1,16 @@
-//! A network and its optimiser, AdamW. Every weight is updated from its own history alone.
+//! A network and its optimiser, AdamW. No update looks beyond its own tower or head.
 
 use rayon::prelude::*;
 
 use crate::{
     matrix::Floats,
     network::{BLOCK_ROWS, Gradient, Network},
+    pace::Pace,
     tensors::{Reader, WeightsError, Writer},
 };
 
 const MEAN_MEMORY: f32 = 0.9;
 const SQUARE_MEMORY: f32 = 0.99;
-const WARM_UP_SHARE: f32 = 0.05;
 
 /// Anything smaller becomes zero, before it decays into a subnormal that is slow to multiply.
 const NEGLIGIBLE: f32 = 1e-18;
@@ -27,25 +27,6 @@ pub fn shard_rows(rows: usize) -> usize {
     rows.div_ceil(MAX_SHARDS * BLOCK_ROWS).max(MIN_SHARD_BLOCKS) * BLOCK_ROWS
 }
 
-/// How fast a network learns and forgets.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Pace {
-    /// The learning rate rises to this peak, then falls in a line to zero at the last step.
-    pub rate: f32,
-    /// The share of each weight that a step takes away, per unit of learning rate.
-    pub decay: f32,
-    pub steps: u64,
-}
-
-impl Pace {
-    fn rate_at(self, step: u64) -> f32 {
-        let (step, steps) = (step as f32, self.steps as f32);
-        let rising = (step + 1.0) / (WARM_UP_SHARE * steps);
-        self.rate * rising.min(1.0 - step / steps).max(0.0)
-    }
-}
-
-#[derive(Clone)]
 pub struct Learner {
     pub network: Network,
     pace: Pace,
@@ -63,7 +44,7 @@ impl Learner {
 
     /// Takes one step down a gradient that the shards have summed over `rows` rows.
     pub fn update(&mut self, shards: &[&Gradient], rows: usize) {
-        let (rate, decay) = (self.pace.rate_at(self.step), self.pace.decay);
+        let (pace, rate) = (self.pace, self.pace.rate_at(self.step));
         self.step += 1;
         let unbias = |memory| 1.0 / (1.0 - libm::powf(memory, self.step as f32));
         let (unbias_mean, unbias_square) = (unbias(MEAN_MEMORY), unbias(SQUARE_MEMORY));
@@ -89,9 +70,28 @@ impl Learner {
                 *mean = flush(MEAN_MEMORY * *mean + (1.0 - MEAN_MEMORY) * slope);
                 *square = flush(SQUARE_MEMORY * *square + (1.0 - SQUARE_MEMORY) * slope * slope);
                 let direction = *mean * unbias_mean / ((*square * unbias_square).sqrt() + 1e-8);
-                let decay = if index < at.output_bias.start { decay } else { 0.0 };
-                *weight = flush(*weight - rate * (direction + decay * *weight));
+                let decay = if index < at.hidden_weight.end { pace.input_decay } else { pace.decay };
+                let change = if index < at.output_bias.start {
+                    direction + decay * *weight
+                } else {
+                    direction * pace.bias_haste
+                };
+                *weight = flush(*weight - rate * change);
             }
+        });
+        if pace.selection > 0.0 {
+            self.shrink_inputs(rate * pace.selection);
+        }
+    }
+
+    /// Takes `cut` from the root mean square of each input's weights into each tower.
+    fn shrink_inputs(&mut self, cut: f32) {
+        let shape = self.network.shape;
+        let groups = self.network.weights[shape.ranges().hidden_weight].par_chunks_exact_mut(shape.hidden);
+        groups.with_min_len(TASK_WEIGHTS / shape.hidden).for_each(|group| {
+            let size = (group.iter().map(|weight| weight * weight).sum::<f32>() / group.len() as f32).sqrt();
+            let kept = if size > cut { 1.0 - cut / size } else { 0.0 };
+            group.iter_mut().for_each(|weight| *weight *= kept);
         });
     }
 

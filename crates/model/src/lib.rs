@@ -4,6 +4,7 @@
 //! processor. And panels share nothing: no sum, norm, seed or decision spans two of them.
 
 mod dice;
+mod embeddings;
 mod encoding;
 mod heads;
 mod kernel;
@@ -11,6 +12,7 @@ mod layout;
 mod learner;
 mod matrix;
 mod network;
+mod pace;
 mod plan;
 mod privacy;
 mod schedule;
@@ -19,7 +21,6 @@ mod towers;
 
 pub use heads::{HeadTraining, Heads};
 pub use layout::Layout;
-pub use learner::Pace;
 pub use plan::Plan;
 pub use privacy::randomised_response;
 pub use schedule::Schedule;

@@ -1,11 +1,28 @@
 //! How long and how fast to learn. Everything follows from the charter and the number of labelled
 //! rows, so no member's data can sway it.
 
+use std::ops::RangeInclusive;
+
 use charter::{Charter, Epsilon};
 
-use crate::{learner::Pace, privacy::Noise};
+use crate::privacy::Noise;
+
+/// Small tables are read again until this many rows have been seen, but no more than `MAX_EPOCHS` times.
+const ENOUGH_SEEN: usize = 2_000_000;
+const MAX_EPOCHS: usize = 6;
+
+/// Every step costs a round trip, and more than this many gained nothing.
+const ENOUGH_STEPS: u64 = 1000;
+const MIN_STEPS: u64 = 100;
+const STEP_ROWS: RangeInclusive<u64> = 256..=16_384;
+const BATCH_ROWS: usize = 2048;
+
+const MIN_COMMITS: u64 = 20;
+/// A second or two, at one round trip between sites for each step.
+const MAX_COMMIT_STEPS: u64 = 32;
 
 const MAX_REFIT_ROWS: usize = 1 << 20;
+const REFIT_STEPS: u64 = 512;
 
 /// The refit's sample is taken in runs of neighbours, which are cheap to read.
 const REFIT_RUN_ROWS: usize = 64;
@@ -40,25 +57,27 @@ impl Plan {
     pub fn new(charter: &Charter, rows: usize, epochs: Option<u32>) -> Self {
         assert!(rows > 0, "there is nothing to learn from");
         let learning = &charter.learning;
-        let epochs = epochs.or(learning.epochs).unwrap_or((2_000_000 / rows).clamp(1, 10) as u32).max(1);
+        let epochs = epochs.or(learning.epochs).unwrap_or_else(|| default_epochs(rows)).max(1);
         let seen = rows as u64 * u64::from(epochs);
-        let step_rows = learning.step_rows.unwrap_or(((seen / 1000) as usize).clamp(256, 16_384).min(rows));
+        let step_rows = learning.step_rows.unwrap_or_else(|| default_step_rows(seen, ENOUGH_STEPS));
         let steps = seen.div_ceil(step_rows as u64);
         Self {
             rows,
             epochs,
             steps,
             step_rows,
-            batch_rows: learning.batch_rows.unwrap_or(2048),
-            commit_steps: learning.commit_steps.unwrap_or((steps / 20).clamp(1, 32)),
+            batch_rows: learning.batch_rows.unwrap_or(BATCH_ROWS),
+            commit_steps: learning.commit_steps.unwrap_or((steps / MIN_COMMITS).clamp(1, MAX_COMMIT_STEPS)),
             information: Noise::of(charter.privacy.label_epsilon).information(TYPICAL_RISK),
         }
     }
 
     /// The plan for refitting the heads on this many true labels.
     pub(crate) fn refit(rows: usize) -> Self {
-        let (steps, step_rows) = (1000, rows.min(960));
-        let epochs = (steps as usize * step_rows).div_ceil(rows) as u32;
+        let epochs = (MAX_REFIT_ROWS / rows).clamp(1, MAX_EPOCHS) as u32;
+        let seen = rows as u64 * u64::from(epochs);
+        let step_rows = default_step_rows(seen, REFIT_STEPS);
+        let steps = seen.div_ceil(step_rows as u64);
         Self { rows, epochs, steps, step_rows, batch_rows: step_rows, commit_steps: steps, information: 1.0 }
     }
 
@@ -86,12 +105,14 @@ impl Plan {
         let starts = (0..runs).map(|run| (run * self.rows as u64 / runs) as u32);
         starts.flat_map(|start| start..start + REFIT_RUN_ROWS as u32).collect()
     }
+}
 
-    pub(crate) fn tower_pace(&self, _inputs: usize) -> Pace {
-        Pace { rate: 0.005, decay: 1.0, steps: self.steps }
-    }
+fn default_epochs(rows: usize) -> u32 {
+    ENOUGH_SEEN.div_ceil(rows).min(MAX_EPOCHS) as u32
+}
 
-    pub(crate) fn head_pace(&self) -> Pace {
-        Pace { rate: 0.005, decay: 0.05, steps: self.steps }
-    }
+/// Aims for `steps` steps. Steps get smaller than is efficient only to keep a tiny run from being too short.
+fn default_step_rows(seen: u64, steps: u64) -> usize {
+    let efficient = (seen / steps).clamp(*STEP_ROWS.start(), *STEP_ROWS.end());
+    efficient.min(seen.div_ceil(MIN_STEPS)) as usize
 }

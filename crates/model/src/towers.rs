@@ -12,6 +12,7 @@ use crate::{
     layout::seed_name,
     learner::{Learner, shard_rows},
     network::{BLOCK_ROWS, Block, Gradient, Network},
+    pace::Pace,
     tensors::{Reader, WeightsError, Writer},
 };
 
@@ -66,7 +67,7 @@ impl TowerTraining {
         let dice = |panel| Dice::new(seed, &format!("tower {} of {}", member.0, seed_name(panel)));
         let network =
             Network::seeded(layout.towers_shape(member, inputs), layout.panels_of(member).map(dice));
-        let learner = Learner::new(network, plan.tower_pace(inputs));
+        let learner = Learner::new(network, Pace::of_towers(plan, inputs));
         Self { learner, pending_rows: None, blocks: Vec::new(), shards: Vec::new() }
     }
 

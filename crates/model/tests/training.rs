@@ -241,3 +241,16 @@ fn plans_are_sound_at_every_size() {
     let run = Run::whole(&world);
     assert!(run.risks(&run.refitted()).concat().iter().all(|risk| (0.0..=1.0).contains(risk)));
 }
+
+#[test]
+fn a_short_run_finds_a_base_rate_far_from_its_first_guess() {
+    for one_in in [2, 100] {
+        let mut world = World::new(3, 2000, None, None);
+        world.labels = (0..2000).map(|row| row % one_in == 0).collect();
+        let run = Run::whole(&world);
+        for risks in run.risks(&run.refitted()) {
+            let ratio = risks.iter().sum::<f32>() * one_in as f32 / 2000.0;
+            assert!((ratio - 1.0).abs() < 0.15, "{ratio} for one in {one_in}");
+        }
+    }
+}

@@ -136,10 +136,11 @@ impl<'a> Product<'a> {
         while row < self.out.rows {
             // SAFETY: no tile is taller than the rest of the rows.
             row += unsafe {
-                if self.out.rows - row >= HEIGHT {
-                    self.tile::<L, HEIGHT, WIDTH>(row, column, lanes, depths)
-                } else {
-                    self.tile::<L, 1, WIDTH>(row, column, lanes, depths)
+                match self.out.rows - row {
+                    rest if rest >= HEIGHT => self.tile::<L, HEIGHT, WIDTH>(row, column, lanes, depths),
+                    4.. => self.tile::<L, 4, WIDTH>(row, column, lanes, depths),
+                    2.. => self.tile::<L, 2, WIDTH>(row, column, lanes, depths),
+                    _ => self.tile::<L, 1, WIDTH>(row, column, lanes, depths),
                 }
             };
         }

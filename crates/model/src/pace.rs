@@ -1,0 +1,81 @@
+//! How fast a network learns, and how hard it is held back from learning noise.
+//!
+//! Adam moves a weight by about its gradient over the gradient's noise. A prior on the weights is
+//! therefore a fixed pull in those units, which weakens as the evidence grows. Written that way, one
+//! set of constants serves from ten thousand rows to forty million, with or without label noise.
+//! `journal/learning-defaults.md` has the measurements behind them.
+
+use crate::Plan;
+
+const TOWER_RATE: f32 = 0.005;
+/// For a step of one row. Larger steps are less noisy, so it rises with the root of their rows.
+const HEAD_RATE: f32 = 0.0003;
+const MAX_HEAD_RATE: f32 = 0.015;
+const WARM_UP_SHARE: f32 = 0.05;
+
+/// A head's output bias carries the base rate, which may lie further from the first guess than a short
+/// run could go at the common rate.
+const BASE_RATE_HASTE: f32 = 30.0;
+
+/// The strength of the prior on every weight. In a tower's first layer it grows with the inputs, by this power.
+const PRIOR: f32 = 100.0;
+const INPUT_POWER: f32 = 0.7;
+
+/// Only a handful of rows would ask for more, and far more would make the weights overshoot zero.
+const MAX_DECAY: f32 = 20.0;
+
+/// An input must earn its place by this many standard errors, times the logarithm of its rivals.
+const SELECTION: f32 = 0.22;
+
+/// Each of the pulls towards zero is per unit of learning rate.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    peak_rate: f32,
+    steps: u64,
+    /// The share of each first-layer weight that a step takes away.
+    pub input_decay: f32,
+    /// The same for the other weights.
+    pub decay: f32,
+    /// What a step takes from the size of one input's weights into one tower (a group lasso), so
+    /// that an input which tells nothing ends with none.
+    pub selection: f32,
+    /// How many times faster the output bias learns. It never decays.
+    pub bias_haste: f32,
+}
+
+impl Pace {
+    pub fn of_towers(plan: &Plan, inputs: usize) -> Self {
+        let standard_error = (plan.step_rows as f32 / plan.rows as f32).min(1.0).sqrt();
+        Self {
+            peak_rate: TOWER_RATE,
+            input_decay: decay(plan, PRIOR * libm::powf(inputs as f32, INPUT_POWER)),
+            selection: SELECTION * libm::logf(1.0 + inputs as f32) * standard_error,
+            bias_haste: 1.0,
+            ..Self::of_heads(plan)
+        }
+    }
+
+    pub fn of_heads(plan: &Plan) -> Self {
+        let decay = decay(plan, PRIOR);
+        Self {
+            peak_rate: (HEAD_RATE * (plan.step_rows as f32).sqrt()).min(MAX_HEAD_RATE),
+            steps: plan.steps,
+            input_decay: decay,
+            decay,
+            selection: 0.0,
+            bias_haste: BASE_RATE_HASTE,
+        }
+    }
+
+    /// Rises briefly, then falls in a line to zero, which averages out the last steps' noise.
+    pub fn rate_at(self, step: u64) -> f32 {
+        let (step, steps) = (step as f32, self.steps as f32);
+        let rising = (step + 1.0) / (WARM_UP_SHARE * steps);
+        self.peak_rate * rising.min(1.0 - step / steps).max(0.0)
+    }
+}
+
+fn decay(plan: &Plan, prior: f32) -> f32 {
+    let per_row = (plan.step_rows as f32 / plan.information as f32).sqrt() / plan.rows as f32;
+    (prior * per_row).min(MAX_DECAY)
+}
