@@ -19,15 +19,21 @@ use crate::{explain, identity::tls, net, rota::Rota};
 const SILENCE: Duration = Duration::from_secs(10);
 /// An upload shows no progress, so it is allowed the time that it would take at this rate.
 const SLOWEST_UPLOAD_BYTES_PER_S: u64 = 2 << 20;
-/// For this long, a call that every server failed goes round again. It outlasts an election.
-const PERSISTENCE: Duration = Duration::from_secs(20);
+/// For this long, a call that every server failed goes round again. SeaweedFS takes no writes for
+/// about 20 s after it loses its leading master.
+const PERSISTENCE: Duration = Duration::from_secs(45);
 const ROUND_PAUSE: Duration = Duration::from_millis(250);
 
 pub type Failure = Box<dyn Error + Send + Sync>;
 
 pub struct Bucket {
-    servers: Rota<AmazonS3>,
+    servers: Rota<Server>,
     prefix: Key,
+}
+
+struct Server {
+    endpoint: String,
+    client: AmazonS3,
 }
 
 #[derive(Deserialize)]
@@ -49,11 +55,14 @@ impl Bucket {
             [] => vec![from_environment.as_deref()],
             listed => listed.iter().map(|endpoint| Some(endpoint.as_str())).collect(),
         };
-        let server = |endpoint: Option<&str>| match endpoint {
-            Some(endpoint) => {
-                Ok(builder.clone().with_endpoint(endpoint).with_allow_http(is_plain(endpoint)?).build()?)
-            }
-            None => Ok(builder.clone().build()?),
+        let server = |endpoint: Option<&str>| {
+            let builder = match endpoint {
+                Some(endpoint) => {
+                    builder.clone().with_endpoint(endpoint).with_allow_http(is_plain(endpoint)?)
+                }
+                None => builder.clone(),
+            };
+            Ok(Server { endpoint: endpoint.unwrap_or("Amazon S3").to_owned(), client: builder.build()? })
         };
         let servers = endpoints.into_iter().map(server).collect::<Result<_, Failure>>()?;
         Ok(Self { servers: Rota::new(servers).ok_or("there is no endpoint")?, prefix: Key::parse(prefix)? })
@@ -114,17 +123,19 @@ impl Bucket {
         loop {
             let mut failures = Vec::new();
             for turn in self.servers.turns() {
-                match call(turn.server).await {
+                let Server { endpoint, client } = turn.server;
+                match call(client).await {
                     Ok(answer) => {
                         turn.answered();
                         return Ok(answer);
                     }
-                    Err(failure) => failures.push(failure),
+                    Err(failure) => failures.push((endpoint, failure)),
                 }
             }
-            if began.elapsed() > PERSISTENCE || failures.iter().all(is_refusal) {
-                let reasons: Vec<_> = failures.iter().map(|failure| explain(&**failure)).collect();
-                return Err(reasons.join("; ").into());
+            if began.elapsed() > PERSISTENCE || failures.iter().all(|(_, failure)| is_refusal(failure)) {
+                let reason =
+                    |(endpoint, failure): (_, Failure)| format!("{endpoint}: {}", explain(&*failure));
+                return Err(failures.into_iter().map(reason).collect::<Vec<_>>().join("; ").into());
             }
             sleep(ROUND_PAUSE).await;
         }

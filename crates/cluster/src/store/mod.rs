@@ -1,7 +1,10 @@
 //! A member's durable objects, in a folder or in an S3 bucket.
 //!
-//! A name is a path such as `runs/3/towers`. No call waits for ever, and a write that returned an
-//! error may still take effect.
+//! A name is a path such as `runs/3/towers`. No call waits for ever.
+//!
+//! A write that returned an error may still take effect. So may a write that S3 was asked for twice:
+//! a paused server can apply the first copy long after the second succeeded. Whatever must never go
+//! backwards needs a new name each time, such as a digest or a sequence number.
 
 mod bucket;
 pub(crate) mod folder;

@@ -1,4 +1,12 @@
-use std::path::Path;
+use std::{
+    fs,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use charter::Role;
@@ -7,8 +15,12 @@ use cluster::{
     ledger::{Entry, Ledger, LedgerConfig, LedgerError, MAX_VALUE_BYTES, Revision, serve_embedded},
     net,
 };
-use futures::future::join_all;
-use tokio::net::TcpListener;
+use futures::future::{join_all, try_join_all};
+use servers::{Etcd, SERVERS};
+use tokio::{
+    net::TcpListener,
+    time::{sleep, timeout},
+};
 
 use crate::consortium::*;
 
@@ -116,6 +128,93 @@ async fn only_the_hub_and_its_operator_reach_the_embedded_ledger() {
         admitted.extend(ledger.unwrap().get("term").await.map(|_| (peer.member, peer.role)));
     }
     assert_eq!(admitted, [Role::Coordinator, Role::Gateway, Role::Operator].map(|role| (BANK, role)));
+}
+
+fn connect(config: &LedgerConfig) -> Ledger {
+    Ledger::connect(config, &Consortium::new().identity(GATEWAY)).unwrap()
+}
+
+#[tokio::test]
+async fn etcd_conforms_and_admits_only_its_own_certificates() {
+    let etcd = Etcd::start().unwrap();
+    let neighbour = connect(&LedgerConfig { prefix: Some("/tribunal2".into()), ..etcd.config() });
+    neighbour.put("term", "theirs".into(), &[]).await.unwrap();
+    conforms(&connect(&etcd.config())).await;
+    assert_eq!(neighbour.get("term").await.unwrap().unwrap().value, "theirs");
+
+    let (dir, mut config) = (tempfile::tempdir().unwrap(), etcd.config());
+    let trainer = Consortium::new().authorities[BANK.index()].issue("trainer", Role::Trainer).unwrap();
+    let tls = config.tls.as_mut().unwrap();
+    (tls.certificate, tls.key) = (dir.path().join("certificate"), dir.path().join("key"));
+    fs::write(&tls.certificate, trainer.certificate_pem).unwrap();
+    fs::write(&tls.key, trainer.key_pem).unwrap();
+    connect(&config).get("term").await.unwrap_err();
+    connect(&LedgerConfig { tls: None, ..config }).get("term").await.unwrap_err();
+}
+
+/// Clients that race to append their own numbers to one record, whatever happens to the ledger.
+#[derive(Default)]
+struct Race {
+    acknowledged: [AtomicUsize; SERVERS],
+    unanswered: [AtomicUsize; SERVERS],
+    over: AtomicBool,
+}
+
+impl Race {
+    async fn run(self: Arc<Self>, racer: usize, ledger: Ledger) {
+        while !self.over.load(SeqCst) {
+            match append(&ledger, "race", racer as u8).await {
+                Ok(won) => self.acknowledged[racer].fetch_add(won.into(), SeqCst),
+                Err(_) => self.unanswered[racer].fetch_add(1, SeqCst),
+            };
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    async fn every_racer_advances(&self) {
+        let advances = async |count: &AtomicUsize| {
+            let goal = count.load(SeqCst) + 3;
+            while count.load(SeqCst) < goal {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), join_all(self.acknowledged.iter().map(advances))).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn etcd_loses_no_acknowledged_write_with_its_leader() {
+    let (mut etcd, race) = (Etcd::start().unwrap(), Arc::new(Race::default()));
+    let config = etcd.config();
+    // Each racer starts at a different server, so one of them is always at the leader.
+    let start = |racer| {
+        let mut config = config.clone();
+        config.urls.rotate_left(racer);
+        tokio::spawn(race.clone().run(racer, connect(&config)))
+    };
+    let racers: Vec<_> = (0..SERVERS).map(start).collect();
+
+    race.every_racer_advances().await;
+    let leader = etcd.leader().unwrap();
+    etcd.kill(leader);
+    race.every_racer_advances().await;
+    etcd.restart(&[leader]).unwrap();
+
+    let leader = etcd.leader().unwrap();
+    etcd.pause(leader).unwrap();
+    race.every_racer_advances().await;
+    etcd.resume(leader).unwrap();
+    race.every_racer_advances().await;
+    race.over.store(true, SeqCst);
+    try_join_all(racers).await.unwrap();
+
+    let record = connect(&config).get("race").await.unwrap().unwrap().value;
+    for racer in 0..SERVERS {
+        let applied = record.iter().filter(|&&byte| usize::from(byte) == racer).count();
+        let [acknowledged, unanswered] =
+            [&race.acknowledged, &race.unanswered].map(|count| count[racer].load(SeqCst));
+        assert!((acknowledged..=acknowledged + unanswered).contains(&applied), "{applied} of {acknowledged}");
+    }
 }
 
 #[tokio::test]

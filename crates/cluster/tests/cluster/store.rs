@@ -1,9 +1,11 @@
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use bytes::Bytes;
 use charter::Digest;
 use cluster::store::{Store, StoreConfig, StoreError};
 use futures::future::join_all;
+use servers::{S3, SERVERS};
+use tokio::time::timeout;
 
 /// What every store must do. It starts and ends with `store` empty.
 async fn conforms(store: &Store) {
@@ -100,6 +102,82 @@ async fn a_folder_conforms_and_leaves_no_litter() {
     writer.lock().unwrap();
     folder(dir.path()).put("next", Bytes::new()).await.unwrap();
     assert_eq!(entries(&drafts), ["in-progress"]);
+}
+
+#[tokio::test]
+async fn s3_conforms_with_all_its_servers_and_with_one_killed() {
+    let mut s3 = S3::start(&["bank"]).unwrap();
+    let open = |url: &str| Store::open(&StoreConfig { url: url.into(), ..s3.config("bank") }).unwrap();
+    let (store, neighbour) = (open("s3://bank/tribunal"), open("s3://bank/tribunal2"));
+    neighbour.put("chain/head", "theirs".into()).await.unwrap();
+    conforms(&store).await;
+    s3.kill(0);
+    conforms(&store).await;
+    assert_eq!(neighbour.get("chain/head").await.unwrap().unwrap(), "theirs");
+}
+
+/// Saves objects, and checks that all which were ever acknowledged are still there.
+struct Witness {
+    store: Store,
+    saved: Vec<Digest>,
+}
+
+impl Witness {
+    async fn save_more_and_check_all(&mut self) {
+        for _ in 0..10 {
+            let object = format!("checkpoint {}\n", self.saved.len()).repeat(10_000);
+            self.saved.push(self.store.save("checkpoints", object.into()).await.unwrap());
+        }
+        for &digest in &self.saved {
+            self.store.load("checkpoints", digest).await.unwrap();
+        }
+        assert_eq!(self.store.list("checkpoints").await.unwrap().len(), self.saved.len());
+    }
+}
+
+#[tokio::test]
+async fn s3_keeps_every_acknowledged_put_without_any_one_server_and_after_a_power_cut() {
+    let mut s3 = S3::start(&["bank"]).unwrap();
+    let mut witness = Witness { store: Store::open(&s3.config("bank")).unwrap(), saved: Vec::new() };
+    witness.save_more_and_check_all().await;
+    for server in 0..SERVERS {
+        s3.kill(server);
+        witness.save_more_and_check_all().await;
+        s3.restart(&[server]).unwrap();
+    }
+    (0..SERVERS).try_for_each(|server| s3.cut_power(server)).unwrap();
+    s3.restart(&[0, 1, 2]).unwrap();
+    witness.save_more_and_check_all().await;
+}
+
+#[tokio::test]
+#[ignore = "SeaweedFS takes minutes to give up on a silent server"]
+async fn s3_carries_on_without_a_silent_server() {
+    let s3 = S3::start(&["bank"]).unwrap();
+    let mut witness = Witness { store: Store::open(&s3.config("bank")).unwrap(), saved: Vec::new() };
+    witness.save_more_and_check_all().await;
+    s3.pause(0).unwrap();
+    let writable = async { while witness.store.put("probe", "again".into()).await.is_err() {} };
+    timeout(Duration::from_secs(300), writable).await.unwrap();
+    witness.save_more_and_check_all().await;
+    s3.resume(0).unwrap();
+    witness.save_more_and_check_all().await;
+}
+
+#[tokio::test]
+async fn s3_that_refuses_or_cannot_answer_has_not_lost_anything() {
+    let mut s3 = S3::start(&["bank", "telecom"]).unwrap();
+    let bank = s3.config("bank");
+    let digest = Store::open(&bank).unwrap().save("heads", "secret".into()).await.unwrap();
+    let is_unreachable = async |config: StoreConfig| {
+        let error = Store::open(&config).unwrap().load("heads", digest).await.unwrap_err();
+        assert!(matches!(error, StoreError::Unreachable { .. }), "{error}");
+    };
+    is_unreachable(StoreConfig { url: bank.url.clone(), ..s3.config("telecom") }).await;
+    is_unreachable(StoreConfig { url: "s3://misspelt".into(), ..bank.clone() }).await;
+
+    (0..SERVERS).for_each(|server| s3.names().kill(server));
+    is_unreachable(bank).await;
 }
 
 #[test]

@@ -1,0 +1,38 @@
+//! Real etcd and S3 clusters on loopback, for tests, set up as `docs/etcd-and-s3.md` describes.
+//!
+//! The programs are fetched on first use. Every call blocks. Dropping a cluster ends its servers,
+//! and so does the death of the test.
+
+mod certificates;
+mod etcd;
+mod fetch;
+mod port;
+mod process;
+mod s3;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+pub use etcd::Etcd;
+pub use s3::S3;
+
+/// The size of each cluster. Its servers are numbered from 0.
+pub const SERVERS: usize = 3;
+
+/// Generous, because a test on two cores may start several clusters at once.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Repeats `attempt` until it succeeds.
+fn wait_for<T>(what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Err(_) if began.elapsed() < PATIENCE => std::thread::sleep(Duration::from_millis(100)),
+            outcome => return outcome.with_context(|| format!("gave up waiting for {what}")),
+        }
+    }
+}
+
+fn comma_separated(items: impl IntoIterator<Item = String>) -> String {
+    items.into_iter().collect::<Vec<_>>().join(",")
+}

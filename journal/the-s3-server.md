@@ -1,0 +1,29 @@
+# The S3 server, and the folder store
+
+**Problem.** A commit is only as durable as a put. The tests need a real replicated S3 server that `cargo test` can fetch, and
+operators need settings under which an acknowledged put survives the loss of a machine.
+
+**Options.** SeaweedFS 4.48 is one program on PyPI, and a cluster starts in 13 s. Garage has quorum writes, which should suit silent servers
+better, but would have to be compiled on each fresh machine. It was not tried. Timings here are from a busy shared machine.
+
+**What it took.**
+1. *Syncing.* With `fs.configure -fsync`, two copies, and names in etcd, `strace` shows the data file synced on two servers and etcd's log on
+   all three, before the put returns.
+2. *The index is not synced.* We guessed that it would be rebuilt from the data. We cut the indexes short, as a power cut might, and restarted:
+   18 of 21 acknowledged objects could not be read. After `weed fix`, all 21 could. So it runs before every start, and a test empties every index.
+3. *Servers that start together* on an empty etcd each invent an identity for it, and one crashed copying from another. We write the identity first.
+4. *A killed leading master* stops writes for 18 s. Our client gave up after 20 s, and the fault test failed. With step 3, and the client
+   now persisting for 45 s, the unchanged test passes.
+5. *A frozen server* stopped writes for as long as we watched, over three minutes. Each filer knew all three etcd servers, and has no timeout
+   on them. Now each knows only its own. Writes then came back after 110 s and 89 s in two trials. SeaweedFS's keepalive is fixed at 80 s,
+   so this is a miss that we cannot tune away. `cargo test -p cluster -- --ignored` tests it.
+
+With etcd down, a read is an error and not "no such object", which matters because a lost object starts a recomputation. That is tested.
+Real power loss is not: new volume files' directory entries, and a torn last write, remain unproven.
+
+A 400 MB object took 2.8 s to save and 0.8 s to load, digest included. In a folder it took 1.3 s and 0.3 s.
+
+**The folder store does not use `object_store`**, though S3 does. Reading its local backend, with syncing on, showed two gaps when processes share
+a folder. It syncs only the directories that it made itself, so a put can return while another process's new directory is still unsynced. And
+a crashed put leaves `name#1` for ever, which cannot be swept safely because the next writer reuses that name. Ours writes a locked draft with a
+random name, renames it, and syncs every directory above (checked with `strace`). The cache uses the same code without the syncs.
