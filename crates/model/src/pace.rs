@@ -17,7 +17,7 @@ const WARM_UP_SHARE: f32 = 0.05;
 /// run could go at the common rate.
 const BASE_RATE_HASTE: f32 = 30.0;
 
-/// The strength of the prior on every weight. In a tower's first layer it grows with the inputs, by this power.
+/// The strength of the prior on every weight. In a tower's first layer it grows as a power of the inputs.
 const PRIOR: f32 = 100.0;
 const INPUT_POWER: f32 = 0.7;
 

@@ -11,7 +11,7 @@ use crate::privacy::Noise;
 const ENOUGH_SEEN: usize = 2_000_000;
 const MAX_EPOCHS: usize = 6;
 
-/// Every step costs a round trip, and more than this many gained nothing.
+/// Every step costs a round trip, and more than this many gained little.
 const ENOUGH_STEPS: u64 = 1000;
 const MIN_STEPS: u64 = 100;
 const STEP_ROWS: RangeInclusive<u64> = 256..=16_384;
