@@ -30,6 +30,10 @@ impl MemberSet {
         Self(((1u16 << members) - 1) as u8)
     }
 
+    pub fn only(member: MemberId) -> Self {
+        Self::EMPTY.with(member)
+    }
+
     /// One panel for each pair of members, seating everyone else, in order of who is seated.
     pub fn panels(self) -> Vec<Panel> {
         let pairs = self.iter().flat_map(|a| self.iter().filter(move |&b| a < b).map(move |b| (a, b)));

@@ -16,8 +16,10 @@ mod pace;
 mod plan;
 mod privacy;
 mod schedule;
+pub mod seal;
 mod tensors;
 mod towers;
+pub mod verdict;
 
 pub use heads::{HeadTraining, Heads};
 pub use layout::Layout;

@@ -1,0 +1,91 @@
+//! From the panels' probabilities to an answer that no single member can steer.
+
+use charter::{MemberId, MemberSet, Panel};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Prediction {
+    Approve,
+    Decline,
+}
+
+/// Proof that no one member could have changed a prediction. Only [`Rule::full`] makes one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Certified(());
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Standing {
+    Certified(Certified),
+    Flagged { could_flip: MemberSet },
+    Degraded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Verdict {
+    pub risk: f64,
+    pub prediction: Prediction,
+    /// What an honest run would have given lies within these, whoever the one liar is.
+    pub risk_bounds: Option<[f64; 2]>,
+    pub standing: Standing,
+}
+
+/// A panel's output as the rule reads it. NaN would slip through both `clamp` and `>`, and so
+/// towards approval. Whatever is not finite therefore counts as certain default.
+pub fn widen(risk: f32) -> f64 {
+    if risk.is_finite() { risk.into() } else { 1.0 }
+}
+
+/// The verdict rule. Its methods take one risk for each panel, then the bench's.
+#[derive(Clone, Debug)]
+pub struct Rule {
+    cutoff: f64,
+    bench: usize,
+    /// For each member, the positions of the panels that it cannot touch.
+    absent_from: Vec<Vec<usize>>,
+}
+
+impl Rule {
+    pub fn new(everyone: MemberSet, cutoff: f64) -> Self {
+        let panels: Vec<Panel> = everyone.panels();
+        let absent = |member| (0..panels.len()).filter(|&at| !panels[at].contains(member)).collect();
+        Self { cutoff, bench: panels.len(), absent_from: everyone.iter().map(absent).collect() }
+    }
+
+    /// The verdict when every member has contributed.
+    pub fn full(&self, risks: &[f32]) -> Verdict {
+        let (mut floor, mut ceiling) = (f64::MIN, f64::MAX);
+        let mut bounds = [f64::MAX, f64::MIN];
+        let mut could_flip = MemberSet::EMPTY;
+        for (member, panels) in (0..).map(MemberId).zip(&self.absent_from) {
+            let untouched = panels.iter().map(|&at| widen(risks[at]));
+            let (least, greatest) =
+                untouched.fold((f64::MAX, f64::MIN), |(low, high), risk| (low.min(risk), high.max(risk)));
+            floor = floor.max(least);
+            ceiling = ceiling.min(greatest);
+            bounds = [bounds[0].min(least), bounds[1].max(greatest)];
+            if self.predict(least) != self.predict(greatest) {
+                could_flip = could_flip.with(member);
+            }
+        }
+        // Any two members are both absent from some panel, so the floor is never above the ceiling.
+        let risk = widen(risks[self.bench]).clamp(floor, ceiling);
+        let standing = if could_flip.is_empty() {
+            Standing::Certified(Certified(()))
+        } else {
+            Standing::Flagged { could_flip }
+        };
+        Verdict { risk, prediction: self.predict(risk), risk_bounds: Some(bounds), standing }
+    }
+
+    /// The verdict from the median of the panels that do without one member.
+    pub fn without(&self, missing: MemberId, risks: &[f32]) -> Verdict {
+        let mut left: Vec<f64> =
+            self.absent_from[missing.index()].iter().map(|&at| widen(risks[at])).collect();
+        left.sort_by(f64::total_cmp);
+        let risk = (left[(left.len() - 1) / 2] + left[left.len() / 2]) / 2.0;
+        Verdict { risk, prediction: self.predict(risk), risk_bounds: None, standing: Standing::Degraded }
+    }
+
+    fn predict(&self, risk: f64) -> Prediction {
+        if risk > self.cutoff { Prediction::Decline } else { Prediction::Approve }
+    }
+}
