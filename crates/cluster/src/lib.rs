@@ -1,13 +1,23 @@
 //! What every node stands on: who it is, how it reaches others, and where its state is kept.
 
 pub mod cache;
+pub mod config;
+pub mod folders;
 pub mod identity;
 pub mod ledger;
 pub mod net;
+mod node;
 mod rota;
+mod setback;
 pub mod store;
+mod threads;
+pub mod wire;
 
 use std::error::Error;
+
+pub use node::Node;
+pub use setback::Setback;
+pub use threads::{blocking, on_own_thread};
 
 /// An error and all its causes on one line. Transport errors say little until their last cause.
 pub fn explain(error: &(dyn Error + 'static)) -> String {
@@ -21,14 +31,4 @@ pub fn explain(error: &(dyn Error + 'static)) -> String {
         }
     }
     text
-}
-
-/// Runs work that waits on a disk, or hashes megabytes, off the async threads.
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
-        Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and is about to drop the caller too.
-        Err(Err(_)) => std::future::pending().await,
-    }
 }

@@ -8,6 +8,7 @@
 
 mod error;
 mod ingest;
+mod labelled;
 mod preprocessing;
 mod roster;
 mod source;
@@ -18,7 +19,9 @@ mod tensor;
 
 pub use error::{DataError, Problem};
 pub use ingest::ingest;
+pub use labelled::Labelled;
 pub use preprocessing::Preprocessing;
 pub use roster::Roster;
 pub use source::{Source, members_in};
 pub use table::{SHARD_ROWS, Table};
+pub use tensor::Tensor;

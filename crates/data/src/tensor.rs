@@ -5,7 +5,8 @@ use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
 
 use crate::DataError;
 
-pub(crate) struct Tensor {
+/// The name and type of a file's one tensor.
+pub struct Tensor {
     pub name: &'static str,
     pub dtype: Dtype,
 }

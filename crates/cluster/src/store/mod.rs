@@ -69,6 +69,14 @@ impl StoreError {
     }
 }
 
+/// Turns the loss of an object into `None`, for callers that can make it again.
+pub fn unless_lost<T>(loaded: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    match loaded {
+        Err(error) if error.is_lost() => Ok(None),
+        loaded => loaded.map(Some),
+    }
+}
+
 #[derive(Clone)]
 pub struct Store {
     url: Arc<str>,

@@ -18,11 +18,6 @@ pub struct Lease {
 pub struct StaleLedger;
 
 impl Lease {
-    /// No lease yet, and none to come from a ledger that is behind `record`.
-    pub fn not_behind(record: &Record) -> Self {
-        Self { sequence: record.sequence, active: active(record), ..Self::default() }
-    }
-
     /// Whether a request that arrived at this moment may be answered from [`Self::version`].
     pub fn covers(&self, arrived: Moment) -> bool {
         Some(arrived) < self.until

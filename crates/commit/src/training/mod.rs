@@ -13,7 +13,8 @@ mod recovery;
 mod trainer;
 
 use bytes::Bytes;
-use charter::{Digest, MemberId, MemberSet, RunId, Step, Term};
+use charter::{Digest, MemberId, MemberSet, Row, RunId, Step, Term};
+use model::{Layout, Plan};
 
 pub use coordinator::{Coordinator, CoordinatorAction, Top};
 pub use recovery::{Transcript, resume_point};
@@ -32,6 +33,10 @@ pub struct Course {
 }
 
 impl Course {
+    pub fn new(run: RunId, term: Term, plan: &Plan) -> Self {
+        Self { run, term, last_step: Step(plan.steps), commit_steps: plan.commit_steps }
+    }
+
     fn ends_group(&self, step: Step) -> bool {
         step.0.is_multiple_of(self.commit_steps) || step == self.last_step
     }
@@ -52,11 +57,36 @@ pub struct Rows {
     pub count: usize,
 }
 
+impl Rows {
+    /// Cuts a step's rows into batches.
+    pub fn cut(rows: &[Row], batch_rows: usize) -> Vec<Self> {
+        let batch = |rows: &[Row]| {
+            let bytes: Vec<_> = rows.iter().map(|row| row.0.to_le_bytes()).collect();
+            Self { digest: Digest::of(bytes.as_flattened()), count: rows.len() }
+        };
+        rows.chunks(batch_rows).map(batch).collect()
+    }
+
+    /// Room for a step's batches, one round of repeats, and the news of commits.
+    pub fn queue_bound(plan: &Plan) -> usize {
+        2 * plan.step_rows.div_ceil(plan.batch_rows) + 64
+    }
+}
+
 /// Bytes for each row, in each direction, for one member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Widths {
     pub embedding_bytes: usize,
     pub gradient_bytes: usize,
+}
+
+impl Widths {
+    pub fn of(layout: &Layout, member: MemberId) -> Self {
+        Self {
+            embedding_bytes: layout.embedding_bytes(member),
+            gradient_bytes: layout.gradient_bytes(member),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

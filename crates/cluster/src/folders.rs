@@ -1,0 +1,110 @@
+//! Where things are filed in a store. Everything that a run makes lies under its number, so
+//! retiring an old run can never touch a newer one's objects.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use charter::{Digest, RunId, Step};
+use tokio::sync::Mutex;
+
+use crate::{
+    cache::Cache,
+    store::{Store, StoreError, unless_lost},
+};
+
+/// What a run needs only until it ends.
+pub fn scratch(run: RunId, kind: &str) -> String {
+    format!("scratch/{run}/{kind}")
+}
+
+/// What belongs to the version that a run seals.
+pub fn sealed(run: RunId, kind: &str) -> String {
+    format!("sealed/{run}/{kind}")
+}
+
+/// One party's checkpoints of a run.
+#[derive(Clone)]
+pub struct Checkpoints {
+    store: Store,
+    folder: String,
+    discarding: Arc<Mutex<()>>,
+}
+
+impl Checkpoints {
+    pub fn towers(store: &Store, run: RunId) -> Self {
+        Self { store: store.clone(), folder: scratch(run, "towers"), discarding: Arc::default() }
+    }
+
+    pub fn heads(store: &Store, run: RunId) -> Self {
+        Self { folder: scratch(run, "heads"), ..Self::towers(store, run) }
+    }
+
+    pub async fn save(&self, step: Step, checkpoint: Bytes) -> Result<Digest, StoreError> {
+        self.store.save(&format!("{}/{step}", self.folder), checkpoint).await
+    }
+
+    pub async fn load(&self, step: Step, digest: Digest) -> Result<Bytes, StoreError> {
+        self.store.load(&format!("{}/{step}", self.folder), digest).await
+    }
+
+    /// The steps, among these, whose checkpoints are intact.
+    pub async fn held(&self, checkpoints: Vec<(Step, Digest)>) -> Result<Vec<Step>, StoreError> {
+        let mut held = Vec::new();
+        for (step, digest) in checkpoints {
+            held.extend(unless_lost(self.load(step, digest).await)?.map(|_| step));
+        }
+        Ok(held)
+    }
+
+    /// Deletes those below `floor` in the background. What one call misses, a later one finds.
+    pub fn discard(&self, floor: Step) {
+        let Ok(turn) = self.discarding.clone().try_lock_owned() else { return };
+        let (store, folder) = (self.store.clone(), self.folder.clone());
+        tokio::spawn(async move {
+            let old = |name: &str| number_at(name, 3).is_some_and(|step| step < floor.0);
+            if let Err(error) = delete_where(&store, &folder, old).await {
+                tracing::warn!(%error, "cannot delete old checkpoints yet");
+            }
+            drop(turn);
+        });
+    }
+}
+
+/// Which objects are no longer needed once a run has ended.
+#[derive(Clone, Debug)]
+pub struct Retirement {
+    pub through: RunId,
+    /// The runs that sealed the versions still kept.
+    pub kept: Vec<RunId>,
+}
+
+impl Retirement {
+    fn covers(&self, name: &str) -> bool {
+        let kept = |run| name.starts_with("sealed/") && self.kept.contains(&run);
+        number_at(name, 1).map(RunId).is_some_and(|run| run <= self.through && !kept(run))
+    }
+
+    pub async fn apply(&self, cache: &Cache) -> Result<(), StoreError> {
+        cache.retain(|folder| !self.covers(folder)).await;
+        delete_where(cache.store(), "scratch", |name| self.covers(name)).await?;
+        delete_where(cache.store(), "sealed", |name| self.covers(name)).await
+    }
+}
+
+/// The number that one part of an object's name is, counting parts from 0.
+pub fn number_at(name: &str, part: usize) -> Option<u64> {
+    name.split('/').nth(part)?.parse().ok()
+}
+
+pub async fn delete_where(
+    store: &Store,
+    folder: &str,
+    chosen: impl Fn(&str) -> bool,
+) -> Result<(), StoreError> {
+    for name in store.list(folder).await? {
+        if chosen(&name) {
+            store.delete(&name).await?;
+        }
+    }
+    Ok(())
+}

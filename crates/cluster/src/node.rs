@@ -1,0 +1,89 @@
+//! What every role has: a name, an identity, a disk, metrics, and a way to be stopped.
+
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use axum::{Router, extract::State, http::StatusCode, routing::get};
+use charter::{Charter, Role};
+use prometheus_client::registry::{Metric, Registry};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    config::NodeConfig,
+    identity::{Identity, Peer},
+};
+
+pub struct Node {
+    pub name: String,
+    pub charter: Arc<Charter>,
+    pub identity: Identity,
+    pub data_dir: PathBuf,
+    /// Cancelled when the node should finish what it is doing and exit.
+    pub stopping: CancellationToken,
+    ready: AtomicBool,
+    registry: Mutex<Registry>,
+}
+
+impl Node {
+    pub fn new(config: &NodeConfig) -> anyhow::Result<Arc<Self>> {
+        let (charter, identity) = config.identity.load()?;
+        let (Peer { member, role }, wanted) = (identity.peer(), config.role.role());
+        let certificate = config.identity.certificate.display();
+        anyhow::ensure!(role == wanted, "{certificate} is for the role {role}, not {wanted}");
+        anyhow::ensure!(
+            member == charter.bank() || matches!(role, Role::Trainer | Role::Embedder),
+            "{certificate} is {}'s, and only {} may run a {role}",
+            charter.name(member),
+            charter.label_holder,
+        );
+        Ok(Arc::new(Self {
+            name: config.name.clone(),
+            charter,
+            identity,
+            data_dir: config.data_dir.clone(),
+            stopping: CancellationToken::new(),
+            ready: AtomicBool::new(false),
+            registry: Mutex::new(Registry::with_prefix("tribunal")),
+        }))
+    }
+
+    /// The label holder's nodes of one role.
+    pub fn bank(&self, role: Role) -> Peer {
+        Peer { member: self.charter.bank(), role }
+    }
+
+    pub fn set_ready(&self, ready: bool) {
+        self.ready.store(ready, Ordering::Relaxed);
+    }
+
+    pub fn readiness(&self) -> StatusCode {
+        let ready = self.ready.load(Ordering::Relaxed) && !self.stopping.is_cancelled();
+        if ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
+    }
+
+    pub fn register<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
+        self.registry.lock().unwrap_or_else(PoisonError::into_inner).register(name, help, metric.clone());
+        metric
+    }
+
+    pub async fn serve_metrics(self: Arc<Self>, listener: TcpListener) -> std::io::Result<()> {
+        let routes = Router::new()
+            .route("/metrics", get(metrics))
+            .route("/healthz", get(StatusCode::OK))
+            .route("/readyz", get(async |State(node): State<Arc<Self>>| node.readiness()));
+        axum::serve(listener, routes.with_state(self)).await
+    }
+}
+
+async fn metrics(State(node): State<Arc<Node>>) -> impl axum::response::IntoResponse {
+    let mut text = String::new();
+    let registry = node.registry.lock().unwrap_or_else(PoisonError::into_inner);
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any write");
+    ([("content-type", "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}

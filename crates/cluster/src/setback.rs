@@ -1,0 +1,82 @@
+use data::DataError;
+use tonic::{Code, Status};
+
+use crate::{explain, ledger::LedgerError, store::StoreError};
+
+/// Why a term of a run ended early.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Setback {
+    /// Another term may do better.
+    #[error("{0}")]
+    Passing(String),
+    /// Trying again would change nothing, so the run halts.
+    #[error("{0}")]
+    Final(String),
+}
+
+impl Setback {
+    /// For an object that this run cannot make again.
+    pub fn irreplaceable(error: StoreError) -> Self {
+        if error.is_lost() {
+            Self::Final(format!("{error}; restore it, or train afresh"))
+        } else {
+            error.into()
+        }
+    }
+
+    #[must_use]
+    pub fn blaming(self, member: &str) -> Self {
+        // The words are another organisation's, and are bound for the ledger and a terminal.
+        let quote = |text: String| {
+            text.chars().take(1000).map(|c| if c.is_control() { ' ' } else { c }).collect::<String>()
+        };
+        match self {
+            Self::Passing(text) => Self::Passing(format!("{member}: {}", quote(text))),
+            Self::Final(text) => Self::Final(format!("{member}: {}", quote(text))),
+        }
+    }
+}
+
+impl From<StoreError> for Setback {
+    fn from(error: StoreError) -> Self {
+        Self::Passing(error.to_string())
+    }
+}
+
+impl From<LedgerError> for Setback {
+    fn from(error: LedgerError) -> Self {
+        Self::Passing(error.to_string())
+    }
+}
+
+impl From<DataError> for Setback {
+    fn from(error: DataError) -> Self {
+        if error.is_bad_input() { Self::Final(error.to_string()) } else { Self::Passing(error.to_string()) }
+    }
+}
+
+impl From<model::WeightsError> for Setback {
+    fn from(error: model::WeightsError) -> Self {
+        Self::Final(error.to_string())
+    }
+}
+
+impl From<Status> for Setback {
+    fn from(status: Status) -> Self {
+        match status.code() {
+            Code::FailedPrecondition | Code::InvalidArgument | Code::OutOfRange => {
+                Self::Final(explain(&status))
+            }
+            _ => Self::Passing(explain(&status)),
+        }
+    }
+}
+
+impl From<Setback> for Status {
+    fn from(setback: Setback) -> Self {
+        match setback {
+            Setback::Passing(text) => Self::unavailable(text),
+            Setback::Final(text) => Self::failed_precondition(text),
+        }
+    }
+}

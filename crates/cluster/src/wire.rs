@@ -1,0 +1,135 @@
+//! The generated gRPC types, and their conversions to and from everyone else's.
+
+use bytes::Bytes;
+use charter::{Digest, RunId, Step, Term};
+use commit::training::{self, Message};
+use serde::{Serialize, de::DeserializeOwned};
+use tonic::Status;
+
+include!(concat!(env!("OUT_DIR"), "/tribunal.rs"));
+
+/// Fits the largest batch that a charter allows.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+const CHUNK_BYTES: usize = 1 << 20;
+
+pub fn bytes(digest: Digest) -> Bytes {
+    Bytes::copy_from_slice(&digest.0)
+}
+
+pub fn digest(bytes: &[u8]) -> Result<Digest, Status> {
+    bytes.try_into().map(Digest).map_err(|_| Status::invalid_argument("a digest must be 32 bytes"))
+}
+
+pub fn json(document: &impl Serialize) -> Bytes {
+    serde_json::to_vec(document).expect("our documents have only string keys").into()
+}
+
+pub fn document<T: DeserializeOwned>(json: &[u8]) -> Result<T, Status> {
+    serde_json::from_slice(json)
+        .map_err(|error| Status::invalid_argument(format!("a malformed document: {error}")))
+}
+
+/// Cuts an object into pieces that fit a message.
+pub fn chunks(object: Bytes) -> impl Iterator<Item = Bytes> {
+    (0..object.len()).step_by(CHUNK_BYTES).map(move |at| object.slice(at..object.len().min(at + CHUNK_BYTES)))
+}
+
+impl Earlier {
+    pub fn new(run: RunId, digest: Digest) -> Self {
+        Self { run: run.0, digest: bytes(digest) }
+    }
+
+    pub fn parse(&self) -> Result<(RunId, Digest), Status> {
+        Ok((RunId(self.run), digest(&self.digest)?))
+    }
+}
+
+impl Checkpoint {
+    pub fn new(step: Step, digest: Digest) -> Self {
+        Self { step: step.0, digest: bytes(digest) }
+    }
+
+    pub fn parse(&self) -> Result<(Step, Digest), Status> {
+        Ok((Step(self.step), digest(&self.digest)?))
+    }
+}
+
+impl From<commit::Ingested> for Ingested {
+    fn from(ingested: commit::Ingested) -> Self {
+        Self { preprocessing: bytes(ingested.preprocessing), table: bytes(ingested.table) }
+    }
+}
+
+impl TryFrom<Ingested> for commit::Ingested {
+    type Error = Status;
+
+    fn try_from(ingested: Ingested) -> Result<Self, Status> {
+        Ok(Self { preprocessing: digest(&ingested.preprocessing)?, table: digest(&ingested.table)? })
+    }
+}
+
+impl From<training::Batch> for Batch {
+    fn from(batch: training::Batch) -> Self {
+        Self { index: batch.index, rows: bytes(batch.rows), values: batch.values }
+    }
+}
+
+impl TryFrom<Batch> for training::Batch {
+    type Error = Status;
+
+    fn try_from(batch: Batch) -> Result<Self, Status> {
+        Ok(Self { index: batch.index, rows: digest(&batch.rows)?, values: batch.values })
+    }
+}
+
+impl From<Message<training::ToTrainer>> for ToTrainer {
+    fn from(message: Message<training::ToTrainer>) -> Self {
+        let body = match message.body {
+            training::ToTrainer::Gradients(batch) => to_trainer::Body::Gradients(batch.into()),
+            training::ToTrainer::Committed { floor } => to_trainer::Body::CommittedFloor(floor.0),
+        };
+        Self { run: message.run.0, term: message.term.0, step: message.step.0, body: Some(body) }
+    }
+}
+
+impl TryFrom<ToTrainer> for Message<training::ToTrainer> {
+    type Error = Status;
+
+    fn try_from(message: ToTrainer) -> Result<Self, Status> {
+        let body = match message.body {
+            Some(to_trainer::Body::Gradients(batch)) => training::ToTrainer::Gradients(batch.try_into()?),
+            Some(to_trainer::Body::CommittedFloor(floor)) => {
+                training::ToTrainer::Committed { floor: Step(floor) }
+            }
+            _ => return Err(Status::invalid_argument("expected gradients or news of a commit")),
+        };
+        Ok(Self { run: RunId(message.run), term: Term(message.term), step: Step(message.step), body })
+    }
+}
+
+impl From<Message<training::FromTrainer>> for FromTrainer {
+    fn from(message: Message<training::FromTrainer>) -> Self {
+        let body = match message.body {
+            training::FromTrainer::Embeddings(batch) => from_trainer::Body::Embeddings(batch.into()),
+            training::FromTrainer::Stored(checkpoint) => from_trainer::Body::Stored(bytes(checkpoint)),
+        };
+        Self { run: message.run.0, term: message.term.0, step: message.step.0, body: Some(body) }
+    }
+}
+
+impl TryFrom<FromTrainer> for Message<training::FromTrainer> {
+    type Error = Status;
+
+    fn try_from(message: FromTrainer) -> Result<Self, Status> {
+        let body = match message.body {
+            Some(from_trainer::Body::Embeddings(batch)) => {
+                training::FromTrainer::Embeddings(batch.try_into()?)
+            }
+            Some(from_trainer::Body::Stored(checkpoint)) => {
+                training::FromTrainer::Stored(digest(&checkpoint)?)
+            }
+            None => return Err(Status::invalid_argument("expected embeddings or news of a checkpoint")),
+        };
+        Ok(Self { run: RunId(message.run), term: Term(message.term), step: Step(message.step), body })
+    }
+}

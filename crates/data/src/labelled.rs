@@ -1,0 +1,43 @@
+use bytes::Bytes;
+use charter::Row;
+use safetensors::Dtype;
+
+use crate::{DataError, Roster, Tensor};
+
+const LABELLED: Tensor = Tensor { name: "labelled", dtype: Dtype::U32 };
+
+/// The rows that training learns from. It says who has a label, and never what that is.
+#[derive(Clone)]
+pub struct Labelled {
+    file: Bytes,
+    rows: Bytes,
+}
+
+impl Labelled {
+    pub fn new(rows: &[Row], roster: &Roster) -> Result<Self, DataError> {
+        let elements: Vec<_> = rows.iter().map(|row| row.0.to_le_bytes()).collect();
+        Self::from_bytes(LABELLED.write(&[rows.len()], elements.as_flattened())?, roster)
+    }
+
+    pub fn from_bytes(file: Bytes, roster: &Roster) -> Result<Self, DataError> {
+        let ([_], rows) = LABELLED.read(&file)?;
+        if rows.as_chunks().0.iter().any(|&row| u32::from_le_bytes(row) as usize >= roster.len()) {
+            return Err(LABELLED.damaged("it names a row beyond the roster"));
+        }
+        Ok(Self { file, rows })
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        self.file.clone()
+    }
+
+    pub fn count(&self) -> usize {
+        self.rows.len() / size_of::<Row>()
+    }
+
+    /// The rows at these positions in the list.
+    pub fn rows(&self, positions: &[u32]) -> Vec<Row> {
+        let rows = self.rows.as_chunks().0;
+        positions.iter().map(|&at| Row(u32::from_le_bytes(rows[at as usize]))).collect()
+    }
+}

@@ -1,0 +1,220 @@
+//! Becoming the leader, and writing to the ledger as it. The ledger refuses every write of a
+//! deposed leader, so the timing here only decides how soon work resumes.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use charter::MemberSet;
+use cluster::{
+    ledger::{LedgerError, Revision},
+    store::StoreError,
+    wire,
+};
+use commit::{Record, Stillness};
+use tokio::{
+    sync::{Mutex, OwnedMutexGuard, watch},
+    time::sleep,
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{Hub, progress::Progress, rollout, runs};
+use crate::{
+    clock,
+    keys::{self, LEADER, PULSE, RECORD},
+    mirror,
+};
+
+const BEAT: Duration = Duration::from_millis(200);
+const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
+
+pub async fn stand(hub: Arc<Hub>) -> Infallible {
+    loop {
+        let seat = win(&hub).await;
+        tracing::info!("leading");
+        hub.metrics.leading.set(1);
+        lead(&hub, seat).await;
+        hub.metrics.leading.set(0);
+        tracing::warn!("deposed");
+    }
+}
+
+/// Returns the revision of the leader's key, once that names this coordinator.
+async fn win(hub: &Hub) -> Revision {
+    let mut stillness = Stillness::default();
+    let mut attempt = async || {
+        let (leader, pulse) = tokio::try_join!(hub.ledger.get(LEADER), hub.ledger.get(PULSE))?;
+        hub.node.set_ready(true);
+        // A coordinator that finds its own name there has restarted, and need not wait for itself.
+        let vacant = leader.as_ref().is_none_or(|leader| leader.value == hub.node.name.as_bytes());
+        let [leader, pulse] =
+            [leader, pulse].map(|entry| entry.map_or(Revision::ABSENT, |entry| entry.revision));
+        if stillness.observe((leader, pulse), clock::now()) < TAKE_OVER_AFTER && !vacant {
+            return Ok(None);
+        }
+        hub.ledger.put(LEADER, hub.node.name.clone().into(), &[(LEADER, leader), (PULSE, pulse)]).await
+    };
+    loop {
+        if let Ok(Some(seat)) = attempt().await {
+            return seat;
+        }
+        sleep(BEAT).await;
+    }
+}
+
+async fn lead(hub: &Arc<Hub>, seat: Revision) {
+    let written =
+        keys::record(&hub.ledger).await.inspect_err(|error| tracing::warn!(%error, "cannot read the record"));
+    let Ok(written) = written else { return sleep(BEAT).await };
+    let leader = Arc::new(Leader {
+        hub: hub.clone(),
+        seat,
+        written: Arc::new(Mutex::new(written)),
+        mirrored: watch::Sender::default(),
+        progress: Progress::default(),
+        deposed: CancellationToken::new(),
+    });
+    let _stop_writes = leader.deposed.clone().drop_guard();
+    let work = async {
+        leader.check_ledger().await;
+        let gateways = rollout::Gateways::default();
+        tokio::join!(runs::serve_orders(&leader, &gateways), gateways.watch(&leader))
+    };
+    leader.deposed.run_until_cancelled(async { tokio::join!(leader.beat(), work) }).await;
+}
+
+pub struct Leader {
+    pub hub: Arc<Hub>,
+    pub progress: Progress,
+    seat: Revision,
+    /// The record as the ledger has it. The lock is held across each write.
+    written: Arc<Mutex<(Record, Revision)>>,
+    mirrored: watch::Sender<Arc<Record>>,
+    deposed: CancellationToken,
+}
+
+impl Leader {
+    /// The latest record that both the ledger and the bank's store hold. Members hear of no other.
+    pub fn record(&self) -> Arc<Record> {
+        self.mirrored.borrow().clone()
+    }
+
+    /// Changes the record. It waits out an outage of the ledger or the store, and never returns
+    /// to a leader that has been deposed.
+    pub async fn update(self: &Arc<Self>, change: impl FnOnce(&mut Record) + Send + 'static) -> Arc<Record> {
+        let (leader, written) = (self.clone(), self.written.clone().lock_owned().await);
+        // A task of its own, so that a caller that gives up cannot leave a write in doubt.
+        let write = tokio::spawn(async move {
+            let write = async {
+                let record = leader.write(written, change).await?;
+                Some(leader.mirror(record).await)
+            };
+            leader.deposed.run_until_cancelled(write).await.flatten()
+        });
+        match write.await {
+            Ok(Some(record)) => record,
+            _ => {
+                self.deposed.cancel();
+                std::future::pending().await
+            }
+        }
+    }
+
+    /// Waits for the writes of callers that gave up, and returns the record after them.
+    pub async fn settled(&self) -> Arc<Record> {
+        let sequence = self.written.lock().await.0.sequence;
+        let mut mirrored = self.mirrored.subscribe();
+        mirrored
+            .wait_for(|record| record.sequence >= sequence)
+            .await
+            .map_or_else(|_| self.record(), |r| r.clone())
+    }
+
+    async fn write(
+        &self,
+        mut written: OwnedMutexGuard<(Record, Revision)>,
+        change: impl FnOnce(&mut Record),
+    ) -> Option<Record> {
+        let ledger = &self.hub.ledger;
+        let mut record = written.0.clone();
+        change(&mut record);
+        record.sequence += 1;
+        let json = wire::json(&record);
+        let revision = loop {
+            match ledger.put(RECORD, json.clone(), &[(LEADER, self.seat), (RECORD, written.1)]).await {
+                Ok(Some(revision)) => break revision,
+                Ok(None) => match self.earlier_try(&json).await {
+                    Ok(Some(revision)) => break revision,
+                    Ok(None) => return None,
+                    Err(_) => sleep(BEAT).await,
+                },
+                Err(_) => sleep(BEAT).await,
+            }
+        };
+        *written = (record.clone(), revision);
+        Some(record)
+    }
+
+    /// What got in a write's way may be an earlier try of it, whose reply was lost. But a successor
+    /// can write the very same bytes, so they are ours only if we still lead after reading them.
+    async fn earlier_try(&self, json: &[u8]) -> Result<Option<Revision>, LedgerError> {
+        let record = self.hub.ledger.get(RECORD).await?;
+        let leading = self.hub.ledger.get(LEADER).await?.is_some_and(|leader| leader.revision == self.seat);
+        Ok(record.filter(|record| leading && record.value == json).map(|record| record.revision))
+    }
+
+    async fn mirror(&self, record: Record) -> Arc<Record> {
+        self.with_store(|| mirror::write(self.hub.store(), &record)).await;
+        let record = Arc::new(record);
+        self.mirrored.send_if_modified(|latest| {
+            let newer = record.sequence > latest.sequence;
+            if newer {
+                *latest = record.clone();
+            }
+            newer
+        });
+        record
+    }
+
+    /// Returns only if the ledger is no older than the bank's store says it must be.
+    async fn check_ledger(&self) {
+        let copy = self.with_store(|| mirror::newest(self.hub.store())).await;
+        let record = self.written.lock().await.0.clone();
+        if mirror::is_stale(&record, &copy) {
+            tracing::error!("{}", mirror::STALE_LEDGER);
+            self.progress.refuse(mirror::STALE_LEDGER);
+            // Repairing the record deposes this leader, and the next one looks again.
+            std::future::pending::<()>().await;
+        }
+        self.mirror(record).await;
+    }
+
+    async fn with_store<T, F: Future<Output = Result<T, StoreError>>>(&self, attempt: impl Fn() -> F) -> T {
+        let mut held = None;
+        loop {
+            match attempt().await {
+                Ok(result) => return result,
+                Err(error) => {
+                    let bank = self.hub.charter().bank();
+                    held.get_or_insert_with(|| self.progress.hold(MemberSet::only(bank), error.to_string()));
+                }
+            }
+            sleep(BEAT).await;
+        }
+    }
+
+    async fn beat(&self) {
+        loop {
+            let written = self.written.lock().await;
+            let pulse = self.progress.pulse(written.0.last_run());
+            let put = self
+                .hub
+                .ledger
+                .put(PULSE, wire::json(&pulse), &[(LEADER, self.seat), (RECORD, written.1)])
+                .await;
+            drop(written);
+            if matches!(put, Ok(None)) {
+                self.deposed.cancel();
+            }
+            sleep(BEAT).await;
+        }
+    }
+}

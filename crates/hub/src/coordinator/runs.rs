@@ -1,0 +1,124 @@
+//! From an order to its outcome, through as many terms as it takes.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use charter::{MemberSet, RunId};
+use cluster::{
+    Setback,
+    folders::{Retirement, delete_where, number_at},
+    wire,
+};
+use commit::{Order, Outcome, Record, Run, Stage};
+use tokio::time::sleep;
+
+use super::{
+    Hub, labels,
+    leader::Leader,
+    rollout::Gateways,
+    seats::{self, Seating, Stumble},
+    term,
+};
+use crate::{clock, keys};
+
+const POLL: Duration = Duration::from_millis(100);
+const RETRY: Duration = Duration::from_millis(500);
+
+pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallible {
+    let mut retired = RunId(0);
+    loop {
+        let record = leader.settled().await;
+        if let Some(run) = record.active_run() {
+            carry_out(leader, gateways, run.id).await;
+        } else if retired < record.last_run() {
+            retired = record.last_run();
+            tokio::spawn(retire(leader.hub.clone(), record));
+        } else if let Some(order) = order(leader).await.filter(|order| record.awaits(order)) {
+            let charter = leader.hub.charter();
+            let mut run = Run::new(&order, charter.digest(), charter.members.len());
+            run.reach(Stage::Ingest, clock::unix_ms());
+            leader.progress.reach(run.committed_step());
+            leader.update(|record| record.start(run)).await;
+        } else {
+            sleep(POLL).await;
+        }
+    }
+}
+
+async fn order(leader: &Leader) -> Option<Order> {
+    keys::read(&leader.hub.ledger, keys::ORDER).await.ok()?.0
+}
+
+async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
+    let cancelled = async {
+        while leader.record().is_switching()
+            || !order(leader).await.is_some_and(|o| o.run == run && o.cancelled)
+        {
+            sleep(POLL).await;
+        }
+    };
+    let publish = async {
+        announce(leader).await?;
+        gateways.roll_out(leader).await;
+        Ok(())
+    };
+    let outcome = tokio::select! {
+        published = publish => match published {
+            Ok(()) => return,
+            Err(reason) => Outcome::Halted { reason },
+        },
+        () = cancelled => Outcome::Cancelled,
+    };
+    // A cancellation may have come just too late.
+    let record = leader.settled().await;
+    if record.active_run().is_some() && !record.is_switching() {
+        tracing::warn!(%run, ?outcome, "the run has ended");
+        let end = |record: &mut Record| {
+            record.run_mut().reach(Stage::Ended, clock::unix_ms());
+            record.end(outcome);
+        };
+        leader.update(end).await;
+    }
+}
+
+/// Begins one term after another until the run's version is announced, or says why it never will be.
+async fn announce(leader: &Arc<Leader>) -> Result<(), String> {
+    let charter = leader.hub.charter();
+    let mut seating = Seating::new(charter.members.len());
+    while leader.settled().await.serving.next.is_none() {
+        let Err(Stumble { member, setback }) = term::work(leader, &mut seating).await else { continue };
+        leader.progress.set_working(|_| MemberSet::EMPTY);
+        let setback =
+            member.into_iter().fold(setback, |setback, member| setback.blaming(charter.name(member)));
+        match setback {
+            Setback::Final(reason) => return Err(reason),
+            Setback::Passing(reason) => {
+                tracing::warn!(reason, "the term has ended");
+                member.inspect(|&member| seating.pass_over(member));
+                let _hold = leader.progress.hold(MemberSet::only(member.unwrap_or(charter.bank())), reason);
+                sleep(RETRY).await;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Frees what no kept version needs. Whatever this misses goes after a later run.
+async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
+    let kept = record.serving.kept().map(|version| version.manifest.contents.run).collect();
+    let retirement = Retirement { through: record.last_run(), kept };
+    let request = wire::RetireRequest {
+        through_run: retirement.through.0,
+        kept_runs: retirement.kept.iter().map(|run| run.0).collect(),
+        chain_json: wire::json(&record.chain),
+    };
+    let drawn = record.draw.as_ref().map_or(RunId(0), |draw| draw.run);
+    let superseded = |name: &str| number_at(name, 1).is_some_and(|run| run < drawn.0);
+    let (members, own, draws) = tokio::join!(
+        seats::retire_everywhere(&hub, request),
+        retirement.apply(&hub.cache),
+        delete_where(hub.store(), labels::DRAWS, superseded),
+    );
+    if let Err(error) = members.and(own.and(draws).map_err(Setback::from)) {
+        tracing::warn!(%error, "cannot retire old runs yet");
+    }
+}

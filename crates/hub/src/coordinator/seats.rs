@@ -1,0 +1,169 @@
+//! Choosing one trainer of each member for a term, and noticing when it falls silent.
+
+use std::{convert::Infallible, pin::pin, time::Duration};
+
+use charter::{MemberId, MemberSet, Role};
+use cluster::{
+    Setback,
+    identity::Peer,
+    net,
+    wire::{self, trainer_client::TrainerClient},
+};
+use futures::future::{join_all, select_all, try_join_all};
+use tokio::time::{sleep, timeout};
+use tonic::{Status, transport::Channel};
+
+use super::{Hub, leader::Leader};
+
+const PING_EVERY: Duration = Duration::from_millis(200);
+/// After this long without an answer, the run is reported as paused.
+const SILENT: Duration = Duration::from_millis(400);
+/// After this much longer, the term ends so that a standby can take the seat.
+const GONE: Duration = Duration::from_secs(4);
+const AUDITION: Duration = Duration::from_millis(1500);
+const RETIRE_PATIENCE: Duration = Duration::from_secs(600);
+
+pub type Client = TrainerClient<Channel>;
+
+/// A setback, and whose it was. No member means the coordinator's own.
+pub struct Stumble {
+    pub member: Option<MemberId>,
+    pub setback: Setback,
+}
+
+impl<E: Into<Setback>> From<E> for Stumble {
+    fn from(error: E) -> Self {
+        Self { member: None, setback: error.into() }
+    }
+}
+
+impl Stumble {
+    pub fn of(member: MemberId, error: impl Into<Setback>) -> Self {
+        Self { member: Some(member), setback: error.into() }
+    }
+}
+
+/// Each member's trainers, with the one to try first in front. A seated one keeps its place, since
+/// its disk is warm.
+pub struct Seating(Vec<Vec<String>>);
+
+impl Seating {
+    pub fn new(members: usize) -> Self {
+        Self(vec![Vec::new(); members])
+    }
+
+    pub fn pass_over(&mut self, member: MemberId) {
+        let queue = &mut self.0[member.index()];
+        let seated = queue.len().min(1);
+        queue.rotate_left(seated);
+    }
+
+    /// Waits until every member has a trainer that answers.
+    pub async fn seat<'a>(&mut self, leader: &'a Leader) -> Seats<'a> {
+        let seat = async |(member, queue): (MemberId, &mut Vec<String>)| {
+            let mut hold = None;
+            loop {
+                if let Ok(mut listed) = leader.hub.directory.addresses(Role::Trainer).await {
+                    let mut listed = listed.swap_remove(member.index());
+                    listed.sort_by_key(|address| {
+                        queue.iter().position(|queued| queued == address).unwrap_or(usize::MAX)
+                    });
+                    *queue = listed;
+                }
+                for _ in 0..queue.len() {
+                    if let Ok(client) = connect(&leader.hub, member, &queue[0])
+                        && let Ok(Ok(())) = timeout(AUDITION, ping(leader, client.clone())).await
+                    {
+                        return client;
+                    }
+                    hold.get_or_insert_with(|| silence(leader, member));
+                    queue.rotate_left(1);
+                }
+                hold.get_or_insert_with(|| silence(leader, member));
+                sleep(PING_EVERY).await;
+            }
+        };
+        Seats { leader, clients: join_all((0..).map(MemberId).zip(&mut self.0).map(seat)).await }
+    }
+}
+
+/// One trainer for each member.
+pub struct Seats<'a> {
+    leader: &'a Leader,
+    clients: Vec<Client>,
+}
+
+impl Seats<'_> {
+    /// Asks the same of every member at once. The first failure ends it, under that member's name.
+    pub async fn each<T>(
+        &self,
+        ask: impl AsyncFn(MemberId, Client) -> Result<T, Setback>,
+    ) -> Result<Vec<T>, Stumble> {
+        let progress = &self.leader.progress;
+        progress.set_working(|_| MemberSet::all(self.clients.len()));
+        try_join_all(self.iter().map(async |(member, client)| {
+            let answer = ask(member, client).await.map_err(|setback| Stumble::of(member, setback));
+            progress.set_working(|working| working.without(member));
+            answer
+        }))
+        .await
+    }
+
+    /// Returns when one of the trainers has gone.
+    pub async fn watch(&self) -> Stumble {
+        let watch = |(member, client)| {
+            Box::pin(async move {
+                let Err(status) = watch(self.leader, member, client).await;
+                Stumble::of(member, Setback::Passing(cluster::explain(&status)))
+            })
+        };
+        select_all(self.iter().map(watch)).await.0
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (MemberId, Client)> {
+        (0..).map(MemberId).zip(self.clients.iter().cloned())
+    }
+}
+
+async fn watch(leader: &Leader, member: MemberId, client: Client) -> Result<Infallible, Status> {
+    loop {
+        sleep(PING_EVERY).await;
+        let mut answer = pin!(ping(leader, client.clone()));
+        match timeout(SILENT, &mut answer).await {
+            Ok(answer) => answer?,
+            Err(_) => {
+                let _hold = silence(leader, member);
+                timeout(GONE, answer)
+                    .await
+                    .map_err(|_| Status::unavailable("its trainer has stopped answering"))??;
+            }
+        }
+    }
+}
+
+fn silence(leader: &Leader, member: MemberId) -> super::progress::Hold {
+    let reason = format!("no trainer of {} is answering", leader.hub.charter().name(member));
+    leader.progress.hold(MemberSet::only(member), reason)
+}
+
+async fn ping(leader: &Leader, mut client: Client) -> Result<(), Status> {
+    client.ping(wire::PingRequest { chain_json: wire::json(&leader.record().chain) }).await.map(drop)
+}
+
+fn connect(hub: &Hub, member: MemberId, address: &str) -> Result<Client, net::NetError> {
+    let channel = net::channel(&hub.node.identity, address, Peer { member, role: Role::Trainer })?;
+    Ok(TrainerClient::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES))
+}
+
+/// Tells the standbys too, since they have disks of their own. Those that are down miss nothing.
+pub async fn retire_everywhere(hub: &Hub, request: wire::RetireRequest) -> Result<(), Setback> {
+    let mut calls = Vec::new();
+    for (member, addresses) in (0..).map(MemberId).zip(hub.directory.addresses(Role::Trainer).await?) {
+        for mut client in addresses.iter().filter_map(|address| connect(hub, member, address).ok()) {
+            let request = request.clone();
+            calls.push(timeout(RETIRE_PATIENCE, async move { client.retire(request).await }));
+        }
+    }
+    join_all(calls).await;
+    Ok(())
+}

@@ -1,0 +1,263 @@
+//! Drives the coordinator's state machine with real sockets, the store and the ledger.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use charter::{Digest, MemberId, MemberSet, RunId, Step};
+use cluster::{
+    Setback,
+    folders::{self, Checkpoints, number_at},
+    on_own_thread,
+    store::{Store, StoreError},
+    wire,
+};
+use commit::{
+    Commit, Record,
+    training::{Coordinator, CoordinatorAction, Course, Halt, Rows, Top, Transcript, Widths, resume_point},
+};
+use data::Labelled;
+use futures::{StreamExt, stream};
+use model::{HeadTraining, Heads, Plan, Schedule};
+use tokio::{sync::mpsc, task::JoinSet, time::interval};
+use tonic::{Status, Streaming};
+
+use super::{
+    labels::{Labels, Pinned},
+    leader::Leader,
+    seats::Stumble,
+    term::Attempt,
+};
+
+/// A run that makes no step in this long is reported as paused.
+const STALL: Duration = Duration::from_secs(1);
+
+/// Trains from wherever everyone can resume. Returns the heads, and the commit of the last step.
+pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Result<(Heads, Commit), Stumble> {
+    let (hub, layout) = (&attempt.leader.hub, &attempt.layout);
+    let (charter, checkpoints) = (hub.charter(), Checkpoints::heads(hub.store(), attempt.run));
+    let learner = async |from: Option<&Commit>| {
+        let mut learner = HeadTraining::new(layout, plan, charter.seed, charter.privacy.label_epsilon);
+        if let Some(commit) = from {
+            learner.restore(&checkpoints.load(commit.step, commit.heads).await?)?;
+        }
+        Ok::<_, Setback>(learner)
+    };
+
+    let commits = attempt.pinned(|run| run.commits.clone());
+    let from = resume_point(&commits, &survey(attempt, &commits, &checkpoints).await?);
+    tracing::info!(step = from.map_or(0, |commit| commit.step.0), "resuming");
+    let top = HubTop {
+        learner: learner(from).await?,
+        schedule: Schedule::new(plan, charter.seed),
+        batch_rows: plan.batch_rows,
+        labelled: pinned.labelled.clone(),
+        labels: pinned.labels.clone(),
+        noisy: Vec::new(),
+    };
+    let course = Course::new(attempt.run, attempt.term, plan);
+    let widths = charter.everyone().iter().map(|member| Widths::of(layout, member)).collect();
+    let (outboxes, inboxes) = open_streams(attempt, course, plan, from).await?.into_iter().unzip();
+    let machine = Coordinator::resume(course, widths, top, commits.clone(), from);
+    let driver = Driver {
+        leader: attempt.leader.clone(),
+        course,
+        checkpoints: checkpoints.clone(),
+        outboxes,
+        writes: JoinSet::new(),
+    };
+    on_own_thread(driver.drive(machine, inboxes)).await?;
+
+    let last = attempt.pinned(|run| run.commits.last().cloned()).expect("the last step is committed");
+    Ok((learner(Some(&last)).await?.heads(), last))
+}
+
+/// For each party, the committed steps whose checkpoints it holds.
+async fn survey(
+    attempt: &Attempt<'_>,
+    commits: &[Commit],
+    own: &Checkpoints,
+) -> Result<Vec<Vec<Step>>, Stumble> {
+    let survey = attempt.seats.each(async |member, mut trainer| {
+        let checkpoints =
+            commits.iter().map(|c| wire::Checkpoint::new(c.step, c.towers[member.index()])).collect();
+        let reply = trainer.survey(wire::SurveyRequest { term: attempt.term.0, checkpoints }).await?;
+        Ok(reply.into_inner().steps.into_iter().map(Step).collect())
+    });
+    let mut held = survey.await?;
+    held.push(own.held(commits.iter().map(|commit| (commit.step, commit.heads)).collect()).await?);
+    Ok(held)
+}
+
+async fn open_streams(
+    attempt: &Attempt<'_>,
+    course: Course,
+    plan: &Plan,
+    from: Option<&Commit>,
+) -> Result<Vec<(mpsc::Sender<wire::ToTrainer>, Streaming<wire::FromTrainer>)>, Stumble> {
+    let open = attempt.seats.each(async |member, mut trainer| {
+        let (step, checkpoint) =
+            from.map(|c| (c.step.0, wire::bytes(c.towers[member.index()]))).unwrap_or_default();
+        let body = Some(wire::to_trainer::Body::Resume(checkpoint));
+        let resume = wire::ToTrainer { run: course.run.0, term: course.term.0, step, body };
+        let (outbox, mut outgoing) = mpsc::channel(Rows::queue_bound(plan));
+        let messages =
+            stream::iter([resume]).chain(stream::poll_fn(move |context| outgoing.poll_recv(context)));
+        Ok((outbox, trainer.train(messages).await?.into_inner()))
+    });
+    open.await
+}
+
+struct Driver {
+    leader: Arc<Leader>,
+    course: Course,
+    checkpoints: Checkpoints,
+    outboxes: Vec<mpsc::Sender<wire::ToTrainer>>,
+    writes: JoinSet<Result<Written, StoreError>>,
+}
+
+enum Written {
+    Checkpoint(Step, Digest),
+    Commit(Vec<Commit>),
+}
+
+impl Driver {
+    async fn drive(
+        mut self,
+        mut machine: Coordinator<HubTop>,
+        inboxes: Vec<Streaming<wire::FromTrainer>>,
+    ) -> Result<(), Stumble> {
+        let mut inbox = stream::select_all((0..).map(MemberId).zip(inboxes).map(|(member, messages)| {
+            let closed = stream::iter([Err(Status::unavailable("its trainer has left the term"))]);
+            messages.chain(closed).map(move |message| (member, message.and_then(TryInto::try_into)))
+        }));
+        let (leader, mut stall, mut last_seen) = (self.leader.clone(), None, None);
+        let mut checks = interval(STALL);
+        checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        while !machine.is_finished() {
+            let actions = tokio::select! {
+                Some((member, message)) = inbox.next() => {
+                    machine.receive(member, message.map_err(|status| Stumble::of(member, status))?)
+                }
+                Some(written) = self.writes.join_next() => {
+                    match written.map_err(|error| Setback::Passing(error.to_string()))?? {
+                        Written::Checkpoint(step, digest) => machine.stored(step, digest),
+                        Written::Commit(commits) => machine.committed(commits),
+                    }
+                }
+                _ = checks.tick() => {
+                    if last_seen.replace(machine.step()) == Some(machine.step()) {
+                        let late = Some(machine.waiting_for()).filter(|late| !late.is_empty());
+                        let late = late.unwrap_or(MemberSet::only(leader.hub.charter().bank()));
+                        let reason = format!("step {} waits for embeddings, or for a commit", machine.step());
+                        stall.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);
+                    }
+                    continue;
+                }
+            };
+            match actions {
+                Ok(actions) => actions.into_iter().for_each(|action| self.perform(action)),
+                Err(halt) => return Err(blame(&leader, self.course.run, halt).await),
+            }
+            stall.take_if(|_| last_seen != Some(machine.step()));
+            leader.progress.reach(machine.step());
+            leader.hub.metrics.step.set(machine.step().0 as i64);
+            leader.hub.metrics.batches_in_flight.set(machine.batches_in_flight() as i64);
+        }
+        Ok(())
+    }
+
+    fn perform(&mut self, action: CoordinatorAction) {
+        let (leader, course) = (&self.leader, self.course);
+        match action {
+            // A full queue loses the message, as a network might. The trainer will ask again.
+            CoordinatorAction::Send(member, message) => {
+                drop(self.outboxes[member.index()].try_send(message.into()))
+            }
+            CoordinatorAction::Store { step, checkpoint, transcript } => {
+                let (checkpoints, store) = (self.checkpoints.clone(), leader.hub.store().clone());
+                self.writes.spawn(async move {
+                    let folder = format!("{}/{step}", folders::scratch(course.run, "transcripts"));
+                    let saves =
+                        (checkpoints.save(step, checkpoint), store.save(&folder, wire::json(&transcript)));
+                    Ok(Written::Checkpoint(step, tokio::try_join!(saves.0, saves.1)?.0))
+                });
+            }
+            CoordinatorAction::Commit(commit) => {
+                drop(self.writes.spawn(write_commit(leader.clone(), course, commit)))
+            }
+            CoordinatorAction::Discard { below } => self.checkpoints.discard(below),
+        }
+    }
+}
+
+async fn write_commit(leader: Arc<Leader>, course: Course, commit: Commit) -> Result<Written, StoreError> {
+    let step = commit.step;
+    let fenced = move |record: &mut Record| {
+        // This term's thread can outlive it by a step.
+        if record.term == course.term && record.active_run().is_some_and(|run| run.id == course.run) {
+            record.commit(commit);
+        }
+    };
+    let record = leader.update(fenced).await;
+    match record.active_run().filter(|run| run.id == course.run && record.term == course.term) {
+        Some(run) => {
+            leader.hub.metrics.committed_step.set(step.0 as i64);
+            Ok(Written::Commit(run.commits.clone()))
+        }
+        None => std::future::pending().await,
+    }
+}
+
+async fn blame(leader: &Leader, run: RunId, halt: Halt) -> Stumble {
+    match halt {
+        Halt::Breach { member, step, breach } => {
+            Stumble::of(member, Setback::Final(format!("at step {step} it {breach}")))
+        }
+        Halt::Diverged { step, suspects } => {
+            let charter = leader.hub.charter();
+            let suspects = first_to_differ(leader.hub.store(), run).await.unwrap_or(suspects);
+            let suspects = if suspects.is_empty() { MemberSet::only(charter.bank()) } else { suspects };
+            let names = charter.names(suspects).join(" or ");
+            Setback::Final(format!("{names}: recomputing step {step} gave other results than were committed"))
+                .into()
+        }
+    }
+}
+
+/// Compares the transcripts of the first commit group that has two.
+async fn first_to_differ(store: &Store, run: RunId) -> Option<MemberSet> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for name in store.list(&folders::scratch(run, "transcripts")).await.ok()? {
+        groups.entry(number_at(&name, 3)).or_default().push(name);
+    }
+    let names = groups.into_values().find(|names| names.len() > 1)?;
+    let load = async |name: &str| wire::document::<Transcript>(&store.get(name).await.ok()??).ok();
+    load(&names[0]).await?.first_to_differ(&load(&names[1]).await?)
+}
+
+struct HubTop {
+    learner: HeadTraining,
+    schedule: Schedule,
+    batch_rows: usize,
+    labelled: Labelled,
+    labels: Labels,
+    /// The labels of the rows last asked for. Gradients are computed from no others.
+    noisy: Vec<bool>,
+}
+
+impl Top for HubTop {
+    fn rows(&mut self, step: Step) -> Vec<Rows> {
+        let positions = self.schedule.positions(step);
+        self.noisy = self.labels.noisy(&positions);
+        Rows::cut(&self.labelled.rows(&positions), self.batch_rows)
+    }
+
+    fn update(&mut self, embeddings: &[Vec<u8>]) -> Vec<Bytes> {
+        let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
+        self.learner.step(&embeddings, &self.noisy).into_iter().map(Bytes::from).collect()
+    }
+
+    fn checkpoint(&self) -> Bytes {
+        self.learner.checkpoint().into()
+    }
+}

@@ -1,0 +1,61 @@
+//! Answers clients. An application comes in through [`listener`] and [`http`], waits in the
+//! [`batcher`], gets its version from [`versions`] and its contributions from [`embedders`], and is
+//! judged in [`scorer`].
+
+mod answer;
+mod batcher;
+mod embedders;
+mod http;
+mod listener;
+mod metrics;
+mod replica;
+mod scorer;
+mod tokens;
+mod versions;
+
+use std::{sync::Arc, time::Duration};
+
+use cluster::{Node, cache::Cache, config::GatewayConfig, ledger::Ledger, store::Store};
+use tokio::net::TcpListener;
+
+use self::{
+    batcher::Batcher, embedders::Embedders, metrics::Metrics, scorer::Scorer, tokens::Tokens,
+    versions::Versions,
+};
+use crate::directory::Directory;
+
+pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) -> anyhow::Result<()> {
+    let limits = config.limits;
+    anyhow::ensure!(
+        limits.deadline_ms > 0 && limits.max_in_flight > 0 && limits.max_connections > 0,
+        "every one of the gateway's `limits` must be at least 1"
+    );
+    let deadline = Duration::from_millis(limits.deadline_ms);
+    let listener = listener::Listener::new(socket, config.tls.as_ref(), limits.max_connections)?;
+    let tokens = Arc::new(Tokens::read(config.tokens)?);
+    let ledger = Ledger::connect(&config.ledger, &node.identity)?;
+    let cache = Cache::open(&node.data_dir.join("cache"), Store::open(&config.store)?)?;
+    let metrics = Arc::new(Metrics::new(&node));
+
+    let embedders = Arc::new(Embedders::new(node.clone(), deadline, metrics.clone()));
+    let versions =
+        Arc::new(Versions::new(node.clone(), ledger.clone(), cache, embedders.clone(), metrics.clone())?);
+    let scorer = Scorer {
+        versions: versions.clone(),
+        embedders: embedders.clone(),
+        metrics: metrics.clone(),
+        deadline,
+    };
+    let batcher = Batcher::start(scorer, limits.max_in_flight);
+    let routes = http::routes(http::Edge { node: node.clone(), tokens: tokens.clone(), batcher, metrics });
+
+    let directory = Directory { ledger, charter: node.charter.clone() };
+    tokio::select! {
+        served = listener.serve(routes, node.stopping.clone()) => served,
+        never = versions.keep() => match never {},
+        never = embedders.discover(directory) => match never {},
+        never = tokens.watch() => match never {},
+    }
+    versions.leave().await;
+    Ok(())
+}

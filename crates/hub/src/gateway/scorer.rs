@@ -1,0 +1,103 @@
+//! From a batch of customers to their answers: pin a version, ask every member, judge.
+
+use std::{sync::Arc, time::Duration};
+
+use charter::{CustomerId, MemberId, MemberSet, Row};
+use futures::future::join_all;
+use model::seal::Contributions;
+use tokio::time::Instant;
+
+use super::{
+    answer::{Answer, Refusal},
+    batcher::Call,
+    embedders::Embedders,
+    metrics::Metrics,
+    versions::Versions,
+};
+use crate::{clock, version::Loaded};
+
+pub struct Scorer {
+    pub versions: Arc<Versions>,
+    pub embedders: Arc<Embedders>,
+    pub metrics: Arc<Metrics>,
+    pub deadline: Duration,
+}
+
+impl Scorer {
+    pub async fn score(&self, batch: Vec<Call>) {
+        let Some(first) = batch.iter().map(|call| call.arrived).min() else { return };
+        let customers: Vec<_> = batch.iter().flat_map(|call| &call.customers).copied().collect();
+        match self.hear(&customers, clock::now().since(first)).await {
+            Ok(hearing) => {
+                let mut places = hearing.places.iter().copied();
+                for call in batch {
+                    let asked = call.customers.iter().zip(&mut places);
+                    let answers = asked
+                        .map(|(&customer, place)| hearing.judge(customer, place, call.explain))
+                        .collect();
+                    call.answer(Ok(answers));
+                }
+            }
+            Err(refusal) => batch.into_iter().for_each(|call| call.answer(Err(refusal))),
+        }
+        self.metrics.batch_rows.observe(customers.len() as f64);
+        self.metrics.batch_seconds.observe(clock::now().since(first).as_secs_f64());
+    }
+
+    async fn hear(&self, customers: &[CustomerId], queued: Duration) -> Result<Hearing, Refusal> {
+        // The members would be blamed for time that was lost here.
+        if queued > self.deadline / 2 {
+            return Err(Refusal::Overload);
+        }
+        let deadline = Instant::now() + (self.deadline - queued);
+        let version = self.versions.pin(self.deadline / 2 - queued).await?;
+
+        let mut asked: Vec<(CustomerId, Row)> = Vec::with_capacity(customers.len());
+        let place = |&customer| {
+            asked.push((customer, version.roster.row(customer)?));
+            Some(asked.len() - 1)
+        };
+        let places = customers.iter().map(place).collect();
+        let members = version.charter.everyone().iter();
+        let contributions =
+            join_all(members.map(|member| self.embedders.ask(member, &version, &asked, deadline))).await;
+        let embeddings: Vec<_> = contributions.iter().map(|member| Some(member.embeddings())).collect();
+        let risks = version.heads.risks(&embeddings, asked.len());
+        Ok(Hearing { version, places, contributions, risks })
+    }
+}
+
+/// All that the members and the heads have said about one batch.
+struct Hearing {
+    version: Arc<Loaded>,
+    /// For each customer on the roster, their position in what follows.
+    places: Vec<Option<usize>>,
+    /// By member.
+    contributions: Vec<Contributions>,
+    /// Those of panels that seat a missing member mean nothing, and are never read.
+    risks: Vec<f32>,
+}
+
+impl Hearing {
+    fn judge(&self, customer: CustomerId, place: Option<usize>, explain: bool) -> Answer {
+        let (version, rule) = (Some(self.version.clone()), &self.version.rule);
+        let Some(place) = place else {
+            return Answer { version, ..Answer::refused(customer, Refusal::UnknownCustomer) };
+        };
+        let members = (0..).map(MemberId).zip(&self.contributions);
+        let missing: MemberSet =
+            members.filter(|(_, said)| !said.has(place)).map(|(member, _)| member).collect();
+        let mismatched =
+            missing.iter().filter(|member| self.contributions[member.index()].mismatched()).collect();
+
+        let panels = self.version.layout.panels().len();
+        let risks = &self.risks[place * panels..][..panels];
+        let verdict = match missing.iter().next() {
+            None => Ok(rule.full(risks)),
+            Some(member) if missing.len() == 1 => Ok(rule.without(member, risks)),
+            Some(_) => Err(Refusal::TooFewMembers),
+        };
+        let risks = (explain && verdict.is_ok()).then(|| risks.to_vec());
+        Answer { customer, version, verdict, missing, mismatched, risks }
+    }
+}

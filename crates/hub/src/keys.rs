@@ -1,0 +1,59 @@
+//! Everything that is in the ledger.
+
+use charter::{MemberSet, RunId, Step};
+use cluster::ledger::{Ledger, LedgerError, Revision};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// The name of the coordinator that leads. Its revision fences every write that the leader makes.
+pub const LEADER: &str = "leader";
+/// The leader's [`Pulse`].
+pub const PULSE: &str = "pulse";
+/// The [`commit::Record`].
+pub const RECORD: &str = "record";
+/// The latest [`commit::Order`].
+pub const ORDER: &str = "order";
+/// Followed by a gateway process's name: its [`commit::rollout::Presence`].
+pub const GATEWAYS: &str = "gateways/";
+/// Followed by `<role>/<member>/<address>`: a trainer or an embedder that has enlisted.
+pub const NODES: &str = "nodes/";
+
+/// The leader's sign of life, with what it is waiting for. Nothing is decided by its contents.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pulse {
+    pub at_unix_ms: u64,
+    pub run: RunId,
+    pub step: Step,
+    /// The members that have yet to finish what they were last asked.
+    pub working: MemberSet,
+    pub pause: Option<Pause>,
+    /// Why this leader will do no work at all.
+    pub refusal: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pause {
+    pub members: MemberSet,
+    pub reason: String,
+    pub since_unix_ms: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+    #[error("the ledger's `{0}` is not what this release wrote: {1}")]
+    Malformed(&'static str, serde_json::Error),
+}
+
+pub async fn read<T: DeserializeOwned>(
+    ledger: &Ledger,
+    key: &'static str,
+) -> Result<(Option<T>, Revision), ReadError> {
+    let Some(entry) = ledger.get(key).await? else { return Ok((None, Revision::ABSENT)) };
+    let value = serde_json::from_slice(&entry.value).map_err(|error| ReadError::Malformed(key, error))?;
+    Ok((Some(value), entry.revision))
+}
+
+pub async fn record(ledger: &Ledger) -> Result<(commit::Record, Revision), ReadError> {
+    read(ledger, RECORD).await.map(|(record, revision)| (record.unwrap_or_default(), revision))
+}

@@ -1,0 +1,48 @@
+//! The bank's own copy of the ledger's record. It shows up a ledger that was restored from an old
+//! backup, and is what such a ledger is repaired from.
+
+use cluster::{
+    folders::{delete_where, number_at},
+    store::{Store, StoreError, unless_lost},
+    wire,
+};
+use commit::Record;
+
+const FOLDER: &str = "ledger";
+/// Old copies are deleted a batch at a time, which keeps listing off most commits.
+const SWEEP_EVERY: u64 = 16;
+
+pub const STALE_LEDGER: &str = "the ledger is behind the copy in the bank's store, or has forked from it, so it was \
+    probably restored from a backup; run `tribunal restore-ledger`";
+
+pub async fn write(store: &Store, record: &Record) -> Result<(), StoreError> {
+    let sequence = record.sequence;
+    store.save(&format!("{FOLDER}/{sequence}"), wire::json(record)).await?;
+    if sequence.is_multiple_of(SWEEP_EVERY) {
+        let store = store.clone();
+        let old = move |name: &str| number_at(name, 1).is_some_and(|copy| copy + 1 < sequence);
+        tokio::spawn(async move { delete_where(&store, FOLDER, old).await });
+    }
+    Ok(())
+}
+
+/// The newest copy that is intact.
+pub async fn newest(store: &Store) -> Result<Record, StoreError> {
+    let mut names = store.list(FOLDER).await?;
+    names.sort_by_key(|name| number_at(name, 1));
+    for (folder, digest) in names.iter().rev().filter_map(|name| name.rsplit_once('/')) {
+        if let Ok(digest) = digest.parse()
+            && let Some(json) = unless_lost(store.load(folder, digest).await)?
+            && let Ok(record) = serde_json::from_slice(&json)
+        {
+            return Ok(record);
+        }
+    }
+    Ok(Record::default())
+}
+
+pub fn is_stale(ledger: &Record, mirror: &Record) -> bool {
+    ledger.sequence < mirror.sequence
+        || ledger.sequence == mirror.sequence && ledger != mirror
+        || ledger.chain.extends(mirror.chain.head()).is_err()
+}

@@ -1,0 +1,101 @@
+//! A whole consortium on one machine: every node a process of its own, with its own sockets and disk.
+//!
+//! ```text
+//! DIR/cluster.json   the gateways, the token and the nodes
+//!     charter.toml, operator.toml, tokens.toml
+//!     nodes/         each node's configuration, log and process ID
+//!     keys/          by member
+//!     stores/        by member, and the embedded ledger's file
+//!     disks/         by node, and safe to wipe while it is down
+//! ```
+
+mod found;
+mod pid_file;
+mod ports;
+mod processes;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use charter::Role;
+use cluster::config::{self, OperatorConfig};
+use serde::{Deserialize, Serialize};
+
+pub use found::Settings;
+pub use pid_file::PidFile;
+pub use processes::Lifetime;
+
+/// What `cluster.json` holds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LocalCluster {
+    #[serde(skip)]
+    pub dir: PathBuf,
+    pub gateways: Vec<String>,
+    pub token: String,
+    /// The file of the authority that vouches for the gateways, if they serve TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority: Option<PathBuf>,
+    #[serde(default)]
+    pub nodes: Vec<LocalNode>,
+    /// The processes that this one has started, and must outlive if they are tethered.
+    #[serde(skip)]
+    children: Vec<std::process::Child>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocalNode {
+    pub name: String,
+    pub member: String,
+    pub role: Role,
+    /// As first started. [`LocalNode::running`] follows restarts.
+    pub pid: u32,
+    pub data_dir: PathBuf,
+    pub command: Vec<String>,
+    pub metrics: String,
+    pub address: String,
+    pub config: PathBuf,
+}
+
+impl LocalCluster {
+    pub fn open(dir: &Path) -> anyhow::Result<Self> {
+        let file = dir.join("cluster.json");
+        let json = fs::read(&file)
+            .with_context(|| format!("cannot read {}; has `tribunal up` been run?", file.display()))?;
+        let cluster =
+            serde_json::from_slice(&json).with_context(|| format!("{} is not valid", file.display()))?;
+        Ok(Self { dir: std::path::absolute(dir)?, ..cluster })
+    }
+
+    pub fn operator_config(&self) -> anyhow::Result<OperatorConfig> {
+        config::read(&self.dir.join("operator.toml"))
+    }
+
+    pub fn node(&self, name: &str) -> anyhow::Result<&LocalNode> {
+        self.nodes.iter().find(|node| node.name == name).with_context(|| format!("there is no node {name}"))
+    }
+
+    fn save(&self) -> anyhow::Result<()> {
+        write(&self.dir.join("cluster.json"), &serde_json::to_string_pretty(self)?)
+    }
+}
+
+/// Writes a file whole or not at all, for its owner's eyes only.
+fn write(path: &Path, text: &str) -> anyhow::Result<()> {
+    use std::{io::Write, os::unix::fs::OpenOptionsExt};
+    let draft = path.with_extension("draft");
+    let attempt = || {
+        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        fs::File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(&draft)?
+            .write_all(text.as_bytes())?;
+        fs::rename(&draft, path)
+    };
+    attempt().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,148 @@
+//! Starting, signalling and stopping the nodes' processes.
+
+use std::{
+    fs::{self, File},
+    os::unix::process::CommandExt,
+    process::{Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail, ensure};
+use charter::Role;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+use crate::{LocalCluster, LocalNode, PidFile};
+
+const POLL: Duration = Duration::from_millis(20);
+const START_PATIENCE: Duration = Duration::from_secs(120);
+const STOP_PATIENCE: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lifetime {
+    /// The nodes run until `down`.
+    Detached,
+    /// The nodes also stop when the [`LocalCluster`] is dropped, or its process dies in any way.
+    Tethered,
+}
+
+impl LocalNode {
+    /// The node's process, however it was started.
+    pub fn running(&self) -> Option<Pid> {
+        PidFile::holder(&self.config.with_extension("pid"))
+    }
+
+    /// Does nothing to a node that is down.
+    pub fn signal(&self, signal: Signal) {
+        self.running().map(|pid| kill_process(pid, signal));
+    }
+
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.config.with_extension("log")).unwrap_or_default()
+    }
+
+    pub async fn is_ready(&self) -> bool {
+        self.fetch("/readyz").await.is_some()
+    }
+
+    /// One of the node's metrics, by its name and labels as they are printed.
+    pub async fn metric(&self, name: &str) -> Option<f64> {
+        self.fetch("/metrics")
+            .await?
+            .lines()
+            .find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+    }
+
+    /// A page from the node's metrics port, if it answers 200.
+    async fn fetch(&self, path: &str) -> Option<String> {
+        let address = self.metrics.strip_prefix("http://")?.strip_suffix("/metrics")?;
+        let fetch = async {
+            let (mut stream, mut reply) = (TcpStream::connect(address).await.ok()?, String::new());
+            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
+            stream.read_to_string(&mut reply).await.ok()?;
+            (reply.split(' ').nth(1) == Some("200")).then_some(reply)
+        };
+        timeout(Duration::from_secs(2), fetch).await.ok()?
+    }
+}
+
+impl LocalCluster {
+    /// Starts one node, and returns its process ID without waiting for it to be ready.
+    pub fn start(&mut self, name: &str, lifetime: Lifetime) -> anyhow::Result<u32> {
+        self.reap();
+        let node = self.node(name)?;
+        let log = File::options().append(true).create(true).open(node.config.with_extension("log"))?;
+        let (program, arguments) = node.command.split_first().context("a node has no command")?;
+        let mut command = Command::new(program);
+        command.args(arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        if lifetime == Lifetime::Tethered {
+            command.arg("--tethered").stdin(Stdio::piped());
+        }
+        let child = command.spawn().with_context(|| format!("cannot start {program}"))?;
+        let pid = child.id();
+        self.children.push(child);
+        Ok(pid)
+    }
+
+    pub(crate) async fn start_all(&mut self, lifetime: Lifetime) -> anyhow::Result<()> {
+        for at in 0..self.nodes.len() {
+            self.nodes[at].pid = self.start(&self.nodes[at].name.clone(), lifetime)?;
+        }
+        self.save()?;
+        let began = Instant::now();
+        for waited in self.nodes.clone() {
+            while !waited.is_ready().await {
+                self.reap();
+                if let Some(dead) =
+                    self.nodes.iter().find(|node| !self.children.iter().any(|child| child.id() == node.pid))
+                {
+                    bail!("{} did not start:\n{}", dead.name, last_lines(&dead.log()));
+                }
+                ensure!(
+                    began.elapsed() < START_PATIENCE,
+                    "{} is not ready:\n{}",
+                    waited.name,
+                    last_lines(&waited.log())
+                );
+                sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops every node, also those that were paused, or restarted by hand.
+    pub fn down(&mut self) -> anyhow::Result<()> {
+        let began = Instant::now();
+        // The coordinators and the ledger go last, so that the others can still say that they are leaving.
+        for wave in [&[Role::Gateway, Role::Embedder, Role::Trainer][..], &Role::ALL] {
+            let nodes = || self.nodes.iter().filter(|node| wave.contains(&node.role));
+            while nodes().any(|node| node.running().is_some()) {
+                ensure!(began.elapsed() < 3 * STOP_PATIENCE, "some nodes survive even SIGKILL");
+                let stop = if began.elapsed() < STOP_PATIENCE { Signal::TERM } else { Signal::KILL };
+                self.nodes.iter().for_each(|node| node.signal(Signal::CONT));
+                nodes().for_each(|node| node.signal(stop));
+                std::thread::sleep(POLL);
+            }
+        }
+        // One of these may have been too young to have written its process ID.
+        for mut child in self.children.drain(..) {
+            child.kill().and_then(|()| child.wait()).ok();
+        }
+        Ok(())
+    }
+
+    /// Collects the processes that have exited, and says how many of ours are left.
+    pub fn reap(&mut self) -> usize {
+        self.children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
+        self.children.len()
+    }
+}
+
+fn last_lines(log: &str) -> String {
+    let lines: Vec<_> = log.lines().collect();
+    lines[lines.len().saturating_sub(8)..].join("\n")
+}

@@ -1,0 +1,163 @@
+//! Serves sealed embeddings to the gateways. It decides nothing: it holds whichever seals the
+//! gateways ask for, by digest, so an old or empty disk only makes it slower to start.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use charter::{Digest, Role, RunId};
+use cluster::{
+    Node, Setback,
+    cache::Cache,
+    config::EmbedderConfig,
+    net,
+    store::Store,
+    wire::{self, LookupReply, LookupRequest, PrepareReply, PrepareRequest, embedder_server},
+};
+use data::SHARD_ROWS;
+use model::seal::Pages;
+use prometheus_client::metrics::counter::Counter;
+use tokio::{net::TcpListener, time::sleep};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tonic::{Request, Response, Status, service::Routes};
+
+use crate::{
+    enlist::Enlistment,
+    index::{SealIndex, load_shards},
+};
+
+/// Longer than a lease, so that no gateway can still be serving a seal that is dropped.
+const UNWANTED: Duration = Duration::from_secs(20);
+const MAX_SEALS: usize = 64;
+const MAX_LOOKUP_ROWS: usize = 16_384;
+const RELOAD: Duration = Duration::from_millis(500);
+/// Long enough for every gateway's next health check to hear that this embedder is leaving.
+const DRAIN: Duration = Duration::from_millis(500);
+
+pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> anyhow::Result<()> {
+    let enlistment = Enlistment::new(&node, &config.enlist)?;
+    let embedder = Embedder {
+        cache: Cache::open(&node.data_dir.join("cache"), Store::open(&config.store)?)?,
+        seals: Mutex::default(),
+        rows_served: node.register("embedder_rows", "Embeddings looked up", Counter::default()),
+        node: node.clone(),
+    };
+    let drained = CancellationToken::new();
+    let drain = async {
+        enlistment.keep(&node, || ()).await;
+        sleep(DRAIN).await;
+        drained.cancel();
+        Ok(())
+    };
+    let gateway = node.bank(Role::Gateway);
+    let routes = Routes::new(embedder_server::EmbedderServer::new(embedder));
+    let serve = net::serve(listener, &node.identity, move |peer| peer == gateway, routes, drained.clone());
+    tokio::try_join!(serve, drain)?;
+    Ok(())
+}
+
+struct Embedder {
+    node: Arc<Node>,
+    cache: Cache,
+    /// By the digest of their index.
+    seals: Mutex<HashMap<Digest, Wanted>>,
+    rows_served: Counter,
+}
+
+struct Wanted {
+    run: RunId,
+    last_asked: Instant,
+    loaded: Arc<OnceLock<Loaded>>,
+    _loading: AbortOnDropHandle<()>,
+}
+
+struct Loaded {
+    pages: Pages,
+    shards: Vec<Bytes>,
+}
+
+#[tonic::async_trait]
+impl embedder_server::Embedder for Embedder {
+    async fn prepare(&self, request: Request<PrepareRequest>) -> Result<Response<PrepareReply>, Status> {
+        let asked =
+            request.get_ref().seals.iter().map(wire::Earlier::parse).collect::<Result<Vec<_>, _>>()?;
+        let mut seals = self.seals();
+        let (now, mut changed, mut ready) = (Instant::now(), false, Vec::new());
+        for &(run, index) in &asked {
+            if !seals.contains_key(&index) && seals.len() < MAX_SEALS {
+                seals.insert(index, self.start_loading(run, index));
+                changed = true;
+            }
+            if let Some(wanted) = seals.get_mut(&index) {
+                wanted.last_asked = now;
+                ready.extend(wanted.loaded.get().map(|_| wire::bytes(index)));
+            }
+        }
+        changed |= seals.extract_if(|_, wanted| now - wanted.last_asked > UNWANTED).count() > 0;
+        if changed {
+            self.clear_disk(&seals);
+        }
+        // Gateways name the active version first.
+        self.node.set_ready(asked.first().is_none_or(|&(_, active)| ready.contains(&wire::bytes(active))));
+        Ok(Response::new(PrepareReply { ready, draining: self.node.stopping.is_cancelled() }))
+    }
+
+    async fn lookup(&self, request: Request<LookupRequest>) -> Result<Response<LookupReply>, Status> {
+        let LookupRequest { index, rows } = request.into_inner();
+        if rows.len() > MAX_LOOKUP_ROWS {
+            return Err(Status::invalid_argument(format!("ask for at most {MAX_LOOKUP_ROWS} rows at once")));
+        }
+        let seal = self.seals().get(&wire::digest(&index)?).map(|wanted| wanted.loaded.clone());
+        let Loaded { pages, shards } = seal
+            .as_ref()
+            .and_then(|seal| seal.get())
+            .ok_or_else(|| Status::unavailable("that seal is not loaded"))?;
+
+        let mut openings = Vec::with_capacity(rows.len() * pages.opening_bytes());
+        for row in rows.iter().map(|&row| row as usize) {
+            let opened = shards
+                .get(row / SHARD_ROWS)
+                .and_then(|shard| pages.open(shard, row % SHARD_ROWS, &mut openings));
+            opened.ok_or_else(|| Status::out_of_range(format!("row {row} is not on the roster")))?;
+        }
+        self.rows_served.inc_by(rows.len() as u64);
+        Ok(Response::new(LookupReply { openings: openings.into() }))
+    }
+}
+
+impl Embedder {
+    fn seals(&self) -> MutexGuard<'_, HashMap<Digest, Wanted>> {
+        self.seals.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn start_loading(&self, run: RunId, index: Digest) -> Wanted {
+        let (cache, loaded) = (self.cache.clone(), Arc::new(OnceLock::new()));
+        let slot = loaded.clone();
+        let loading = tokio::spawn(async move {
+            loop {
+                match load(&cache, run, index).await {
+                    Ok(seal) => break drop(slot.set(seal)),
+                    Err(error) => tracing::warn!(%run, %error, "cannot load a seal yet"),
+                }
+                sleep(RELOAD).await;
+            }
+        });
+        Wanted { run, last_asked: Instant::now(), loaded, _loading: AbortOnDropHandle::new(loading) }
+    }
+
+    fn clear_disk(&self, seals: &HashMap<Digest, Wanted>) {
+        let wanted: Vec<_> = seals.values().map(|wanted| SealIndex::folder(wanted.run)).collect();
+        let cache = self.cache.clone();
+        tokio::spawn(async move { cache.retain(|folder| wanted.iter().any(|kept| kept == folder)).await });
+    }
+}
+
+async fn load(cache: &Cache, run: RunId, index: Digest) -> Result<Loaded, Setback> {
+    let SealIndex { embedding_bytes, shards, .. } = SealIndex::load(cache, run, index).await?;
+    let shards = load_shards(cache, &SealIndex::folder(run), shards).await?;
+    tracing::info!(%run, "loaded a seal");
+    Ok(Loaded { pages: Pages { embedding_bytes }, shards })
+}

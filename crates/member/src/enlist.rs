@@ -1,0 +1,70 @@
+//! How a trainer or an embedder tells the bank where it is.
+
+use std::time::Duration;
+
+use charter::Role;
+use cluster::{
+    Node,
+    config::EnlistConfig,
+    net,
+    wire::{EnlistRequest, directory_client::DirectoryClient},
+};
+use futures::future::select_ok;
+use tokio::time::{sleep, timeout};
+use tonic::transport::Channel;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_millis(100);
+/// Repeated only so that a ledger that has lost the entry gets it back.
+const REMINDER: Duration = Duration::from_secs(2);
+
+pub struct Enlistment {
+    address: String,
+    coordinators: Vec<DirectoryClient<Channel>>,
+}
+
+impl Enlistment {
+    pub fn new(node: &Node, config: &EnlistConfig) -> anyhow::Result<Self> {
+        anyhow::ensure!(
+            !config.coordinators.is_empty(),
+            "`enlist.coordinators` must list at least one address"
+        );
+        let connect = |address: &String| net::channel(&node.identity, address, node.bank(Role::Coordinator));
+        let coordinators =
+            config.coordinators.iter().map(|address| connect(address).map(DirectoryClient::new));
+        Ok(Self { address: config.advertise.clone(), coordinators: coordinators.collect::<Result<_, _>>()? })
+    }
+
+    /// Keeps this node in the directory until it is told to stop, and then takes it out.
+    pub async fn keep(self, node: &Node, on_enlisted: impl Fn()) {
+        let stay = async {
+            let mut failing = false;
+            loop {
+                match self.tell(false).await {
+                    Ok(()) => {
+                        failing = false;
+                        on_enlisted();
+                    }
+                    Err(error) if !std::mem::replace(&mut failing, true) => {
+                        tracing::warn!(error, "cannot enlist with any coordinator yet");
+                    }
+                    Err(_) => {}
+                }
+                sleep(if failing { RETRY } else { REMINDER }).await;
+            }
+        };
+        node.stopping.run_until_cancelled(stay).await;
+        if let Err(error) = self.tell(true).await {
+            tracing::info!(error, "leaving without telling the coordinators");
+        }
+    }
+
+    async fn tell(&self, leaving: bool) -> Result<(), String> {
+        let calls = self.coordinators.iter().cloned().map(|mut coordinator| {
+            let request = EnlistRequest { address: self.address.clone(), leaving };
+            Box::pin(async move { coordinator.enlist(request).await })
+        });
+        let first = timeout(PATIENCE, select_ok(calls)).await.map_err(|_| "no answer")?;
+        first.map(drop).map_err(|status| cluster::explain(&status))
+    }
+}

@@ -1,0 +1,116 @@
+//! From the member's file to a table in its store. The run then reads only the table, so the file
+//! is free to change.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use charter::{Digest, RunId};
+use cluster::{Setback, blocking, folders, store::unless_lost, wire};
+use commit::Ingested;
+use data::{Labelled, Preprocessing, Roster, Source, Table};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::mpsc;
+
+use super::session::{Material, Session};
+use crate::index::{PARALLEL_SHARDS, load_shards};
+
+pub struct Order {
+    pub roster: Digest,
+    pub labelled: Digest,
+    pub epochs: Option<u32>,
+    /// An earlier version's, to use instead of fitting anew.
+    pub preprocessing: Option<(RunId, Digest)>,
+    pub pinned: Option<Ingested>,
+}
+
+/// Stops the reading of a file once nobody waits for it.
+#[derive(Default)]
+struct CancelOnDrop(Arc<AtomicBool>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Session {
+    pub async fn ingest(&self, order: Order) -> Result<Ingested, Setback> {
+        let roster = Roster::from_bytes(self.input(order.roster).await?)?;
+        let labelled = Labelled::from_bytes(self.input(order.labelled).await?, &roster)?;
+        let kept = match order.pinned {
+            Some(pinned) => self.load_table(pinned).await?.map(|table| (pinned, table)),
+            None => None,
+        };
+        let (ingested, table) = match kept {
+            Some(kept) => kept,
+            None => self.make_table(&roster, &order).await?,
+        };
+        let (roster_digest, epochs) = (order.roster, order.epochs);
+        let material = Material { roster_digest, roster, labelled, epochs, ingested, table };
+        Ok(self.material.get_or_init(|| Arc::new(material)).ingested)
+    }
+
+    async fn make_table(&self, roster: &Roster, order: &Order) -> Result<(Ingested, Table), Setback> {
+        let ingested = self.read_file(roster.clone(), order.preprocessing).await?;
+        if order.pinned.is_some_and(|pinned| pinned != ingested) {
+            let reason =
+                "its store has lost this run's table, and its file has changed since; start a new run";
+            return Err(Setback::Final(reason.into()));
+        }
+        let table = self.load_table(ingested).await?;
+        Ok((ingested, table.ok_or_else(|| Setback::Passing("its store lost a table at once".into()))?))
+    }
+
+    /// `None` if any part of the table is lost.
+    async fn load_table(&self, ingested: Ingested) -> Result<Option<Table>, Setback> {
+        let (cache, folder) = (&self.home.cache, folders::scratch(self.run, "table"));
+        let Some(list) = unless_lost(cache.load(&folder, ingested.table).await)? else { return Ok(None) };
+        let shards = unless_lost(load_shards(cache, &folder, wire::document(&list)?).await)?;
+        let preprocessing = unless_lost(cache.load(&folder, ingested.preprocessing).await)?;
+        let Some((shards, preprocessing)) = shards.zip(preprocessing) else { return Ok(None) };
+        // The version will need it after this run's scratch is gone.
+        self.store().save(&folders::sealed(self.run, "preprocessing"), preprocessing.clone()).await?;
+        Ok(Some(Table::new(wire::document(&preprocessing)?, shards)?))
+    }
+
+    async fn read_file(&self, roster: Roster, earlier: Option<(RunId, Digest)>) -> Result<Ingested, Setback> {
+        let earlier: Option<Preprocessing> = match earlier {
+            Some((run, digest)) => {
+                let json = self.store().load(&folders::sealed(run, "preprocessing"), digest).await;
+                Some(wire::document(&json.map_err(Setback::irreplaceable)?)?)
+            }
+            None => None,
+        };
+        let (home, name) = (self.home.clone(), self.charter().name(self.member()).to_owned());
+        let (cancel, (sender, mut shards)) = (CancelOnDrop::default(), mpsc::channel(1));
+        let cancelled = cancel.0.clone();
+        let read = blocking(move || {
+            let source = Source::find(&home.data, &name)?;
+            let is_label_holder = name == home.node.charter.label_holder;
+            let preprocessing =
+                earlier.map_or_else(|| Preprocessing::fit(&source, &roster, is_label_holder), Ok)?;
+            let spill = std::fs::create_dir_all(&home.spill).and_then(|()| tempfile::tempdir_in(&home.spill));
+            let spill = spill
+                .map_err(|error| Setback::Passing(format!("cannot use {}: {error}", home.spill.display())))?;
+            let emit = |shard| sender.blocking_send(shard).map_err(|_| io::ErrorKind::Interrupted.into());
+            data::ingest(&source, &roster, &preprocessing, spill.path(), &cancelled, emit)?;
+            Ok::<_, Setback>(preprocessing)
+        });
+
+        let (cache, folder) = (&self.home.cache, folders::scratch(self.run, "table"));
+        let saved = stream::poll_fn(move |context| shards.poll_recv(context))
+            .map(|shard| cache.save(&folder, shard))
+            .buffered(PARALLEL_SHARDS)
+            .err_into();
+        let (preprocessing, shards) = tokio::try_join!(read, saved.try_collect::<Vec<Digest>>())?;
+        Ok(Ingested {
+            preprocessing: cache.save(&folder, wire::json(&preprocessing)).await?,
+            table: cache.save(&folder, wire::json(&shards)).await?,
+        })
+    }
+}

@@ -1,0 +1,225 @@
+//! Does one member's share of each run, as the coordinator asks. It remembers nothing between
+//! terms but what is in the member's store, so any of a member's trainers can take over.
+
+mod ingest;
+mod seal;
+mod session;
+mod steps;
+mod witness;
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use charter::{Role, RunId, Secret, Term, Version};
+use cluster::{
+    Node, Setback,
+    cache::Cache,
+    config::{self, SecretFile, TrainerConfig},
+    folders::Retirement,
+    net,
+    store::Store,
+    wire::{self, trainer_server},
+};
+use futures::{StreamExt, stream, stream::BoxStream};
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::net::TcpListener;
+use tonic::{Request, Response, Status, Streaming, service::Routes};
+
+use self::{session::Session, witness::Witness};
+use crate::enlist::Enlistment;
+
+/// Fits a roster of 250 million customers.
+const MAX_INPUT_BYTES: usize = 2 << 30;
+
+pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) -> anyhow::Result<()> {
+    let enlistment = Enlistment::new(&node, &config.enlist)?;
+    let store = Store::open(&config.store)?;
+    let spill = node.data_dir.join("spill");
+    // Whatever is there belongs to an ingest that crashed.
+    std::fs::remove_dir_all(&spill).ok();
+    let home = Home {
+        data: config.data,
+        spill,
+        secret: config::read_private::<SecretFile>(&config.secret)?.secret,
+        cache: Cache::open(&node.data_dir.join("cache"), store.clone())?,
+        step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
+        node: node.clone(),
+    };
+    let trainer = Trainer { home: Arc::new(home), witness: Witness::new(store), session: Mutex::default() };
+    let service =
+        trainer_server::TrainerServer::new(trainer).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
+
+    let coordinator = node.bank(Role::Coordinator);
+    let admit = move |peer| peer == coordinator;
+    let serve = net::serve(listener, &node.identity, admit, Routes::new(service), node.stopping.clone());
+    let enlist = async {
+        enlistment.keep(&node, || node.set_ready(true)).await;
+        Ok(())
+    };
+    tokio::try_join!(serve, enlist)?;
+    Ok(())
+}
+
+/// What belongs to the member, whichever term it is.
+struct Home {
+    node: Arc<Node>,
+    data: PathBuf,
+    spill: PathBuf,
+    secret: Secret,
+    cache: Cache,
+    step: Gauge,
+}
+
+struct Trainer {
+    home: Arc<Home>,
+    witness: Witness,
+    session: Mutex<Option<Arc<Session>>>,
+}
+
+type Reply<T> = Result<Response<T>, Status>;
+type Replies<T> = BoxStream<'static, Result<T, Status>>;
+
+impl Trainer {
+    fn current(&self) -> MutexGuard<'_, Option<Arc<Session>>> {
+        self.session.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn session(&self, term: u64) -> Result<Arc<Session>, Status> {
+        let session = self.current().clone().filter(|session| session.term == Term(term));
+        session.ok_or_else(|| Status::aborted(format!("term {term} is not open here")))
+    }
+
+    fn open(&self, run: RunId, term: Term) -> Result<Arc<Session>, Status> {
+        let mut current = self.current();
+        if let Some(later) = current.as_ref().filter(|current| current.term > term) {
+            return Err(Status::aborted(format!("term {} has already begun", later.term)));
+        }
+        let session = Arc::new(Session::new(self.home.clone(), run, term));
+        if let Some(earlier) = current.replace(session.clone()) {
+            earlier.ended.cancel();
+        }
+        Ok(session)
+    }
+}
+
+#[tonic::async_trait]
+impl trainer_server::Trainer for Trainer {
+    type TrainStream = Replies<wire::FromTrainer>;
+    type EmbedStream = Replies<wire::Chunk>;
+    type SealStream = Replies<wire::SealReply>;
+
+    async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::Empty> {
+        self.witness.note(wire::document(&request.get_ref().chain_json)?);
+        Ok(Response::new(wire::Empty {}))
+    }
+
+    async fn begin(&self, request: Request<wire::BeginRequest>) -> Reply<wire::BeginReply> {
+        let request = request.into_inner();
+        if wire::digest(&request.charter)? != self.home.node.charter.digest() {
+            let advice =
+                "its charter differs from the bank's; give every node the same charter and restart them";
+            return Err(Status::failed_precondition(advice));
+        }
+        self.witness.vouch(&wire::document(&request.chain_json)?).await?;
+        let session = self.open(RunId(request.run), Term(request.term))?;
+        let mut lacking = Vec::new();
+        for input in request.inputs {
+            if !session.has_input(wire::digest(&input)?).await? {
+                lacking.push(input);
+            }
+        }
+        Ok(Response::new(wire::BeginReply { lacking }))
+    }
+
+    async fn supply(&self, request: Request<Streaming<wire::SupplyRequest>>) -> Reply<wire::Empty> {
+        let (mut pieces, mut input, mut term) = (request.into_inner(), Vec::new(), 0);
+        while let Some(piece) = pieces.message().await? {
+            if input.len() + piece.data.len() > MAX_INPUT_BYTES {
+                return Err(Status::out_of_range(format!(
+                    "an input may have at most {MAX_INPUT_BYTES} bytes"
+                )));
+            }
+            input.extend_from_slice(&piece.data);
+            term = piece.term;
+        }
+        self.session(term)?.keep_input(input.into()).await?;
+        Ok(Response::new(wire::Empty {}))
+    }
+
+    async fn ingest(&self, request: Request<wire::IngestRequest>) -> Reply<wire::Ingested> {
+        let request = request.into_inner();
+        let order = ingest::Order {
+            roster: wire::digest(&request.roster)?,
+            labelled: wire::digest(&request.labelled)?,
+            epochs: request.epochs,
+            preprocessing: request.preprocessing.as_ref().map(wire::Earlier::parse).transpose()?,
+            pinned: request.pinned.map(TryInto::try_into).transpose()?,
+        };
+        Ok(Response::new(self.session(request.term)?.ingest(order).await?.into()))
+    }
+
+    async fn survey(&self, request: Request<wire::SurveyRequest>) -> Reply<wire::SurveyReply> {
+        let session = self.session(request.get_ref().term)?;
+        let asked =
+            request.get_ref().checkpoints.iter().map(wire::Checkpoint::parse).collect::<Result<_, _>>()?;
+        let held = session.checkpoints().held(asked).await.map_err(Setback::from)?;
+        Ok(Response::new(wire::SurveyReply { steps: held.into_iter().map(|step| step.0).collect() }))
+    }
+
+    async fn train(&self, request: Request<Streaming<wire::ToTrainer>>) -> Reply<Self::TrainStream> {
+        let mut inbox = request.into_inner();
+        let Some(wire::ToTrainer { term, step, body: Some(wire::to_trainer::Body::Resume(digest)), .. }) =
+            inbox.message().await?
+        else {
+            return Err(Status::invalid_argument("training must open by saying where to resume"));
+        };
+        let from = (step > 0).then(|| wire::Checkpoint { step, digest }.parse()).transpose()?;
+        Ok(Response::new(steps::train(self.session(term)?, from, inbox).await?))
+    }
+
+    async fn freeze(&self, request: Request<wire::FreezeRequest>) -> Reply<wire::FreezeReply> {
+        let session = self.session(request.get_ref().term)?;
+        let towers = match &request.get_ref().from {
+            Some(wire::freeze_request::From::Checkpoint(last)) => {
+                session.learner(Some(last.parse()?)).await?.towers()
+            }
+            Some(wire::freeze_request::From::Towers(earlier)) => {
+                session.earlier_towers(earlier.parse()?).await?
+            }
+            None => return Err(Status::invalid_argument("name the weights to freeze")),
+        };
+        Ok(Response::new(wire::FreezeReply { towers: wire::bytes(session.freeze(towers).await?) }))
+    }
+
+    async fn embed(&self, request: Request<wire::EmbedRequest>) -> Reply<Self::EmbedStream> {
+        let embeddings = self.session(request.get_ref().term)?.refit_embeddings().await?;
+        Ok(Response::new(stream::iter(wire::chunks(embeddings)).map(|data| Ok(wire::Chunk { data })).boxed()))
+    }
+
+    async fn seal(&self, request: Request<wire::SealRequest>) -> Reply<Self::SealStream> {
+        let contents = wire::document(&request.get_ref().contents_json)?;
+        let (index, crown) = self.session(request.get_ref().term)?.seal(&contents).await?;
+        let reply = move |crown| Ok(wire::SealReply { index: wire::bytes(index), crown });
+        Ok(Response::new(stream::iter(wire::chunks(crown)).map(reply).boxed()))
+    }
+
+    async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {
+        let wire::SignRequest { term, version, manifest_json } = request.into_inner();
+        let signature = self.session(term)?.sign(Version(version), &wire::document(&manifest_json)?).await?;
+        Ok(Response::new(wire::SignReply { signature: signature.0.to_vec().into() }))
+    }
+
+    async fn retire(&self, request: Request<wire::RetireRequest>) -> Reply<wire::Empty> {
+        let request = request.into_inner();
+        self.witness.vouch(&wire::document(&request.chain_json)?).await?;
+        let kept = request.kept_runs.into_iter().map(RunId).collect();
+        let retirement = Retirement { through: RunId(request.through_run), kept };
+        if let Some(ended) = self.current().take_if(|session| session.run <= retirement.through) {
+            ended.ended.cancel();
+        }
+        retirement.apply(&self.home.cache).await.map_err(Setback::from)?;
+        Ok(Response::new(wire::Empty {}))
+    }
+}

@@ -1,0 +1,131 @@
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use charter::{Charter, Digest, MemberId, Row, RunId, Step, Term};
+use cluster::{
+    Setback, blocking,
+    folders::{self, Checkpoints},
+    store::Store,
+};
+use commit::Ingested;
+use data::{Labelled, Roster, Table};
+use model::{Layout, Plan, TowerTraining, Towers};
+use tokio_util::sync::CancellationToken;
+
+use super::Home;
+
+/// One term at one member. Its parts are filled in the order that the coordinator calls.
+pub struct Session {
+    pub home: Arc<Home>,
+    pub run: RunId,
+    pub term: Term,
+    pub layout: Layout,
+    pub ended: CancellationToken,
+    pub material: OnceLock<Arc<Material>>,
+    frozen: OnceLock<(Digest, Arc<Towers>)>,
+}
+
+/// The member's data as the run has pinned it.
+pub struct Material {
+    pub roster_digest: Digest,
+    pub roster: Roster,
+    pub labelled: Labelled,
+    pub epochs: Option<u32>,
+    pub ingested: Ingested,
+    pub table: Table,
+}
+
+impl Material {
+    pub fn plan(&self, charter: &Charter) -> Result<Plan, Setback> {
+        match self.labelled.count() {
+            0 => Err(Setback::Final("no customer has a label".into())),
+            rows => Ok(Plan::new(charter, rows, self.epochs)),
+        }
+    }
+
+    pub fn embed(&self, towers: &Towers, rows: &[Row]) -> Vec<u8> {
+        towers.embed(rows.len(), |range, inputs| self.table.decode(&rows[range], inputs))
+    }
+}
+
+impl Session {
+    pub fn new(home: Arc<Home>, run: RunId, term: Term) -> Self {
+        let layout = Layout::of(&home.node.charter);
+        let (material, frozen) = Default::default();
+        Self { home, run, term, layout, ended: CancellationToken::new(), material, frozen }
+    }
+
+    pub fn charter(&self) -> &Charter {
+        &self.home.node.charter
+    }
+
+    pub fn member(&self) -> MemberId {
+        self.home.node.identity.peer().member
+    }
+
+    pub fn store(&self) -> &Store {
+        self.home.cache.store()
+    }
+
+    pub fn checkpoints(&self) -> Checkpoints {
+        Checkpoints::towers(self.store(), self.run)
+    }
+
+    pub fn material(&self) -> Result<Arc<Material>, Setback> {
+        self.material
+            .get()
+            .cloned()
+            .ok_or_else(|| Setback::Final("nothing has been ingested in this term".into()))
+    }
+
+    pub fn frozen(&self) -> Result<(Digest, Arc<Towers>), Setback> {
+        self.frozen
+            .get()
+            .cloned()
+            .ok_or_else(|| Setback::Final("no towers have been frozen in this term".into()))
+    }
+
+    pub async fn input(&self, digest: Digest) -> Result<Bytes, cluster::store::StoreError> {
+        self.home.cache.load(&folders::scratch(self.run, "inputs"), digest).await
+    }
+
+    pub async fn has_input(&self, digest: Digest) -> Result<bool, Setback> {
+        Ok(cluster::store::unless_lost(self.input(digest).await)?.is_some())
+    }
+
+    pub async fn keep_input(&self, input: Bytes) -> Result<(), Setback> {
+        self.home.cache.save(&folders::scratch(self.run, "inputs"), input).await?;
+        Ok(())
+    }
+
+    /// The towers and their optimiser, from a checkpoint or else from the seed.
+    pub async fn learner(&self, from: Option<(Step, Digest)>) -> Result<TowerTraining, Setback> {
+        let material = self.material()?;
+        let (plan, inputs) = (material.plan(self.charter())?, material.table.inputs());
+        let mut learner = TowerTraining::new(&self.layout, self.member(), inputs, &plan, self.charter().seed);
+        if let Some((step, digest)) = from {
+            learner.restore(&self.checkpoints().load(step, digest).await?)?;
+        }
+        Ok(learner)
+    }
+
+    pub async fn earlier_towers(&self, (run, digest): (RunId, Digest)) -> Result<Towers, Setback> {
+        let bytes = self.store().load(&folders::sealed(run, "towers"), digest).await;
+        Ok(Towers::from_bytes(&self.layout, self.member(), &bytes.map_err(Setback::irreplaceable)?)?)
+    }
+
+    pub async fn freeze(&self, towers: Towers) -> Result<Digest, Setback> {
+        if towers.inputs() != self.material()?.table.inputs() {
+            return Err(Setback::Final("those towers were trained with other preprocessing".into()));
+        }
+        let digest =
+            self.store().save(&folders::sealed(self.run, "towers"), towers.to_bytes().into()).await?;
+        Ok(self.frozen.get_or_init(|| (digest, Arc::new(towers))).0)
+    }
+
+    pub async fn refit_embeddings(&self) -> Result<Bytes, Setback> {
+        let (material, (_, towers)) = (self.material()?, self.frozen()?);
+        let positions = material.plan(self.charter())?.refit_positions();
+        Ok(blocking(move || material.embed(&towers, &material.labelled.rows(&positions)).into()).await)
+    }
+}

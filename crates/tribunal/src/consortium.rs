@@ -1,0 +1,87 @@
+//! `tribunal up`.
+
+use std::{path::PathBuf, time::Duration};
+
+use charter::Epsilon;
+use clap::Args;
+use cluster::config::{self, Limits};
+use local::{Lifetime, LocalCluster, Settings};
+
+#[derive(Args)]
+pub struct Up {
+    /// Where to keep the cluster's keys, configuration, stores and logs
+    #[arg(long)]
+    dir: PathBuf,
+    /// A folder with one <member>.parquet or <member>.csv for each member
+    #[arg(long)]
+    data: PathBuf,
+    /// Nodes of each role
+    #[arg(long, default_value_t = 2)]
+    replicas: usize,
+    /// Decline above this probability of default [default: 0.12]
+    #[arg(long, value_name = "P")]
+    cutoff: Option<f64>,
+    /// Label privacy: smaller hides more, and needs more rows [default: 1]
+    #[arg(long, value_name = "E|off")]
+    label_epsilon: Option<Epsilon>,
+    /// Derive the charter's seed and the members' secrets from this, to repeat a model exactly
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Amend the charter, as in --set learning.commit_steps=1
+    #[arg(long, value_name = "FIELD=VALUE")]
+    set: Vec<String>,
+    /// How long gateways wait for a member
+    #[arg(long, default_value_t = Limits::default().deadline_ms)]
+    deadline_ms: u64,
+    /// Use etcd, as this file describes, instead of the embedded ledger
+    #[arg(long, value_name = "FILE")]
+    ledger: Option<PathBuf>,
+    /// Use S3, as this file describes, instead of folders
+    #[arg(long, value_name = "FILE")]
+    store: Option<PathBuf>,
+    /// Return once every node is ready, and leave them running
+    #[arg(long)]
+    detach: bool,
+}
+
+impl Up {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let mut amendments = self.set;
+        amendments.extend(self.cutoff.map(|cutoff| format!("cutoff = {cutoff:?}")));
+        amendments.extend(self.label_epsilon.map(|epsilon| format!("privacy.label_epsilon = \"{epsilon}\"")));
+        let settings = Settings {
+            dir: self.dir,
+            data: self.data,
+            program: std::env::current_exe()?,
+            replicas: self.replicas,
+            seed: self.seed,
+            amendments,
+            limits: Limits { deadline_ms: self.deadline_ms, ..Limits::default() },
+            ledger: self.ledger.as_deref().map(config::read).transpose()?,
+            store: self.store.as_deref().map(config::read).transpose()?,
+        };
+        let lifetime = if self.detach { Lifetime::Detached } else { Lifetime::Tethered };
+        let mut cluster = LocalCluster::up(&settings, lifetime).await?;
+        eprintln!(
+            "{} nodes are ready, with gateways at {}.",
+            cluster.nodes.len(),
+            cluster.gateways.join(" and ")
+        );
+        eprintln!("Next: tribunal train --dir {}", settings.dir.display());
+        if self.detach {
+            return Ok(());
+        }
+
+        let interruption = crate::interruption()?;
+        eprintln!("Ctrl-C stops them.");
+        let all_gone = async {
+            while cluster.reap() > 0 {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        };
+        tokio::select! {
+            () = interruption => cluster.down(),
+            () = all_gone => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! `tribunal demo`: the whole story in about a minute.
+
+use std::path::Path;
+
+use anyhow::anyhow;
+use charter::CustomerId;
+use clap::Args;
+use cluster::blocking;
+use commit::Job;
+use data::synth::{self, World};
+use lab::{
+    client::{Answer, Client, Prediction, Status},
+    load::{Keys, Load, Traffic},
+};
+use local::{Lifetime, LocalCluster, Settings};
+
+use crate::{Target, runs};
+
+const LOAD_SECONDS: f64 = 5.0;
+
+#[derive(Args)]
+pub struct Demo {
+    #[arg(long, default_value_t = 500_000, value_parser = clap::value_parser!(u64).range(1000..))]
+    customers: u64,
+}
+
+impl Demo {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let interruption = crate::interruption()?;
+        let folder = tempfile::Builder::new().prefix("tribunal-demo-").tempdir()?;
+        let (data, dir) = (folder.path().join("data"), folder.path().join("cluster"));
+        let result = tokio::select! {
+            result = self.show(&data, &dir) => result,
+            () = interruption => Err(anyhow!("interrupted")),
+        };
+        // The nodes are tethered, so they are already leaving. This waits until they have.
+        LocalCluster::open(&dir).map_or(Ok(()), |mut cluster| cluster.down())?;
+        result
+    }
+
+    async fn show(&self, data: &Path, dir: &Path) -> anyhow::Result<()> {
+        let world = synth::Settings { customers: self.customers, unlabelled: 0.1, ..Default::default() };
+        println!(
+            "1. Making {} customers, with {} columns dealt among five members.",
+            world.customers, world.features
+        );
+        let (world, folder) = (World::new(world)?, data.to_owned());
+        let world = blocking(move || crate::synth::write(&world, &folder).map(|()| world)).await?;
+
+        let program = std::env::current_exe()?;
+        let settings = Settings {
+            dir: dir.into(),
+            data: data.into(),
+            program,
+            replicas: 2,
+            seed: Some(1),
+            ..Default::default()
+        };
+        let cluster = LocalCluster::up(&settings, Lifetime::Tethered).await?;
+        println!("2. Started {} nodes, each its own process, speaking mutual TLS.", cluster.nodes.len());
+
+        let target = Target { dir: dir.into() };
+        let operator = target.operator()?;
+        println!(
+            "3. Training ten panels, with label privacy at epsilon {}.",
+            operator.charter.privacy.label_epsilon
+        );
+        println!("   {}", runs::summary(&runs::follow(&operator, Job::Train { epochs: None }).await?));
+
+        let unseen: Vec<_> = (0..self.customers).filter(|&index| !world.is_labelled(index)).collect();
+        let applicants: Vec<CustomerId> = unseen.iter().map(|&index| world.customer(index)).collect();
+        println!("4. Scoring the {} applicants whose outcomes training never saw.", applicants.len());
+        let answers = Client::new(target.gateways()?)?.score_all(&applicants, false).await?;
+        show_examples(&answers);
+        show_quality(&answers, unseen.iter().map(|&index| world.defaults(index)));
+
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let per_second = (1000 * cores).min(30_000) as f64;
+        println!("5. Sending {per_second} single applications a second, for {LOAD_SECONDS} s.");
+        let traffic = Traffic::Rate {
+            per_second,
+            seconds: LOAD_SECONDS,
+            keys: Keys::Uneven,
+            customers: applicants,
+            seed: 1,
+        };
+        let load =
+            Load { gateways: target.gateways()?, traffic, history: None, explain: false, threads: None };
+        let report = blocking(|| load.run()).await?;
+        let (on_time, sent, p50, p99) = (report.on_time, report.sent, report.p50_ms, report.p99_ms);
+        println!(
+            "   {on_time} of {sent} got a full answer within 150 ms. Latency: p50 {p50:.1} ms, p99 {p99:.1} ms."
+        );
+        Ok(())
+    }
+}
+
+fn show_examples(answers: &[Answer]) {
+    for status in [Status::Certified, Status::Flagged] {
+        for prediction in [Prediction::Approve, Prediction::Decline] {
+            let Some(answer) =
+                answers.iter().find(|a| (a.status, a.prediction) == (status, Some(prediction)))
+            else {
+                continue;
+            };
+            let (customer, risk, flippers) =
+                (&answer.customer_id, answer.risk.unwrap_or(f64::NAN), answer.could_flip.join(", "));
+            let flippers = if flippers.is_empty() { "no member" } else { &flippers };
+            println!("   {customer:>20}  risk {risk:.3}  {status} {prediction}: {flippers} could flip it");
+        }
+    }
+}
+
+fn show_quality(answers: &[Answer], defaults: impl Iterator<Item = bool>) {
+    let scored: Vec<_> =
+        answers.iter().zip(defaults).filter_map(|(answer, default)| Some((answer.risk?, default))).collect();
+    let count =
+        |chosen: &dyn Fn(&Answer) -> bool| answers.iter().filter(|answer| chosen(answer)).count() as f64;
+    let certified = |prediction| {
+        count(&|answer| answer.status == Status::Certified && answer.prediction == Some(prediction))
+    };
+    let [approvals, declines] =
+        [Prediction::Approve, Prediction::Decline].map(|p| count(&|answer| answer.prediction == Some(p)));
+    println!(
+        "   AUC {:.3}. Approved {:.0}%. Certified {:.0}% ({:.0}% of approvals, {:.0}% of declines).",
+        lab::auc(&scored),
+        100.0 * approvals / answers.len() as f64,
+        100.0 * count(&|answer| answer.status == Status::Certified) / answers.len() as f64,
+        100.0 * certified(Prediction::Approve) / approvals.max(1.0),
+        100.0 * certified(Prediction::Decline) / declines.max(1.0),
+    );
+}

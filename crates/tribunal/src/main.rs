@@ -1,0 +1,158 @@
+//! The command line.
+
+mod consortium;
+mod demo;
+mod node;
+mod runs;
+mod scoring;
+mod synth;
+
+use std::{io::Write, path::PathBuf, process::ExitCode};
+
+use charter::Version;
+use clap::{Args, Parser, Subcommand};
+use commit::Job;
+use hub::operator::Operator;
+use lab::client::Gateways;
+use local::LocalCluster;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// One credit-risk model across several organisations, that no single member can steer.
+#[derive(Parser)]
+#[command(name = "tribunal", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Make a synthetic consortium, train it, score some applicants, and clean up
+    Demo(demo::Demo),
+    /// Write a synthetic credit world, one file for each member
+    Synth(synth::Synth),
+    /// Start a whole consortium on this machine
+    Up(consortium::Up),
+    /// Train, seal and publish a version, or attach to the active run
+    Train {
+        #[command(flatten)]
+        target: Reporting,
+        /// Passes over the data [default: chosen from its size]
+        #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+        epochs: Option<u32>,
+    },
+    /// Publish the members' current data under the served weights
+    Refresh(Reporting),
+    /// Publish an earlier version's contents under a new, higher number
+    Rollback {
+        #[command(flatten)]
+        target: Reporting,
+        /// The version to return to [default: the one before the served one]
+        #[arg(long, value_name = "VERSION")]
+        to: Option<Version>,
+    },
+    /// End the active run. The served version stays served
+    Cancel(Target),
+    /// Show the served version, and what training is doing
+    Status(Reporting),
+    /// Score customers, and print one answer a line
+    Score(scoring::Score),
+    /// Send open-loop traffic, and report how it was answered
+    Load(scoring::Load),
+    /// Bring a lost or old ledger up to the copy in the bank's store
+    RestoreLedger(Target),
+    /// Stop a consortium that `up` started
+    Down(Target),
+    /// Run one node, as in production
+    Node(node::Run),
+}
+
+#[derive(Args)]
+struct Target {
+    /// The cluster's folder
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(Args)]
+struct Reporting {
+    #[command(flatten)]
+    cluster: Target,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+impl Target {
+    fn operator(&self) -> anyhow::Result<Operator> {
+        Operator::new(&LocalCluster::open(&self.dir)?.operator_config()?)
+    }
+
+    fn gateways(&self) -> anyhow::Result<Gateways> {
+        let LocalCluster { gateways: urls, token, authority, .. } = LocalCluster::open(&self.dir)?;
+        Ok(Gateways { urls, token, authority_pem: authority.map(std::fs::read_to_string).transpose()? })
+    }
+}
+
+impl Reporting {
+    fn print(&self, report: &impl serde::Serialize, in_words: impl std::fmt::Display) -> anyhow::Result<()> {
+        let text = if self.json { serde_json::to_string(report)? } else { in_words.to_string() };
+        Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
+    }
+}
+
+impl Command {
+    async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Demo(demo) => demo.run().await,
+            Self::Synth(synth) => synth.run(),
+            Self::Up(up) => up.run().await,
+            Self::Train { target, epochs } => runs::publish(&target, Job::Train { epochs }).await,
+            Self::Refresh(target) => runs::publish(&target, Job::Refresh).await,
+            Self::Rollback { target, to } => runs::roll_back(&target, to).await,
+            Self::Cancel(target) => runs::cancel(&target).await,
+            Self::Status(target) => runs::status(&target).await,
+            Self::Score(score) => score.run().await,
+            Self::Load(load) => load.run().await,
+            Self::RestoreLedger(target) => runs::restore_ledger(&target).await,
+            Self::Down(target) => LocalCluster::open(&target.dir)?.down(),
+            Self::Node(_) => unreachable!("a node makes its own runtime"),
+        }
+    }
+}
+
+/// Runs `task`, and does not wait for any blocking work that it abandoned.
+fn block_on(threads: usize, task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let result = runtime.block_on(task);
+    runtime.shutdown_background();
+    result
+}
+
+/// Starts listening for Ctrl-C and SIGTERM, and returns a future that ends on either.
+fn interruption() -> anyhow::Result<impl Future<Output = ()>> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+fn main() -> ExitCode {
+    let result = match Cli::parse().command {
+        Command::Node(node) => node.run(),
+        command => block_on(2, command.run()),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

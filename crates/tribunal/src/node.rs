@@ -1,0 +1,89 @@
+//! `tribunal node`: from a configuration file to a running role.
+
+use std::{
+    io,
+    path::{PathBuf, absolute},
+};
+
+use anyhow::Context;
+use clap::Args;
+use cluster::{
+    Node,
+    config::{self, NodeConfig, RoleConfig},
+    ledger, net,
+};
+use local::PidFile;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+/// Training gives way to any scoring on the same machine.
+const LEARNING_NICENESS: i32 = 10;
+
+#[derive(Args)]
+pub struct Run {
+    /// The node's configuration
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Exit when standard input closes
+    #[arg(long, hide = true)]
+    tethered: bool,
+}
+
+impl Run {
+    pub fn run(self) -> anyhow::Result<()> {
+        let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
+        tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_ansi(false)
+            .log_internal_errors(false)
+            .with_writer(io::stderr)
+            .init();
+        let file = absolute(&self.config)?;
+        let config: NodeConfig = config::read(&file)?;
+        std::env::set_current_dir(file.parent().unwrap_or(&file))?;
+        let _pid_file = config.pid_file.as_deref().map(PidFile::claim).transpose()?;
+        if self.tethered {
+            std::thread::spawn(|| {
+                io::copy(&mut io::stdin(), &mut io::sink()).ok();
+                std::process::exit(0);
+            });
+        }
+        let most = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).ok();
+
+        let threads =
+            config.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+        anyhow::ensure!(threads > 0, "`threads` in {} must be at least 1", file.display());
+        let learns = matches!(config.role, RoleConfig::Trainer(_) | RoleConfig::Coordinator(_));
+        if learns {
+            let give_way = |_| _ = rustix::process::nice(LEARNING_NICENESS);
+            rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(give_way).build_global()?;
+        }
+        crate::block_on(if learns { threads.min(2) } else { threads }, serve(config))
+    }
+}
+
+async fn serve(config: NodeConfig) -> anyhow::Result<()> {
+    let (node, interruption) = (Node::new(&config)?, crate::interruption()?);
+    let data_dir = &config.data_dir;
+    std::fs::create_dir_all(data_dir).with_context(|| format!("cannot make {}", data_dir.display()))?;
+    let listener = net::listen(config.listen)?;
+    tokio::spawn(node.clone().serve_metrics(net::listen(config.metrics)?));
+    let stopping = node.stopping.clone();
+    tokio::spawn(async move {
+        interruption.await;
+        stopping.cancel();
+    });
+
+    tracing::info!(name = config.name, address = %config.listen, "starting");
+    match config.role {
+        RoleConfig::Trainer(config) => member::trainer::run(node, config, listener).await,
+        RoleConfig::Embedder(config) => member::embedder::run(node, config, listener).await,
+        RoleConfig::Coordinator(config) => hub::coordinator::run(node, config, listener).await,
+        RoleConfig::Gateway(config) => hub::gateway::run(node, config, listener).await,
+        RoleConfig::Ledger { file } => {
+            node.set_ready(true);
+            Ok(ledger::serve_embedded(listener, &node.identity, &file, node.stopping.clone()).await?)
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The commands that order, follow and end runs.
+
+use std::cell::RefCell;
+
+use anyhow::Context;
+use charter::Version;
+use commit::{Job, Outcome, Stage};
+use hub::operator::{Operator, Published, State, Training};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+use crate::{Reporting, Target};
+
+pub async fn publish(target: &Reporting, job: Job) -> anyhow::Result<()> {
+    let published = follow(&target.cluster.operator()?, job).await?;
+    target.print(&published, summary(&published))
+}
+
+pub async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Result<()> {
+    let previous = target.cluster.operator()?.status().await?.past_versions.pop();
+    publish(
+        target,
+        Job::Rollback { to: to.or(previous).context("there is no earlier version to return to")? },
+    )
+    .await
+}
+
+pub async fn cancel(target: &Target) -> anyhow::Result<()> {
+    match target.operator()?.cancel().await? {
+        (run, Outcome::Served) => {
+            anyhow::bail!("run {run} had already switched versions; use `tribunal rollback`")
+        }
+        (run, _) => println!("Run {run} has ended."),
+    }
+    Ok(())
+}
+
+pub async fn status(target: &Reporting) -> anyhow::Result<()> {
+    let status = target.cluster.operator()?.status().await?;
+    let served = status
+        .version
+        .map_or("No version is served yet.".into(), |version| format!("Serving version {version}."));
+    let training = &status.training;
+    let run = training.run.map_or_else(String::new, |run| {
+        format!(
+            "Run {run}: {}. Step {} of {} is committed.",
+            describe(training),
+            training.committed_step,
+            training.steps
+        )
+    });
+    target.print(&status, format!("{served}\n{run}"))
+}
+
+pub async fn restore_ledger(target: &Target) -> anyhow::Result<()> {
+    eprintln!("If the ledger needs it, this first waits for every gateway's lease to run out.");
+    let version = target.operator()?.restore_ledger().await?;
+    println!(
+        "The ledger is restored{}.",
+        version.map_or_else(String::new, |version| format!(", at version {version}"))
+    );
+    Ok(())
+}
+
+/// Carries `job` through, with a progress bar on a terminal and a line for each change elsewhere.
+pub async fn follow(operator: &Operator, job: Job) -> anyhow::Result<Published> {
+    let (bar, said, warned) = (progress_bar(), RefCell::new(String::new()), RefCell::new(None));
+    let warn = |warning: &Option<String>| {
+        if let Some(warning) = warning.as_ref().filter(|_| warned.replace(warning.clone()).is_none()) {
+            bar.suspend(|| eprintln!("warning: {warning}"));
+        }
+    };
+    let published = operator.run(job, |training| {
+        if let Ok(training) = training {
+            warn(&training.warning);
+            bar.set_length(training.steps.max(1));
+            bar.set_position(training.step.0);
+        }
+        let message = training.map_or_else(|error| format!("paused: {error}"), describe);
+        if bar.is_hidden() && said.replace(message.clone()) != message {
+            eprintln!("{message}");
+        }
+        bar.set_message(message);
+    });
+    let published = published.await?;
+    warn(&published.warning);
+    Ok(published)
+}
+
+pub fn summary(published: &Published) -> String {
+    let Published { version, steps, rows, seconds, model_digest, .. } = published;
+    let stages: Vec<_> =
+        published.stage_seconds.iter().map(|(stage, seconds)| format!("{stage} {seconds:.1}")).collect();
+    format!(
+        "Serving version {version}, model {model_digest:.12}: {steps} steps over {rows} rows in {seconds:.1} s ({}).",
+        stages.join(", ")
+    )
+}
+
+pub fn progress_bar() -> ProgressBar {
+    let style = ProgressStyle::with_template("{elapsed:>4} [{bar:30}] {percent:>3}% {wide_msg}");
+    let style = style.expect("the template is valid").progress_chars("=> ");
+    ProgressBar::new(1).with_style(style).with_finish(ProgressFinish::AndClear)
+}
+
+fn describe(training: &Training) -> String {
+    let reason = training.reason.as_deref().unwrap_or_default();
+    match (training.state, training.stage) {
+        (State::Halted, _) => format!("halted: {reason}"),
+        (State::Paused, _) => {
+            let seconds = training.paused_since_unix_ms.unwrap_or_default() / 1000 % 86_400;
+            let (hours, minutes, seconds) = (seconds / 3600, seconds / 60 % 60, seconds % 60);
+            format!(
+                "paused for {} since {hours:02}:{minutes:02}:{seconds:02} UTC: {reason}",
+                training.waiting_for.join(", ")
+            )
+        }
+        (_, None) => training.reason.clone().unwrap_or("finished".into()),
+        (_, Some(stage)) if stage == Stage::Training || training.working.is_empty() => stage.to_string(),
+        (_, Some(stage)) => format!("{stage} at {}", training.working.join(", ")),
+    }
+}

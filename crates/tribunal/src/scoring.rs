@@ -1,0 +1,80 @@
+//! `tribunal score` and `tribunal load`.
+
+use std::{io::Write, path::PathBuf};
+
+use charter::CustomerId;
+use clap::Args;
+use lab::{
+    client::Client,
+    load::{Keys, Traffic},
+};
+
+use crate::{Reporting, Target};
+
+#[derive(Args)]
+pub struct Score {
+    #[command(flatten)]
+    cluster: Target,
+    #[arg(required = true, value_name = "CUSTOMER")]
+    customers: Vec<CustomerId>,
+    /// Add each panel's risk
+    #[arg(long)]
+    explain: bool,
+}
+
+impl Score {
+    pub async fn run(self) -> anyhow::Result<()> {
+        for answer in Client::new(self.cluster.gateways()?)?.score_all(&self.customers, self.explain).await? {
+            writeln!(std::io::stdout(), "{}", serde_json::to_string(&answer)?)?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Load {
+    #[command(flatten)]
+    target: Reporting,
+    /// Requests a second
+    #[arg(long, requires = "seconds", required_unless_present = "trace")]
+    rate: Option<f64>,
+    #[arg(long, requires = "rate")]
+    seconds: Option<f64>,
+    /// Which customers apply
+    #[arg(long, value_enum, default_value = "uneven")]
+    keys: Keys,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Replay a Parquet file of `time` and `customer_id` instead
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "keys"])]
+    trace: Option<PathBuf>,
+    /// Record every request and answer, as JSON lines
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Ask for each panel's risk
+    #[arg(long)]
+    explain: bool,
+    /// Sending threads [default: chosen from the rate]
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+impl Load {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let cluster = &self.target.cluster;
+        let traffic = match self.trace {
+            Some(trace) => Traffic::Trace(trace),
+            None => Traffic::Rate {
+                per_second: self.rate.unwrap_or_default(),
+                seconds: self.seconds.unwrap_or_default(),
+                keys: self.keys,
+                customers: cluster.operator()?.roster().await?.customers().collect(),
+                seed: self.seed,
+            },
+        };
+        let (history, explain, threads) = (self.history, self.explain, self.threads);
+        let load = lab::load::Load { gateways: cluster.gateways()?, traffic, history, explain, threads };
+        let report = cluster::blocking(|| load.run()).await?;
+        self.target.print(&report, &report)
+    }
+}

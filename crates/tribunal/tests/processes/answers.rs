@@ -1,0 +1,205 @@
+//! From files to answers.
+
+use std::fs;
+
+use charter::Version;
+use data::synth::{self, World};
+use hub::operator::{Published, State};
+use lab::client::{Action, Answer, Prediction, Status};
+use serde_json::Value;
+
+use crate::support::*;
+
+/// Works the answer out again from its panels, by the rule as the README gives it.
+fn assert_follows_from_its_panels(answer: &Answer, members: &[&str]) {
+    let (bench, panels) = answer.panels.as_ref().unwrap().split_last().unwrap();
+    assert_eq!((bench.members.len(), panels.len()), (members.len(), members.len() * (members.len() - 1) / 2));
+    let (mut floor, mut ceiling, mut could_flip) = (0.0f64, 1.0f64, Vec::new());
+    for &member in members {
+        let absent = || {
+            panels.iter().filter(|panel| !panel.members.iter().any(|m| m == member)).map(|panel| panel.risk)
+        };
+        let (least, greatest) = (absent().fold(1.0, f64::min), absent().fold(0.0, f64::max));
+        (floor, ceiling) = (floor.max(least), ceiling.min(greatest));
+        could_flip.extend((least <= 0.12 && greatest > 0.12).then_some(member));
+    }
+    let risk = bench.risk.clamp(floor, ceiling);
+    assert_eq!(answer.risk, Some(risk));
+    assert_eq!(answer.prediction, Some(if risk > 0.12 { Prediction::Decline } else { Prediction::Approve }));
+    assert_eq!(answer.could_flip, could_flip);
+    assert_eq!(answer.status, if could_flip.is_empty() { Status::Certified } else { Status::Flagged });
+    assert_eq!(answer.action == Action::Refer, answer.status != Status::Certified);
+}
+
+#[tokio::test]
+async fn three_five_or_eight_members_learn_something_and_answer_by_the_rule() {
+    for members in [3, 5, 8] {
+        let world = synth::Settings {
+            customers: 30_000,
+            features: 12 * members,
+            members,
+            unlabelled: 0.3,
+            ..small_world()
+        };
+        let consortium = Consortium::up_with(world, |settings| {
+            settings.replicas = 1;
+            settings.amendments.push("privacy.label_epsilon = 4".into());
+        })
+        .await;
+        let published = consortium.train().await;
+        assert_eq!(published.version, Version(1));
+
+        let (world, answers) = (&consortium.world, consortium.answers().await);
+        let mut names: Vec<_> = world.members().collect();
+        names.sort_unstable();
+        answers.iter().for_each(|answer| assert_follows_from_its_panels(answer, &names));
+        let unseen = (0..).zip(&answers).filter(|&(index, _)| !world.is_labelled(index));
+        let scored: Vec<_> =
+            unseen.map(|(index, answer)| (answer.risk.unwrap(), world.defaults(index))).collect();
+        assert_eq!(published.rows as usize + scored.len(), answers.len());
+        assert!(lab::auc(&scored) > 0.72, "AUC {} with {members} members", lab::auc(&scored));
+    }
+}
+
+#[tokio::test]
+async fn the_commands_take_a_consortium_from_nothing_to_answers_and_back() {
+    let mut consortium = Consortium::up().await;
+    let customer = consortium.customers()[0];
+    assert_eq!(consortium.json::<Value>(&["status"]).await["version"], Value::Null);
+    assert_eq!(consortium.client().score(customer, false).await.unwrap().reason.unwrap(), "no version");
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["tribunal train"]);
+
+    let trained = consortium.command(&["train", "--epochs", "2"]).await;
+    assert!(String::from_utf8_lossy(&trained.stderr).contains("too few for a label epsilon"));
+    success(trained);
+    let status = consortium.status().await;
+    assert_eq!((status.version, status.training.state), (Some(Version(1)), State::Idle));
+    assert_eq!(status.training.committed_step.0, status.training.steps);
+
+    let scored = success(consortium.command(&["score", &customer.to_string(), "1"]).await);
+    let scored: Vec<Answer> = scored.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert_eq!(scored[0], consortium.client().score(customer, false).await.unwrap());
+    assert_eq!((scored[1].status, scored[1].reason.as_deref()), (Status::Refused, Some("unknown customer")));
+
+    let history = consortium.cluster.dir.join("history");
+    let report: Value =
+        consortium.json(&["load", "--rate", "100", "--seconds", "2", "--history", text(&history)]).await;
+    let answered = ["certified", "flagged"].map(|status| report["by_status"][status].as_u64().unwrap());
+    assert_eq!((answered[0] + answered[1], fs::read_to_string(history).unwrap().lines().count()), (200, 200));
+
+    // The same folder comes up again with what it had published.
+    success(consortium.command(&["down"]).await);
+    assert!(consortium.cluster.nodes.iter().all(|node| node.running().is_none()));
+    consortium.cluster =
+        local::LocalCluster::up(&consortium.settings, local::Lifetime::Tethered).await.unwrap();
+    assert_eq!(scored[0], consortium.client().score(customer, false).await.unwrap());
+}
+
+#[tokio::test]
+async fn the_seed_and_the_data_alone_decide_the_model() {
+    let train = async |seed, threads: Option<usize>, amendment: &str| {
+        let mut consortium = Consortium::up_with(small_world(), |settings| {
+            (settings.seed, settings.replicas) = (Some(seed), 1);
+            settings.amendments.push(amendment.into());
+        })
+        .await;
+        for node in ["trainer", "coordinator"].map(|role| consortium.nodes(role)).concat() {
+            let config =
+                cluster::config::NodeConfig { threads, ..cluster::config::read(&node.config).unwrap() };
+            fs::write(&node.config, toml::to_string(&config).unwrap()).unwrap();
+            consortium.kill(&node.name).await;
+            consortium.start(&node.name);
+        }
+        let digest = consortium.train().await.model_digest;
+        assert_eq!(consortium.train().await.model_digest, digest);
+        digest
+    };
+    let digest = train(1, Some(1), "").await;
+    assert_eq!(train(1, Some(5), "learning = { batch_rows = 7, commit_steps = 3 }").await, digest);
+    assert_ne!(train(2, Some(1), "").await, digest);
+}
+
+/// Checks that one member's new file has changed most of its seven panels' risks, and no bit of any other's.
+fn assert_only_its_panels_moved(member: &str, before: &[Answer], after: &[Answer]) {
+    let panels =
+        |answers: &[Answer]| answers.iter().flat_map(|a| a.panels.clone().unwrap()).collect::<Vec<_>>();
+    let mut moved = 0;
+    for (before, after) in panels(before).iter().zip(panels(after)) {
+        assert!(before.members.iter().any(|m| m == member) || before.risk.to_bits() == after.risk.to_bits());
+        moved += usize::from(before.risk != after.risk);
+    }
+    assert!(2 * moved > 7 * before.len(), "only {moved} risks moved");
+}
+
+#[tokio::test]
+async fn a_poisoned_file_changes_no_bit_of_the_panels_without_its_member() {
+    let consortium = Consortium::up().await;
+    consortium.train().await;
+    let honest = consortium.answers().await;
+
+    // The telecom even knows the labels, leaves customers out, and writes values that are not numbers.
+    let mut poison = String::from("customer_id,lie,wild\n");
+    for (index, customer) in (0..).zip(consortium.customers()).skip(500) {
+        let wild = ["1e308", "-inf", "NaN", "", "0"][index as usize % 5];
+        poison += &format!("{customer},{},{wild}\n", u8::from(!consortium.world.defaults(index)));
+    }
+    fs::remove_file(consortium.file("telecom")).unwrap();
+    fs::write(consortium.file("telecom").with_extension("csv"), poison).unwrap();
+    consortium.train().await;
+
+    let poisoned = consortium.answers().await;
+    assert_only_its_panels_moved("telecom", &honest, &poisoned);
+    for (honest, poisoned) in honest.iter().zip(poisoned) {
+        assert!(poisoned.status != Status::Certified || poisoned.prediction == honest.prediction);
+    }
+}
+
+#[tokio::test]
+async fn a_refresh_serves_new_data_under_the_same_weights() {
+    let consortium = Consortium::up().await;
+    let trained = consortium.train().await;
+    let before = consortium.answers().await;
+
+    // The bank has new values for everyone, and customers whom nobody else knows.
+    let (grown, folder) = (
+        World::new(synth::Settings { customers: 7000, ..small_world() }).unwrap(),
+        tempfile::tempdir().unwrap(),
+    );
+    grown.write(folder.path(), |_| ()).unwrap();
+    fs::copy(folder.path().join("bank.parquet"), consortium.file("bank")).unwrap();
+    let newcomer = grown.customer(6500);
+    assert_eq!(consortium.client().score(newcomer, false).await.unwrap().status, Status::Refused);
+    let refreshed: Published = consortium.json(&["refresh"]).await;
+    assert_eq!((refreshed.version, refreshed.model_digest), (Version(2), trained.model_digest));
+
+    assert!(consortium.client().score(newcomer, false).await.unwrap().risk.is_some());
+    assert_only_its_panels_moved("bank", &before, &consortium.answers().await);
+}
+
+#[tokio::test]
+async fn one_missing_member_degrades_answers_and_two_refuse_them() {
+    let mut consortium = Consortium::up().await;
+    consortium.train().await;
+    let full = consortium.answers().await;
+
+    consortium.kill("telecom-embedder").await;
+    for (full, degraded) in full.iter().zip(consortium.answers().await) {
+        let left = full.panels.iter().flatten().filter(|panel| !panel.members.iter().any(|m| m == "telecom"));
+        let left: Vec<_> = left.cloned().collect();
+        let mut risks: Vec<_> = left.iter().map(|panel| panel.risk).collect();
+        risks.sort_by(f64::total_cmp);
+        assert_eq!((degraded.status, degraded.action), (Status::Degraded, Action::Refer));
+        assert_eq!((degraded.risk, degraded.risk_bounds), (Some((risks[1] + risks[2]) / 2.0), None));
+        assert_eq!((degraded.missing, degraded.panels), (vec!["telecom".into()], Some(left)));
+    }
+
+    consortium.kill("payroll-embedder").await;
+    let refused = consortium.client().score(consortium.customers()[0], true).await.unwrap();
+    assert_eq!((refused.status, refused.risk), (Status::Refused, None));
+    assert_eq!(refused.missing, ["payroll", "telecom"]);
+
+    consortium.start("telecom-embedder");
+    consortium.start("payroll-embedder");
+    consortium.ready("embedder").await;
+    eventually("full answers return", async || consortium.answers().await == full).await;
+}

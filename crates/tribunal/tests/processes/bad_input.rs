@@ -1,0 +1,82 @@
+//! Bad input gets an error that names it, and the served version stays served.
+
+use std::fs;
+
+use charter::Version;
+use hub::operator::State;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_bad_file_halts_the_run_by_name_and_leaves_the_version_served() {
+    let consortium = Consortium::up().await;
+    consortium.train().await;
+    let served = consortium.answers().await;
+
+    let (a, b) = (consortium.customers()[0], consortium.customers()[1]);
+    let truncated = fs::read(consortium.file("insurer")).unwrap()[..5000].to_vec();
+    let cases: [(&str, Vec<u8>, &[&str]); 5] = [
+        (
+            "payroll.csv",
+            format!("customer_id,pay\n{a},1\n{b},2\n{a},3\n").into(),
+            &["customer_id", &a.to_string()],
+        ),
+        ("insurer.parquet", truncated, &[]),
+        ("telecom.csv", b"id,calls\n1,2\n".into(), &["customer_id"]),
+        ("bank.csv", b"customer_id,debt\n1,2\n".into(), &["default"]),
+        ("bank.csv", b"customer_id,default\n1,0\n2,7\n".into(), &["default"]),
+    ];
+    for (name, contents, words) in cases {
+        let bad = consortium.settings.data.join(name);
+        let good = fs::read(bad.with_extension("parquet")).unwrap();
+        fs::remove_file(bad.with_extension("parquet")).unwrap();
+        fs::write(&bad, contents).unwrap();
+        assert_fails_naming(consortium.command(&["train"]).await, &[&[name], words].concat());
+        let status = consortium.status().await;
+        assert_eq!((status.version, status.training.state), (Some(Version(1)), State::Halted));
+        assert!(status.training.reason.unwrap().contains(name));
+        fs::remove_file(&bad).unwrap();
+        fs::write(bad.with_extension("parquet"), good).unwrap();
+    }
+    assert_eq!(consortium.answers().await, served);
+    assert_eq!(consortium.train().await.version, Version(2));
+}
+
+#[tokio::test]
+async fn a_bad_request_is_told_which_field_is_wrong() {
+    let consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let too_many = format!(r#"{{"customer_ids": {:?}}}"#, vec!["1"; 10_001]);
+    let huge = format!(r#"{{"customer_id": "{}"}}"#, "1".repeat(20 << 20));
+    let cases = [
+        ("/v1/score", "{", 400, "line 1"),
+        ("/v1/score", r#"["42"]"#, 400, "object"),
+        ("/v1/score", "{}", 400, "customer_id"),
+        ("/v1/score", r#"{"customer_id": 42}"#, 400, "customer_id"),
+        ("/v1/score", r#"{"customer_id": "18446744073709551616"}"#, 400, "customer_id"),
+        ("/v1/score", r#"{"customer_id": "42", "explain": "yes"}"#, 400, "explain"),
+        ("/v1/score", r#"{"customer_id": "42", "explian": true}"#, 400, "explian"),
+        ("/v1/score", &huge, 413, "bytes"),
+        ("/v1/score/batch", r#"{"customer_ids": ["42", "-1"]}"#, 400, "customer_ids[1]"),
+        ("/v1/score/batch", &too_many, 413, "customer_ids"),
+        ("/v1/score/batch", r#"{"customer_ids": []}"#, 200, "answers"),
+        ("/v1/score", r#"{"customer_id": "42"}"#, 503, "no version"),
+    ];
+    for (path, body, status, word) in cases {
+        let (got, reply) = consortium.client().post(0, path, body.to_owned().into()).await.unwrap();
+        let reply = String::from_utf8_lossy(&reply);
+        assert!(got == status && reply.contains(word), "{got} {reply}");
+    }
+    let stranger = lab::client::Gateways { token: "not the token".into(), ..consortium.gateways() };
+    let refused = lab::client::Client::new(stranger).unwrap().post(0, "/v1/score", "{}".into()).await;
+    assert_eq!(refused.unwrap().0, 401);
+}
+
+#[tokio::test]
+async fn a_node_does_not_start_on_a_charter_with_an_unknown_field() {
+    let consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let charter = consortium.cluster.dir.join("charter.toml");
+    fs::write(&charter, format!("cut_off = 0.2\n{}", fs::read_to_string(&charter).unwrap())).unwrap();
+    consortium.kill("gateway").await;
+    let started = tribunal(&["node", "--config", text(&consortium.nodes("gateway")[0].config)]).await;
+    assert_fails_naming(started, &["charter.toml", "cut_off"]);
+}

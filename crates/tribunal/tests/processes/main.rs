@@ -1,0 +1,5 @@
+//! Whole consortia on real processes, driven as a user would drive them.
+
+mod answers;
+mod bad_input;
+mod support;

@@ -1,0 +1,193 @@
+use std::{
+    path::{Path, PathBuf},
+    process::Output,
+    sync::LazyLock,
+    time::{Duration, Instant},
+};
+
+use charter::CustomerId;
+use cluster::config::Limits;
+use data::synth::{self, World};
+use hub::operator::{Published, Status};
+use lab::client::{Answer, Client, Gateways};
+use local::{Lifetime, LocalCluster, LocalNode, Settings};
+use rustix::process::Signal;
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+use tokio::{
+    process::Command,
+    sync::{Semaphore, SemaphorePermit},
+    time::{sleep, timeout},
+};
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tribunal");
+/// Only there to turn a hang into a failure. No test here measures speed.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// Each consortium is two dozen processes, so only a few run at once.
+static TURNS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4)));
+
+/// A synthetic world and a cluster on it, which are gone when this is dropped.
+pub struct Consortium {
+    pub world: World,
+    pub settings: Settings,
+    pub cluster: LocalCluster,
+    _folder: TempDir,
+    _turn: SemaphorePermit<'static>,
+}
+
+pub fn small_world() -> synth::Settings {
+    synth::Settings { customers: 6000, features: 40, unlabelled: 0.1, ..Default::default() }
+}
+
+impl Consortium {
+    pub async fn up() -> Self {
+        Self::up_with(small_world(), |_| ()).await
+    }
+
+    /// `adjust` may also edit the files in `settings.data`.
+    pub async fn up_with(world: synth::Settings, adjust: impl FnOnce(&mut Settings)) -> Self {
+        let turn = TURNS.acquire().await.unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let mut settings = Settings {
+            dir: folder.path().join("cluster"),
+            data: folder.path().join("data"),
+            program: PROGRAM.into(),
+            replicas: 2,
+            seed: Some(7),
+            // A busy machine must not make a member late.
+            limits: Limits { deadline_ms: 2000, ..Limits::default() },
+            ..Settings::default()
+        };
+        let world = World::new(world).unwrap();
+        world.write(&settings.data, |_| ()).unwrap();
+        adjust(&mut settings);
+        let cluster = LocalCluster::up(&settings, Lifetime::Tethered).await.unwrap();
+        Self { world, settings, cluster, _folder: folder, _turn: turn }
+    }
+
+    /// Runs `tribunal <arguments> --dir DIR`. The future borrows nothing, so it can be spawned.
+    pub fn command(&self, arguments: &[&str]) -> impl Future<Output = Output> + use<> {
+        tribunal(&[arguments, &["--dir", text(&self.cluster.dir)]].concat())
+    }
+
+    pub fn json<T: DeserializeOwned>(&self, arguments: &[&str]) -> impl Future<Output = T> + use<T> {
+        let command = self.command(&[arguments, &["--json"]].concat());
+        async { serde_json::from_str(&success(command.await)).unwrap() }
+    }
+
+    pub fn train(&self) -> impl Future<Output = Published> + use<> {
+        self.json(&["train"])
+    }
+
+    pub async fn status(&self) -> Status {
+        self.json(&["status"]).await
+    }
+
+    pub fn gateways(&self) -> Gateways {
+        Gateways {
+            urls: self.cluster.gateways.clone(),
+            token: self.cluster.token.clone(),
+            authority_pem: None,
+        }
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(self.gateways()).unwrap()
+    }
+
+    pub fn customers(&self) -> Vec<CustomerId> {
+        (0..self.world.settings().customers).map(|index| self.world.customer(index)).collect()
+    }
+
+    /// Every customer's answer, with its panels.
+    pub async fn answers(&self) -> Vec<Answer> {
+        self.client().score_all(&self.customers(), true).await.unwrap()
+    }
+
+    pub fn file(&self, member: &str) -> PathBuf {
+        self.settings.data.join(format!("{member}.parquet"))
+    }
+
+    /// The nodes with this in their names, such as `telecom-embedder` or `gateway-1`.
+    pub fn nodes(&self, part: &str) -> Vec<LocalNode> {
+        let nodes: Vec<_> =
+            self.cluster.nodes.iter().filter(|node| node.name.contains(part)).cloned().collect();
+        assert!(!nodes.is_empty(), "no node is called {part}");
+        nodes
+    }
+
+    pub fn signal(&self, part: &str, signal: Signal) {
+        self.nodes(part).iter().for_each(|node| node.signal(signal));
+    }
+
+    pub async fn kill(&self, part: &str) {
+        self.signal(part, Signal::KILL);
+        eventually("the nodes die", async || self.nodes(part).iter().all(|node| node.running().is_none()))
+            .await;
+    }
+
+    /// Starts nodes that are down, and does not wait for them.
+    pub fn start(&mut self, part: &str) {
+        for node in self.nodes(part) {
+            self.cluster.start(&node.name, Lifetime::Tethered).unwrap();
+        }
+    }
+
+    pub async fn ready(&self, part: &str) {
+        for node in self.nodes(part) {
+            eventually(&format!("{} is ready", node.name), async || node.is_ready().await).await;
+        }
+    }
+}
+
+impl Drop for Consortium {
+    fn drop(&mut self) {
+        self.signal("", Signal::KILL);
+        self.cluster.down().ok();
+        let panics: Vec<_> =
+            self.cluster.nodes.iter().filter(|node| node.log().contains("panicked")).collect();
+        if std::thread::panicking() || !panics.is_empty() {
+            for node in &self.cluster.nodes {
+                let log = node.log();
+                let lines: Vec<_> = log.lines().collect();
+                eprintln!("--- {}\n{}", node.name, lines[lines.len().saturating_sub(20)..].join("\n"));
+            }
+        }
+        assert!(std::thread::panicking() || panics.is_empty(), "{} panicked", panics[0].name);
+    }
+}
+
+pub fn tribunal(arguments: &[&str]) -> impl Future<Output = Output> + use<> {
+    let mut command = Command::new(PROGRAM);
+    command.args(arguments).kill_on_drop(true);
+    async move { timeout(PATIENCE, command.output()).await.expect("the command hangs").unwrap() }
+}
+
+/// The standard output of a command that must have succeeded.
+pub fn success(output: Output) -> String {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Checks that a command failed, and that its error holds all these words.
+#[track_caller]
+pub fn assert_fails_naming(output: Output, words: &[&str]) {
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success(), "it succeeded: {stderr}");
+    let error = stderr.rsplit_once("error: ").map_or("", |(_, error)| error);
+    assert!(words.iter().all(|word| error.contains(word)), "expected {words:?} in: {stderr}");
+}
+
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let began = Instant::now();
+    while !holds().await {
+        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub fn text(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
