@@ -4,6 +4,7 @@
 mod auc;
 pub mod client;
 pub mod load;
+pub mod relay;
 pub mod simulator;
 
 pub use auc::auc;
