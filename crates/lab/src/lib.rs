@@ -4,6 +4,7 @@
 mod auc;
 pub mod client;
 pub mod load;
+pub mod proxy;
 pub mod relay;
 pub mod simulator;
 

@@ -1,0 +1,136 @@
+//! A go-between that stands at a trainer's address, with that trainer's keys, and passes everything
+//! on to it. What happens to each message on the way is up to a closure. This is how the lab
+//! eavesdrops, lies and breaks things with no switch in a production node.
+
+mod service;
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    sync::{Arc, Mutex, PoisonError},
+    time::Duration,
+};
+
+use anyhow::Context;
+use charter::Role;
+use cluster::{
+    config::{self, NodeConfig},
+    net,
+    wire::{self, trainer_client::TrainerClient, trainer_server::TrainerServer},
+};
+use local::{Lifetime, LocalCluster};
+use rustix::process::Signal;
+use tokio::time::sleep;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tonic::service::Routes;
+
+/// Where the trainer moves to. It keeps its port, which no other node can then want.
+const BACK_ROOM: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
+const POLL: Duration = Duration::from_millis(10);
+
+/// What passes between a coordinator and a trainer.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Message {
+    /// A call that has yet to reach the trainer. It is held, and offered again, until it is passed on.
+    Call(Call),
+    /// A call that the trainer has carried out. Its reply is held in the same way.
+    Reply(Call),
+    ToTrainer(wire::ToTrainer),
+    FromTrainer(wire::FromTrainer),
+    /// A piece of the frozen embeddings that the heads are refitted on.
+    Frozen(wire::Chunk),
+}
+
+/// The calls of the `Trainer` service, in the order that a term makes them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Call {
+    Ping,
+    Begin,
+    Supply,
+    Ingest,
+    Survey,
+    Train,
+    Freeze,
+    Embed,
+    Seal,
+    Sign,
+    Retire,
+}
+
+/// Serves until it is dropped.
+pub struct GoBetween {
+    meddler: Meddler,
+    _serving: DropGuard,
+}
+
+impl GoBetween {
+    /// Restarts the named trainer behind a go-between, which at first meddles with nothing.
+    pub async fn stand_before(cluster: &mut LocalCluster, trainer: &str) -> anyhow::Result<Self> {
+        let node = cluster.node(trainer)?.clone();
+        while node.running().is_some() {
+            node.signal(Signal::KILL);
+            sleep(POLL).await;
+        }
+        let mut config: NodeConfig = config::read(&node.config)?;
+        let front: SocketAddr = node.address.parse()?;
+        config.listen.set_ip(BACK_ROOM.into());
+        fs::write(&node.config, toml::to_string(&config)?)?;
+
+        // A trainer listens to nobody but a coordinator.
+        let coordinator = cluster.nodes.iter().find(|node| node.role == Role::Coordinator);
+        let coordinator: NodeConfig = config::read(&coordinator.context("there is no coordinator")?.config)?;
+        let (as_coordinator, as_trainer) = (coordinator.identity.load()?.1, config.identity.load()?.1);
+        let channel = net::channel(&as_coordinator, &config.listen.to_string(), as_trainer.peer())?;
+        let meddler = Meddler(Arc::new(Mutex::new(Box::new(|message| vec![message]))));
+        let service = service::Service {
+            trainer: TrainerClient::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES),
+            meddler: meddler.clone(),
+        };
+        let routes =
+            Routes::new(TrainerServer::new(service).max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
+
+        let (listener, serving) = (listen_once_free(front).await?, CancellationToken::new());
+        let stop = serving.clone();
+        tokio::spawn(async move { net::serve(listener, &as_trainer, |_| true, routes, stop).await });
+        cluster.start(trainer, Lifetime::Tethered)?;
+        Ok(Self { meddler, _serving: serving.drop_guard() })
+    }
+
+    /// From now on, `meddle` gets each message and returns what is sent in its place. So it can
+    /// drop, repeat or alter a message, or keep it and return it with a later one.
+    pub fn meddle(&self, meddle: impl FnMut(Message) -> Vec<Message> + Send + 'static) {
+        *self.meddler.0.lock().unwrap_or_else(PoisonError::into_inner) = Box::new(meddle);
+    }
+
+    pub fn stop_meddling(&self) {
+        self.meddle(|message| vec![message]);
+    }
+}
+
+/// A dying process gives up its process ID file a moment before its sockets.
+async fn listen_once_free(address: SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
+    for _ in 0..500 {
+        match net::listen(address) {
+            Err(_) => sleep(POLL).await,
+            listener => return listener,
+        }
+    }
+    net::listen(address)
+}
+
+type Meddle = Box<dyn FnMut(Message) -> Vec<Message> + Send>;
+
+#[derive(Clone)]
+struct Meddler(Arc<Mutex<Meddle>>);
+
+impl Meddler {
+    fn offer(&self, message: Message) -> Vec<Message> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)(message)
+    }
+
+    async fn hold(&self, message: Message) {
+        while !self.offer(message.clone()).contains(&message) {
+            sleep(POLL).await;
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! The `Trainer` service, answered by asking the real one.
+
+use cluster::wire::{self, trainer_client::TrainerClient, trainer_server::Trainer};
+use futures::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use tokio::sync::mpsc;
+use tonic::{Request, Response, Status, Streaming, transport::Channel};
+
+use super::{Call, Meddler, Message};
+
+const QUEUE_MESSAGES: usize = 1024;
+
+type Reply<T> = Result<Response<T>, Status>;
+
+pub struct Service {
+    pub trainer: TrainerClient<Channel>,
+    pub meddler: Meddler,
+}
+
+impl Service {
+    async fn pass<T>(&self, call: Call, ask: impl Future<Output = Reply<T>>) -> Reply<T> {
+        self.meddler.hold(Message::Call(call)).await;
+        let reply = ask.await?.into_inner();
+        self.meddler.hold(Message::Reply(call)).await;
+        Ok(Response::new(reply))
+    }
+}
+
+#[tonic::async_trait]
+impl Trainer for Service {
+    type TrainStream = BoxStream<'static, Result<wire::FromTrainer, Status>>;
+    type EmbedStream = BoxStream<'static, Result<wire::Chunk, Status>>;
+    type SealStream = Streaming<wire::SealReply>;
+
+    async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::Empty> {
+        self.pass(Call::Ping, self.trainer.clone().ping(request.into_inner())).await
+    }
+
+    async fn begin(&self, request: Request<wire::BeginRequest>) -> Reply<wire::BeginReply> {
+        self.pass(Call::Begin, self.trainer.clone().begin(request.into_inner())).await
+    }
+
+    async fn supply(&self, request: Request<Streaming<wire::SupplyRequest>>) -> Reply<wire::Empty> {
+        let pieces: Vec<_> = request.into_inner().try_collect().await?;
+        self.pass(Call::Supply, self.trainer.clone().supply(stream::iter(pieces))).await
+    }
+
+    async fn ingest(&self, request: Request<wire::IngestRequest>) -> Reply<wire::Ingested> {
+        self.pass(Call::Ingest, self.trainer.clone().ingest(request.into_inner())).await
+    }
+
+    async fn survey(&self, request: Request<wire::SurveyRequest>) -> Reply<wire::SurveyReply> {
+        self.pass(Call::Survey, self.trainer.clone().survey(request.into_inner())).await
+    }
+
+    async fn train(&self, request: Request<Streaming<wire::ToTrainer>>) -> Reply<Self::TrainStream> {
+        let mut from_coordinator = request.into_inner();
+        // The trainer answers nothing before the first message, so that one cannot be meddled with.
+        let resume = from_coordinator.message().await?;
+        let (to_trainer, inward) = mpsc::channel(QUEUE_MESSAGES);
+        let inward = stream::iter(resume).chain(drain(inward));
+        let from_trainer = self.pass(Call::Train, self.trainer.clone().train(inward)).await?.into_inner();
+
+        let (to_coordinator, outward) = mpsc::channel(QUEUE_MESSAGES);
+        let closed = || stream::iter([Err(Status::unavailable("the other end has hung up"))]);
+        let mut messages = stream::select(
+            from_coordinator.map_ok(Message::ToTrainer).chain(closed()),
+            from_trainer.map_ok(Message::FromTrainer).chain(closed()),
+        );
+        let meddler = self.meddler.clone();
+        tokio::spawn(async move {
+            while let Some(message) = messages.next().await {
+                let passed = match message {
+                    Ok(message) => meddler.offer(message),
+                    Err(status) => return drop(to_coordinator.send(Err(status)).await),
+                };
+                for message in passed {
+                    match message {
+                        Message::ToTrainer(message) => drop(to_trainer.send(message).await),
+                        Message::FromTrainer(message) => drop(to_coordinator.send(Ok(message)).await),
+                        Message::Call(_) | Message::Reply(_) | Message::Frozen(_) => {}
+                    }
+                }
+            }
+        });
+        Ok(Response::new(drain(outward).boxed()))
+    }
+
+    async fn freeze(&self, request: Request<wire::FreezeRequest>) -> Reply<wire::FreezeReply> {
+        self.pass(Call::Freeze, self.trainer.clone().freeze(request.into_inner())).await
+    }
+
+    async fn embed(&self, request: Request<wire::EmbedRequest>) -> Reply<Self::EmbedStream> {
+        let chunks = self.pass(Call::Embed, self.trainer.clone().embed(request.into_inner())).await?;
+        let meddler = self.meddler.clone();
+        let meddled = move |chunk| {
+            let passed = meddler.offer(Message::Frozen(chunk)).into_iter();
+            stream::iter(passed.filter_map(|message| match message {
+                Message::Frozen(chunk) => Some(Ok(chunk)),
+                _ => None,
+            }))
+        };
+        Ok(chunks.map(|chunks| chunks.map_ok(meddled).try_flatten().boxed()))
+    }
+
+    async fn seal(&self, request: Request<wire::SealRequest>) -> Reply<Self::SealStream> {
+        self.pass(Call::Seal, self.trainer.clone().seal(request.into_inner())).await
+    }
+
+    async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {
+        self.pass(Call::Sign, self.trainer.clone().sign(request.into_inner())).await
+    }
+
+    async fn retire(&self, request: Request<wire::RetireRequest>) -> Reply<wire::Empty> {
+        self.pass(Call::Retire, self.trainer.clone().retire(request.into_inner())).await
+    }
+}
+
+fn drain<T>(mut queue: mpsc::Receiver<T>) -> impl Stream<Item = T> {
+    stream::poll_fn(move |context| queue.poll_recv(context))
+}
