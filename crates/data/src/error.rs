@@ -39,8 +39,10 @@ pub enum Problem {
     Unreadable(#[from] io::Error),
     #[error("holds neither {0}.parquet nor {0}.csv; add one")]
     NoFile(String),
-    #[error("holds both {0}.parquet and {0}.csv; remove one")]
-    TwoFiles(String),
+    #[error("holds both {0}.{1} and {0}.{2}; remove one")]
+    TwoFiles(String, &'static str, &'static str),
+    #[error("does not describe a world with this member; write it again with `tribunal synth --streamed`")]
+    NotAWorld,
     #[error("changed while it was being read; finish writing it, then run the command again")]
     Changed,
     #[error("has no rows; export it again")]

@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    net::SocketAddr,
     path::{Path, PathBuf, absolute},
 };
 
@@ -10,14 +9,18 @@ use anyhow::{Context, anyhow, bail, ensure};
 use charter::{Charter, Digest, Member, PublicKey, Role, Secret};
 use cluster::{
     config::{self, *},
-    identity::Authority,
+    identity::{Authority, Credentials},
     ledger::LedgerConfig,
     store::StoreConfig,
 };
 use data::Source;
 use serde::Serialize;
 
-use crate::{Lifetime, LocalCluster, LocalNode, ports::Ports, write};
+use crate::{
+    Lifetime, LocalCluster, LocalNode, Machines,
+    posts::{self, Post},
+    write,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
@@ -35,6 +38,8 @@ pub struct Settings {
     pub ledger: Option<LedgerConfig>,
     /// Instead of folders. Each member's name is added to its URL.
     pub store: Option<StoreConfig>,
+    /// Gateways serve HTTPS, under the bank's authority. On other machines they always do.
+    pub tls: bool,
 }
 
 impl LocalCluster {
@@ -50,35 +55,37 @@ impl LocalCluster {
                 dir.display()
             );
         }
-        let founding = Founding::new(settings, dir)?;
-        let (mut cluster, _ports) = founding.write(former)?;
-        if let Err(error) = cluster.start_all(lifetime).await {
+        let founding = Founding::new(settings, None, dir)?;
+        let (posts, _ports) = posts::on_loopback(&founding.charter, settings, former.as_ref())?;
+        let mut cluster = founding.write(&posts, former)?;
+        if let Err(error) = cluster.start_all("127.0.0.1", lifetime).await {
             cluster.down()?;
             return Err(error);
         }
         Ok(cluster)
     }
+
+    /// Writes the folder of a consortium on several machines, and starts nothing.
+    pub fn spread(settings: &Settings, machines: &Machines) -> anyhow::Result<Self> {
+        let founding = Founding::new(settings, Some(machines), absolute(&settings.dir)?)?;
+        for Member { name, .. } in &founding.charter.members {
+            ensure!(machines.stores.contains_key(name), "`stores` has no entry for {name}");
+        }
+        founding.write(&machines.posts(), Self::open(&settings.dir).ok())
+    }
 }
 
 struct Founding<'a> {
     settings: &'a Settings,
+    machines: Option<&'a Machines>,
     dir: PathBuf,
     data: PathBuf,
     charter: Charter,
     authorities: Vec<Authority>,
 }
 
-/// One node to be.
-struct Post<'a> {
-    name: String,
-    member: &'a str,
-    role: Role,
-    listen: SocketAddr,
-    metrics: SocketAddr,
-}
-
 impl<'a> Founding<'a> {
-    fn new(settings: &'a Settings, dir: PathBuf) -> anyhow::Result<Self> {
+    fn new(settings: &'a Settings, machines: Option<&'a Machines>, dir: PathBuf) -> anyhow::Result<Self> {
         let data = absolute(&settings.data)?;
         let names = data::members_in(&data)?;
         let (mut members, mut authorities) = (Vec::new(), Vec::new());
@@ -107,49 +114,16 @@ impl<'a> Founding<'a> {
         let charter = amend(&charter, &settings.amendments)
             .with_context(|| format!("cannot make a charter for the files in {}", data.display()))?;
         write(&file, &charter.to_toml())?;
-        Ok(Self { settings, dir, data, charter, authorities })
+        Ok(Self { settings, machines, dir, data, charter, authorities })
     }
 
-    fn write(&self, former: Option<LocalCluster>) -> anyhow::Result<(LocalCluster, Ports)> {
+    fn write(&self, posts: &[Post], former: Option<LocalCluster>) -> anyhow::Result<LocalCluster> {
         let bank = self.charter.label_holder.as_str();
-        let mut roles = vec![(bank, Role::Coordinator), (bank, Role::Gateway)];
-        roles.extend(
-            self.charter
-                .members
-                .iter()
-                .flat_map(|m| [Role::Trainer, Role::Embedder].map(|role| (&*m.name, role))),
-        );
-        let replicas =
-            roles.into_iter().flat_map(|role| (0..self.settings.replicas).map(move |index| (role, index)));
-        let wanted: Vec<_> = self
-            .settings
-            .ledger
-            .is_none()
-            .then_some(((bank, Role::Ledger), 0))
-            .into_iter()
-            .chain(replicas)
-            .collect();
-
-        let former_port =
-            former.as_ref().and_then(|former| former.nodes.first()?.address.parse::<SocketAddr>().ok());
-        let mut ports = Ports::claim(2 * wanted.len() as u16, former_port.map(|address| address.port()))?;
-        let post = |((member, role), index)| Post {
-            name: format!("{member}-{role}-{index}"),
-            member,
-            role,
-            listen: ports.take(),
-            metrics: ports.take(),
-        };
-        let posts: Vec<_> = wanted.into_iter().map(post).collect();
-        let addresses = |role| posts.iter().filter(move |post| post.role == role).map(|post| post.listen);
-
-        let embedded = || LedgerConfig {
-            urls: addresses(Role::Ledger).map(|at| format!("embedded://{at}")).collect(),
-            tls: None,
-            prefix: None,
-        };
-        let ledger = self.settings.ledger.clone().unwrap_or_else(embedded);
-        let coordinators: Vec<_> = addresses(Role::Coordinator).map(|at| at.to_string()).collect();
+        let addresses = |role| posts.iter().filter(move |post| post.role == role).map(Post::address);
+        let ledger =
+            self.settings.ledger.clone().or(addresses(Role::Ledger).next().map(LedgerConfig::embedded));
+        let ledger = ledger.context("give one machine the role `ledger`, or use etcd")?;
+        let coordinators: Vec<_> = addresses(Role::Coordinator).collect();
         let identity = self.identity(bank, "operator", Role::Operator)?;
         write_toml(
             &self.dir.join("operator.toml"),
@@ -161,25 +135,26 @@ impl<'a> Founding<'a> {
             &Tokens { tokens: vec![Token { token: token.clone(), explain: true }] },
         )?;
 
+        let scheme = if self.tls() { "https" } else { "http" };
         let cluster = LocalCluster {
             dir: self.dir.clone(),
-            gateways: addresses(Role::Gateway).map(|at| format!("http://{at}")).collect(),
+            gateways: addresses(Role::Gateway).map(|at| format!("{scheme}://{at}")).collect(),
             token,
-            authority: None,
+            authority: self.tls().then(|| self.keys(bank).join("authority.crt")),
             nodes: posts
                 .iter()
                 .map(|post| self.node(post, &ledger, &coordinators))
                 .collect::<Result<_, _>>()?,
             children: Vec::new(),
         };
-        Ok((cluster, ports))
+        cluster.save().map(|()| cluster)
     }
 
     fn node(&self, post: &Post, ledger: &LedgerConfig, coordinators: &[String]) -> anyhow::Result<LocalNode> {
-        let (data, store, ledger) = (self.data.clone(), self.store(post.member), ledger.clone());
-        let secret = self.dir.join("keys").join(post.member).join("secret.toml");
-        let enlist = EnlistConfig { advertise: post.listen.to_string(), coordinators: coordinators.to_vec() };
-        // The nodes share this machine's cores.
+        let (data, store, ledger) = (self.data.clone(), self.store(&post.member), ledger.clone());
+        let secret = self.keys(&post.member).join("secret.toml");
+        let enlist = EnlistConfig { advertise: post.address(), coordinators: coordinators.to_vec() };
+        // On one machine, the nodes share its cores.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let learning = cores.div_ceil(self.charter.members.len());
         let (role, threads) = match post.role {
@@ -190,8 +165,9 @@ impl<'a> Founding<'a> {
             Role::Embedder => (RoleConfig::Embedder(EmbedderConfig { store, enlist }), 1),
             Role::Gateway => {
                 let (tokens, limits) = (self.dir.join("tokens.toml"), self.settings.limits);
+                let tls = self.tls().then(|| self.https(post)).transpose()?;
                 (
-                    RoleConfig::Gateway(GatewayConfig { tokens, tls: None, limits, store, ledger }),
+                    RoleConfig::Gateway(GatewayConfig { tokens, tls, limits, store, ledger }),
                     (cores / 4).clamp(1, 4),
                 )
             }
@@ -206,40 +182,65 @@ impl<'a> Founding<'a> {
             metrics: post.metrics,
             data_dir: self.dir.join("disks").join(&post.name),
             pid_file: Some(file.with_extension("pid")),
-            threads: Some(threads),
-            identity: self.identity(post.member, &post.name, post.role)?,
+            threads: self.machines.is_none().then_some(threads),
+            identity: self.identity(&post.member, &post.name, post.role)?,
             role,
         };
         write_toml(&file, &config)?;
         let text = |path: &Path| path.to_str().map(str::to_owned).context("paths must be valid UTF-8");
         Ok(LocalNode {
             name: config.name,
-            member: post.member.to_owned(),
+            member: post.member.clone(),
             role: post.role,
             pid: 0,
             data_dir: config.data_dir,
             command: vec![text(&self.settings.program)?, "node".into(), "--config".into(), text(&file)?],
-            metrics: format!("http://{}/metrics", post.metrics),
-            address: post.listen.to_string(),
+            metrics: format!("http://{}:{}/metrics", post.host, post.metrics.port()),
+            address: post.address(),
             config: file,
         })
     }
 
     fn identity(&self, member: &str, name: &str, role: Role) -> anyhow::Result<IdentityConfig> {
-        let authority = &self.authorities[self.charter.member(member).context("no such member")?.index()];
-        let (credentials, keys) = (authority.issue(name, role)?, self.dir.join("keys").join(member));
-        let [certificate, key] = ["crt", "key"].map(|kind| keys.join(format!("{name}.{kind}")));
-        write(&certificate, &credentials.certificate_pem)?;
-        write(&key, &credentials.key_pem)?;
+        let [certificate, key] = self.keep(member, name, &self.authority(member)?.issue(name, role)?)?;
         Ok(IdentityConfig { charter: self.dir.join("charter.toml"), certificate, key })
     }
 
+    fn https(&self, Post { name, member, host, .. }: &Post) -> anyhow::Result<HttpsConfig> {
+        let credentials = self.authority(member)?.issue_for_host(name, host)?;
+        let [certificate, key] = self.keep(member, &format!("{name}-https"), &credentials)?;
+        Ok(HttpsConfig { certificate, key })
+    }
+
+    /// Writes a certificate and its key, and returns where.
+    fn keep(&self, member: &str, name: &str, credentials: &Credentials) -> anyhow::Result<[PathBuf; 2]> {
+        let files = ["crt", "key"].map(|kind| self.keys(member).join(format!("{name}.{kind}")));
+        write(&files[0], &credentials.certificate_pem)?;
+        write(&files[1], &credentials.key_pem)?;
+        Ok(files)
+    }
+
+    fn authority(&self, member: &str) -> anyhow::Result<&Authority> {
+        let member =
+            self.charter.member(member).with_context(|| format!("{member} has no file among the data"))?;
+        Ok(&self.authorities[member.index()])
+    }
+
+    fn keys(&self, member: &str) -> PathBuf {
+        self.dir.join("keys").join(member)
+    }
+
+    fn tls(&self) -> bool {
+        self.settings.tls || self.machines.is_some()
+    }
+
     fn store(&self, member: &str) -> StoreConfig {
-        match self.settings.store.clone() {
-            Some(store) => {
+        match (self.machines.and_then(|machines| machines.stores.get(member)), self.settings.store.clone()) {
+            (Some(own), _) => own.clone(),
+            (_, Some(store)) => {
                 StoreConfig { url: format!("{}/{member}", store.url.trim_end_matches('/')), ..store }
             }
-            None => StoreConfig::folder(&self.dir.join("stores").join(member)),
+            _ => StoreConfig::folder(&self.dir.join("stores").join(member)),
         }
     }
 }

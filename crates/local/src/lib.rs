@@ -12,6 +12,7 @@
 mod found;
 mod pid_file;
 mod ports;
+mod posts;
 mod processes;
 
 use std::{
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use found::Settings;
 pub use pid_file::PidFile;
+pub use posts::{Machine, Machines};
 pub use processes::Lifetime;
 
 /// What `cluster.json` holds.

@@ -88,17 +88,24 @@ impl LocalCluster {
         Ok(pid)
     }
 
-    pub(crate) async fn start_all(&mut self, lifetime: Lifetime) -> anyhow::Result<()> {
+    /// Starts those of one host's nodes that are down, and waits until they are ready.
+    pub async fn start_all(&mut self, host: &str, lifetime: Lifetime) -> anyhow::Result<()> {
+        let mut started = Vec::new();
         for at in 0..self.nodes.len() {
-            self.nodes[at].pid = self.start(&self.nodes[at].name.clone(), lifetime)?;
+            let node = &self.nodes[at];
+            if node.address.rsplit_once(':').is_some_and(|(its, _)| its == host) && node.running().is_none() {
+                self.nodes[at].pid = self.start(&node.name.clone(), lifetime)?;
+                started.push(self.nodes[at].clone());
+            }
         }
+        ensure!(!started.is_empty(), "no node of this cluster is down on {host}");
         self.save()?;
         let began = Instant::now();
-        for waited in self.nodes.clone() {
+        for waited in &started {
             while !waited.is_ready().await {
                 self.reap();
                 if let Some(dead) =
-                    self.nodes.iter().find(|node| !self.children.iter().any(|child| child.id() == node.pid))
+                    started.iter().find(|node| !self.children.iter().any(|child| child.id() == node.pid))
                 {
                     bail!("{} did not start:\n{}", dead.name, last_lines(&dead.log()));
                 }

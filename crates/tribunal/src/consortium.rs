@@ -39,6 +39,12 @@ pub struct Up {
     /// Use S3, as this file describes, instead of folders
     #[arg(long, value_name = "FILE")]
     store: Option<PathBuf>,
+    /// Have the gateways serve HTTPS
+    #[arg(long)]
+    tls: bool,
+    /// Start nothing, and write a folder to copy to the machines that this file lists
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["replicas", "store", "detach"])]
+    machines: Option<PathBuf>,
     /// Return once every node is ready, and leave them running
     #[arg(long)]
     detach: bool,
@@ -59,7 +65,16 @@ impl Up {
             limits: Limits { deadline_ms: self.deadline_ms, ..Limits::default() },
             ledger: self.ledger.as_deref().map(config::read).transpose()?,
             store: self.store.as_deref().map(config::read).transpose()?,
+            tls: self.tls,
         };
+        if let Some(machines) = &self.machines {
+            let dir = LocalCluster::spread(&settings, &config::read(machines)?)?.dir;
+            eprintln!(
+                "Copy {0} to each machine, and there run: tribunal start --dir {0} --host HOST",
+                dir.display()
+            );
+            return Ok(());
+        }
         let lifetime = if self.detach { Lifetime::Detached } else { Lifetime::Tethered };
         let mut cluster = LocalCluster::up(&settings, lifetime).await?;
         eprintln!(

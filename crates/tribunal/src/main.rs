@@ -14,7 +14,7 @@ use clap::{Args, Parser, Subcommand};
 use commit::Job;
 use hub::operator::Operator;
 use lab::client::Gateways;
-use local::LocalCluster;
+use local::{Lifetime, LocalCluster};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,6 +35,14 @@ enum Command {
     Synth(synth::Synth),
     /// Start a whole consortium on this machine
     Up(consortium::Up),
+    /// Start this machine's nodes that are down
+    Start {
+        #[command(flatten)]
+        target: Target,
+        /// This machine, as the cluster knows it
+        #[arg(long, default_value = "127.0.0.1")]
+        host: String,
+    },
     /// Train, seal and publish a version, or attach to the active run
     Train {
         #[command(flatten)]
@@ -109,6 +117,9 @@ impl Command {
             Self::Demo(demo) => demo.run().await,
             Self::Synth(synth) => synth.run(),
             Self::Up(up) => up.run().await,
+            Self::Start { target, host } => {
+                LocalCluster::open(&target.dir)?.start_all(&host, Lifetime::Detached).await
+            }
             Self::Train { target, epochs } => runs::publish(&target, Job::Train { epochs }).await,
             Self::Refresh(target) => runs::publish(&target, Job::Refresh).await,
             Self::Rollback { target, to } => runs::roll_back(&target, to).await,

@@ -41,6 +41,9 @@ pub struct Synth {
     default_rate: f64,
     #[arg(long, default_value_t = Settings::default().seed)]
     seed: u64,
+    /// Write only the settings, and have each ingest make the rows as it reads them
+    #[arg(long)]
+    streamed: bool,
 }
 
 impl Synth {
@@ -58,6 +61,7 @@ impl Synth {
             unlabelled,
             default_rate,
             seed,
+            streamed,
         } = self;
         let settings = Settings {
             customers,
@@ -72,7 +76,12 @@ impl Synth {
             default_rate,
             seed,
         };
-        write(&World::new(settings)?, &out)?;
+        let world = World::new(settings)?;
+        if streamed {
+            world.write_streamed(&out)?
+        } else {
+            write(&world, &out)?
+        }
         eprintln!(
             "Wrote {customers} customers and {features} features for {members} members to {}.",
             out.display()

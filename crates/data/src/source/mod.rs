@@ -4,6 +4,7 @@ mod cells;
 mod csv;
 mod parquet;
 mod snapshot;
+mod world;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,14 +16,14 @@ use charter::{CustomerId, Row};
 use rayon::prelude::*;
 
 pub(crate) use self::cells::{Category, Cells, Misfit};
-use self::{csv::CsvReader, parquet::Footer, snapshot::Snapshot};
+use self::{csv::CsvReader, parquet::Footer, snapshot::Snapshot, world::Recipe};
 use crate::{DataError, Problem, Roster};
 
 pub(crate) const ID_COLUMN: &str = "customer_id";
 pub(crate) const LABEL_COLUMN: &str = "default";
 /// Where pandas leaves its row numbers, in CSV and in Parquet. They would only teach the export's order.
 const INDEX_COLUMNS: [&str; 2] = ["", "__index_level_0__"];
-const EXTENSIONS: [&str; 2] = ["parquet", "csv"];
+const EXTENSIONS: [&str; 3] = ["parquet", "csv", "world"];
 const MAX_COLUMNS: usize = 4_096;
 const BATCH_ROWS: usize = 16_384;
 
@@ -51,6 +52,7 @@ pub struct Source {
 enum Format {
     Parquet(Footer),
     Csv,
+    World(Box<Recipe>),
 }
 
 trait Reader: Send {
@@ -77,26 +79,31 @@ impl Batch {
 }
 
 impl Source {
-    /// Opens `<member>.parquet` or `<member>.csv`, and no other file.
+    /// Opens `<member>.parquet`, `<member>.csv` or `<member>.world`, and no other file.
     pub fn find(folder: &Path, member: &str) -> Result<Self, DataError> {
-        let [parquet, csv] = EXTENSIONS.map(|extension| folder.join(format!("{member}.{extension}")));
         let blame = |path: &Path, problem| DataError::File { path: path.into(), problem };
-        let exists = |path: &Path| path.try_exists().map_err(|cause| blame(path, cause.into()));
-        match (exists(&parquet)?, exists(&csv)?) {
-            (true, false) => Self::open(&parquet, true).map_err(|problem| blame(&parquet, problem)),
-            (false, true) => Self::open(&csv, false).map_err(|problem| blame(&csv, problem)),
-            (true, true) => Err(blame(folder, Problem::TwoFiles(member.into()))),
-            (false, false) => Err(blame(folder, Problem::NoFile(member.into()))),
+        let mut found = Vec::new();
+        for extension in EXTENSIONS {
+            let path = folder.join(format!("{member}.{extension}"));
+            if path.try_exists().map_err(|cause| blame(&path, cause.into()))? {
+                found.push((path, extension));
+            }
+        }
+        match &found[..] {
+            [] => Err(blame(folder, Problem::NoFile(member.into()))),
+            [(path, extension)] => {
+                Self::open(path, member, extension).map_err(|problem| blame(path, problem))
+            }
+            [(_, one), (_, other), ..] => Err(blame(folder, Problem::TwoFiles(member.into(), one, other))),
         }
     }
 
-    fn open(path: &Path, is_parquet: bool) -> Result<Self, Problem> {
+    fn open(path: &Path, member: &str, extension: &str) -> Result<Self, Problem> {
         let file = Snapshot::open(path)?;
-        let (names, format) = if is_parquet {
-            let footer = Footer::read(&file)?;
-            (footer.names(), Format::Parquet(footer))
-        } else {
-            (CsvReader::open(&file, &[])?.names(), Format::Csv)
+        let (names, format) = match extension {
+            "parquet" => Footer::read(&file).map(|footer| (footer.names(), Format::Parquet(footer)))?,
+            "csv" => (CsvReader::open(&file, &[])?.names(), Format::Csv),
+            _ => Recipe::read(&file, member).map(|recipe| (recipe.names(), Format::World(recipe.into())))?,
         };
         // This check comes first: in a CSV file with no header the names are cells, and must not be quoted.
         if !names.iter().any(|name| name == ID_COLUMN) {
@@ -176,12 +183,13 @@ impl Source {
     }
 
     /// A reader of the named columns, and after them the IDs.
-    fn reader(&self, names: &[&str]) -> Result<Box<dyn Reader>, Problem> {
+    fn reader(&self, names: &[&str]) -> Result<Box<dyn Reader + '_>, Problem> {
         let position = |&name: &&str| self.columns.get(name).copied().ok_or(Problem::ColumnGone(name.into()));
         let columns: Vec<usize> = names.iter().chain(&[ID_COLUMN]).map(position).collect::<Result<_, _>>()?;
         Ok(match &self.format {
             Format::Parquet(footer) => Box::new(footer.reader(&self.file, &columns)?),
             Format::Csv => Box::new(CsvReader::open(&self.file, &columns)?),
+            Format::World(recipe) => Box::new(recipe.reader(columns)),
         })
     }
 

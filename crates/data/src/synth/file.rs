@@ -23,7 +23,7 @@ const GROUP_ROWS: u64 = 131_072;
 /// A prime above any number of customers, so that stepping by a power of it visits each exactly once.
 const STRIDE_PRIME: u128 = (1 << 61) - 1;
 
-pub(super) struct MemberFile<'a> {
+pub(crate) struct MemberFile<'a> {
     world: &'a World,
     member: usize,
     dice: Dice,
@@ -45,31 +45,43 @@ impl<'a> MemberFile<'a> {
         let (mut writer, factory) =
             ArrowWriter::try_new(BufWriter::new(file), schema.clone(), Some(properties(&schema)))?
                 .into_serialized_writer()?;
-        let customers = self.world.settings.customers;
-        for (group, first) in (0..customers).step_by(GROUP_ROWS as usize).enumerate() {
-            let end = customers.min(first + GROUP_ROWS);
-            let indices = self.customers_at(first..end);
-            let dice = self.dice.fork(group as u64);
-            let habits = self.habits_of(&indices);
-            let encoders = factory.create_column_writers(group)?.into_par_iter().enumerate();
-            let chunks = encoders.map(|(position, mut encoder)| {
-                let cells = self.cells(position, &indices, &habits, dice.fork(position as u64));
-                compute_leaves(schema.field(position), &cells)?
-                    .iter()
-                    .try_for_each(|leaf| encoder.write(leaf))?;
-                encoder.close()
-            });
+        let all: Vec<_> = (0..schema.fields().len()).collect();
+        for group in 0..self.groups() {
+            let encoders = factory.create_column_writers(group as usize)?.into_par_iter();
+            let chunks =
+                encoders.zip(self.group(group, &all)).enumerate().map(|(position, (mut encoder, cells))| {
+                    compute_leaves(schema.field(position), &cells)?
+                        .iter()
+                        .try_for_each(|leaf| encoder.write(leaf))?;
+                    encoder.close()
+                });
             let mut row_group = writer.next_row_group()?;
             for chunk in chunks.collect::<Result<Vec<_>>>()? {
                 chunk.append_to_row_group(&mut row_group)?;
             }
             row_group.close()?;
-            advance(end - first);
+            advance(self.places(group).count() as u64);
         }
         writer.close().map(drop)
     }
 
-    fn fields(&self) -> Vec<Field> {
+    pub fn groups(&self) -> u64 {
+        self.world.settings.customers.div_ceil(GROUP_ROWS)
+    }
+
+    /// One row group's cells, for the fields at these positions.
+    pub fn group(&self, group: u64, positions: &[usize]) -> Vec<ArrayRef> {
+        let (indices, dice) = (self.customers_at(self.places(group)), self.dice.fork(group));
+        let has_features = positions.iter().any(|position| (1..=self.columns.len()).contains(position));
+        let habits = if has_features { self.habits_of(&indices) } else { Vec::new() };
+        positions.par_iter().map(|&at| self.cells(at, &indices, &habits, dice.fork(at as u64))).collect()
+    }
+
+    fn places(&self, group: u64) -> Range<u64> {
+        group * GROUP_ROWS..self.world.settings.customers.min((group + 1) * GROUP_ROWS)
+    }
+
+    pub fn fields(&self) -> Vec<Field> {
         let labels = (self.member == 0).then(|| Field::new(LABEL_COLUMN, DataType::Int8, true));
         let ids = Field::new(ID_COLUMN, DataType::UInt64, false);
         [ids].into_iter().chain(self.columns.iter().map(Column::field)).chain(labels).collect()

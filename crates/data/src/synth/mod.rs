@@ -13,10 +13,10 @@ use std::{fs, io, path::Path};
 
 use charter::{CustomerId, MAX_MEMBERS, MIN_MEMBERS};
 
+pub(crate) use self::file::MemberFile;
 use self::{
     catalogue::BUSINESSES,
     dice::Dice,
-    file::MemberFile,
     risk::{Factors, Risk},
 };
 use crate::{DataError, Roster};
@@ -25,7 +25,8 @@ const MAX_FEATURES: usize = 8_000;
 /// How the columns are shared among the members, in the catalogue's order.
 const COLUMN_WEIGHTS: [usize; MAX_MEMBERS] = [12, 9, 11, 8, 10, 9, 8, 10];
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Settings {
     pub customers: u64,
     /// Columns of all members together.
@@ -153,6 +154,15 @@ impl World {
                 .map_err(DataError::disk(path))?;
         }
         Ok(())
+    }
+
+    /// Writes `<member>.world` for each member, which ingests as its Parquet file would and takes no room.
+    pub fn write_streamed(&self, folder: &Path) -> Result<(), DataError> {
+        let write =
+            |name| fs::write(folder.join(format!("{name}.world")), serde_json::to_vec(&self.settings)?);
+        fs::create_dir_all(folder)
+            .and_then(|()| self.members().try_for_each(write))
+            .map_err(DataError::disk(folder))
     }
 
     /// No two indices have the same ID.

@@ -125,3 +125,16 @@ fn impossible_settings_are_named() {
     refuse(Settings { features: 4, ..Settings::default() }, "`features`");
     refuse(Settings { shared: f64::NAN, ..Settings::default() }, "`shared`");
 }
+
+#[test]
+fn a_streamed_world_ingests_as_its_files_do() {
+    let (world, files) = written(Settings { customers: 140_000, features: 20, ..Settings::default() });
+    let streamed = TempDir::new().unwrap();
+    world.write_streamed(streamed.path()).unwrap();
+    let ingest = |folder: &Path| {
+        let (roster, labels) = Source::find(folder, "bank").unwrap().labels().unwrap();
+        let source = Source::find(folder, "telecom").unwrap();
+        (labels, shards_of(&source, &roster, &Preprocessing::fit(&source, &roster, false).unwrap()).unwrap())
+    };
+    assert!(ingest(streamed.path()) == ingest(files.path()));
+}

@@ -94,11 +94,8 @@ impl Session {
             let is_label_holder = name == home.node.charter.label_holder;
             let preprocessing =
                 earlier.map_or_else(|| Preprocessing::fit(&source, &roster, is_label_holder), Ok)?;
-            let spill = std::fs::create_dir_all(&home.spill).and_then(|()| tempfile::tempdir_in(&home.spill));
-            let spill = spill
-                .map_err(|error| Setback::Passing(format!("cannot use {}: {error}", home.spill.display())))?;
             let emit = |shard| sender.blocking_send(shard).map_err(|_| io::ErrorKind::Interrupted.into());
-            data::ingest(&source, &roster, &preprocessing, spill.path(), &cancelled, emit)?;
+            data::ingest(&source, &roster, &preprocessing, &home.node.data_dir, &cancelled, emit)?;
             Ok::<_, Setback>(preprocessing)
         });
 

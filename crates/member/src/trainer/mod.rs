@@ -36,12 +36,8 @@ const MAX_INPUT_BYTES: usize = 2 << 30;
 pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) -> anyhow::Result<()> {
     let enlistment = Enlistment::new(&node, &config.enlist)?;
     let store = Store::open(&config.store)?;
-    let spill = node.data_dir.join("spill");
-    // Whatever is there belongs to an ingest that crashed.
-    std::fs::remove_dir_all(&spill).ok();
     let home = Home {
         data: config.data,
-        spill,
         secret: config::read_private::<SecretFile>(&config.secret)?.secret,
         cache: Cache::open(&node.data_dir.join("cache"), store.clone())?,
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
@@ -66,7 +62,6 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
 struct Home {
     node: Arc<Node>,
     data: PathBuf,
-    spill: PathBuf,
     secret: Secret,
     cache: Cache,
     step: Gauge,

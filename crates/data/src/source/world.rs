@@ -1,0 +1,53 @@
+//! A file that holds only a synthetic world's settings. Its rows are made as they are read, so a
+//! benchmark can ingest more than its disks could hold as Parquet.
+
+use std::io::Read;
+
+use arrow_array::ArrayRef;
+
+use super::{BATCH_ROWS, Cells, Reader, snapshot::Snapshot};
+use crate::{
+    Problem,
+    synth::{MemberFile, World},
+};
+
+const MAX_FILE_BYTES: u64 = 4096;
+
+#[derive(Debug)]
+pub(super) struct Recipe {
+    world: World,
+    member: usize,
+}
+
+impl Recipe {
+    pub fn read(file: &Snapshot, member: &str) -> Result<Self, Problem> {
+        let settings = serde_json::from_reader(file.cursor(0).take(MAX_FILE_BYTES)).ok();
+        let world = settings.and_then(|settings| World::new(settings).ok()).ok_or(Problem::NotAWorld)?;
+        let member = world.members().position(|name| name == member).ok_or(Problem::NotAWorld)?;
+        Ok(Self { world, member })
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        MemberFile::new(&self.world, self.member).fields().iter().map(|field| field.name().clone()).collect()
+    }
+
+    pub fn reader(&self, columns: Vec<usize>) -> impl Reader {
+        let file = MemberFile::new(&self.world, self.member);
+        Batches((0..file.groups()).flat_map(move |group| batches(file.group(group, &columns))))
+    }
+}
+
+fn batches(group: Vec<ArrayRef>) -> impl Iterator<Item = Vec<Cells>> {
+    let rows = group.first().map_or(0, |column| column.len());
+    (0..rows).step_by(BATCH_ROWS).map(move |first| {
+        group.iter().map(|column| Cells::Typed(column.slice(first, BATCH_ROWS.min(rows - first)))).collect()
+    })
+}
+
+struct Batches<I>(I);
+
+impl<I: Iterator<Item = Vec<Cells>> + Send> Reader for Batches<I> {
+    fn read(&mut self, _first_row: u64) -> Result<Option<Vec<Cells>>, Problem> {
+        Ok(self.0.next())
+    }
+}
