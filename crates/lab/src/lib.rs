@@ -2,6 +2,7 @@
 //! quality.
 
 mod auc;
+pub mod check;
 pub mod client;
 pub mod load;
 pub mod proxy;

@@ -5,3 +5,5 @@ pub mod embedder;
 mod enlist;
 mod index;
 pub mod trainer;
+
+pub use index::SealIndex;

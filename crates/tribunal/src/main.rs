@@ -1,5 +1,6 @@
 //! The command line.
 
+mod checking;
 mod consortium;
 mod demo;
 mod node;
@@ -69,6 +70,8 @@ enum Command {
     Score(scoring::Score),
     /// Send open-loop traffic, and report how it was answered
     Load(scoring::Load),
+    /// Recompute every answer in histories of load, and hold them to the promises
+    Check(checking::Check),
     /// Bring a lost or old ledger up to the copy in the bank's store
     RestoreLedger(Target),
     /// Stop a consortium that `up` started
@@ -127,6 +130,7 @@ impl Command {
             Self::Status(target) => runs::status(&target).await,
             Self::Score(score) => score.run().await,
             Self::Load(load) => load.run().await,
+            Self::Check(check) => check.run().await,
             Self::RestoreLedger(target) => runs::restore_ledger(&target).await,
             Self::Down(target) => LocalCluster::open(&target.dir)?.down(),
             Self::Node(_) => unreachable!("a node makes its own runtime"),

@@ -28,9 +28,16 @@ const MAX_SAVED_HEDGES: usize = 1_000;
 const MAX_ATTEMPTS: usize = 4;
 const WARM_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub struct Outcome {
+#[derive(Clone, Copy)]
+pub struct Request {
+    /// Its position in the schedule.
+    pub number: usize,
     pub customer: CustomerId,
     pub due: Instant,
+}
+
+pub struct Outcome {
+    pub request: Request,
     pub sent: Instant,
     pub received: Instant,
     /// Who gave `reply`.
@@ -64,7 +71,8 @@ impl Failover {
         join_all(admissions).await.into_iter().reduce(Result::or).unwrap_or(Ok(()))
     }
 
-    pub async fn score(self: Arc<Self>, customer: CustomerId, due: Instant) -> Outcome {
+    pub async fn score(self: Arc<Self>, request: Request) -> Outcome {
+        let Request { customer, due, .. } = request;
         let sent = Instant::now();
         let give_up = sent + PATIENCE;
         let body = application(customer, self.explain);
@@ -127,7 +135,7 @@ impl Failover {
         };
         // Copied, since the reply is a slice of the connection's buffer and would keep all of it alive.
         let reply = reply.map(|(status, body)| (status, body.to_vec()));
-        Outcome { customer, due, sent, received, gateway, reply, retries, hedges }
+        Outcome { request, sent, received, gateway, reply, retries, hedges }
     }
 
     /// Takes turns among the well gateways not yet tried, or failing those, among the sick.

@@ -17,6 +17,9 @@ use crate::client::{Answer, Status, not_an_answer};
 /// One request. Times are seconds since the load started, on a monotonic clock.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Line {
+    /// Counts from 0 to below `requests`, so that a lost line shows.
+    pub request: usize,
+    pub requests: usize,
     pub due: f64,
     /// No later than the first byte of the first attempt.
     pub sent: f64,
@@ -43,7 +46,7 @@ impl Line {
         self.answer.as_ref().map(|answer| serde_json::from_str(answer.get())).transpose()
     }
 
-    pub(super) fn new(outcome: Outcome, clock: Clock) -> (Self, Option<Status>) {
+    pub(super) fn new(outcome: Outcome, requests: usize, clock: Clock) -> (Self, Option<Status>) {
         let http_status = outcome.reply.as_ref().ok().map(|(status, _)| status.as_u16());
         let read = outcome
             .reply
@@ -51,11 +54,13 @@ impl Line {
         let error = read.as_ref().err().cloned();
         let (answer, status) = read.ok().unzip();
         let line = Self {
-            due: clock.seconds(outcome.due),
+            request: outcome.request.number,
+            requests,
+            due: clock.seconds(outcome.request.due),
             sent: clock.seconds(outcome.sent),
             received: clock.seconds(outcome.received),
             started_unix: clock.started_unix,
-            customer_id: outcome.customer.to_string(),
+            customer_id: outcome.request.customer.to_string(),
             gateway: outcome.gateway,
             http_status,
             retries: outcome.retries,

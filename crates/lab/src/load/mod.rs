@@ -25,7 +25,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 
 use crate::client::{Gateways, endpoint::Endpoint};
-use failover::Outcome;
+use failover::{Outcome, Request};
 pub use history::Line;
 use history::{Clock, History};
 pub use keys::Keys;
@@ -73,8 +73,8 @@ impl Load {
             drop(outcomes);
             senders.iter().try_for_each(Sender::wait_until_warm)?;
 
-            let clock = Clock::start();
-            let recorder = scope.spawn(move || record(unrecorded, clock, tally, history));
+            let (requests, clock) = (schedule.arrivals.len(), Clock::start());
+            let recorder = scope.spawn(move || record(unrecorded, requests, clock, tally, history));
             let dealt = deal(schedule, clock.started, senders);
             let report = recorder.join().map_err(|_| anyhow!("the load's recorder panicked"))??;
             dealt.map(|()| report)
@@ -89,15 +89,19 @@ fn threads_for(per_second: f64) -> usize {
 
 /// Gives all that is due to one sender. Waking a sender for each request would be too much for one thread.
 fn deal(schedule: Schedule, started: Instant, senders: Vec<Sender>) -> Result<()> {
-    let on_clock = |Arrival { due_s, customer }| (customer, started + Duration::from_secs_f64(due_s));
-    let mut requests = schedule.arrivals.map(on_clock).peekable();
+    let on_clock = |(number, Arrival { due_s, customer })| Request {
+        number,
+        customer,
+        due: started + Duration::from_secs_f64(due_s),
+    };
+    let mut requests = schedule.arrivals.enumerate().map(on_clock).peekable();
     for sender in senders.iter().cycle() {
-        let Some((_, first_due)) = requests.peek() else { break };
-        if let Some(early) = first_due.checked_duration_since(Instant::now()) {
+        let Some(first) = requests.peek() else { break };
+        if let Some(early) = first.due.checked_duration_since(Instant::now()) {
             thread::sleep(early.max(TICK));
         }
         let now = Instant::now();
-        let round = iter::from_fn(|| requests.next_if(|(_, due)| *due <= now)).take(MAX_ROUND);
+        let round = iter::from_fn(|| requests.next_if(|request| request.due <= now)).take(MAX_ROUND);
         sender.send(round.collect()).context("a thread of the load stopped early")?;
     }
     Ok(())
@@ -105,12 +109,13 @@ fn deal(schedule: Schedule, started: Instant, senders: Vec<Sender>) -> Result<()
 
 fn record(
     outcomes: Receiver<Vec<Outcome>>,
+    requests: usize,
     clock: Clock,
     mut tally: Tally,
     mut history: Option<History>,
 ) -> Result<Report> {
     for outcome in outcomes.into_iter().flatten() {
-        let (line, status) = Line::new(outcome, clock);
+        let (line, status) = Line::new(outcome, requests, clock);
         tally.add(&line, status);
         history.iter_mut().try_for_each(|history| history.append(&line))?;
     }

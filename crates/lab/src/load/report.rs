@@ -66,7 +66,7 @@ impl ByStatus {
         self.certified + self.flagged + self.degraded + self.refused + self.unanswered
     }
 
-    pub(super) fn count(&mut self, status: Option<Status>) {
+    pub(crate) fn count(&mut self, status: Option<Status>) {
         *match status {
             Some(Status::Certified) => &mut self.certified,
             Some(Status::Flagged) => &mut self.flagged,
@@ -74,6 +74,14 @@ impl ByStatus {
             Some(Status::Refused) => &mut self.refused,
             None => &mut self.unanswered,
         } += 1;
+    }
+}
+
+impl fmt::Display for ByStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { certified, flagged, degraded, refused, unanswered } = self;
+        write!(f, "{certified} certified, {flagged} flagged, {degraded} degraded, ")?;
+        write!(f, "{refused} refused, {unanswered} unanswered")
     }
 }
 
@@ -90,15 +98,13 @@ impl AddAssign for ByStatus {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { sent, on_time, seconds, retries, hedges, p50_ms, p99_ms, p999_ms, max_ms, .. } = self;
-        let ByStatus { certified, flagged, degraded, refused, unanswered } = self.by_status;
         let on_time_percent = 100.0 * *on_time as f64 / *sent as f64;
         writeln!(f, "sent        {sent} in {seconds:.1} s, with {retries} retries and {hedges} hedges")?;
         writeln!(
             f,
             "on time     {on_time} ({on_time_percent:.2}%) certified or flagged within {DEADLINE:?}"
         )?;
-        write!(f, "answers     {certified} certified, {flagged} flagged, {degraded} degraded, ")?;
-        writeln!(f, "{refused} refused, {unanswered} unanswered")?;
+        writeln!(f, "answers     {}", self.by_status)?;
         write!(f, "latency     p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, ")?;
         writeln!(f, "p99.9 {p999_ms:.1} ms, max {max_ms:.1} ms")?;
         write!(f, "worst 10 s  {:.0} on time a second, ", self.worst_10s_on_time_per_s)?;

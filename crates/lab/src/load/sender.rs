@@ -5,11 +5,9 @@ use std::{
     panic::resume_unwind,
     sync::{Arc, mpsc as blocking},
     thread::Scope,
-    time::Instant,
 };
 
 use anyhow::{Context, Result};
-use charter::CustomerId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     sync::mpsc,
@@ -18,7 +16,7 @@ use tokio::{
 
 use super::{
     DEADLINE,
-    failover::{Failover, Outcome},
+    failover::{Failover, Outcome, Request},
     link::Link,
 };
 use crate::client::endpoint::Endpoint;
@@ -34,8 +32,7 @@ const MAX_QUEUED_ROUNDS: usize = 1 << 12;
 /// One address has some 28,000 ports from which to reach another.
 const MAX_CONNECTIONS: u64 = 24_000;
 
-/// Who to ask about, and when each request was due.
-type Round = Vec<(CustomerId, Instant)>;
+type Round = Vec<Request>;
 
 /// How many connections one sender keeps to one gateway.
 #[derive(Clone, Copy)]
@@ -122,8 +119,8 @@ async fn send_all(
                 }
             }
             Some(round) = queue.recv(), if in_flight.len() < max_in_flight => {
-                for (customer, due) in round {
-                    in_flight.spawn(failover.clone().score(customer, due));
+                for request in round {
+                    in_flight.spawn(failover.clone().score(request));
                 }
                 yield_now().await;
             }

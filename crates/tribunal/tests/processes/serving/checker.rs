@@ -1,0 +1,121 @@
+//! The history checker passes a real history, and catches each kind of violation planted in it.
+
+use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
+
+use hub::operator::Published;
+use lab::{
+    check::{Archive, Promise, check},
+    client::{Action, Alert, AlertKind, Answer, Status},
+    load::Line,
+};
+use serde_json::value::to_raw_value;
+
+use crate::support::{Consortium, assert_fails_naming, small_world, success, text};
+
+struct Bench {
+    archive: Archive,
+    file: PathBuf,
+}
+
+impl Bench {
+    async fn broken_by(&self, histories: &[&[Line]]) -> Vec<Promise> {
+        let mut files = Vec::new();
+        for (at, lines) in histories.iter().enumerate() {
+            let text: String = lines.iter().map(|line| serde_json::to_string(line).unwrap() + "\n").collect();
+            files.push(self.file.with_extension(at.to_string()));
+            fs::write(&files[at], text).unwrap();
+        }
+        check(&self.archive, &files, Duration::ZERO).await.unwrap().violations.into_keys().collect()
+    }
+
+    /// Changes the first answer that has this status.
+    async fn plant(&self, lines: &[Line], status: Status, change: impl FnOnce(&mut Answer)) -> Vec<Promise> {
+        let mut lines = lines.to_vec();
+        let at = lines.iter().position(|line| answer(line).status == status).unwrap();
+        let mut planted = answer(&lines[at]);
+        change(&mut planted);
+        lines[at].answer = Some(to_raw_value(&planted).unwrap());
+        self.broken_by(&[&lines]).await
+    }
+}
+
+fn answer(line: &Line) -> Answer {
+    line.parsed_answer().unwrap().unwrap()
+}
+
+async fn record(consortium: &Consortium, name: &str) -> (PathBuf, Vec<Line>) {
+    let file = consortium.cluster.dir.join(name);
+    let load = ["load", "--rate", "400", "--seconds", "0.5", "--keys", "uniform", "--explain", "--history"];
+    success(consortium.command(&[&load[..], &[text(&file)]].concat()).await);
+    let lines =
+        fs::read_to_string(&file).unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    (file, lines)
+}
+
+#[tokio::test]
+async fn the_checker_catches_a_planted_violation_of_each_kind() {
+    use Promise::*;
+    let consortium =
+        Consortium::up_with(small_world(), |settings| settings.amendments.push("keep_versions = 0".into()))
+            .await;
+    consortium.train().await;
+    let mut archive =
+        Archive::open(&consortium.cluster.operator_config().unwrap(), &BTreeMap::new()).unwrap();
+    archive.preserve().await.unwrap();
+    let (first_file, first) = record(&consortium, "first").await;
+    consortium.json::<Published>(&["train", "--epochs", "1"]).await;
+    let (file, second) = record(&consortium, "second").await;
+    consortium.kill("telecom-embedder").await;
+    let (degraded_file, degraded) = record(&consortium, "degraded").await;
+
+    success(consortium.command(&["check", text(&file), text(&degraded_file)]).await);
+    assert_fails_naming(consortium.command(&["check", text(&first_file)]).await, &["keep_versions"]);
+    let bench = Bench { archive, file };
+    assert_eq!(bench.broken_by(&[&first, &second, &degraded]).await, []);
+
+    let one_bit = |answer: &mut Answer| answer.risk = answer.risk.map(f64::next_up);
+    assert_eq!(bench.plant(&second, Status::Certified, one_bit).await, [Recomputed]);
+    assert_eq!(bench.plant(&degraded, Status::Degraded, one_bit).await, [Recomputed]);
+    let wrong_member = |answer: &mut Answer| answer.missing = vec!["insurer".into()];
+    assert_eq!(bench.plant(&degraded, Status::Degraded, wrong_member).await, [Recomputed]);
+    let alert = Alert { member: "telecom".into(), kind: AlertKind::Replay };
+    assert_eq!(
+        bench.plant(&second, Status::Certified, |answer| answer.alerts.push(alert)).await,
+        [Recomputed]
+    );
+    assert_eq!(bench.plant(&second, Status::Certified, |answer| answer.version = None).await, [Recomputed]);
+    for mislabelled in [2, 3] {
+        let broken =
+            bench.plant(&first, Status::Certified, |answer| answer.version = Some(mislabelled)).await;
+        assert!(broken.contains(&Recomputed), "{broken:?}");
+    }
+
+    let certify = |answer: &mut Answer| {
+        (answer.status, answer.action, answer.could_flip) = (Status::Certified, Action::Approve, Vec::new());
+    };
+    assert_eq!(bench.plant(&degraded, Status::Degraded, certify).await, [Recomputed, Unanimous]);
+    let split = second.iter().position(|line| !answer(line).could_flip.is_empty()).unwrap();
+    let rotated = [&second[split..], &second[..split]].concat();
+    assert_eq!(bench.plant(&rotated, Status::Flagged, certify).await, [Recomputed, Unanimous]);
+
+    assert_eq!(
+        bench.plant(&second, Status::Certified, |answer| answer.customer_id = "1".into()).await,
+        [SameCustomer]
+    );
+
+    // A true answer from version 1, asked for after version 2 was seen: by the same client, and by another.
+    let mut stale = second.clone();
+    let old = Line { request: stale[0].request, sent: 60.0, received: 61.0, ..first[0].clone() };
+    stale[0] = Line { started_unix: stale[0].started_unix, ..old };
+    assert_eq!(bench.broken_by(&[&stale]).await, [Monotonic]);
+    let delay = |line: &Line| Line { started_unix: second[0].started_unix + 60.0, ..line.clone() };
+    let late: Vec<_> = first.iter().map(delay).collect();
+    assert_eq!(bench.broken_by(&[&late]).await, []);
+    assert_eq!(bench.broken_by(&[&late, &second]).await, [Monotonic]);
+
+    let silent = [Line { answer: None, ..second[0].clone() }];
+    for lines in [&second[1..], &[&second[..], &second[..1]].concat(), &[&silent, &second[1..]].concat(), &[]]
+    {
+        assert_eq!(bench.broken_by(&[lines]).await, [Accounted]);
+    }
+}

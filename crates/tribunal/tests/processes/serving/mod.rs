@@ -1,0 +1,3 @@
+//! Scoring while machines fail.
+
+mod checker;
