@@ -34,6 +34,8 @@ impl Contents {
 pub struct Manifest {
     pub contents: Contents,
     pub seals: Vec<Seal>,
+    /// The alerts that the bank raised on examining the seals.
+    pub alerts: Digest,
 }
 
 /// One member's commitment to the embedding of every customer on the roster.

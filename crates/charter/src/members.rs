@@ -30,6 +30,14 @@ impl MemberSet {
         Self(((1u16 << members) - 1) as u8)
     }
 
+    pub fn from_bits(bits: u8) -> Self {
+        Self(bits)
+    }
+
+    pub fn bits(self) -> u8 {
+        self.0
+    }
+
     pub fn only(member: MemberId) -> Self {
         Self::EMPTY.with(member)
     }

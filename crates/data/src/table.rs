@@ -2,7 +2,11 @@ use bytes::Bytes;
 use charter::Row;
 use safetensors::Dtype;
 
-use crate::{DataError, Preprocessing, preprocessing::Layout, tensor::Tensor};
+use crate::{
+    DataError, Preprocessing,
+    preprocessing::{Layout, MISSING},
+    tensor::Tensor,
+};
 
 /// Every shard but the last has this many rows.
 pub const SHARD_ROWS: usize = 65_536;
@@ -70,6 +74,11 @@ impl Table {
             }
             self.layout.decode(self.cells(rows[index]), inputs);
         }
+    }
+
+    /// The inputs of a customer whom the member does not know.
+    pub fn decode_blank(&self, out: &mut [f32]) {
+        self.layout.decode(&vec![MISSING; self.columns], out);
     }
 
     fn cells(&self, row: Row) -> &[u8] {

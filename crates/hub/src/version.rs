@@ -1,14 +1,23 @@
 //! The bank's half of a version: all that it takes to check contributions and judge them.
 
 use bytes::Bytes;
-use charter::{Charter, Digest, MemberId, Publication, RunId};
+use charter::{Charter, Digest, MemberId, Publication, Row, RunId};
 use cluster::{cache::Cache, folders};
-use data::Roster;
-use model::{Heads, Layout, seal::Sealing, verdict::Rule};
+use data::{DataError, Roster, Tensor};
+use model::{Heads, Layout, alerts::Alerts, seal::Sealing, verdict::Rule};
+use safetensors::Dtype;
 
-/// Where the bank's store keeps a version's charter, roster, heads and crowns.
+/// A row for each customer on the roster.
+const ALERTS: Tensor = Tensor { name: "alerts", dtype: Dtype::U8 };
+
+/// Where the bank's store keeps a version's charter, roster, heads, crowns and alerts.
 pub fn folder(run: RunId) -> String {
     folders::sealed(run, "hub")
+}
+
+pub fn alerts_file(alerts: &[Alerts]) -> Result<Bytes, DataError> {
+    let rows: Vec<_> = alerts.iter().map(|alerts| alerts.to_bytes()).collect();
+    ALERTS.write(&[rows.len(), Alerts::BYTES], rows.as_flattened())
 }
 
 pub struct Loaded {
@@ -21,6 +30,7 @@ pub struct Loaded {
     pub rule: Rule,
     /// By member.
     pub seals: Vec<LoadedSeal>,
+    alerts: Bytes,
 }
 
 pub struct LoadedSeal {
@@ -53,8 +63,12 @@ impl Loaded {
             });
         }
         let roster = cache.load(&folder, contents.roster).await?;
+        let roster = cluster::blocking(|| Roster::from_bytes(roster)).await?;
+        let (shape, alerts) = ALERTS.read(&cache.load(&folder, publication.manifest.alerts).await?)?;
+        anyhow::ensure!(shape == [roster.len(), Alerts::BYTES], "its alerts are for another roster");
         Ok(Self {
-            roster: cluster::blocking(|| Roster::from_bytes(roster)).await?,
+            roster,
+            alerts,
             heads: Heads::from_bytes(&layout, &cache.load(&folder, contents.heads).await?)?,
             rule: Rule::new(charter.everyone(), charter.cutoff),
             publication,
@@ -62,5 +76,9 @@ impl Loaded {
             layout,
             seals,
         })
+    }
+
+    pub fn alerts(&self, row: Row) -> Alerts {
+        Alerts::from_bytes(self.alerts.as_chunks().0[row.0 as usize])
     }
 }

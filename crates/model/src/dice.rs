@@ -20,11 +20,14 @@ impl Dice {
         ((self.0.next_u32() >> 8) as f32 / (1 << 23) as f32 - 1.0) * limit
     }
 
+    pub fn below(&mut self, limit: usize) -> usize {
+        ((u128::from(self.0.next_u64()) * limit as u128) >> 64) as usize
+    }
+
     /// Fisher and Yates's shuffle.
     pub fn shuffle<T>(&mut self, items: &mut [T]) {
         for last in 1..items.len() {
-            let other = (u128::from(self.0.next_u64()) * (last as u128 + 1)) >> 64;
-            items.swap(last, other as usize);
+            items.swap(last, self.below(last + 1));
         }
     }
 }

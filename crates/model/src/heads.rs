@@ -32,6 +32,10 @@ pub struct Heads {
 }
 
 impl Heads {
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
     /// Each panel's probability of default, row by row. A panel that seats a missing member gives NaN.
     pub fn risks(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<f32> {
         let embeddings = Embeddings::new(&self.layout, embeddings.iter().copied(), rows);

@@ -3,6 +3,7 @@
 //! Two rules hold throughout. The same inputs give the same bits, whatever the threads or the
 //! processor. And panels share nothing: no sum, norm, seed or decision spans two of them.
 
+pub mod alerts;
 mod dice;
 mod embeddings;
 mod encoding;

@@ -43,6 +43,12 @@ impl Pages {
         Some(())
     }
 
+    /// Every row's salt and embedding, which is all that it takes to compute the crown again.
+    pub fn entries(self, pages: &[u8]) -> Vec<u8> {
+        let pages = pages.chunks_exact(self.page_bytes());
+        pages.map(|page| &page[..self.node_at(2)]).collect::<Vec<_>>().concat()
+    }
+
     fn entry_bytes(self) -> usize {
         SALT_BYTES + self.embedding_bytes
     }
@@ -90,21 +96,58 @@ impl Sealing {
         hasher.update(&self.leaf_key).update(&customers[0].0.to_le_bytes());
         hasher.finalize_xof().fill(salts.as_flattened_mut());
 
-        // The last page's spare leaves stay zero, which no opening hashes to.
-        let mut nodes = [Hash::default(); 2 * PAGE_ROWS];
         let (entries, tree) = page.split_at_mut(self.pages.node_at(2));
         let rows =
             entries.chunks_mut(self.pages.entry_bytes()).zip(embeddings.chunks(self.pages.embedding_bytes));
         for (slot, (entry, embedding)) in rows.enumerate() {
             entry[..SALT_BYTES].copy_from_slice(&salts[slot]);
             entry[SALT_BYTES..].copy_from_slice(embedding);
-            nodes[PAGE_ROWS + slot] = self.leaf(customers[slot], entry);
+        }
+        let nodes = self.tree(customers.iter().copied(), entries);
+        tree.copy_from_slice(nodes[2..].as_flattened());
+        nodes[1]
+    }
+
+    fn tree(&self, customers: impl Iterator<Item = CustomerId>, entries: &[u8]) -> [Hash; 2 * PAGE_ROWS] {
+        // The last page's spare leaves stay zero, which no opening hashes to.
+        let mut nodes = [Hash::default(); 2 * PAGE_ROWS];
+        for (slot, (customer, entry)) in customers.zip(entries.chunks(self.pages.entry_bytes())).enumerate() {
+            nodes[PAGE_ROWS + slot] = self.leaf(customer, entry);
         }
         for node in (1..PAGE_ROWS).rev() {
             nodes[node] = self.parent([nodes[2 * node], nodes[2 * node + 1]]);
         }
-        tree.copy_from_slice(nodes[2..].as_flattened());
-        nodes[1]
+        nodes
+    }
+
+    /// The size of [`Pages::entries`] for a whole roster.
+    pub fn entries_bytes(&self, rows: usize) -> usize {
+        rows.next_multiple_of(PAGE_ROWS) * self.pages.entry_bytes()
+    }
+
+    /// Every row's embedding, if `entries` are exactly those that were sealed under `crown`.
+    pub fn check_all(
+        &self,
+        crown: &[u8],
+        rows: usize,
+        customer: impl Fn(Row) -> CustomerId + Sync,
+        mut entries: Vec<u8>,
+    ) -> Option<Vec<u8>> {
+        let (entry_bytes, width) = (self.pages.entry_bytes(), self.pages.embedding_bytes);
+        let matches = |(page, entries): (usize, &[u8])| {
+            let customers = (page * PAGE_ROWS..rows).take(PAGE_ROWS).map(|row| customer(Row(row as u32)));
+            crown.as_chunks().0.get(page) == Some(&self.tree(customers, entries)[1])
+        };
+        let sealed = entries.len() == self.entries_bytes(rows)
+            && entries.par_chunks(PAGE_ROWS * entry_bytes).enumerate().all(matches);
+        sealed.then(|| {
+            for row in 0..rows {
+                entries.copy_within(row * entry_bytes + SALT_BYTES..(row + 1) * entry_bytes, row * width);
+            }
+            entries.truncate(rows * width);
+            entries.shrink_to_fit();
+            entries
+        })
     }
 
     /// The embedding in `opening`, if it is the one sealed for this customer.

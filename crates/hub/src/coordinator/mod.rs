@@ -1,6 +1,7 @@
 //! Carries out the operator's orders, one run at a time. Several coordinators may run. One leads,
 //! and the others take over when its pulse stops.
 
+mod examine;
 mod labels;
 mod leader;
 mod progress;

@@ -15,6 +15,7 @@ use model::{Heads, Layout, Plan, seal::crown_bytes};
 use tonic::Status;
 
 use super::{
+    examine::Sealed,
     labels::{self, Pinned},
     leader::Leader,
     seats::{Seating, Seats, Stumble},
@@ -199,26 +200,29 @@ impl Attempt<'_> {
             run: self.run,
             charter: store.save(&folder, self.leader.hub.charter().to_toml().into()).await?,
             roster: store.save(&folder, pinned.roster.to_bytes()).await?,
-            heads: store.save(&folder, heads).await?,
+            heads: store.save(&folder, heads.clone()).await?,
             towers,
             preprocessing: ingested.iter().map(|member| member.preprocessing).collect(),
             tables: ingested.iter().map(|member| member.table).collect(),
         };
         let seal = self.seats.each(async |_, mut trainer| {
             let request = wire::SealRequest { term: self.term.0, contents_json: wire::json(&contents) };
-            let (replies, mut index) = (trainer.seal(request).await?.into_inner(), Bytes::new());
+            let replies = trainer.seal(request).await?.into_inner();
+            let (mut index, mut blank) = Default::default();
             let piece = |reply: wire::SealReply| {
-                index = reply.index;
+                (index, blank) = (reply.index, reply.blank);
                 reply.crown
             };
-            let crown = collect(replies, piece, crown_bytes(pinned.roster.len())).await?;
-            Ok((wire::digest(&index)?, crown))
+            let crown = collect(replies, piece, crown_bytes(pinned.roster.len())).await?.into();
+            Ok(Sealed { index: wire::digest(&index)?, crown, blank })
         });
+        let (sealed, heads) = (seal.await?, Heads::from_bytes(&self.layout, &heads)?);
+        let alerts = self.examine(&contents, (&pinned.roster, &heads), &sealed).await?;
         let mut seals = Vec::new();
-        for (index, crown) in seal.await? {
-            seals.push(Seal { index, root: store.save(&folder, crown.into()).await? });
+        for Sealed { index, crown, .. } in sealed {
+            seals.push(Seal { index, root: store.save(&folder, crown).await? });
         }
-        Ok(Manifest { contents, seals })
+        Ok(Manifest { contents, seals, alerts })
     }
 
     async fn sign(&self, manifest: Manifest) -> Result<Publication, Stumble> {
@@ -251,7 +255,7 @@ impl Attempt<'_> {
 }
 
 /// Joins a stream of pieces that must come to exactly `bytes`.
-async fn collect<T>(
+pub async fn collect<T>(
     mut pieces: impl Stream<Item = Result<T, Status>> + Unpin,
     mut data: impl FnMut(T) -> Bytes,
     bytes: usize,

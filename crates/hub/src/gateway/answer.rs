@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use charter::{CustomerId, MemberSet};
-use model::verdict::{Prediction, Standing, Verdict, widen};
+use model::{
+    alerts::Alerts,
+    verdict::{Prediction, Standing, Verdict, widen},
+};
 use serde::{Serialize, Serializer};
 
 use crate::version::Loaded;
@@ -16,6 +19,7 @@ pub struct Answer {
     pub missing: MemberSet,
     /// The members that are missing because they failed their seals.
     pub mismatched: MemberSet,
+    pub alerts: Alerts,
     /// Each panel's risk, if the client asked.
     pub risks: Option<Vec<f32>>,
 }
@@ -67,6 +71,7 @@ impl Answer {
             verdict: Err(refusal),
             missing: nobody,
             mismatched: nobody,
+            alerts: Alerts::default(),
             risks: None,
         }
     }
@@ -78,6 +83,10 @@ impl Answer {
             Ok(Standing::Degraded) => Status::Degraded,
             Err(_) => Status::Refused,
         }
+    }
+
+    pub fn alerts_by_kind(&self) -> [(&'static str, MemberSet); 3] {
+        [("seal_mismatch", self.mismatched), ("replay", self.alerts.replay), ("anomaly", self.alerts.anomaly)]
     }
 
     fn names(&self, members: MemberSet) -> impl Iterator<Item = &str> + Clone {
@@ -114,8 +123,9 @@ impl Serialize for Answer {
             could_flip: self.names(could_flip).collect(),
             missing: self.names(self.missing).collect(),
             alerts: self
-                .names(self.mismatched)
-                .map(|member| AlertJson { member, kind: "seal_mismatch" })
+                .alerts_by_kind()
+                .into_iter()
+                .flat_map(|(kind, members)| self.names(members).map(move |member| AlertJson { member, kind }))
                 .collect(),
             reason: self.verdict.err().map(Refusal::reason),
             panels,

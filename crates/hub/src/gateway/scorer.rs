@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use charter::{CustomerId, MemberId, MemberSet, Row};
 use futures::future::join_all;
-use model::seal::Contributions;
+use model::{seal::Contributions, verdict::Verdict};
 use tokio::time::Instant;
 
 use super::{
@@ -63,13 +63,14 @@ impl Scorer {
             join_all(members.map(|member| self.embedders.ask(member, &version, &asked, deadline))).await;
         let embeddings: Vec<_> = contributions.iter().map(|member| Some(member.embeddings())).collect();
         let risks = version.heads.risks(&embeddings, asked.len());
-        Ok(Hearing { version, places, contributions, risks })
+        Ok(Hearing { version, asked, places, contributions, risks })
     }
 }
 
 /// All that the members and the heads have said about one batch.
 struct Hearing {
     version: Arc<Loaded>,
+    asked: Vec<(CustomerId, Row)>,
     /// For each customer on the roster, their position in what follows.
     places: Vec<Option<usize>>,
     /// By member.
@@ -97,7 +98,9 @@ impl Hearing {
             Some(member) if missing.len() == 1 => Ok(rule.without(member, risks)),
             Some(_) => Err(Refusal::TooFewMembers),
         };
+        let alerts = self.version.alerts(self.asked[place].1);
+        let verdict = verdict.map(|verdict| Verdict { standing: alerts.demote(verdict.standing), ..verdict });
         let risks = (explain && verdict.is_ok()).then(|| risks.to_vec());
-        Answer { customer, version, verdict, missing, mismatched, risks }
+        Answer { customer, version, verdict, missing, mismatched, alerts, risks }
     }
 }

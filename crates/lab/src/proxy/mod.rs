@@ -53,6 +53,7 @@ pub enum Call {
     Freeze,
     Embed,
     Seal,
+    Show,
     Sign,
     Retire,
 }

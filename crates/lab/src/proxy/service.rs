@@ -30,6 +30,7 @@ impl Trainer for Service {
     type TrainStream = BoxStream<'static, Result<wire::FromTrainer, Status>>;
     type EmbedStream = BoxStream<'static, Result<wire::Chunk, Status>>;
     type SealStream = Streaming<wire::SealReply>;
+    type ShowStream = Streaming<wire::Chunk>;
 
     async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::Empty> {
         self.pass(Call::Ping, self.trainer.clone().ping(request.into_inner())).await
@@ -104,6 +105,10 @@ impl Trainer for Service {
 
     async fn seal(&self, request: Request<wire::SealRequest>) -> Reply<Self::SealStream> {
         self.pass(Call::Seal, self.trainer.clone().seal(request.into_inner())).await
+    }
+
+    async fn show(&self, request: Request<wire::ShowRequest>) -> Reply<Self::ShowStream> {
+        self.pass(Call::Show, self.trainer.clone().show(request.into_inner())).await
     }
 
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {

@@ -22,7 +22,7 @@ use cluster::{
     store::Store,
     wire::{self, trainer_server},
 };
-use futures::{StreamExt, stream, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, Streaming, service::Routes};
@@ -104,6 +104,7 @@ impl trainer_server::Trainer for Trainer {
     type TrainStream = Replies<wire::FromTrainer>;
     type EmbedStream = Replies<wire::Chunk>;
     type SealStream = Replies<wire::SealReply>;
+    type ShowStream = Replies<wire::Chunk>;
 
     async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::Empty> {
         self.witness.note(wire::document(&request.get_ref().chain_json)?);
@@ -195,9 +196,18 @@ impl trainer_server::Trainer for Trainer {
 
     async fn seal(&self, request: Request<wire::SealRequest>) -> Reply<Self::SealStream> {
         let contents = wire::document(&request.get_ref().contents_json)?;
-        let (index, crown) = self.session(request.get_ref().term)?.seal(&contents).await?;
-        let reply = move |crown| Ok(wire::SealReply { index: wire::bytes(index), crown });
+        let session = self.session(request.get_ref().term)?;
+        let ((index, crown), blank) = (session.seal(&contents).await?, session.blank_embedding()?);
+        let reply =
+            move |crown| Ok(wire::SealReply { index: wire::bytes(index), crown, blank: blank.clone() });
         Ok(Response::new(stream::iter(wire::chunks(crown)).map(reply).boxed()))
+    }
+
+    async fn show(&self, request: Request<wire::ShowRequest>) -> Reply<Self::ShowStream> {
+        let wire::ShowRequest { term, index } = request.into_inner();
+        let shards = self.session(term)?.show(wire::digest(&index)?).await?;
+        let chunks = |entries| stream::iter(wire::chunks(entries)).map(|data| Ok(wire::Chunk { data }));
+        Ok(Response::new(shards.map_ok(chunks).try_flatten().map_err(Setback::into).boxed()))
     }
 
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {

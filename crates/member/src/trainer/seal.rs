@@ -4,8 +4,8 @@ use bytes::Bytes;
 use charter::{Contents, Digest, Manifest, Row, Signature, Version};
 use cluster::{Setback, blocking, wire};
 use data::SHARD_ROWS;
-use futures::{StreamExt, stream};
-use model::seal::Sealing;
+use futures::{Stream, StreamExt, stream};
+use model::seal::{Pages, Sealing};
 
 use super::session::Session;
 use crate::index::{PARALLEL_SHARDS, SealIndex};
@@ -50,6 +50,24 @@ impl Session {
         let index =
             SealIndex { contents: contents.digest(), root: Digest::of(&crown), embedding_bytes, shards };
         Ok((self.store().save(&folder, wire::json(&index)).await?, crown.into()))
+    }
+
+    /// The entries of one of this run's seals, shard by shard.
+    pub async fn show(
+        &self,
+        index: Digest,
+    ) -> Result<impl Stream<Item = Result<Bytes, Setback>> + use<>, Setback> {
+        let SealIndex { embedding_bytes, shards, .. } =
+            SealIndex::load(&self.home.cache, self.run, index).await?;
+        let (store, folder) = (self.store().clone(), SealIndex::folder(self.run));
+        let entries = move |shard| {
+            let (store, folder) = (store.clone(), folder.clone());
+            async move {
+                let pages = store.load(&folder, shard).await?;
+                Ok(blocking(move || Pages { embedding_bytes }.entries(&pages)).await.into())
+            }
+        };
+        Ok(stream::iter(shards).map(entries).buffered(PARALLEL_SHARDS))
     }
 
     /// Signs only a manifest that holds this member's own seal, and only one for each number.

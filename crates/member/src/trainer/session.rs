@@ -123,6 +123,11 @@ impl Session {
         Ok(self.frozen.get_or_init(|| (digest, Arc::new(towers))).0)
     }
 
+    pub fn blank_embedding(&self) -> Result<Bytes, Setback> {
+        let (material, (_, towers)) = (self.material()?, self.frozen()?);
+        Ok(towers.embed(1, |_, inputs| material.table.decode_blank(inputs)).into())
+    }
+
     pub async fn refit_embeddings(&self) -> Result<Bytes, Setback> {
         let (material, (_, towers)) = (self.material()?, self.frozen()?);
         let positions = material.plan(self.charter())?.refit_positions();

@@ -27,7 +27,8 @@ fn assert_follows_from_its_panels(answer: &Answer, members: &[&str]) {
     assert_eq!(answer.risk, Some(risk));
     assert_eq!(answer.prediction, Some(if risk > 0.12 { Prediction::Decline } else { Prediction::Approve }));
     assert_eq!(answer.could_flip, could_flip);
-    assert_eq!(answer.status, if could_flip.is_empty() { Status::Certified } else { Status::Flagged });
+    let clear = could_flip.is_empty() && answer.alerts.is_empty();
+    assert_eq!(answer.status, if clear { Status::Certified } else { Status::Flagged });
     assert_eq!(answer.action == Action::Refer, answer.status != Status::Certified);
 }
 
@@ -53,6 +54,8 @@ async fn three_five_or_eight_members_learn_something_and_answer_by_the_rule() {
         let mut names: Vec<_> = world.members().collect();
         names.sort_unstable();
         answers.iter().for_each(|answer| assert_follows_from_its_panels(answer, &names));
+        let alerted = answers.iter().filter(|answer| !answer.alerts.is_empty()).count();
+        assert!(alerted <= answers.len() / 100, "{alerted} alerts with {members} members");
         let unseen = (0..).zip(&answers).filter(|&(index, _)| !world.is_labelled(index));
         let scored: Vec<_> =
             unseen.map(|(index, answer)| (answer.risk.unwrap(), world.defaults(index))).collect();

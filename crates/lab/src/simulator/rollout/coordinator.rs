@@ -91,7 +91,10 @@ pub fn announce(record: &mut Record, order: &Order) {
         preprocessing: Vec::new(),
         tables: Vec::new(),
     };
-    let manifest = earlier.map_or(Manifest { contents, seals: Vec::new() }, |past| past.manifest.clone());
+    let manifest = earlier
+        .map_or(Manifest { contents, seals: Vec::new(), alerts: Digest::default() }, |past| {
+            past.manifest.clone()
+        });
     record.start(Run::new(order, none, 0));
     record.number(manifest.clone());
     record.announce(Publication { version: record.numbered, manifest, signatures: Vec::new() });

@@ -1,0 +1,67 @@
+//! Finding the rows that share one embedding, or nearly.
+//!
+//! Comparing all pairs is out of the question. So rows are sorted by a coarse grid and then by the
+//! member's view, which brings copies close together, and each is compared with a few before it.
+
+use std::collections::VecDeque;
+
+use charter::Row;
+use rayon::prelude::*;
+
+use super::view::View;
+
+/// How near is near: the mean squared difference between two embeddings' values, in levels.
+const RADII_SQUARED: [u32; 3] = [0, 3, 10];
+pub const MIN_CROWD_ROWS: usize = 4;
+/// The grid's cells are 64 levels wide.
+const CELL_SHIFT: u32 = 6;
+/// How many of the latest groups a row may join.
+const OPEN_GROUPS: usize = 16;
+/// The sorted rows are cut into stretches of this many, whatever the threads.
+const STRETCH_ROWS: usize = 1 << 18;
+
+pub type Crowd = Vec<Row>;
+
+/// The crowds at each radius, exact copies first. Rows that hold `blank` are in none.
+pub fn find(embeddings: &[u8], blank: &[u8], view: &View) -> Vec<Vec<Crowd>> {
+    let width = embeddings.len() / view.rows();
+    let key = |(row, embedding): (usize, &[u8])| {
+        let cell = embedding.iter().fold(0u32, |hash, byte| {
+            (hash.rotate_left(5) ^ u32::from(byte.wrapping_add(32) >> CELL_SHIFT)).wrapping_mul(0x9e37_79b9)
+        });
+        (cell, view.steps(row), Row(row as u32))
+    };
+    let embedding = |row: Row| &embeddings[row.0 as usize * width..][..width];
+    let mut order: Vec<_> = embeddings.par_chunks(width).enumerate().map(key).collect();
+    order.retain(|&(.., row)| embedding(row) != blank);
+    order.par_sort_unstable_by(|a, b| {
+        (a.0, a.1).cmp(&(b.0, b.1)).then_with(|| (embedding(a.2), a.2).cmp(&(embedding(b.2), b.2)))
+    });
+    let at_radius = |radius_squared: u32| {
+        let gather = |stretch: &[(u32, i16, Row)]| {
+            gather(stretch.iter().map(|&(.., row)| (row, embedding(row))), radius_squared * width as u32)
+        };
+        order.par_chunks(STRETCH_ROWS).flat_map_iter(gather).collect()
+    };
+    RADII_SQUARED.map(at_radius).into()
+}
+
+/// Each row joins a recent group whose first row is within reach, or starts one.
+fn gather<'a>(rows: impl Iterator<Item = (Row, &'a [u8])>, reach: u32) -> Vec<Crowd> {
+    let (mut open, mut crowds) = (VecDeque::<(&[u8], Vec<Row>)>::new(), Vec::new());
+    for (row, embedding) in rows {
+        let near = open.iter().position(|(first, _)| distance_squared(first, embedding) <= reach);
+        let mut group = near.and_then(|at| open.remove(at)).unwrap_or((embedding, Vec::new()));
+        group.1.push(row);
+        open.push_front(group);
+        if open.len() > OPEN_GROUPS {
+            crowds.extend(open.pop_back().filter(|(_, rows)| rows.len() >= MIN_CROWD_ROWS));
+        }
+    }
+    crowds.extend(open.into_iter().filter(|(_, rows)| rows.len() >= MIN_CROWD_ROWS));
+    crowds.into_iter().map(|(_, rows)| rows).collect()
+}
+
+fn distance_squared(a: &[u8], b: &[u8]) -> u32 {
+    a.iter().zip(b).map(|(&a, &b)| u32::from((a as i8).abs_diff(b as i8)).pow(2)).sum()
+}
