@@ -71,6 +71,7 @@ tls_ca_file = "$keys/authority.pem"
 tls_client_crt_file = "$keys/client.pem"
 tls_client_key_file = "$keys/client.key"
 END
+  for volume in volumes/*.dat; do [ -s "$volume" ] || rm -f "${volume%.dat}".{dat,idx,vif}; done
   weed fix volumes >>weed.log 2>&1
   weed server -dir=volumes -ip="$host" -ip.bind=0.0.0.0 -master.telemetry=false \
     -master.peers="$(each @:9333.9334)" -master.electionTimeout=2s -master.defaultReplication=001 \
