@@ -3,6 +3,7 @@
 use std::{
     fs,
     net::SocketAddr,
+    num::NonZeroU32,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -115,12 +116,24 @@ pub struct Limits {
     pub deadline_ms: u64,
     /// Applications being scored at once. More are refused.
     pub max_in_flight: usize,
+    /// Applications a second. More are refused. A refusal costs over half of what an answer does, so
+    /// only a gateway that is rated well below its peak can turn away a flood and stay on time.
+    pub max_per_second: Option<NonZeroU32>,
+    /// Beyond this, strangers and then the longest idle are closed. One of HTTP/2 counts as 32.
     pub max_connections: usize,
+    /// The longest that a busy gateway gathers applications before it asks the members.
+    pub batch_spacing_ms: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { deadline_ms: 100, max_in_flight: 32_768, max_connections: 16_384 }
+        Self {
+            deadline_ms: 100,
+            max_in_flight: 32_768,
+            max_per_second: None,
+            max_connections: 32_768,
+            batch_spacing_ms: 4,
+        }
     }
 }
 

@@ -11,13 +11,16 @@ use std::{
 use axum::{Router, extract::State, http::StatusCode, routing::get};
 use charter::{Charter, Role};
 use prometheus_client::registry::{Metric, Registry};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, runtime::Handle};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     config::NodeConfig,
     identity::{Identity, Peer},
+    net::PublicListener,
 };
+
+const MAX_METRICS_CONNECTIONS: usize = 128;
 
 pub struct Node {
     pub name: String,
@@ -72,12 +75,19 @@ impl Node {
         metric
     }
 
-    pub async fn serve_metrics(self: Arc<Self>, listener: TcpListener) -> std::io::Result<()> {
+    pub async fn serve_metrics(self: Arc<Self>, socket: TcpListener) {
         let routes = Router::new()
             .route("/metrics", get(metrics))
             .route("/healthz", get(StatusCode::OK))
             .route("/readyz", get(async |State(node): State<Arc<Self>>| node.readiness()));
-        axum::serve(listener, routes.with_state(self)).await
+        let listener = PublicListener {
+            socket,
+            tls: None,
+            max_connections: MAX_METRICS_CONNECTIONS,
+            runtimes: vec![Handle::current()],
+        };
+        // A node that is stopping must still be able to say so.
+        listener.serve(routes.with_state(self), CancellationToken::new()).await;
     }
 }
 

@@ -6,7 +6,7 @@ mod config;
 mod embedded;
 mod records;
 
-mod etcd {
+pub mod etcd {
     tonic::include_proto!("etcdserverpb");
 }
 
@@ -16,6 +16,7 @@ use bytes::Bytes;
 pub use config::{LedgerConfig, TlsFiles};
 pub use embedded::serve_embedded;
 use etcd::{kv_client::KvClient, request_op::Request as Change};
+pub use records::Records;
 use serde::{Deserialize, Serialize};
 use tonic::{Response, Status, transport::Channel};
 

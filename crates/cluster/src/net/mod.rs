@@ -1,11 +1,15 @@
-//! gRPC over mutual TLS, with both ends checked against the charter.
+//! gRPC over mutual TLS, with both ends checked against the charter, and HTTP for everyone else.
 
 pub(crate) mod client;
+mod crowd;
+mod public;
 mod server;
 
 use std::{net::IpAddr, time::Duration};
 
 pub use client::channel;
+pub use crowd::Caller;
+pub use public::PublicListener;
 pub use server::{listen, serve};
 
 use crate::identity::IdentityError;
@@ -15,6 +19,9 @@ pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Longer than the pauses that a connection should outlive.
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
+
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 // A stream's window fills 3 Gbit/s over a round trip of 20 ms.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;

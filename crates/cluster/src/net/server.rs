@@ -1,4 +1,4 @@
-use std::{collections::VecDeque, error::Error, io, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+use std::{collections::VecDeque, error::Error, io, net::SocketAddr, pin::pin, sync::Arc};
 
 use hyper::{body::Incoming, server::conn::http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -21,8 +21,6 @@ const BACKLOG: u32 = 4096;
 /// sockets cannot keep a real peer waiting.
 const MAX_HANDSHAKES: usize = 256;
 const MAX_CONNECTIONS: usize = 4096;
-const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Binds an address, even one that a killed node held a moment ago. Call this inside the runtime.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {

@@ -1,25 +1,34 @@
-//! Gathers applications into batches, and sheds load at the door.
+//! Gathers small calls into batches, and makes large ones take turns.
 
 use std::{sync::Arc, time::Duration};
 
 use charter::CustomerId;
 use commit::Moment;
 use tokio::{
+    runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
-    time::sleep,
+    time::{sleep, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     answer::{Answer, Refusal},
+    door::Door,
     scorer::Scorer,
 };
 use crate::clock;
 
 /// A batch takes no more calls once it has this many applications.
-const FULL_BATCH_ROWS: usize = 1024;
-/// The rest after each batch that is not full. An idle gateway adds no wait, and a busy one sends
-/// each member hundreds of messages a second instead of tens of thousands.
-const SPACING: Duration = Duration::from_millis(1);
+pub const FULL_BATCH_ROWS: usize = 1024;
+/// A call with more applications would hold up the others in its batch.
+const SMALL_CALL_ROWS: usize = 64;
+/// The rest after a batch grows with its size. A quiet gateway then adds next to no wait, and a busy one
+/// sends each member hundreds of messages a second instead of tens of thousands.
+const REST_PER_ROW: Duration = Duration::from_micros(500);
+/// Large calls scored at once. While one waits for the members, another can be judged.
+const LARGE_CALLS: usize = 2;
+/// How long a large call waits for its turn, in deadlines.
+const TURN_PATIENCE: u32 = 30;
 
 /// One client's applications. They are answered together, from one version.
 pub struct Call {
@@ -38,38 +47,52 @@ impl Call {
 }
 
 pub struct Batcher {
-    /// Bounded by `room`.
+    door: Arc<Door>,
+    /// Bounded by the door.
     queue: mpsc::UnboundedSender<Call>,
-    room: Arc<Semaphore>,
+    turns: Semaphore,
+    scorer: Arc<Scorer>,
+    scoring: Handle,
 }
 
 impl Batcher {
-    pub fn start(scorer: Scorer, max_in_flight: usize) -> Self {
-        let (queue, calls) = mpsc::unbounded_channel();
-        tokio::spawn(dispatch(calls, Arc::new(scorer)));
-        Self { queue, room: Arc::new(Semaphore::new(max_in_flight)) }
+    /// Scoring stays on the runtime that calls this, wherever the calls come from.
+    pub fn start(scorer: Scorer, door: Arc<Door>, longest_rest: Duration) -> Self {
+        let ((queue, calls), scorer) = (mpsc::unbounded_channel(), Arc::new(scorer));
+        tokio::spawn(dispatch(calls, scorer.clone(), longest_rest));
+        Self { door, queue, turns: Semaphore::new(LARGE_CALLS), scorer, scoring: Handle::current() }
     }
 
     /// One answer for each customer, in order.
     pub async fn score(&self, customers: &[CustomerId], explain: bool) -> Vec<Answer> {
+        let answers = if customers.len() <= SMALL_CALL_ROWS {
+            self.join_batch(customers, explain).await
+        } else {
+            Box::pin(self.take_turn(customers, explain)).await
+        };
         let refuse = |refusal| customers.iter().map(|&customer| Answer::refused(customer, refusal)).collect();
-        self.enqueue(customers, explain).await.unwrap_or_else(refuse)
+        answers.unwrap_or_else(refuse)
     }
 
-    async fn enqueue(&self, customers: &[CustomerId], explain: bool) -> Result<Vec<Answer>, Refusal> {
-        let room = self
-            .room
-            .clone()
-            .try_acquire_many_owned(customers.len() as u32)
-            .map_err(|_| Refusal::Overload)?;
+    async fn join_batch(&self, customers: &[CustomerId], explain: bool) -> Result<Vec<Answer>, Refusal> {
+        let room = self.door.admit(customers.len() as u32)?;
         let (reply, answers) = oneshot::channel();
         let call = Call { customers: customers.to_vec(), explain, arrived: clock::now(), reply, _room: room };
         self.queue.send(call).map_err(|_| Refusal::CatchingUp)?;
         answers.await.unwrap_or(Err(Refusal::CatchingUp))
     }
+
+    async fn take_turn(&self, customers: &[CustomerId], explain: bool) -> Result<Vec<Answer>, Refusal> {
+        let turn = timeout(self.scorer.deadline * TURN_PATIENCE, self.turns.acquire()).await;
+        let _turn = turn.map_err(|_| Refusal::Overload)?;
+        let (scorer, customers) = (self.scorer.clone(), customers.to_vec());
+        // On a thread of its own, which the system can interrupt for the small calls.
+        let scoring = cluster::on_own_thread(async move { scorer.score_alone(&customers, explain).await });
+        AbortOnDropHandle::new(self.scoring.spawn(scoring)).await.unwrap_or(Err(Refusal::CatchingUp))
+    }
 }
 
-async fn dispatch(mut calls: mpsc::UnboundedReceiver<Call>, scorer: Arc<Scorer>) {
+async fn dispatch(mut calls: mpsc::UnboundedReceiver<Call>, scorer: Arc<Scorer>, longest_rest: Duration) {
     while let Some(first) = calls.recv().await {
         let mut rows = first.customers.len();
         let mut batch = vec![first];
@@ -81,8 +104,8 @@ async fn dispatch(mut calls: mpsc::UnboundedReceiver<Call>, scorer: Arc<Scorer>)
         }
         let scorer = scorer.clone();
         tokio::spawn(async move { scorer.score(batch).await });
-        if rows < FULL_BATCH_ROWS {
-            sleep(SPACING).await;
+        if rows < FULL_BATCH_ROWS && !longest_rest.is_zero() {
+            sleep(longest_rest.min(REST_PER_ROW * rows as u32)).await;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The scoring API. Only this file and [`super::answer`] know that it is HTTP and JSON.
+//! The scoring API. Only this file, [`request`] and [`super::answer`] know that it is HTTP and JSON.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,28 +11,34 @@ use axum::{
     routing::{get, post},
 };
 use charter::CustomerId;
-use cluster::Node;
+use cluster::{Node, net::Caller};
 use http_body_util::BodyExt;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use serde_json::Value;
+use serde::Serialize;
 use tokio::time::timeout;
 
 use super::{
     answer::{Answer, Refusal},
     batcher::Batcher,
+    buffers::{Buffers, Share},
     metrics::Metrics,
+    request::{self, Rejection},
     tokens::{Permissions, Tokens},
 };
 
-const MAX_BATCH_CUSTOMERS: usize = 10_000;
-const MAX_SINGLE_BYTES: usize = 16 << 10;
+const MAX_SINGLE_BYTES: usize = 2 << 10;
 const MAX_BATCH_BYTES: usize = 512 << 10;
+/// Room for one answer in JSON, and for its panels.
+const ANSWER_BYTES: usize = 320;
+const PANELS_BYTES: usize = 1024;
+/// How much of a body that is too large is read and thrown away.
+const MAX_DISCARDED_BYTES: usize = 128 << 20;
 const BODY_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Edge {
     pub node: Arc<Node>,
     pub tokens: Arc<Tokens>,
     pub batcher: Batcher,
+    pub buffers: Buffers,
     pub metrics: Arc<Metrics>,
 }
 
@@ -42,25 +48,9 @@ pub fn routes(edge: Edge) -> Router {
         .route("/v1/score/batch", post(score_batch))
         .route("/healthz", get(StatusCode::OK))
         .route("/readyz", get(async |State(edge): State<Arc<Edge>>| edge.node.readiness()))
+        .method_not_allowed_fallback(async || Rejection::WrongMethod)
         .fallback(async || Rejection::NoSuchPath)
         .with_state(Arc::new(edge))
-}
-
-// The fields are read loosely and checked by hand, so that every error can name its field.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Single {
-    customer_id: Value,
-    #[serde(default)]
-    explain: Value,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Batch {
-    customer_ids: Value,
-    #[serde(default)]
-    explain: Value,
 }
 
 #[derive(Serialize)]
@@ -69,9 +59,9 @@ struct Answers {
 }
 
 async fn score(State(edge): State<Arc<Edge>>, request: Request) -> Result<Response, Rejection> {
-    let (permissions, single): (_, Single) = edge.admit(request, MAX_SINGLE_BYTES).await?;
-    let customer = customer(&single.customer_id).ok_or_else(|| Rejection::NotAnId("customer_id".into()))?;
-    let answers = edge.score(&[customer], explain(&single.explain, permissions)?).await;
+    let (permissions, _, body) = edge.admit(request)?;
+    let (customer, explain) = request::single(&read(body, MAX_SINGLE_BYTES, None).await?, permissions)?;
+    let answers = edge.score(&[customer], explain).await;
     let status = match answers[0].verdict {
         Ok(_) => StatusCode::OK,
         Err(Refusal::UnknownCustomer) => StatusCode::NOT_FOUND,
@@ -80,38 +70,31 @@ async fn score(State(edge): State<Arc<Edge>>, request: Request) -> Result<Respon
             StatusCode::SERVICE_UNAVAILABLE
         }
     };
-    Ok(json(status, &answers[0]))
+    Ok(json(status, encode(&answers[0], ANSWER_BYTES)?))
 }
 
 async fn score_batch(State(edge): State<Arc<Edge>>, request: Request) -> Result<Response, Rejection> {
-    let (permissions, batch): (_, Batch) = edge.admit(request, MAX_BATCH_BYTES).await?;
-    let ids = batch.customer_ids.as_array().ok_or(Rejection::NotAList)?;
-    if ids.len() > MAX_BATCH_CUSTOMERS {
-        return Err(Rejection::TooManyCustomers);
-    }
-    let parse = |(at, id)| customer(id).ok_or_else(|| Rejection::NotAnId(format!("customer_ids[{at}]")));
-    let customers = ids.iter().enumerate().map(parse).collect::<Result<Vec<_>, _>>()?;
-    let answers = edge.score(&customers, explain(&batch.explain, permissions)?).await;
+    let ((permissions, caller, body), mut share) = (edge.admit(request)?, edge.buffers.share());
+    let (customers, explain) =
+        request::batch(&read(body, MAX_BATCH_BYTES, Some(&mut share)).await?, permissions)?;
+    let reply_bytes = customers.len() * (ANSWER_BYTES + if explain { PANELS_BYTES } else { 0 });
+    share.grow(reply_bytes).map_err(|_| Rejection::Busy)?;
+    let answers = edge.score(&customers, explain).await;
     // Megabytes of JSON would hold up the single requests that share this thread.
-    Ok(cluster::blocking(move || json(StatusCode::OK, &Answers { answers })).await)
+    let reply = cluster::blocking(move || encode(&Answers { answers }, reply_bytes)).await?;
+    Ok(json(StatusCode::OK, share.hold_until_sent(reply, caller)))
 }
 
 impl Edge {
-    async fn admit<T: DeserializeOwned>(
-        &self,
-        request: Request,
-        max_bytes: usize,
-    ) -> Result<(Permissions, T), Rejection> {
-        let credentials = request.headers().get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
-        let token = credentials.and_then(|credentials| credentials.split_at_checked(7));
+    /// Checks the token, before any of the body is read.
+    fn admit(&self, mut request: Request) -> Result<(Permissions, Arc<Caller>, Body), Rejection> {
+        let caller = request.extensions_mut().remove::<Arc<Caller>>();
         let token =
-            token.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer ")).map(|(_, token)| token);
-        let permissions =
-            token.and_then(|token| self.tokens.permissions(token)).ok_or(Rejection::BadToken)?;
-        let body = timeout(BODY_PATIENCE, read(request.into_body(), max_bytes))
-            .await
-            .map_err(|_| Rejection::SlowBody)?;
-        Ok((permissions, parse(&body?)?))
+            request.headers().get(header::AUTHORIZATION).and_then(|value| request::token(value.as_bytes()));
+        let permissions = token.and_then(|token| self.tokens.permissions(token));
+        let (permissions, caller) = permissions.zip(caller).ok_or(Rejection::BadToken)?;
+        caller.vouch_for();
+        Ok((permissions, caller, request.into_body()))
     }
 
     async fn score(&self, customers: &[CustomerId], explain: bool) -> Vec<Answer> {
@@ -125,79 +108,37 @@ impl Edge {
 
 /// Reads on past the limit without keeping anything: a client that is cut off while it is still
 /// sending sees a broken pipe instead of the reason.
-async fn read(mut body: Body, max_bytes: usize) -> Result<Vec<u8>, Rejection> {
-    let (mut kept, mut seen) = (Vec::new(), 0);
-    while seen < 256 * MAX_BATCH_BYTES
-        && let Some(frame) = body.frame().await
-    {
-        let data = frame.map_err(|_| Rejection::SlowBody)?.into_data().unwrap_or_default();
-        seen += data.len();
-        if seen <= max_bytes {
-            kept.extend_from_slice(&data);
+async fn read(mut body: Body, max_bytes: usize, mut share: Option<&mut Share>) -> Result<Vec<u8>, Rejection> {
+    let (mut kept, mut seen) = (Ok(Vec::new()), 0);
+    let reading = async {
+        while seen < MAX_DISCARDED_BYTES
+            && let Some(frame) = body.frame().await
+        {
+            let data = frame.map_err(|_| Rejection::SlowBody)?.into_data().unwrap_or_default();
+            seen += data.len();
+            match &mut kept {
+                _ if seen > max_bytes => kept = Err(Rejection::TooLarge { max_bytes }),
+                Ok(_) if share.as_mut().is_some_and(|share| share.grow(data.len()).is_err()) => {
+                    kept = Err(Rejection::Busy)
+                }
+                Ok(kept) => kept.extend_from_slice(&data),
+                Err(_) => {}
+            }
         }
-    }
-    if seen <= max_bytes { Ok(kept) } else { Err(Rejection::TooLarge { max_bytes }) }
+        kept
+    };
+    timeout(BODY_PATIENCE, reading).await.map_err(|_| Rejection::SlowBody)?
 }
 
-fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Rejection> {
-    // Serde would also take a list of the fields' values.
-    if !body.trim_ascii_start().starts_with(b"{") {
-        return Err(Rejection::NotAnObject);
-    }
-    Ok(serde_json::from_slice(body)?)
+fn encode(reply: &impl Serialize, expected_bytes: usize) -> Result<Vec<u8>, Rejection> {
+    let mut bytes = Vec::with_capacity(expected_bytes);
+    serde_json::to_writer(&mut bytes, reply).map_err(|_| Rejection::Unwritable)?;
+    Ok(bytes)
 }
 
-fn customer(id: &Value) -> Option<CustomerId> {
-    id.as_str().filter(|id| !id.starts_with('+'))?.parse().ok()
-}
-
-fn explain(asked: &Value, permissions: Permissions) -> Result<bool, Rejection> {
-    match asked {
-        Value::Null | Value::Bool(false) => Ok(false),
-        Value::Bool(true) if permissions.explain => Ok(true),
-        Value::Bool(true) => Err(Rejection::MayNotExplain),
-        _ => Err(Rejection::NotAFlag),
-    }
-}
-
-fn json(status: StatusCode, body: &impl Serialize) -> Response {
-    let mut bytes = Vec::with_capacity(320);
-    match serde_json::to_writer(&mut bytes, body) {
-        Ok(()) => (
-            status,
-            [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))],
-            Body::from(bytes),
-        )
-            .into_response(),
-        Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
-    }
-}
-
-/// Why a request was not taken as an application at all.
-#[derive(Debug, thiserror::Error)]
-enum Rejection {
-    #[error("send a valid token, as `Authorization: Bearer <token>`")]
-    BadToken,
-    #[error("this token may not ask for `explain`")]
-    MayNotExplain,
-    #[error("there is nothing at this path; send applications to POST /v1/score or /v1/score/batch")]
-    NoSuchPath,
-    #[error("the body did not arrive whole and in time")]
-    SlowBody,
-    #[error("the body may have at most {max_bytes} bytes")]
-    TooLarge { max_bytes: usize },
-    #[error("`customer_ids` may list at most {MAX_BATCH_CUSTOMERS} customers; split the call")]
-    TooManyCustomers,
-    #[error("the body must be a JSON object, such as {{\"customer_id\": \"42\"}}")]
-    NotAnObject,
-    #[error("the body is not a valid request: {0}")]
-    Json(#[from] serde_json::Error),
-    #[error("`{0}` must be an unsigned 64-bit integer written as a string, such as \"42\"")]
-    NotAnId(String),
-    #[error("`customer_ids` must be a list")]
-    NotAList,
-    #[error("`explain` must be true or false")]
-    NotAFlag,
+fn json(status: StatusCode, body: impl Into<Body>) -> Response {
+    (status, [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body.into())
+        .into_response()
 }
 
 impl IntoResponse for Rejection {
@@ -206,10 +147,13 @@ impl IntoResponse for Rejection {
             Self::BadToken => StatusCode::UNAUTHORIZED,
             Self::MayNotExplain => StatusCode::FORBIDDEN,
             Self::NoSuchPath => StatusCode::NOT_FOUND,
+            Self::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             Self::TooLarge { .. } | Self::TooManyCustomers => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Self::Unwritable => StatusCode::INTERNAL_SERVER_ERROR,
             _ => StatusCode::BAD_REQUEST,
         };
-        let mut response = json(status, &serde_json::json!({ "error": self.to_string() }));
+        let mut response = json(status, serde_json::json!({ "error": self.to_string() }).to_string());
         if status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

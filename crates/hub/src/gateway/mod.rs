@@ -1,14 +1,17 @@
-//! Answers clients. An application comes in through [`listener`] and [`http`], waits in the
-//! [`batcher`], gets its version from [`versions`] and its contributions from [`embedders`], and is
-//! judged in [`scorer`].
+//! Answers clients. An application comes in through [`listener`] and [`http`], passes the [`door`],
+//! waits in the [`batcher`], gets its version from [`versions`] and its contributions from
+//! [`embedders`], and is judged in [`scorer`].
 
 mod answer;
 mod batcher;
+mod buffers;
+mod door;
 mod embedders;
 mod http;
 mod listener;
 mod metrics;
 mod replica;
+pub mod request;
 mod scorer;
 mod tokens;
 mod versions;
@@ -19,8 +22,8 @@ use cluster::{Node, cache::Cache, config::GatewayConfig, ledger::Ledger, store::
 use tokio::net::TcpListener;
 
 use self::{
-    batcher::Batcher, embedders::Embedders, metrics::Metrics, scorer::Scorer, tokens::Tokens,
-    versions::Versions,
+    batcher::Batcher, buffers::Buffers, door::Door, embedders::Embedders, metrics::Metrics, scorer::Scorer,
+    tokens::Tokens, versions::Versions,
 };
 use crate::directory::Directory;
 
@@ -28,10 +31,10 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let limits = config.limits;
     anyhow::ensure!(
         limits.deadline_ms > 0 && limits.max_in_flight > 0 && limits.max_connections > 0,
-        "every one of the gateway's `limits` must be at least 1"
+        "the gateway's `deadline_ms`, `max_in_flight` and `max_connections` must be at least 1"
     );
     let deadline = Duration::from_millis(limits.deadline_ms);
-    let listener = listener::Listener::new(socket, config.tls.as_ref(), limits.max_connections)?;
+    let listener = listener::open(socket, config.tls.as_ref(), limits.max_connections)?;
     let tokens = Arc::new(Tokens::read(config.tokens)?);
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
     let cache = Cache::open(&node.data_dir.join("cache"), Store::open(&config.store)?)?;
@@ -46,12 +49,20 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         metrics: metrics.clone(),
         deadline,
     };
-    let batcher = Batcher::start(scorer, limits.max_in_flight);
-    let routes = http::routes(http::Edge { node: node.clone(), tokens: tokens.clone(), batcher, metrics });
+    let (door, clients) = (Arc::new(Door::new(&limits)), listener.runtimes.clone());
+    let batcher = Batcher::start(scorer, door.clone(), Duration::from_millis(limits.batch_spacing_ms));
+    let routes = http::routes(http::Edge {
+        node: node.clone(),
+        tokens: tokens.clone(),
+        batcher,
+        buffers: Buffers::default(),
+        metrics,
+    });
 
     let directory = Directory { ledger, charter: node.charter.clone() };
     tokio::select! {
-        served = listener.serve(routes, node.stopping.clone()) => served,
+        () = listener.serve(routes, node.stopping.clone()) => {}
+        never = door.watch(&clients) => match never {},
         never = versions.keep() => match never {},
         never = embedders.discover(directory) => match never {},
         never = tokens.watch() => match never {},

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::{
     answer::{Answer, Refusal},
-    batcher::Call,
+    batcher::{Call, FULL_BATCH_ROWS},
     embedders::Embedders,
     metrics::Metrics,
     versions::Versions,
@@ -44,6 +44,18 @@ impl Scorer {
         self.metrics.batch_seconds.observe(clock::now().since(first).as_secs_f64());
     }
 
+    /// Scores a large call from one version, a batch at a time, each with a deadline of its own.
+    pub async fn score_alone(&self, customers: &[CustomerId], explain: bool) -> Result<Vec<Answer>, Refusal> {
+        let version = self.versions.pin(self.deadline / 2).await?;
+        let mut answers = Vec::with_capacity(customers.len());
+        for batch in customers.chunks(FULL_BATCH_ROWS) {
+            let hearing = self.hear_under(version.clone(), batch, Instant::now() + self.deadline).await;
+            let asked = batch.iter().zip(&hearing.places);
+            answers.extend(asked.map(|(&customer, &place)| hearing.judge(customer, place, explain)));
+        }
+        Ok(answers)
+    }
+
     async fn hear(&self, customers: &[CustomerId], queued: Duration) -> Result<Hearing, Refusal> {
         // The members would be blamed for time that was lost here.
         if queued > self.deadline / 2 {
@@ -51,7 +63,10 @@ impl Scorer {
         }
         let deadline = Instant::now() + (self.deadline - queued);
         let version = self.versions.pin(self.deadline / 2 - queued).await?;
+        Ok(self.hear_under(version, customers, deadline).await)
+    }
 
+    async fn hear_under(&self, version: Arc<Loaded>, customers: &[CustomerId], deadline: Instant) -> Hearing {
         let mut asked: Vec<(CustomerId, Row)> = Vec::with_capacity(customers.len());
         let place = |&customer| {
             asked.push((customer, version.roster.row(customer)?));
@@ -63,7 +78,7 @@ impl Scorer {
             join_all(members.map(|member| self.embedders.ask(member, &version, &asked, deadline))).await;
         let embeddings: Vec<_> = contributions.iter().map(|member| Some(member.embeddings())).collect();
         let risks = version.heads.risks(&embeddings, asked.len());
-        Ok(Hearing { version, asked, places, contributions, risks })
+        Hearing { version, asked, places, contributions, risks }
     }
 }
 

@@ -1,0 +1,166 @@
+//! Who keeps a connection when there are too many.
+//!
+//! Nobody is turned away, and nothing is closed while there is room, since good clients keep
+//! thousands of idle connections too. When room runs out, strangers go first, and then whoever has
+//! been quiet longest. So holding connections gains an attacker nothing, however it is done.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use tokio_util::sync::CancellationToken;
+
+/// An HTTP/2 connection can hold about as much memory as this many of HTTP/1.1.
+const MULTIPLEXED_WEIGHT: usize = 32;
+/// Every client begins as a stranger, so one part in this many is kept for strangers.
+const STRANGERS_PART: usize = 4;
+/// One part in this many is cleared at a time, or a flood would pay for a sort with each connection.
+const CLEARED_PART: usize = 32;
+
+pub(super) struct Crowd {
+    capacity: usize,
+    /// Counts arrivals. It is all the clock that is needed to tell who has been quiet longest.
+    arrivals: AtomicU64,
+    present: Mutex<Present>,
+}
+
+#[derive(Default)]
+struct Present {
+    /// By arrival, each with its weight.
+    callers: HashMap<u64, (Arc<Caller>, usize)>,
+    weight: usize,
+}
+
+/// One connection. A handler finds it among its request's extensions.
+pub struct Caller {
+    arrival: u64,
+    last_heard: AtomicU64,
+    vouched_for: AtomicBool,
+    multiplexed: AtomicBool,
+    pub(super) dismissed: CancellationToken,
+}
+
+impl Caller {
+    /// The caller has proved who it is, and is no longer a stranger.
+    pub fn vouch_for(&self) {
+        self.vouched_for.store(true, Relaxed);
+    }
+
+    /// Closes the connection at once.
+    pub fn dismiss(&self) {
+        self.dismissed.cancel();
+    }
+}
+
+impl Crowd {
+    pub fn new(capacity: usize) -> Self {
+        Self { capacity, arrivals: AtomicU64::new(0), present: Mutex::default() }
+    }
+
+    pub fn enter(&self) -> Arc<Caller> {
+        let arrival = self.arrivals.fetch_add(1, Relaxed);
+        let caller = Arc::new(Caller {
+            arrival,
+            last_heard: arrival.into(),
+            vouched_for: false.into(),
+            multiplexed: false.into(),
+            dismissed: CancellationToken::new(),
+        });
+        self.weigh(&caller, 1);
+        caller
+    }
+
+    pub fn hear(&self, caller: &Arc<Caller>, multiplexed: bool) {
+        caller.last_heard.store(self.arrivals.load(Relaxed), Relaxed);
+        if multiplexed && !caller.multiplexed.swap(true, Relaxed) {
+            self.weigh(caller, MULTIPLEXED_WEIGHT.min(self.capacity.div_ceil(2 * STRANGERS_PART)));
+        }
+    }
+
+    pub fn leave(&self, caller: &Caller) {
+        self.present().remove(caller);
+    }
+
+    fn weigh(&self, caller: &Arc<Caller>, weight: usize) {
+        let mut present = self.present();
+        present.remove(caller);
+        if present.weight + weight > self.capacity {
+            let target = (self.capacity - self.capacity / CLEARED_PART).saturating_sub(weight);
+            present.thin_to(target, self.capacity / STRANGERS_PART);
+        }
+        present.callers.insert(caller.arrival, (caller.clone(), weight));
+        present.weight += weight;
+    }
+
+    fn present(&self) -> MutexGuard<'_, Present> {
+        self.present.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Present {
+    fn remove(&mut self, caller: &Caller) {
+        self.weight -= self.callers.remove(&caller.arrival).map_or(0, |(_, weight)| weight);
+    }
+
+    fn thin_to(&mut self, target: usize, kept_for_strangers: usize) {
+        let mut callers: Vec<_> = self.callers.values().cloned().collect();
+        callers.sort_by_cached_key(|(caller, _)| (caller.last_heard.load(Relaxed), caller.arrival));
+        let (clients, strangers): (Vec<_>, Vec<_>) =
+            callers.into_iter().partition(|(caller, _)| caller.vouched_for.load(Relaxed));
+        let mut strangers_weight: usize = strangers.iter().map(|(_, weight)| weight).sum();
+        let mut strangers = strangers.into_iter();
+        let mut clients = clients.into_iter();
+        while self.weight > target {
+            let client = if strangers_weight < kept_for_strangers { clients.next() } else { None };
+            let stranger = || strangers.next().inspect(|(_, weight)| strangers_weight -= weight);
+            let Some((caller, _)) = client.or_else(stranger).or_else(|| clients.next()) else { break };
+            caller.dismiss();
+            self.remove(&caller);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn clients(crowd: &Crowd, count: usize) -> Vec<Arc<Caller>> {
+        (0..count).map(|_| crowd.enter()).inspect(|client| client.vouch_for()).collect()
+    }
+
+    fn staying(callers: &[Arc<Caller>]) -> usize {
+        callers.iter().filter(|caller| !caller.dismissed.is_cancelled()).count()
+    }
+
+    #[test]
+    fn a_flood_of_strangers_displaces_only_itself() {
+        let crowd = Crowd::new(100);
+        let clients = clients(&crowd, 70);
+        let flood: Vec<_> = (0..1000).map(|_| crowd.enter()).collect();
+        assert_eq!(staying(&clients), 70);
+        assert!(staying(&flood) <= 30);
+        assert_eq!(staying(&flood[980..]), 20, "a newcomer has time to show its token");
+    }
+
+    #[test]
+    fn the_quietest_clients_make_room_for_newcomers() {
+        let crowd = Crowd::new(100);
+        let clients = clients(&crowd, 100);
+        crowd.hear(&clients[0], false);
+        let newcomers: Vec<_> = (0..10).map(|_| crowd.enter()).collect();
+        assert_eq!((staying(&newcomers), staying(&clients[..1]), staying(&clients[1..11])), (10, 1, 0));
+    }
+
+    #[test]
+    fn multiplexed_connections_take_more_room_and_give_it_back() {
+        let crowd = Crowd::new(320);
+        let flood: Vec<_> = (0..50).map(|_| crowd.enter()).inspect(|it| crowd.hear(it, true)).collect();
+        assert!(staying(&flood) <= 10);
+        flood.iter().for_each(|caller| crowd.leave(caller));
+        assert_eq!(staying(&clients(&crowd, 320)), 320);
+    }
+}

@@ -1,0 +1,113 @@
+//! HTTP for callers who have no certificate: the gateway's clients, and whoever reads metrics.
+//! Each connection's memory is bounded here, and their number by the [`Crowd`].
+
+use std::{pin::pin, sync::Arc};
+
+use axum::Router;
+use http::{Request, Version};
+use hyper::{
+    body::Incoming,
+    service::{Service, service_fn},
+};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    server::conn::auto::Builder,
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    runtime::Handle,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use super::{
+    ACCEPT_PAUSE, DRAIN_TIMEOUT,
+    crowd::{Caller, Crowd},
+};
+
+const MAX_HEAD_BYTES: usize = 16 << 10;
+const MAX_STREAMS: u32 = 256;
+const WINDOW_BYTES: u32 = 256 << 10;
+
+pub struct PublicListener {
+    pub socket: TcpListener,
+    pub tls: Option<TlsAcceptor>,
+    pub max_connections: usize,
+    /// Connections are dealt to these in turn.
+    pub runtimes: Vec<Handle>,
+}
+
+struct Server {
+    routes: TowerToHyperService<Router>,
+    http: Builder<TokioExecutor>,
+    tls: Option<TlsAcceptor>,
+    crowd: Crowd,
+    stopping: CancellationToken,
+}
+
+impl PublicListener {
+    /// Returns once `stopping` is cancelled and the requests under way are answered.
+    pub async fn serve(self, routes: Router, stopping: CancellationToken) {
+        let Self { socket, tls, max_connections, runtimes } = self;
+        let mut http = Builder::new(TokioExecutor::new());
+        http.http1().max_buf_size(MAX_HEAD_BYTES);
+        http.http2()
+            .max_concurrent_streams(MAX_STREAMS)
+            .max_header_list_size(MAX_HEAD_BYTES as u32)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .initial_stream_window_size(WINDOW_BYTES);
+        let (routes, crowd) = (TowerToHyperService::new(routes), Crowd::new(max_connections));
+        let server = Arc::new(Server { routes, http, tls, crowd, stopping });
+
+        let connections = TaskTracker::new();
+        for runtime in runtimes.iter().cycle() {
+            let Some(accepted) = server.stopping.run_until_cancelled(socket.accept()).await else { break };
+            match accepted.and_then(|(stream, _)| stream.into_std()) {
+                Ok(stream) => {
+                    drop(connections.spawn_on(server.clone().attend(stream, server.crowd.enter()), runtime))
+                }
+                Err(_) => sleep(ACCEPT_PAUSE).await,
+            }
+        }
+        drop(socket);
+        connections.close();
+        timeout(DRAIN_TIMEOUT, connections.wait()).await.ok();
+    }
+}
+
+impl Server {
+    async fn attend(self: Arc<Self>, stream: std::net::TcpStream, caller: Arc<Caller>) {
+        let conversation = async {
+            let Ok(stream) = TcpStream::from_std(stream) else { return };
+            stream.set_nodelay(true).ok();
+            let Some(tls) = &self.tls else { return self.converse(stream, &caller).await };
+            // Boxed, or every plain connection would carry the room for TLS.
+            if let Ok(stream) = Box::pin(tls.accept(stream)).await {
+                Box::pin(self.converse(stream, &caller)).await;
+            }
+        };
+        caller.dismissed.run_until_cancelled(conversation).await;
+        self.crowd.leave(&caller);
+    }
+
+    async fn converse(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        caller: &Arc<Caller>,
+    ) {
+        let service = service_fn(|mut request: Request<Incoming>| {
+            self.crowd.hear(caller, request.version() == Version::HTTP_2);
+            request.extensions_mut().insert(caller.clone());
+            self.routes.call(request)
+        });
+        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
+        // A token of its own, since the parent's lock would be shared by every request.
+        if self.stopping.child_token().run_until_cancelled(connection.as_mut()).await.is_none() {
+            connection.as_mut().graceful_shutdown();
+            connection.await.ok();
+        }
+    }
+}
