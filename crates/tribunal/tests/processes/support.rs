@@ -89,7 +89,7 @@ impl Consortium {
         Gateways {
             urls: self.cluster.gateways.clone(),
             token: self.cluster.token.clone(),
-            authority_pem: None,
+            authority_pem: self.cluster.authority.as_ref().map(|file| std::fs::read_to_string(file).unwrap()),
         }
     }
 

@@ -1,0 +1,148 @@
+use std::sync::Arc;
+
+use charter::Role;
+use cluster::{
+    config::{RoleConfig, Token, Tokens},
+    ledger::Ledger,
+    wire::{
+        self, directory_client::DirectoryClient, embedder_client::EmbedderClient,
+        trainer_client::TrainerClient,
+    },
+};
+use http_body_util::Full;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use lab::client::Gateways;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use tokio::net::TcpStream;
+
+use super::*;
+
+const UNTRAINED: StatusCode = StatusCode::SERVICE_UNAVAILABLE;
+
+async fn untrained(tls: bool) -> Consortium {
+    Consortium::up_with(small_world(), |settings| (settings.replicas, settings.tls) = (1, tls)).await
+}
+
+#[tokio::test]
+async fn the_gateway_serves_both_protocols_over_tls_and_nothing_in_the_clear() {
+    let consortium = untrained(true).await;
+    consortium.train().await;
+    let (gateways, body) = (consortium.gateways(), single(consortium.customers()[0], false));
+    assert_eq!(status(&consortium.client(), "/v1/score", body.clone()).await, 200);
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots
+        .add(CertificateDer::from_pem_file(consortium.cluster.authority.as_ref().unwrap()).unwrap())
+        .unwrap();
+    let tls = rustls::ClientConfig::builder_with_provider(cluster::identity::provider().into());
+    let mut tls = tls
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    tls.alpn_protocols = vec![b"h2".to_vec()];
+    let socket = TcpStream::connect(address(&consortium, "gateway")).await.unwrap();
+    let stream =
+        tokio_rustls::TlsConnector::from(Arc::new(tls)).connect("127.0.0.1".try_into().unwrap(), socket);
+    let stream = TokioIo::new(stream.await.unwrap());
+    let (mut h2, driver) = hyper::client::conn::http2::handshake(TokioExecutor::new(), stream).await.unwrap();
+    tokio::spawn(driver);
+    for (token, expected) in [(gateways.token.as_str(), 200), ("not the token", 401)] {
+        let request = http::Request::post(format!("{}/v1/score", gateways.urls[0]))
+            .header("authorization", format!("Bearer {token}"))
+            .body(Full::new(body.clone()));
+        assert_eq!(h2.send_request(request.unwrap()).await.unwrap().status(), expected);
+    }
+
+    let plain = Gateways { urls: vec![gateways.urls[0].replace("https", "http")], ..gateways.clone() };
+    for gateways in [plain, Gateways { authority_pem: None, ..gateways }] {
+        assert!(Client::new(gateways).unwrap().post(0, "/v1/score", body.clone()).await.is_err());
+    }
+
+    consortium.kill("gateway").await;
+    edit_config(&consortium, "gateway", |config| {
+        let RoleConfig::Gateway(gateway) = &mut config.role else { unreachable!() };
+        (gateway.tls, config.listen) = (None, "0.0.0.0:0".parse().unwrap());
+    });
+    let started = tribunal(&["node", "--config", text(&consortium.nodes("gateway")[0].config)]).await;
+    assert_fails_naming(started, &["loopback", "tls"]);
+}
+
+#[tokio::test]
+async fn tokens_rotate_without_a_restart_and_explain_is_a_permission_of_its_own() {
+    let consortium = untrained(false).await;
+    let holder =
+        |token: &str| Client::new(Gateways { token: token.into(), ..consortium.gateways() }).unwrap();
+    let (token, file) = ("a token for scoring alone", consortium.cluster.dir.join("tokens.toml"));
+    let (old, new) = (consortium.client(), holder(token));
+    let ask = async |client, explain| status(client, "/v1/score", single(CustomerId(1), explain)).await;
+    let (empty, prefix) = (holder(""), holder(&consortium.cluster.token[1..]));
+    assert_eq!(ask(&old, true).await, UNTRAINED);
+    for stranger in [&new, &empty, &prefix] {
+        assert_eq!(ask(stranger, false).await, 401);
+        assert_eq!(status(stranger, "/v1/score/batch", batch(&[], false)).await, 401);
+    }
+
+    let tokens = Tokens { tokens: vec![Token { token: token.into(), explain: false }] };
+    fs::write(&file, toml::to_string(&tokens).unwrap()).unwrap();
+    eventually("the new token works", async || ask(&new, false).await == UNTRAINED).await;
+    assert_eq!(ask(&old, false).await, 401, "even on a connection that it opened");
+    assert_eq!(ask(&new, true).await, 403);
+    assert_eq!(status(&new, "/v1/score/batch", batch(&[CustomerId(1)], true)).await, 403);
+
+    fs::write(&file, "[[tokens]]\ntoken = \"a secret, cut sho").unwrap();
+    let log = || consortium.nodes("gateway")[0].log();
+    eventually("the bad file is noticed", async || log().contains("keeping the old tokens")).await;
+    assert_eq!(ask(&new, false).await, UNTRAINED);
+    assert!(!log().contains("a secret"));
+}
+
+#[tokio::test]
+async fn a_member_can_reach_only_the_directory_and_speaks_there_only_for_itself() {
+    let consortium = untrained(false).await;
+    let ledger_config = consortium.cluster.operator_config().unwrap().ledger;
+    let ledger = |from| Ledger::connect(&ledger_config, &identity(&consortium, from)).unwrap();
+    let reach = async |from| {
+        let mut embedder = EmbedderClient::new(line(&consortium, from, "insurer-embedder"));
+        let mut trainer = TrainerClient::new(line(&consortium, from, "insurer-trainer"));
+        let ping = wire::PingRequest { chain_json: wire::json(&commit::Chain::default()) };
+        [
+            embedder.prepare(wire::PrepareRequest::default()).await.is_ok(),
+            trainer.ping(ping).await.is_ok(),
+            ledger(from).list("").await.is_ok(),
+        ]
+    };
+    assert_eq!(reach("gateway").await, [true, false, true]);
+    assert_eq!(reach("coordinator").await, [false, true, true]);
+    for member in ["telecom-trainer", "telecom-embedder", "bank-trainer", "bank-embedder"] {
+        assert_eq!(reach(member).await, [false; 3], "{member}");
+    }
+
+    // A member's authority can write any role into a certificate, but not another member.
+    let keys = consortium.cluster.dir.join("keys/telecom");
+    let [certificate, key] =
+        ["crt", "key"].map(|kind| fs::read_to_string(keys.join("authority").with_extension(kind)).unwrap());
+    let authority = cluster::identity::Authority::from_pem(&certificate, &key).unwrap();
+    let embedder = identity(&consortium, "insurer-embedder");
+    let forged = authority.issue("bank-gateway-0", Role::Gateway).unwrap();
+    let forged = Identity::new(embedder.charter().clone(), &forged).unwrap();
+    let channel = net::channel(&forged, &address(&consortium, "insurer-embedder"), embedder.peer()).unwrap();
+    assert!(EmbedderClient::new(channel).prepare(wire::PrepareRequest::default()).await.is_err());
+    assert!(Ledger::connect(&ledger_config, &forged).unwrap().list("").await.is_err());
+
+    let mut directory = DirectoryClient::new(line(&consortium, "telecom-embedder", "coordinator"));
+    let mut enlist = async |address: &str, leaving| {
+        directory.enlist(wire::EnlistRequest { address: address.into(), leaving }).await
+    };
+    let listed = async |address: &str| -> Vec<_> {
+        let keys = ledger("gateway").list("").await.unwrap().into_iter().map(|entry| entry.key);
+        keys.filter(|key| key.ends_with(address)).collect()
+    };
+    let insurers = address(&consortium, "insurer-embedder");
+    eventually("the insurer has enlisted", async || listed(&insurers).await.len() == 1).await;
+    enlist(&insurers, true).await.unwrap();
+    assert_eq!(listed(&insurers).await.len(), 1, "nobody can strike another off");
+    assert!(enlist("../insurer/127.0.0.1:1", false).await.is_err());
+    enlist("127.0.0.1:1", false).await.unwrap();
+    assert!(matches!(&listed("127.0.0.1:1").await[..], [key] if key.contains("embedder/telecom/")));
+}
