@@ -35,7 +35,7 @@ struct Present {
     weight: usize,
 }
 
-/// One connection. A handler finds it among its request's extensions.
+/// One connection.
 pub struct Caller {
     arrival: u64,
     last_heard: AtomicU64,

@@ -1,18 +1,15 @@
 //! HTTP for callers who have no certificate: the gateway's clients, and whoever reads metrics.
 //! Each connection's memory is bounded here, and their number by the [`Crowd`].
 
-use std::{pin::pin, sync::Arc};
+use std::{convert::Infallible, pin::pin, sync::Arc};
 
-use axum::Router;
+use axum::{Router, body::Body, response::Response};
+use futures::FutureExt;
 use http::{Request, Version};
-use hyper::{
-    body::Incoming,
-    service::{Service, service_fn},
-};
+use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto::Builder,
-    service::TowerToHyperService,
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -22,6 +19,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tower::ServiceExt;
 
 use super::{
     ACCEPT_PAUSE, DRAIN_TIMEOUT,
@@ -40,8 +38,23 @@ pub struct PublicListener {
     pub runtimes: Vec<Handle>,
 }
 
-struct Server {
-    routes: TowerToHyperService<Router>,
+pub trait Site: Send + Sync + 'static {
+    fn respond(
+        self: Arc<Self>,
+        request: Request<Body>,
+        caller: Arc<Caller>,
+    ) -> impl Future<Output = Response> + Send;
+}
+
+impl Site for Router {
+    async fn respond(self: Arc<Self>, request: Request<Body>, _: Arc<Caller>) -> Response {
+        let Ok(response) = Self::clone(&self).oneshot(request).await;
+        response
+    }
+}
+
+struct Server<S> {
+    site: Arc<S>,
     http: Builder<TokioExecutor>,
     tls: Option<TlsAcceptor>,
     crowd: Crowd,
@@ -50,7 +63,7 @@ struct Server {
 
 impl PublicListener {
     /// Returns once `stopping` is cancelled and the requests under way are answered.
-    pub async fn serve(self, routes: Router, stopping: CancellationToken) {
+    pub async fn serve(self, site: impl Site, stopping: CancellationToken) {
         let Self { socket, tls, max_connections, runtimes } = self;
         let mut http = Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(MAX_HEAD_BYTES);
@@ -59,8 +72,8 @@ impl PublicListener {
             .max_header_list_size(MAX_HEAD_BYTES as u32)
             .initial_connection_window_size(WINDOW_BYTES)
             .initial_stream_window_size(WINDOW_BYTES);
-        let (routes, crowd) = (TowerToHyperService::new(routes), Crowd::new(max_connections));
-        let server = Arc::new(Server { routes, http, tls, crowd, stopping });
+        let (site, crowd) = (Arc::new(site), Crowd::new(max_connections));
+        let server = Arc::new(Server { site, http, tls, crowd, stopping });
 
         let connections = TaskTracker::new();
         for runtime in runtimes.iter().cycle() {
@@ -78,7 +91,7 @@ impl PublicListener {
     }
 }
 
-impl Server {
+impl<S: Site> Server<S> {
     async fn attend(self: Arc<Self>, stream: std::net::TcpStream, caller: Arc<Caller>) {
         let conversation = async {
             let Ok(stream) = TcpStream::from_std(stream) else { return };
@@ -98,10 +111,9 @@ impl Server {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         caller: &Arc<Caller>,
     ) {
-        let service = service_fn(|mut request: Request<Incoming>| {
+        let service = service_fn(|request: Request<Incoming>| {
             self.crowd.hear(caller, request.version() == Version::HTTP_2);
-            request.extensions_mut().insert(caller.clone());
-            self.routes.call(request)
+            self.site.clone().respond(request.map(Body::new), caller.clone()).map(Ok::<_, Infallible>)
         });
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         // A token of its own, since the parent's lock would be shared by every request.

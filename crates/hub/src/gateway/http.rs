@@ -3,15 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Router,
+    Extension, Router,
     body::Body,
     extract::{Request, State},
-    http::{HeaderValue, StatusCode, header},
+    http::{HeaderValue, Method, StatusCode, header},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
 use charter::CustomerId;
-use cluster::{Node, net::Caller};
+use cluster::{
+    Node,
+    net::{Caller, Site},
+};
 use http_body_util::BodyExt;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -42,15 +45,36 @@ pub struct Edge {
     pub metrics: Arc<Metrics>,
 }
 
-pub fn routes(edge: Edge) -> Router {
+pub struct Api {
+    edge: Arc<Edge>,
+    routes: Arc<Router>,
+}
+
+impl Site for Api {
+    async fn respond(self: Arc<Self>, mut request: Request, caller: Arc<Caller>) -> Response {
+        // Nearly every request is this one, and the router would add a fifteenth to its cost.
+        if request.uri().path() == "/v1/score" {
+            return score(&self.edge, request, &caller).await.into_response();
+        }
+        request.extensions_mut().insert(caller.clone());
+        Box::pin(self.routes.clone().respond(request, caller)).await
+    }
+}
+
+impl Api {
+    pub fn new(edge: Edge) -> Self {
+        let edge = Arc::new(edge);
+        Self { routes: Arc::new(routes().with_state(edge.clone())), edge }
+    }
+}
+
+fn routes() -> Router<Arc<Edge>> {
     Router::new()
-        .route("/v1/score", post(score))
         .route("/v1/score/batch", post(score_batch))
         .route("/healthz", get(StatusCode::OK))
         .route("/readyz", get(async |State(edge): State<Arc<Edge>>| edge.node.readiness()))
         .method_not_allowed_fallback(async || Rejection::WrongMethod)
         .fallback(async || Rejection::NoSuchPath)
-        .with_state(Arc::new(edge))
 }
 
 #[derive(Serialize)]
@@ -58,8 +82,11 @@ struct Answers {
     answers: Vec<Answer>,
 }
 
-async fn score(State(edge): State<Arc<Edge>>, request: Request) -> Result<Response, Rejection> {
-    let (permissions, _, body) = edge.admit(request)?;
+async fn score(edge: &Edge, request: Request, caller: &Caller) -> Result<Response, Rejection> {
+    if request.method() != Method::POST {
+        return Err(Rejection::WrongMethod);
+    }
+    let (permissions, body) = edge.admit(request, caller)?;
     let (customer, explain) = request::single(&read(body, MAX_SINGLE_BYTES, None).await?, permissions)?;
     let answers = edge.score(&[customer], explain).await;
     let status = match answers[0].verdict {
@@ -73,8 +100,12 @@ async fn score(State(edge): State<Arc<Edge>>, request: Request) -> Result<Respon
     Ok(json(status, encode(&answers[0], ANSWER_BYTES)?))
 }
 
-async fn score_batch(State(edge): State<Arc<Edge>>, request: Request) -> Result<Response, Rejection> {
-    let ((permissions, caller, body), mut share) = (edge.admit(request)?, edge.buffers.share());
+async fn score_batch(
+    State(edge): State<Arc<Edge>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    request: Request,
+) -> Result<Response, Rejection> {
+    let ((permissions, body), mut share) = (edge.admit(request, &caller)?, edge.buffers.share());
     let (customers, explain) =
         request::batch(&read(body, MAX_BATCH_BYTES, Some(&mut share)).await?, permissions)?;
     let reply_bytes = customers.len() * (ANSWER_BYTES + if explain { PANELS_BYTES } else { 0 });
@@ -87,14 +118,13 @@ async fn score_batch(State(edge): State<Arc<Edge>>, request: Request) -> Result<
 
 impl Edge {
     /// Checks the token, before any of the body is read.
-    fn admit(&self, mut request: Request) -> Result<(Permissions, Arc<Caller>, Body), Rejection> {
-        let caller = request.extensions_mut().remove::<Arc<Caller>>();
+    fn admit(&self, request: Request, caller: &Caller) -> Result<(Permissions, Body), Rejection> {
         let token =
             request.headers().get(header::AUTHORIZATION).and_then(|value| request::token(value.as_bytes()));
-        let permissions = token.and_then(|token| self.tokens.permissions(token));
-        let (permissions, caller) = permissions.zip(caller).ok_or(Rejection::BadToken)?;
+        let permissions =
+            token.and_then(|token| self.tokens.permissions(token)).ok_or(Rejection::BadToken)?;
         caller.vouch_for();
-        Ok((permissions, caller, request.into_body()))
+        Ok((permissions, request.into_body()))
     }
 
     async fn score(&self, customers: &[CustomerId], explain: bool) -> Vec<Answer> {

@@ -51,7 +51,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     };
     let (door, clients) = (Arc::new(Door::new(&limits)), listener.runtimes.clone());
     let batcher = Batcher::start(scorer, door.clone(), Duration::from_millis(limits.batch_spacing_ms));
-    let routes = http::routes(http::Edge {
+    let api = http::Api::new(http::Edge {
         node: node.clone(),
         tokens: tokens.clone(),
         batcher,
@@ -61,7 +61,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
 
     let directory = Directory { ledger, charter: node.charter.clone() };
     tokio::select! {
-        () = listener.serve(routes, node.stopping.clone()) => {}
+        () = listener.serve(api, node.stopping.clone()) => {}
         never = door.watch(&clients) => match never {},
         never = versions.keep() => match never {},
         never = embedders.discover(directory) => match never {},
