@@ -3,11 +3,13 @@
 #
 #     bench/gateway.sh [PART...]      parts: efficiency peak overload batches (default: all)
 #
-# THREADS (1) is the gateway's, and it is pinned to that many cores from FIRST_CORE (0). LIMITS amends
-# its limits, as in LIMITS='batch_spacing_ms = 4'. RATES replaces the rates of `efficiency` and `overload`.
+# The first gateway gets THREADS (1) cores from FIRST_CORE (0), and all else the rest up to LAST_CORE.
+# LIMITS amends its limits, as in LIMITS='batch_spacing_ms = 2'. REPLICAS (1) is the number of nodes of
+# each role, RATES replaces the rates offered, and BUILT names a folder of binaries to use instead.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 : "${THREADS:=1}" "${FIRST_CORE:=0}" "${RUN_SECONDS:=5}" "${LIMITS:=}" "${BUILT:=}"
+: "${REPLICAS:=1}" "${LAST_CORE:=$(($(nproc --all) - 1))}"
 if [ -z "$BUILT" ]; then
     cargo build --release --quiet --bins --examples
     BUILT=target/release
@@ -17,7 +19,7 @@ work=$(mktemp -d) && dir=$work/cluster constant= bare=
 trap '$tribunal down --dir "$dir"; kill $constant $bare; rm -rf "$work"' EXIT
 ulimit -n hard
 # Everything else keeps off the gateway's cores.
-taskset -cp "$((FIRST_CORE + THREADS))-$(($(nproc --all) - 1))" $$ >/dev/null
+taskset -cp "$((FIRST_CORE + THREADS))-$LAST_CORE" $$ >/dev/null
 
 cluster() { jq -r "$1" "$dir/cluster.json"; }
 ticks() { for pid; do cat "/proc/$pid/stat"; done | awk '{ sum += $14 + $15 } END { print sum }'; }
@@ -25,7 +27,7 @@ micros_since() { echo $((($(ticks "${@:2}") - $1) * 1000000 / $(getconf CLK_TCK)
 
 start() {
     $tribunal synth --out "$work/data" --customers 200000 --features 50
-    $tribunal up --dir "$dir" --data "$work/data" --replicas 1 --seed 1 --detach
+    $tribunal up --dir "$dir" --data "$work/data" --replicas "$REPLICAS" --seed 1 --detach
     $tribunal train --dir "$dir" --epochs 1
     url=$(cluster '.gateways[0]') token=$(cluster .token)
     mapfile -t embedders < <(cluster '.nodes[] | select(.role == "embedder") | .pid')
@@ -36,12 +38,12 @@ start() {
     bare=$!
 
     local config=$dir/nodes/bank-gateway-0.toml
-    gateway=$(cluster '.nodes[] | select(.role == "gateway") | .pid')
-    kill "$gateway" && tail --pid "$gateway" -f /dev/null
+    mapfile -t gateways < <(cluster '.nodes[] | select(.role == "gateway") | .pid')
+    kill "${gateways[0]}" && tail --pid "${gateways[0]}" -s 0.1 -f /dev/null
     sed -i "s/^threads = .*/threads = $THREADS/" "$config"
     [ -z "$LIMITS" ] || sed -i -e "/^${LIMITS%% *} =/d" -e "/^\[role.gateway.limits\]/a $LIMITS" "$config"
     taskset -c "$cores" "$tribunal" node --config "$config" &
-    gateway=$!
+    gateway=$! gateways[0]=$!
     timeout 30 sh -c "until curl -sf $url/readyz; do sleep 0.1; done"
 
     $tribunal load --dir "$dir" --rate 5000 --seconds 1 --keys uniform --history "$work/history"
@@ -53,9 +55,9 @@ start() {
 load() {
     echo "offered/s on_time/s refused/s degraded p50_ms p99_ms send_lag_p99_ms gateway_cores embedder_cores peak_MB"
     for rate; do
-        local own=$(ticks "$gateway") others=$(ticks "${embedders[@]}")
+        local own=$(ticks "${gateways[@]}") others=$(ticks "${embedders[@]}")
         $tribunal load --dir "$dir" --rate "$rate" --seconds "$RUN_SECONDS" --keys uniform --json >"$work/report"
-        jq -r --argjson s "$RUN_SECONDS" --argjson own "$(micros_since "$own" "$gateway")" \
+        jq -r --argjson s "$RUN_SECONDS" --argjson own "$(micros_since "$own" "${gateways[@]}")" \
             --argjson others "$(micros_since "$others" "${embedders[@]}")" \
             --argjson kb "$(awk '/VmHWM/ { print $2 }' "/proc/$gateway/status")" \
             '[.sent / $s, .on_time / $s, .by_status.refused / $s, .by_status.degraded, .p50_ms, .p99_ms, .send_lag_p99_ms,
