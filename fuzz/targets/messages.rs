@@ -1,0 +1,37 @@
+//! Every gRPC message between the members and the bank, and the JSON documents inside them.
+#![no_main]
+
+use std::sync::LazyLock;
+
+use charter::{Charter, Contents, Manifest, Publication};
+use cluster::wire::*;
+use commit::{Chain, Link, Record, training};
+use prost::Message;
+
+static CHARTER: LazyLock<Charter> = LazyLock::new(fuzz::charter);
+
+macro_rules! decode {
+    ($bytes:expr; $($message:ty),*) => { $(<$message>::decode($bytes).ok();)* };
+}
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    decode!(bytes; PingRequest, BeginRequest, BeginReply, SupplyRequest, IngestRequest, SurveyRequest, SurveyReply);
+    decode!(bytes; FreezeRequest, FreezeReply, EmbedRequest, Chunk, SealRequest, SealReply, SignRequest, SignReply);
+    decode!(bytes; RetireRequest, PrepareRequest, PrepareReply, LookupRequest, LookupReply, EnlistRequest);
+    Earlier::decode(bytes).map(|earlier| earlier.parse()).ok();
+    Checkpoint::decode(bytes).map(|checkpoint| checkpoint.parse()).ok();
+    Ingested::decode(bytes).map(commit::Ingested::try_from).ok();
+    ToTrainer::decode(bytes).map(training::Message::<training::ToTrainer>::try_from).ok();
+    FromTrainer::decode(bytes).map(training::Message::<training::FromTrainer>::try_from).ok();
+
+    if let Ok(chain) = document::<Chain>(bytes) {
+        chain.extends(chain.head()).ok();
+        chain.extends(Link { height: u64::MAX, ..Link::default() }).ok();
+    }
+    document::<Contents>(bytes).map(|contents| (contents.digest(), contents.model_digest())).ok();
+    document::<Manifest>(bytes).map(|manifest| json(&manifest)).ok();
+    document::<Record>(bytes).ok();
+    if let Ok(publication) = document::<Publication>(bytes) {
+        assert!(publication.verify(&CHARTER).is_err(), "nobody signed it");
+    }
+});
