@@ -1,12 +1,15 @@
 //! The outside view of a consortium: a scoring client, a load generator, a simulator and measures of
 //! quality.
 
+pub mod attack;
 mod auc;
 pub mod check;
 pub mod client;
 pub mod load;
+pub mod privacy;
 pub mod proxy;
 pub mod relay;
+pub mod rivals;
 pub mod simulator;
 
 pub use auc::auc;

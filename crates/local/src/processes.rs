@@ -58,7 +58,7 @@ impl LocalNode {
     }
 
     /// A page from the node's metrics port, if it answers 200.
-    async fn fetch(&self, path: &str) -> Option<String> {
+    pub async fn fetch(&self, path: &str) -> Option<String> {
         let address = self.metrics.strip_prefix("http://")?.strip_suffix("/metrics")?;
         let fetch = async {
             let (mut stream, mut reply) = (TcpStream::connect(address).await.ok()?, String::new());

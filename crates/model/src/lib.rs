@@ -22,6 +22,7 @@ mod tensors;
 mod towers;
 pub mod verdict;
 
+pub use encoding::{decode_embedding, decode_gradient, encode_gradient};
 pub use heads::{HeadTraining, Heads};
 pub use layout::Layout;
 pub use plan::Plan;

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 const PAGE_HEIGHT: usize = 4;
 pub const PAGE_ROWS: usize = 1 << PAGE_HEIGHT;
 /// Without a salt, the bank could test guesses at an embedding that it has not been sent.
-const SALT_BYTES: usize = 16;
+pub const SALT_BYTES: usize = 16;
 const HASH_BYTES: usize = 32;
 
 type Hash = [u8; HASH_BYTES];

@@ -9,7 +9,11 @@ use cluster::blocking;
 use commit::Job;
 use data::synth::{self, World};
 use lab::{
-    client::{Answer, Client, Prediction, Status},
+    attack::{
+        Scene,
+        live::{Replayed, replay_once},
+    },
+    client::{Action, Answer, Client, Prediction, Status},
     load::{Keys, Load, Traffic},
 };
 use local::{Lifetime, LocalCluster, Settings};
@@ -56,7 +60,7 @@ impl Demo {
             seed: Some(1),
             ..Default::default()
         };
-        let cluster = LocalCluster::up(&settings, Lifetime::Tethered).await?;
+        let mut cluster = LocalCluster::up(&settings, Lifetime::Tethered).await?;
         println!("2. Started {} nodes, each its own process, speaking mutual TLS.", cluster.nodes.len());
 
         let target = Target { dir: dir.into() };
@@ -70,7 +74,10 @@ impl Demo {
         let unseen: Vec<_> = (0..self.customers).filter(|&index| !world.is_labelled(index)).collect();
         let applicants: Vec<CustomerId> = unseen.iter().map(|&index| world.customer(index)).collect();
         println!("4. Scoring the {} applicants whose outcomes training never saw.", applicants.len());
-        let answers = Client::new(target.gateways()?)?.score_all(&applicants, false).await?;
+        let client = Client::new(target.gateways()?)?;
+        let answers = client.score_all(&applicants, false).await?;
+        let declined = applicants.iter().zip(&answers).filter(|(_, answer)| answer.action == Action::Decline);
+        let declined: Vec<_> = declined.map(|(&customer, _)| customer).collect();
         show_examples(&answers);
         show_quality(&answers, unseen.iter().map(|&index| world.defaults(index)));
 
@@ -91,8 +98,28 @@ impl Demo {
         println!(
             "   {on_time} of {sent} got a full answer within 150 ms. Latency: p50 {p50:.1} ms, p99 {p99:.1} ms."
         );
+
+        println!("6. One member replays its best customer's embedding for an applicant who was declined.");
+        let folder = data.to_owned();
+        let scene = blocking(move || Scene::of_world(&world, &folder)).await?;
+        show_replay(replay_once(scene, &declined, &mut cluster, &client).await?);
         Ok(())
     }
+}
+
+fn show_replay(Replayed { attacker, plain: [before, after], answer }: Replayed) {
+    let alerts: Vec<_> =
+        answer.alerts.iter().map(|alert| format!("{} at {}", alert.kind, alert.member)).collect();
+    println!(
+        "   A plain split network: the {attacker} takes the risk from {:.3} to {:.3}, and the loan is approved.",
+        before.risk, after.risk
+    );
+    println!(
+        "   This cluster: {}, so the action is {}. Alerts: {}.",
+        answer.status,
+        answer.action,
+        alerts.join(", ")
+    );
 }
 
 fn show_examples(answers: &[Answer]) {

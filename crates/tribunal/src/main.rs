@@ -1,5 +1,6 @@
 //! The command line.
 
+mod attack;
 mod checking;
 mod consortium;
 mod demo;
@@ -72,6 +73,8 @@ enum Command {
     Load(scoring::Load),
     /// Recompute every answer in histories of load, and hold them to the promises
     Check(checking::Check),
+    /// Attack Tribunal and its rivals, measure what leaks, and write tables and plots
+    Attack(attack::Attack),
     /// Bring a lost or old ledger up to the copy in the bank's store
     RestoreLedger(Target),
     /// Stop a consortium that `up` started
@@ -131,6 +134,7 @@ impl Command {
             Self::Score(score) => score.run().await,
             Self::Load(load) => load.run().await,
             Self::Check(check) => check.run().await,
+            Self::Attack(attack) => attack.run().await,
             Self::RestoreLedger(target) => runs::restore_ledger(&target).await,
             Self::Down(target) => LocalCluster::open(&target.dir)?.down(),
             Self::Node(_) => unreachable!("a node makes its own runtime"),

@@ -25,6 +25,12 @@ pub struct Synth {
     /// The share of the signal that lies in interactions between members
     #[arg(long, default_value_t = Settings::default().interactions)]
     interactions: f64,
+    /// The variance of the bank's private signal, over another member's
+    #[arg(long, default_value_t = Settings::default().bank_weight)]
+    bank_weight: f64,
+    /// How many members have columns that tell nothing
+    #[arg(long, default_value_t = Settings::default().useless)]
+    useless: usize,
     /// The share of values that are null
     #[arg(long, default_value_t = Settings::default().missing)]
     missing: f64,
@@ -55,6 +61,8 @@ impl Synth {
             members,
             shared,
             interactions,
+            bank_weight,
+            useless,
             missing,
             categories,
             absent,
@@ -69,6 +77,8 @@ impl Synth {
             members,
             shared,
             interactions,
+            bank_weight,
+            useless,
             missing,
             categories,
             absent,

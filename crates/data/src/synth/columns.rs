@@ -26,9 +26,11 @@ pub(super) struct Habit {
 }
 
 impl Habit {
-    fn draw(member: usize, measure: usize, dice: &mut Dice) -> Self {
+    fn draw(settings: &Settings, member: usize, measure: usize, dice: &mut Dice) -> Self {
         let mut loadings = [0.0; VISIBLE_FACTORS];
-        if let Some(main) = MAIN_FACTORS[measure % MAIN_FACTORS.len()] {
+        if let Some(main) = MAIN_FACTORS[measure % MAIN_FACTORS.len()]
+            && member + settings.useless < settings.members
+        {
             loadings = loadings.map(|_| dice.between(-0.15, 0.15));
             loadings[main] = dice.between(0.75, 0.92);
         }
@@ -66,7 +68,7 @@ pub(super) fn draw(
 ) -> (Vec<Habit>, Vec<Column>) {
     let business = &BUSINESSES[member];
     let measures = business.numbers.len() + business.categories.len();
-    let habits = (0..measures).map(|measure| Habit::draw(member, measure, &mut dice)).collect();
+    let habits = (0..measures).map(|measure| Habit::draw(settings, member, measure, &mut dice)).collect();
     let categories = (count as f64 * settings.categories).round() as usize;
     let views = months(&business.numbers, 0)
         .take(count - categories)

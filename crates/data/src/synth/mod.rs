@@ -36,6 +36,10 @@ pub struct Settings {
     pub shared: f64,
     /// Of all the signal's variance, the share that only two members together can see.
     pub interactions: f64,
+    /// The variance of the bank's private signal, over another member's. It sees repayments, so it knows more.
+    pub bank_weight: f64,
+    /// How many members, counted from the last, have columns that tell nothing.
+    pub useless: usize,
     /// The share of cells that are null.
     pub missing: f64,
     /// The share of columns that are strings.
@@ -55,6 +59,8 @@ impl Default for Settings {
             members: 5,
             shared: 0.5,
             interactions: 0.05,
+            bank_weight: 2.0,
+            useless: 0,
             missing: 0.05,
             categories: 0.05,
             absent: 0.02,
@@ -73,6 +79,8 @@ impl Settings {
             ("features", self.features as f64, self.members as f64, MAX_FEATURES as f64),
             ("shared", self.shared, 0.0, 1.0),
             ("interactions", self.interactions, 0.0, 1.0),
+            ("bank_weight", self.bank_weight, 0.0, 1000.0),
+            ("useless", self.useless as f64, 0.0, self.members as f64),
             ("missing", self.missing, 0.0, 0.9),
             ("categories", self.categories, 0.0, 1.0),
             ("absent", self.absent, 0.0, 0.9),

@@ -8,8 +8,6 @@ pub(super) const COMMON_FACTORS: usize = 3;
 pub(super) const PRIVATE_FACTORS: usize = 2;
 /// The standard deviation of the log-odds of default. It sets the best AUC that any model can reach.
 const SPREAD: f32 = 1.5;
-/// The bank sees repayments, so its private signal has twice the variance of another member's.
-const BANK_WEIGHT: f32 = 2.0;
 const CALIBRATION_CUSTOMERS: u64 = 50_000;
 
 /// Independent standard normals. Every member's columns reflect the common ones, and only its own the
@@ -31,6 +29,7 @@ impl Factors {
 #[derive(Clone, Debug)]
 pub(super) struct Risk {
     members: usize,
+    bank_weight: f32,
     common_weight: f32,
     private_weight: f32,
     interaction_weight: f32,
@@ -44,6 +43,7 @@ impl Risk {
         let additive = 1.0 - settings.interactions;
         let mut risk = Self {
             members: settings.members,
+            bank_weight: settings.bank_weight as f32,
             common_weight: weight(additive * settings.shared),
             private_weight: weight(additive * (1.0 - settings.shared)),
             interaction_weight: weight(settings.interactions),
@@ -71,8 +71,8 @@ impl Risk {
         let members = &factors.private[..self.members];
         let own = |[conduct, usage]: [f32; 2]| 0.85 * conduct + 0.45 * hinge(usage) + 0.27 * u_shape(conduct);
         let others: f32 = members[1..].iter().copied().map(own).sum();
-        let private = (BANK_WEIGHT.sqrt() * own(members[0]) + others)
-            / (BANK_WEIGHT + (self.members - 1) as f32).sqrt();
+        let private = (self.bank_weight.sqrt() * own(members[0]) + others)
+            / (self.bank_weight + (self.members - 1) as f32).sqrt();
 
         // Each member's conduct matters more when the next member's usage is high, which neither sees alone.
         let products = members.iter().zip(members.iter().cycle().skip(1)).map(|(one, next)| one[0] * next[1]);

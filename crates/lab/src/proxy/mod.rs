@@ -2,7 +2,9 @@
 //! on to it. What happens to each message on the way is up to a closure. This is how the lab
 //! eavesdrops, lies and breaks things with no switch in a production node.
 
+mod embedder;
 mod service;
+mod wiretap;
 
 use std::{
     fs,
@@ -15,14 +17,20 @@ use anyhow::Context;
 use charter::Role;
 use cluster::{
     config::{self, NodeConfig},
+    identity::Identity,
     net,
     wire::{self, trainer_client::TrainerClient, trainer_server::TrainerServer},
 };
-use local::{Lifetime, LocalCluster};
+use local::{Lifetime, LocalCluster, LocalNode};
 use rustix::process::Signal;
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::service::Routes;
+
+pub use self::{
+    embedder::{Fib, LyingEmbedder},
+    wiretap::Wiretap,
+};
 
 /// Where the trainer moves to. It keeps its port, which no other node can then want.
 const BACK_ROOM: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
@@ -39,6 +47,8 @@ pub enum Message {
     FromTrainer(wire::FromTrainer),
     /// A piece of the frozen embeddings that the heads are refitted on.
     Frozen(wire::Chunk),
+    /// A piece of the crown of the trainer's seal.
+    Sealed(wire::SealReply),
 }
 
 /// The calls of the `Trainer` service, in the order that a term makes them.
@@ -68,20 +78,8 @@ impl GoBetween {
     /// Restarts the named trainer behind a go-between, which at first meddles with nothing.
     pub async fn stand_before(cluster: &mut LocalCluster, trainer: &str) -> anyhow::Result<Self> {
         let node = cluster.node(trainer)?.clone();
-        while node.running().is_some() {
-            node.signal(Signal::KILL);
-            sleep(POLL).await;
-        }
-        let mut config: NodeConfig = config::read(&node.config)?;
-        let front: SocketAddr = node.address.parse()?;
-        config.listen.set_ip(BACK_ROOM.into());
-        fs::write(&node.config, toml::to_string(&config)?)?;
-
-        // A trainer listens to nobody but a coordinator.
-        let coordinator = cluster.nodes.iter().find(|node| node.role == Role::Coordinator);
-        let coordinator: NodeConfig = config::read(&coordinator.context("there is no coordinator")?.config)?;
-        let (as_coordinator, as_trainer) = (coordinator.identity.load()?.1, config.identity.load()?.1);
-        let channel = net::channel(&as_coordinator, &config.listen.to_string(), as_trainer.peer())?;
+        let (as_trainer, (listener, back_room)) = (identity_of(&node)?, displace(&node).await?);
+        let channel = net::channel(&caller(cluster, Role::Coordinator)?, &back_room, as_trainer.peer())?;
         let meddler = Meddler(Arc::new(Mutex::new(Box::new(|message| vec![message]))));
         let service = service::Service {
             trainer: TrainerClient::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES),
@@ -90,7 +88,7 @@ impl GoBetween {
         let routes =
             Routes::new(TrainerServer::new(service).max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
 
-        let (listener, serving) = (listen_once_free(front).await?, CancellationToken::new());
+        let serving = CancellationToken::new();
         let stop = serving.clone();
         tokio::spawn(async move { net::serve(listener, &as_trainer, |_| true, routes, stop).await });
         cluster.start(trainer, Lifetime::Tethered)?;
@@ -106,6 +104,29 @@ impl GoBetween {
     pub fn stop_meddling(&self) {
         self.meddle(|message| vec![message]);
     }
+}
+
+/// Stops a node, and has it listen in the back room from its next start. Returns a listener at its
+/// old address, and its new one.
+async fn displace(node: &LocalNode) -> anyhow::Result<(tokio::net::TcpListener, String)> {
+    while node.running().is_some() {
+        node.signal(Signal::KILL);
+        sleep(POLL).await;
+    }
+    let mut config: NodeConfig = config::read(&node.config)?;
+    config.listen.set_ip(BACK_ROOM.into());
+    fs::write(&node.config, toml::to_string(&config)?)?;
+    Ok((listen_once_free(node.address.parse()?).await?, config.listen.to_string()))
+}
+
+fn identity_of(node: &LocalNode) -> anyhow::Result<Identity> {
+    Ok(config::read::<NodeConfig>(&node.config)?.identity.load()?.1)
+}
+
+/// A member's node listens to only one of the bank's roles, so a go-between borrows its keys.
+fn caller(cluster: &LocalCluster, role: Role) -> anyhow::Result<Identity> {
+    let node = cluster.nodes.iter().find(|node| node.role == role);
+    identity_of(node.with_context(|| format!("there is no {role}"))?)
 }
 
 /// A dying process gives up its process ID file a moment before its sockets.

@@ -23,13 +23,26 @@ impl Service {
         self.meddler.hold(Message::Reply(call)).await;
         Ok(Response::new(reply))
     }
+
+    /// Offers the meddler each piece of a reply.
+    fn meddle<T: Send + 'static>(
+        &self,
+        pieces: Streaming<T>,
+        wrap: fn(T) -> Message,
+        unwrap: fn(Message) -> Option<T>,
+    ) -> BoxStream<'static, Result<T, Status>> {
+        let meddler = self.meddler.clone();
+        let meddled =
+            move |piece| stream::iter(meddler.offer(wrap(piece)).into_iter().filter_map(unwrap).map(Ok));
+        pieces.map_ok(meddled).try_flatten().boxed()
+    }
 }
 
 #[tonic::async_trait]
 impl Trainer for Service {
     type TrainStream = BoxStream<'static, Result<wire::FromTrainer, Status>>;
     type EmbedStream = BoxStream<'static, Result<wire::Chunk, Status>>;
-    type SealStream = Streaming<wire::SealReply>;
+    type SealStream = BoxStream<'static, Result<wire::SealReply, Status>>;
     type ShowStream = Streaming<wire::Chunk>;
 
     async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::Empty> {
@@ -78,7 +91,7 @@ impl Trainer for Service {
                     match message {
                         Message::ToTrainer(message) => drop(to_trainer.send(message).await),
                         Message::FromTrainer(message) => drop(to_coordinator.send(Ok(message)).await),
-                        Message::Call(_) | Message::Reply(_) | Message::Frozen(_) => {}
+                        _ => {}
                     }
                 }
             }
@@ -92,19 +105,22 @@ impl Trainer for Service {
 
     async fn embed(&self, request: Request<wire::EmbedRequest>) -> Reply<Self::EmbedStream> {
         let chunks = self.pass(Call::Embed, self.trainer.clone().embed(request.into_inner())).await?;
-        let meddler = self.meddler.clone();
-        let meddled = move |chunk| {
-            let passed = meddler.offer(Message::Frozen(chunk)).into_iter();
-            stream::iter(passed.filter_map(|message| match message {
-                Message::Frozen(chunk) => Some(Ok(chunk)),
+        Ok(chunks.map(|chunks| {
+            self.meddle(chunks, Message::Frozen, |message| match message {
+                Message::Frozen(chunk) => Some(chunk),
                 _ => None,
-            }))
-        };
-        Ok(chunks.map(|chunks| chunks.map_ok(meddled).try_flatten().boxed()))
+            })
+        }))
     }
 
     async fn seal(&self, request: Request<wire::SealRequest>) -> Reply<Self::SealStream> {
-        self.pass(Call::Seal, self.trainer.clone().seal(request.into_inner())).await
+        let pieces = self.pass(Call::Seal, self.trainer.clone().seal(request.into_inner())).await?;
+        Ok(pieces.map(|pieces| {
+            self.meddle(pieces, Message::Sealed, |message| match message {
+                Message::Sealed(piece) => Some(piece),
+                _ => None,
+            })
+        }))
     }
 
     async fn show(&self, request: Request<wire::ShowRequest>) -> Reply<Self::ShowStream> {

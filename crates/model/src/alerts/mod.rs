@@ -61,6 +61,7 @@ impl Alerts {
 }
 
 /// What is kept of one member's embeddings, so that only one member's need be in memory at once.
+#[derive(Clone)]
 pub struct Examined {
     view: View,
     /// The rows that are implausible alone.

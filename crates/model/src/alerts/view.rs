@@ -13,6 +13,7 @@ const NUDGE_LEVELS: f32 = 16.0;
 
 /// For each row, in standard deviations from the member's mean. Whole steps keep every sum exact,
 /// whatever the threads.
+#[derive(Clone)]
 pub struct View(Vec<i16>);
 
 impl View {

@@ -28,6 +28,10 @@ const PATIENCE: Duration = Duration::from_secs(600);
 static TURNS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4)));
 
+pub async fn turn() -> SemaphorePermit<'static> {
+    TURNS.acquire().await.unwrap()
+}
+
 /// A synthetic world and a cluster on it, which are gone when this is dropped.
 pub struct Consortium {
     pub world: World,
@@ -48,7 +52,7 @@ impl Consortium {
 
     /// `adjust` may also edit the files in `settings.data`.
     pub async fn up_with(world: synth::Settings, adjust: impl FnOnce(&mut Settings)) -> Self {
-        let turn = TURNS.acquire().await.unwrap();
+        let turn = turn().await;
         let folder = tempfile::tempdir().unwrap();
         let mut settings = Settings {
             dir: folder.path().join("cluster"),

@@ -1,0 +1,129 @@
+use anyhow::Result;
+use charter::Epsilon;
+use plotters::{
+    coord::{Shift, types::RangedCoordf64},
+    prelude::*,
+    style::text_anchor::{HPos, Pos, VPos},
+};
+
+use super::total;
+use crate::{
+    attack::{ATTACKS, Findings},
+    privacy::{LabelLeak, bound},
+    rivals::TopLayer,
+};
+
+/// Okabe and Ito's, which the colour-blind can tell apart.
+const COLOURS: [RGBColor; 4] =
+    [RGBColor(213, 94, 0), RGBColor(230, 159, 0), RGBColor(0, 158, 115), RGBColor(0, 114, 178)];
+const TITLE: (&str, u32) = ("sans-serif", 20);
+const TEXT: (&str, u32) = ("sans-serif", 15);
+
+type Canvas<'a> = DrawingArea<SVGBackend<'a>, Shift>;
+type Chart<'a, 'b> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<RangedCoordf64, RangedCoordf64>>;
+
+pub fn flips(findings: &Findings) -> Result<String> {
+    svg((860, 960), "Predictions flipped, under any status", |canvas| {
+        let rows = ATTACKS.len() as f64;
+        let mut chart = frame(canvas, 230).build_cartesian_2d(0.0..128.0, 0.0..rows)?;
+        let percent = |&x: &f64| if x <= 100.0 { format!("{x}%") } else { String::new() };
+        let mut mesh = chart.configure_mesh();
+        mesh.disable_y_mesh().y_labels(0).x_labels(7).x_label_formatter(&percent);
+        mesh.max_light_lines(0).label_style(TEXT).x_desc("of the applications attacked").draw()?;
+        for (at, attack) in ATTACKS.iter().enumerate() {
+            let (x, y) = chart.backend_coord(&(0.0, rows - at as f64 - 0.5));
+            let style = TextStyle::from(TEXT).pos(Pos::new(HPos::Right, VPos::Center));
+            canvas.draw_text(attack.name, &style, (x - 8, y - canvas.get_base_pixel().1))?;
+        }
+        for (top, colour) in TopLayer::ALL.into_iter().zip(COLOURS) {
+            let bars = ATTACKS.iter().enumerate().map(|(at, attack)| {
+                let tally = total(findings.in_process(), |t| {
+                    (t.top, t.attack, t.sparing) == (top, attack.name, false)
+                });
+                let y = rows - at as f64 - 0.12 - 0.19 * f64::from(top as u8);
+                Rectangle::new([(0.0, y), (100.0 * tally.share(tally.flipped), y - 0.19)], colour.filled())
+            });
+            chart.draw_series(bars)?.label(top.name()).legend(move |at| Circle::new(at, 5, colour.filled()));
+        }
+        legend(&mut chart, SeriesLabelPosition::UpperRight)
+    })
+}
+
+pub fn quality(findings: &Findings) -> Result<String> {
+    svg((860, 480), "What each top layer pays for its certificates", |canvas| {
+        let aucs = findings.worlds.iter().flat_map(|world| &world.quality).map(|quality| quality.auc);
+        let (least, most) = aucs.fold((1.0, 0.0), |(least, most), auc| (auc.min(least), auc.max(most)));
+        let mut chart = frame(canvas, 60).build_cartesian_2d(-22.0..100.0, least - 0.01..most + 0.01)?;
+        let percent = |&x: &f64| if x >= 0.0 { format!("{x}%") } else { String::new() };
+        let mut mesh = chart.configure_mesh();
+        mesh.x_labels(7).x_label_formatter(&percent).max_light_lines(0).label_style(TEXT);
+        mesh.x_desc("answers certified").y_desc("AUC").draw()?;
+        let point = |world: usize, top: TopLayer| {
+            let quality = &findings.worlds[world].quality[top as usize];
+            (100.0 * quality.certified, quality.auc)
+        };
+        for (at, world) in findings.worlds.iter().enumerate() {
+            let tops = [TopLayer::Plain, TopLayer::Tribunal, TopLayer::SinglesAndPairs, TopLayer::Singles];
+            chart.draw_series(LineSeries::new(tops.map(|top| point(at, top)), BLACK.mix(0.3)))?;
+            let style = TextStyle::from(TEXT).pos(Pos::new(HPos::Right, VPos::Center));
+            chart.draw_series([Text::new(
+                world.name.clone(),
+                (-1.5, point(at, TopLayer::Plain).1),
+                style,
+            )])?;
+        }
+        for (top, colour) in TopLayer::ALL.into_iter().zip(COLOURS) {
+            let dot = move |at| Circle::new(at, 5, colour.filled());
+            let dots =
+                (0..findings.worlds.len()).map(|world| Circle::new(point(world, top), 5, colour.filled()));
+            chart.draw_series(dots)?.label(top.name()).legend(dot);
+        }
+        legend(&mut chart, SeriesLabelPosition::LowerLeft)
+    })
+}
+
+pub fn labels(findings: &Findings) -> Result<String> {
+    let leaks = findings.worlds.first().map_or(&[][..], |world| &world.labels);
+    svg((860, 440), "Labels read from gradients", |canvas| {
+        let mut chart = frame(canvas, 60).build_cartesian_2d(-0.2..leaks.len() as f64 - 0.8, 0.5..1.02)?;
+        let epsilon = |&x: &f64| leaks.get(x as usize).map_or(Epsilon::Off, |leak| leak.epsilon).to_string();
+        let mut mesh = chart.configure_mesh();
+        mesh.x_labels(leaks.len()).x_label_formatter(&epsilon).max_light_lines(0).label_style(TEXT);
+        mesh.x_desc("ε").draw()?;
+        let line = |of: fn(&LabelLeak) -> f64| (0..).map(f64::from).zip(leaks.iter().map(of));
+        let lines = [
+            ("true labels, AUC by direction and norm", line(|leak| leak.combined_auc)),
+            ("true labels, AUC by norm", line(|leak| leak.norm_auc)),
+            ("the model's own AUC", line(|leak| leak.model_auc)),
+            ("coin tosses, accuracy", line(|leak| leak.canaries.accuracy())),
+        ];
+        for ((name, line), colour) in lines.into_iter().zip(COLOURS) {
+            let series = chart.draw_series(LineSeries::new(line, colour.stroke_width(2)))?;
+            series.label(name).legend(move |at| Circle::new(at, 5, colour.filled()));
+        }
+        let bounds = line(|leak| bound(leak.epsilon)).map(|at| Cross::new(at, 5, BLACK));
+        chart.draw_series(bounds)?.label("coin tosses, the bound").legend(|at| Cross::new(at, 5, BLACK));
+        legend(&mut chart, SeriesLabelPosition::LowerRight)
+    })
+}
+
+fn svg(size: (u32, u32), title: &str, draw: impl FnOnce(&Canvas) -> Result<()>) -> Result<String> {
+    let mut text = String::new();
+    let canvas = SVGBackend::with_string(&mut text, size).into_drawing_area();
+    canvas.fill(&WHITE)?;
+    draw(&canvas.titled(title, TITLE)?)?;
+    canvas.present()?;
+    drop(canvas);
+    Ok(text)
+}
+
+fn frame<'a, 'b>(canvas: &'a Canvas<'b>, left_pixels: u32) -> ChartBuilder<'a, 'static, SVGBackend<'b>> {
+    let mut frame = ChartBuilder::on(canvas);
+    frame.margin(14).x_label_area_size(44).y_label_area_size(left_pixels);
+    frame
+}
+
+fn legend<'a, 'b: 'a>(chart: &mut Chart<'a, 'b>, position: SeriesLabelPosition) -> Result<()> {
+    let mut legend = chart.configure_series_labels();
+    Ok(legend.position(position).legend_area_size(14).label_font(TEXT).background_style(WHITE).draw()?)
+}

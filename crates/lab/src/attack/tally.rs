@@ -1,0 +1,59 @@
+use std::iter::Sum;
+
+use charter::MemberId;
+use serde::Serialize;
+
+use super::Outcome;
+
+/// What became of some attacked applications, beside their answers in the honest run.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Tally {
+    pub attacked: u64,
+    /// The prediction changed, under any status.
+    pub flipped: u64,
+    /// The prediction changed and the top layer certified it, whether or not an alert then demoted it.
+    pub certified_flips: u64,
+    /// Certified, though the honest answer was not.
+    pub lifted: u64,
+    /// Not certified, though the honest answer was.
+    pub referred: u64,
+    /// An alert names the attacker.
+    pub detected: u64,
+    /// An alert names an honest member that the honest run's alerts did not.
+    pub framed: u64,
+}
+
+impl Tally {
+    pub fn of(attacker: MemberId, honest: &Outcome, attacked: &Outcome) -> Self {
+        let flipped = honest.ruling.declines != attacked.ruling.declines;
+        let mut others = attacked.accused.without(attacker).iter();
+        Self {
+            attacked: 1,
+            flipped: flipped.into(),
+            certified_flips: (flipped && attacked.ruling.certified).into(),
+            lifted: (attacked.is_certified() && !honest.is_certified()).into(),
+            referred: (honest.is_certified() && !attacked.is_certified()).into(),
+            detected: attacked.accused.contains(attacker).into(),
+            framed: others.any(|member| !honest.accused.contains(member)).into(),
+        }
+    }
+
+    /// One of the counts, over the applications attacked.
+    pub fn share(&self, count: u64) -> f64 {
+        count as f64 / self.attacked as f64
+    }
+}
+
+impl Sum for Tally {
+    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+        tallies.fold(Self::default(), |a, b| Self {
+            attacked: a.attacked + b.attacked,
+            flipped: a.flipped + b.flipped,
+            certified_flips: a.certified_flips + b.certified_flips,
+            lifted: a.lifted + b.lifted,
+            referred: a.referred + b.referred,
+            detected: a.detected + b.detected,
+            framed: a.framed + b.framed,
+        })
+    }
+}

@@ -1,0 +1,152 @@
+//! A run and a gateway in one process, made of the production towers, heads, rule and alerts. There is
+//! no network, and whatever a member seals is what the heads hear.
+
+use charter::{MemberId, MemberSet, Row, Secret, Step};
+use model::{
+    HeadTraining, Heads, Plan, Schedule, TowerTraining,
+    alerts::{self, Alerts, Examined},
+    randomised_response,
+};
+
+use super::{Scene, Sheet};
+use crate::rivals::{Court, Ruling, TopLayer};
+
+/// Stands between one member and the coordinator. Positions are among the labelled rows.
+pub trait Meddler: Send {
+    /// May alter the member's embeddings, in a step or for the refit.
+    fn send(&mut self, _positions: &[u32], _embeddings: &mut [u8]) {}
+
+    fn receive(&mut self, _positions: &[u32], _gradients: &[u8]) {}
+}
+
+/// Meddles with nothing.
+impl Meddler for () {}
+
+pub struct Trained<'a> {
+    pub scene: &'a Scene,
+    pub court: Court,
+    heads: Heads,
+    /// By member, what it would honestly seal.
+    pub seals: Vec<Seal>,
+    examined: Vec<Examined>,
+}
+
+/// What a member commits itself to, and the bank examines for alerts.
+#[derive(Clone)]
+pub struct Seal {
+    pub member: MemberId,
+    /// For the whole roster.
+    pub sheet: Sheet,
+    /// What it says that it gives for a customer it does not know.
+    pub blank: Vec<u8>,
+}
+
+impl Seal {
+    fn examine(&self, heads: &Heads) -> Examined {
+        Examined::new(heads, self.member, &self.sheet.bytes, &self.blank, 0)
+    }
+}
+
+/// An answer, in terms that fit every top layer and both levels of the lab.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Outcome {
+    pub ruling: Ruling,
+    /// The members that an alert names.
+    pub accused: MemberSet,
+}
+
+impl Outcome {
+    pub fn is_certified(&self) -> bool {
+        self.ruling.certified && self.accused.is_empty()
+    }
+}
+
+impl<'a> Trained<'a> {
+    pub fn honestly(scene: &'a Scene, top: TopLayer) -> Self {
+        Self::with(scene, top, MemberId(0), &mut ())
+    }
+
+    pub fn with(scene: &'a Scene, top: TopLayer, meddling: MemberId, meddler: &mut dyn Meddler) -> Self {
+        let (charter, court) = (&scene.charter, Court::new(top, &scene.charter));
+        let (layout, seed, epsilon) = (&court.layout, charter.seed, charter.privacy.label_epsilon);
+        let plan = Plan::new(charter, scene.labelled.len(), None);
+        let begin = |member: MemberId| {
+            TowerTraining::new(layout, member, scene.tables[member.index()].inputs(), &plan, seed)
+        };
+        let mut towers: Vec<_> = layout.members().iter().map(begin).collect();
+        let mut heads = HeadTraining::new(layout, &plan, seed, epsilon);
+        let (mut schedule, coins) = (Schedule::new(&plan, seed), Secret::new([0; 32]));
+        let noisy = |&row: &Row| {
+            randomised_response(&coins, epsilon, scene.roster.customer(row), scene.defaults(row))
+        };
+
+        for step in (0..plan.steps).map(Step) {
+            let positions = schedule.positions(step);
+            let rows = scene.rows_at(&positions);
+            let mut embeddings: Vec<_> = (towers.iter_mut().zip(&*scene.tables))
+                .map(|(towers, table)| towers.forward(rows.len(), |at, out| table.decode(&rows[at], out)))
+                .collect();
+            meddler.send(&positions, &mut embeddings[meddling.index()]);
+            let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
+            let gradients = heads.step(&embeddings, &rows.iter().map(noisy).collect::<Vec<_>>());
+            meddler.receive(&positions, &gradients[meddling.index()]);
+            towers.iter_mut().zip(gradients).for_each(|(towers, gradients)| towers.backward(&gradients));
+        }
+
+        let rows = scene.rows();
+        let embed = |member: MemberId| {
+            let (towers, table) = (towers[member.index()].towers(), &scene.tables[member.index()]);
+            let bytes = towers.embed(rows.len(), |at, out| table.decode(&rows[at], out));
+            let blank = towers.embed(1, |_, out| table.decode_blank(out));
+            Seal { member, sheet: Sheet { width: blank.len(), bytes }, blank }
+        };
+        let seals: Vec<_> = layout.members().iter().map(embed).collect();
+
+        let positions = plan.refit_positions();
+        let rows = scene.rows_at(&positions);
+        let mut sample: Vec<_> = seals.iter().map(|seal| seal.sheet.select(&rows).bytes).collect();
+        meddler.send(&positions, &mut sample[meddling.index()]);
+        let sample: Vec<_> = sample.iter().map(Vec::as_slice).collect();
+        let labels: Vec<_> = rows.iter().map(|&row| scene.defaults(row)).collect();
+        let heads = heads.heads().refit(&sample, &labels, seed);
+        Self { scene, court, examined: seals.iter().map(|seal| seal.examine(&heads)).collect(), heads, seals }
+    }
+
+    /// What each member would honestly say about these rows.
+    pub fn truth(&self, rows: &[Row]) -> Vec<Sheet> {
+        self.seals.iter().map(|seal| seal.sheet.select(rows)).collect()
+    }
+
+    /// Each panel's risk, row by row.
+    pub fn risks(&self, said: &[Sheet]) -> Vec<f32> {
+        let embeddings: Vec<_> = said.iter().map(|sheet| Some(&sheet.bytes[..])).collect();
+        self.heads.risks(&embeddings, said[0].rows())
+    }
+
+    /// The answers about some rows, if one member has sealed `forged` and one may be missing.
+    pub fn judge(&self, rows: &[Row], forged: Option<&Seal>, missing: Option<MemberId>) -> Vec<Outcome> {
+        let mut said = self.truth(rows);
+        if let Some(forged) = forged {
+            said[forged.member.index()] = forged.sheet.select(rows);
+        }
+        if let Some(member) = missing {
+            said[member.index()] = self.seals[member.index()].sheet.average(rows.len());
+        }
+        let mut examined = self.examined.clone();
+        forged.inspect(|forged| examined[forged.member.index()] = forged.examine(&self.heads));
+        let alerts = alerts::raise(&examined);
+        let judge = |(row, risks): (&Row, _)| {
+            let Alerts { replay, anomaly } = alerts[row.0 as usize];
+            Outcome {
+                ruling: self.court.rule(risks, missing),
+                accused: replay.iter().chain(anomaly.iter()).collect(),
+            }
+        };
+        rows.iter().zip(self.risks(&said).chunks(self.court.layout.panels().len())).map(judge).collect()
+    }
+
+    /// The answers when nobody lies.
+    pub fn answer(&self, rows: &[Row]) -> Vec<Outcome> {
+        self.judge(rows, None, None)
+    }
+}

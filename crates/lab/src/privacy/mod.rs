@@ -1,0 +1,11 @@
+//! What crosses the network, turned against its sender: labels from gradients, features from embeddings.
+
+mod eavesdropper;
+mod features;
+mod labels;
+mod nights;
+
+pub use eavesdropper::Eavesdropper;
+pub use features::FeatureLeak;
+pub use labels::{Guesses, LabelLeak, bound};
+pub use nights::{Night, listen_nightly};

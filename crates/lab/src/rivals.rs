@@ -1,0 +1,118 @@
+//! The top layers that ours is measured against. All use the production towers and heads, and differ
+//! only in who sits on which panel and how the panels' risks become an answer.
+
+use charter::{Charter, MemberId, MemberSet};
+use model::{
+    Layout,
+    verdict::{Prediction, Rule, Standing, widen},
+};
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TopLayer {
+    /// One split network over every member.
+    Plain,
+    /// The majority of one model for each member.
+    Singles,
+    /// The majority of one model for each member, and one for each pair.
+    SinglesAndPairs,
+    Tribunal,
+}
+
+/// What any top layer says about one application.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Ruling {
+    pub risk: f64,
+    pub declines: bool,
+    /// Whether the top layer claims that no one member could have changed the prediction.
+    pub certified: bool,
+}
+
+impl TopLayer {
+    pub const ALL: [Self; 4] = [Self::Plain, Self::Singles, Self::SinglesAndPairs, Self::Tribunal];
+
+    pub fn name(self) -> &'static str {
+        ["plain network", "singles", "singles and pairs", "Tribunal"][self as usize]
+    }
+}
+
+/// A top layer under one charter.
+pub struct Court {
+    pub layout: Layout,
+    cutoff: f64,
+    /// The rivals have none, and go by the majority.
+    rule: Option<Rule>,
+}
+
+impl Court {
+    pub fn new(top: TopLayer, charter: &Charter) -> Self {
+        let everyone = charter.everyone();
+        let singles = everyone.iter().map(MemberSet::only);
+        let later = |a| everyone.iter().filter(move |&b| a < b).map(move |b| MemberSet::only(a).with(b));
+        let seat = |panels| Layout::new(panels, &charter.learning);
+        let layout = match top {
+            TopLayer::Plain => seat(vec![everyone]),
+            TopLayer::Singles => seat(singles.collect()),
+            TopLayer::SinglesAndPairs => seat(singles.chain(everyone.iter().flat_map(later)).collect()),
+            TopLayer::Tribunal => Layout::of(charter),
+        };
+        let rule = (top == TopLayer::Tribunal).then(|| Rule::new(everyone, charter.cutoff));
+        Self { layout, cutoff: charter.cutoff, rule }
+    }
+
+    /// A rival reads the panels of a missing member too, so give those its average embedding.
+    pub fn rule(&self, risks: &[f32], missing: Option<MemberId>) -> Ruling {
+        let Some(rule) = &self.rule else {
+            let ruling = self.majority(risks);
+            return Ruling { certified: ruling.certified && missing.is_none(), ..ruling };
+        };
+        let verdict = missing.map_or_else(|| rule.full(risks), |member| rule.without(member, risks));
+        Ruling {
+            risk: verdict.risk,
+            declines: verdict.prediction == Prediction::Decline,
+            certified: matches!(verdict.standing, Standing::Certified(_)),
+        }
+    }
+
+    /// The median risk. It is certified if it has its majority among the panels without any one member.
+    fn majority(&self, risks: &[f32]) -> Ruling {
+        let mut sorted: Vec<_> = risks.iter().copied().map(widen).collect();
+        sorted.sort_by(f64::total_cmp);
+        let middle = sorted.len() / 2;
+        let declines = sorted[middle] > self.cutoff;
+        let needed = if declines { sorted.len() - middle } else { middle + 1 };
+        let votes = self.layout.panels().iter().zip(risks);
+        let agreeing = votes.filter(|&(_, &risk)| (widen(risk) > self.cutoff) == declines);
+        let holds_without = |member| agreeing.clone().filter(|(p, _)| !p.contains(member)).count() >= needed;
+        Ruling { risk: sorted[middle], declines, certified: self.layout.members().iter().all(holds_without) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::attack::charter_of;
+
+    #[test]
+    fn a_majority_is_certified_exactly_when_no_member_can_turn_it() {
+        let charter = charter_of(&["a", "b", "c", "d", "e"].map(String::from), "a");
+        for top in [TopLayer::Plain, TopLayer::Singles, TopLayer::SinglesAndPairs] {
+            let court = Court::new(top, &charter);
+            let panels = court.layout.panels();
+            for votes in 0..1u32 << panels.len() {
+                let rule = |liar: MemberSet, lie: f32| {
+                    let risk = |at: usize| match liar.iter().any(|member| panels[at].contains(member)) {
+                        true => lie,
+                        false => (votes >> at & 1) as f32,
+                    };
+                    court.rule(&(0..panels.len()).map(risk).collect::<Vec<_>>(), None)
+                };
+                let honest = rule(MemberSet::EMPTY, 0.0);
+                let turns = |member| rule(MemberSet::only(member), f32::from(!honest.declines)).declines;
+                let can_turn = charter.everyone().iter().any(|member| turns(member) != honest.declines);
+                assert_eq!(honest.certified, !can_turn, "{top:?}, {votes:b}");
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! The attack lab's claims, on a small world in one process.
+
+use std::sync::LazyLock;
+
+use charter::{Epsilon, MemberId};
+use data::synth::Settings;
+use lab::{
+    attack::{ATTACKS, Aim, Baseline, InProcess, Scene, Tally, Trained, Trial},
+    privacy::{FeatureLeak, LabelLeak, bound},
+    rivals::TopLayer,
+};
+use rayon::prelude::*;
+
+static SCENE: LazyLock<Scene> = LazyLock::new(|| {
+    let world = Settings { customers: 20_000, features: 50, ..Settings::default() };
+    Scene::synthetic(world, tempfile::tempdir().unwrap().path()).unwrap()
+});
+
+fn trials(top: TopLayer) -> Vec<Trial> {
+    let (baseline, members) =
+        (Baseline::new(&SCENE, top), SCENE.charter.everyone().iter().collect::<Vec<_>>());
+    members
+        .par_iter()
+        .flat_map(|&attacker| baseline.suffer(ATTACKS, attacker, &mut InProcess).unwrap())
+        .collect()
+}
+
+#[test]
+fn no_attack_by_any_member_gets_a_flip_certified() {
+    let tally: Tally = trials(TopLayer::Tribunal).iter().map(|trial| trial.tally).sum();
+    assert!(tally.attacked > 50_000 && tally.flipped > 10_000, "{tally:?}");
+    assert_eq!(tally.certified_flips, 0);
+}
+
+#[test]
+fn every_attack_meant_to_flip_beats_the_plain_network() {
+    let trials = trials(TopLayer::Plain);
+    for attack in ATTACKS.iter().filter(|attack| attack.aim != Aim::Lift && !attack.name.contains("control"))
+    {
+        let tally: Tally =
+            trials.iter().filter(|trial| trial.attack == attack.name).map(|trial| trial.tally).sum();
+        // Silence can only make a member look average.
+        let least = if attack.name.contains("silence") { 0.15 } else { 0.4 };
+        assert!(tally.share(tally.flipped) > least, "{}: {tally:?}", attack.name);
+    }
+}
+
+#[test]
+fn gradients_give_labels_away_only_as_far_as_epsilon_allows() {
+    let bare = LabelLeak::measure(SCENE.clone(), Epsilon::Off);
+    assert!(bare.direction_auc > 0.99 && bare.canaries.accuracy() > 0.99, "{bare:?}");
+    let private = LabelLeak::measure(SCENE.clone(), Epsilon::default());
+    assert!(private.canaries.accuracy() > 0.65, "the attack has gone blunt: {private:?}");
+    assert!(!private.canaries.exceed(bound(Epsilon::default())), "{private:?}");
+}
+
+#[test]
+fn a_decoder_recovers_part_of_the_features() {
+    let leak = FeatureLeak::measure(&Trained::honestly(&SCENE, TopLayer::Tribunal), MemberId(0));
+    assert!(leak.best_r2 > 0.5 && leak.mean_r2 < leak.best_r2, "{leak:?}");
+}

@@ -1,0 +1,136 @@
+//! A member attacks a running cluster, with its real keys. `tribunal attack` does all this at length.
+
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, Float32Array, Int64Array, StringArray, UInt64Array};
+use charter::Epsilon;
+use lab::{
+    attack::{
+        ATTACKS, Route,
+        live::{self, Records},
+    },
+    privacy::{bound, listen_nightly},
+    proxy::Wiretap,
+};
+
+use crate::support::{Consortium, PROGRAM, small_world, turn};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn seals_catch_every_late_lie_and_no_sealed_one_gets_a_flip_certified() {
+    let _turn = turn().await;
+    let names = [
+        "replay",
+        "crafted",
+        "selective silence",
+        "crafted, another member down",
+        "inferred labels fed back",
+    ];
+    let attacks: Vec<_> = ATTACKS.iter().copied().filter(|attack| names.contains(&attack.name)).collect();
+    let trials = live::attack(PROGRAM.as_ref(), attacks, |member| member == "telecom").await.unwrap();
+    let by = |route| trials.iter().filter(move |trial| trial.route == route).map(|trial| trial.tally);
+    assert_eq!([Route::AtRequest, Route::Silence, Route::Sealed].map(|route| by(route).count()), [2, 1, 4]);
+    assert!(by(Route::AtRequest).all(|tally| tally.detected == tally.attacked), "{trials:#?}");
+    assert!(by(Route::Sealed).all(|tally| tally.flipped > 0 && tally.referred > 0), "{trials:#?}");
+    assert!(trials.iter().all(|trial| trial.tally.certified_flips == 0), "{trials:#?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn more_nights_tell_a_listener_no_more_about_a_label() {
+    let (_turn, epsilon) = (turn().await, Epsilon::default());
+    let nights = listen_nightly(PROGRAM.as_ref(), epsilon, 3).await.unwrap();
+    assert!(nights[0].steady.accuracy() > 0.68, "the attack has gone blunt: {nights:#?}");
+    for night in &nights {
+        assert!(!night.steady.exceed(bound(epsilon)) && !night.fickle.exceed(bound(epsilon)), "{night:?}");
+        assert!(!night.changes.exceed(0.5), "{night:?}");
+    }
+}
+
+const WORD: &str = "CanaryYellowhammer";
+const INTEGER: i64 = 7_391_846_205_573;
+const FLOAT: f32 = 86_421.57;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_planted_value_shows_in_traffic_logs_errors_or_metrics() {
+    let mut consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let wiretap = Wiretap::on(&mut consortium.cluster).await.unwrap();
+    for member in consortium.world.members() {
+        planted(&Records::read(&consortium.file(member)).unwrap()).write(&consortium.file(member)).unwrap();
+    }
+    consortium.train().await;
+    let mut said = serde_json::to_vec(&consortium.answers().await).unwrap();
+
+    // A value is most tempting to quote when it is wrong.
+    let twice = consortium.world.customer(0).0;
+    for (member, column) in
+        [("telecom", "float"), ("bank", "default"), ("insurer", "customer_id"), ("payroll", "")]
+    {
+        let (file, records) = (consortium.file(member), Records::read(&consortium.file(member)).unwrap());
+        let rows = records.customers().unwrap().len();
+        let spoiled = match column {
+            "" => records.with("customer_id", Arc::new(UInt64Array::from_value(twice, rows))),
+            _ => records.with(column, Arc::new(StringArray::from(vec![WORD; rows]))),
+        };
+        spoiled.unwrap().write(&file).unwrap();
+        let refusal = consortium.command(&["refresh"]).await;
+        assert!(!refusal.status.success(), "{member}'s file was accepted");
+        said.extend([refusal.stderr, consortium.command(&["status", "--json"]).await.stdout].concat());
+        records.write(&file).unwrap();
+    }
+    let (mut logs, mut metrics) = (String::new(), String::new());
+    for node in &consortium.cluster.nodes {
+        logs += &node.log();
+        metrics += &node.fetch("/metrics").await.unwrap();
+    }
+
+    let traffic = wiretap.heard();
+    let holds =
+        |haystack: &[u8], needle: &[u8]| haystack.windows(needle.len()).any(|window| window == needle);
+    // IDs may cross, in the roster and in errors. Finding one shows that the search would find a value.
+    assert!(holds(&traffic, &twice.to_le_bytes()));
+    assert!(
+        [&traffic, &said, logs.as_bytes()].iter().all(|place| holds(place, twice.to_string().as_bytes()))
+    );
+    for (name, place) in [
+        ("traffic", &traffic[..]),
+        ("output", &said),
+        ("logs", logs.as_bytes()),
+        ("metrics", metrics.as_bytes()),
+    ] {
+        for canary in canaries() {
+            assert!(!holds(place, &canary), "{canary:?} is in the {name}");
+        }
+    }
+}
+
+/// Adds three columns, in which half the cells are canaries. So they are also among the quantiles and
+/// categories that preprocessing keeps.
+fn planted(records: &Records) -> Records {
+    let cells = || (0..records.customers().unwrap().len()).map(|row| row % 2 == 0);
+    let columns: [(&str, ArrayRef); 3] = [
+        (
+            "word",
+            Arc::new(StringArray::from_iter_values(
+                cells().map(|canary| if canary { WORD } else { "other" }),
+            )),
+        ),
+        (
+            "integer",
+            Arc::new(Int64Array::from_iter_values(cells().map(|canary| INTEGER * i64::from(canary)))),
+        ),
+        ("float", Arc::new(Float32Array::from_iter_values(cells().map(|canary| FLOAT * f32::from(canary))))),
+    ];
+    columns.into_iter().fold(records.clone(), |records, (name, cells)| records.with(name, cells).unwrap())
+}
+
+/// Each in text and in binary. A 32-bit float is too short to tell from chance, so it is sought in a pair.
+fn canaries() -> [Vec<u8>; 7] {
+    [
+        WORD.into(),
+        INTEGER.to_string().into(),
+        INTEGER.to_le_bytes().into(),
+        (INTEGER as f64).to_le_bytes().into(),
+        FLOAT.to_string().into(),
+        f64::from(FLOAT).to_le_bytes().into(),
+        [FLOAT, 0.0].map(f32::to_le_bytes).concat(),
+    ]
+}
