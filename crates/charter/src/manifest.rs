@@ -33,6 +33,8 @@ impl Contents {
 #[serde(deny_unknown_fields)]
 pub struct Manifest {
     pub contents: Contents,
+    /// The size of the roster, which gives the trees under the seals and the alerts their shape.
+    pub customers: u32,
     pub seals: Vec<Seal>,
     /// The alerts that the bank raised on examining the seals.
     pub alerts: Digest,
@@ -75,10 +77,11 @@ pub struct Publication {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("version {version} lacks a valid signature from {member}")]
-pub struct Unsigned {
-    pub version: Version,
-    pub member: String,
+pub enum Unsigned {
+    #[error("version {version} lacks a valid signature from {member}")]
+    By { version: Version, member: String },
+    #[error("version {version} has more signatures than the charter has members")]
+    Extra { version: Version },
 }
 
 impl Publication {
@@ -86,10 +89,11 @@ impl Publication {
         for (index, member) in charter.members.iter().enumerate() {
             let valid = |signature| self.manifest.is_signed(self.version, &member.public_key, signature);
             if !self.signatures.get(index).is_some_and(valid) {
-                return Err(Unsigned { version: self.version, member: member.name.clone() });
+                return Err(Unsigned::By { version: self.version, member: member.name.clone() });
             }
         }
-        Ok(())
+        let extra = Unsigned::Extra { version: self.version };
+        if self.signatures.len() == charter.members.len() { Ok(()) } else { Err(extra) }
     }
 }
 

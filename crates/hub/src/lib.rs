@@ -9,4 +9,6 @@ pub mod gateway;
 mod keys;
 mod mirror;
 pub mod operator;
+pub mod receipt;
+pub mod tally;
 pub mod version;

@@ -105,6 +105,16 @@ impl Operator {
         Ok(Roster::from_bytes(self.store.load(&version::folder(contents.run), contents.roster).await?)?)
     }
 
+    /// The heads of a kept version, or of the served one, for an auditor.
+    pub async fn heads(&self, version: Option<Version>) -> anyhow::Result<bytes::Bytes> {
+        let serving = self.record().await?.serving;
+        let version =
+            version.or(serving.version()).context("no version is served yet; run `tribunal train`")?;
+        let kept = serving.kept().find(|kept| kept.version == version);
+        let contents = &kept.with_context(|| format!("version {version} is not kept"))?.manifest.contents;
+        Ok(self.store.load(&version::folder(contents.run), contents.heads).await?)
+    }
+
     /// Has `job` carried out, and waits through any fault until its version is served. Training
     /// attaches to an active run, and other jobs wait for it to end. `report` hears of progress,
     /// or of why the ledger cannot be read.

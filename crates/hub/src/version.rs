@@ -3,21 +3,14 @@
 use bytes::Bytes;
 use charter::{Charter, Digest, MemberId, Publication, Row, RunId};
 use cluster::{cache::Cache, folders};
-use data::{DataError, Roster, Tensor};
+use data::Roster;
 use model::{Heads, Layout, alerts::Alerts, seal::Sealing, verdict::Rule};
-use safetensors::Dtype;
 
-/// A row for each customer on the roster.
-const ALERTS: Tensor = Tensor { name: "alerts", dtype: Dtype::U8 };
+use crate::receipt::excerpt::Tree;
 
 /// Where the bank's store keeps a version's charter, roster, heads, crowns and alerts.
 pub fn folder(run: RunId) -> String {
     folders::sealed(run, "hub")
-}
-
-pub fn alerts_file(alerts: &[Alerts]) -> Result<Bytes, DataError> {
-    let rows: Vec<_> = alerts.iter().map(|alerts| alerts.to_bytes()).collect();
-    ALERTS.write(&[rows.len(), Alerts::BYTES], rows.as_flattened())
 }
 
 pub struct Loaded {
@@ -30,13 +23,16 @@ pub struct Loaded {
     pub rule: Rule,
     /// By member.
     pub seals: Vec<LoadedSeal>,
-    alerts: Bytes,
+    /// Row by row.
+    pub(crate) alerts: Bytes,
+    pub(crate) alerts_tree: Tree,
 }
 
 pub struct LoadedSeal {
     pub index: Digest,
     pub sealing: Sealing,
     pub crown: Bytes,
+    pub(crate) tree: Tree,
 }
 
 impl Loaded {
@@ -60,15 +56,17 @@ impl Loaded {
                 index: seal.index,
                 sealing,
                 crown: cache.load(&folder, seal.root).await?,
+                tree: Tree::default(),
             });
         }
         let roster = cache.load(&folder, contents.roster).await?;
         let roster = cluster::blocking(|| Roster::from_bytes(roster)).await?;
-        let (shape, alerts) = ALERTS.read(&cache.load(&folder, publication.manifest.alerts).await?)?;
-        anyhow::ensure!(shape == [roster.len(), Alerts::BYTES], "its alerts are for another roster");
+        let alerts = cache.load(&folder, publication.manifest.alerts).await?;
+        anyhow::ensure!(alerts.len() == roster.len() * Alerts::BYTES, "the alerts are for another roster");
         Ok(Self {
             roster,
             alerts,
+            alerts_tree: Tree::default(),
             heads: Heads::from_bytes(&layout, &cache.load(&folder, contents.heads).await?)?,
             rule: Rule::new(charter.everyone(), charter.cutoff),
             publication,

@@ -4,6 +4,9 @@
 //! pages' top hashes, end to end, are the *crown*, which gateways keep. The seal's root is the
 //! crown's BLAKE3 digest, itself a Merkle root. So an opening needs a path of only four hashes.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use charter::{CustomerId, Digest, MemberId, Row, Secret};
 use rayon::prelude::*;
 
@@ -151,21 +154,25 @@ impl Sealing {
     }
 
     /// The embedding in `opening`, if it is the one sealed for this customer.
-    fn check<'a>(
+    /// `top` is what the crown holds for the row's page.
+    pub fn check<'a>(
         &self,
-        crown: &[u8],
+        top: &[u8],
         (customer, row): (CustomerId, Row),
         opening: &'a [u8],
     ) -> Option<&'a [u8]> {
+        if opening.len() != self.pages.opening_bytes() {
+            return None;
+        }
         let row = row.0 as usize;
         let (entry, path) = opening.split_at(self.pages.entry_bytes());
-        let top = path.as_chunks().0.iter().enumerate().fold(
+        let reached = path.as_chunks().0.iter().enumerate().fold(
             self.leaf(customer, entry),
             |hash, (level, &sibling)| {
                 self.parent(if row >> level & 1 == 0 { [hash, sibling] } else { [sibling, hash] })
             },
         );
-        (crown.as_chunks().0.get(row / PAGE_ROWS) == Some(&top)).then(|| &entry[SALT_BYTES..])
+        (reached == top).then(|| &entry[SALT_BYTES..])
     }
 
     fn leaf(&self, customer: CustomerId, entry: &[u8]) -> Hash {
@@ -182,11 +189,19 @@ pub fn crown_bytes(customers: usize) -> usize {
     customers.div_ceil(PAGE_ROWS) * HASH_BYTES
 }
 
+pub fn place_in_crown(row: Row) -> Range<usize> {
+    let page = row.0 as usize / PAGE_ROWS;
+    page * HASH_BYTES..(page + 1) * HASH_BYTES
+}
+
 /// One member's contributions to a batch. An embedding gets in only by passing its seal.
 #[derive(Debug)]
 pub struct Contributions {
     embeddings: Vec<u8>,
-    present: Vec<bool>,
+    /// For each row, the reply whose opening passed.
+    sources: Vec<Option<usize>>,
+    /// Kept for receipts, without a copy.
+    replies: Vec<Bytes>,
     mismatched: bool,
 }
 
@@ -194,7 +209,8 @@ impl Contributions {
     pub fn none(sealing: &Sealing, rows: usize) -> Self {
         Self {
             embeddings: vec![0; rows * sealing.pages.embedding_bytes],
-            present: vec![false; rows],
+            sources: vec![None; rows],
+            replies: Vec::new(),
             mismatched: false,
         }
     }
@@ -205,27 +221,36 @@ impl Contributions {
         sealing: &Sealing,
         crown: &[u8],
         asked: &[(CustomerId, Row)],
-        openings: &[u8],
+        openings: Bytes,
     ) -> bool {
         let pages = sealing.pages;
         if openings.len() == asked.len() * pages.opening_bytes() {
-            let places = self.embeddings.chunks_mut(pages.embedding_bytes).zip(&mut self.present);
-            for ((place, present), (&asked, opening)) in
+            let places = self.embeddings.chunks_mut(pages.embedding_bytes).zip(&mut self.sources);
+            for ((place, source), (&asked, opening)) in
                 places.zip(asked.iter().zip(openings.chunks(pages.opening_bytes())))
             {
-                if !*present && let Some(embedding) = sealing.check(crown, asked, opening) {
+                if source.is_none()
+                    && let Some(top) = crown.get(place_in_crown(asked.1))
+                    && let Some(embedding) = sealing.check(top, asked, opening)
+                {
                     place.copy_from_slice(embedding);
-                    *present = true;
+                    *source = Some(self.replies.len());
                 }
             }
+            self.replies.push(openings);
         }
-        let complete = !self.present.contains(&false);
+        let complete = !self.sources.contains(&None);
         self.mismatched |= !complete;
         complete
     }
 
     pub fn has(&self, at: usize) -> bool {
-        self.present[at]
+        self.sources[at].is_some()
+    }
+
+    pub fn opening(&self, at: usize) -> Option<&[u8]> {
+        let reply = &self.replies[self.sources[at]?];
+        reply.chunks(reply.len() / self.sources.len()).nth(at)
     }
 
     /// Whether any reply failed its seal, as opposed to not coming.
@@ -269,7 +294,7 @@ mod tests {
     }
 
     fn passes(sealing: &Sealing, crown: &[u8], asked: (CustomerId, Row), opening: &[u8]) -> bool {
-        Contributions::none(sealing, 1).admit(sealing, crown, &[asked], opening)
+        Contributions::none(sealing, 1).admit(sealing, crown, &[asked], opening.to_vec().into())
     }
 
     #[test]
@@ -302,9 +327,37 @@ mod tests {
         let ((openings, crown), sealing) = (sealed(), sealing(b"v1", 2));
         let batch = [asked(3), asked(36)];
         let mut contributions = Contributions::none(&sealing, 2);
-        assert!(!contributions.admit(&sealing, &crown, &batch, &[&openings[3][..], &openings[4]].concat()));
+        assert!(!contributions.admit(
+            &sealing,
+            &crown,
+            &batch,
+            [&openings[3][..], &openings[4]].concat().into()
+        ));
         assert!(contributions.has(0) && !contributions.has(1) && contributions.mismatched());
-        assert!(contributions.admit(&sealing, &crown, &batch, &[&openings[4][..], &openings[36]].concat()));
+        assert!(contributions.admit(
+            &sealing,
+            &crown,
+            &batch,
+            [&openings[4][..], &openings[36]].concat().into()
+        ));
         assert_eq!(contributions.embeddings(), [[3; WIDTH], [36; WIDTH]].concat());
+        assert_eq!([0, 1].map(|at| contributions.opening(at).unwrap()), [&openings[3], &openings[36]]);
+    }
+
+    #[test]
+    fn only_the_sealed_entries_can_be_shown() {
+        let customers: Vec<_> = (0..ROWS).map(|row| asked(row).0).collect();
+        let embeddings: Vec<_> = (0..ROWS * WIDTH).map(|at| at as u8).collect();
+        let sealing = sealing(b"v1", 2);
+        let (pages, crown) = sealing.seal(&Secret::new([7; 32]), &customers, &embeddings);
+        let show = |entries| sealing.check_all(&crown, ROWS, |row| customers[row.0 as usize], entries);
+        let entries = sealing.pages.entries(&pages);
+        assert_eq!(show(entries.clone()), Some(embeddings));
+        assert_eq!(show(entries[..2 * PAGE_ROWS * sealing.pages.entry_bytes()].to_vec()), None);
+        for at in 0..ROWS * sealing.pages.entry_bytes() {
+            let mut forged = entries.clone();
+            forged[at] ^= 1;
+            assert_eq!(show(forged), None);
+        }
     }
 }

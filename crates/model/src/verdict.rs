@@ -2,6 +2,8 @@
 
 use charter::{MemberId, MemberSet, Panel};
 
+use crate::alerts::Alerts;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Prediction {
     Approve,
@@ -48,6 +50,16 @@ impl Rule {
         let panels: Vec<Panel> = everyone.panels();
         let absent = |member| (0..panels.len()).filter(|&at| !panels[at].contains(member)).collect();
         Self { cutoff, bench: panels.len(), absent_from: everyone.iter().map(absent).collect() }
+    }
+
+    /// The verdict to serve. There is none if two members are missing.
+    pub fn judge(&self, missing: MemberSet, alerts: Alerts, risks: &[f32]) -> Option<Verdict> {
+        let verdict = match missing.iter().next() {
+            None => self.full(risks),
+            Some(member) if missing.len() == 1 => self.without(member, risks),
+            Some(_) => return None,
+        };
+        Some(Verdict { standing: alerts.demote(verdict.standing), ..verdict })
     }
 
     /// The verdict when every member has contributed.

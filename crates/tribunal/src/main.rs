@@ -1,6 +1,7 @@
 //! The command line.
 
 mod attack;
+mod auditing;
 mod checking;
 mod consortium;
 mod demo;
@@ -8,6 +9,7 @@ mod node;
 mod runs;
 mod scoring;
 mod synth;
+mod tally;
 
 use std::{io::Write, path::PathBuf, process::ExitCode};
 
@@ -69,6 +71,12 @@ enum Command {
     Status(Reporting),
     /// Score customers, and print one answer a line
     Score(scoring::Score),
+    /// Recompute answers from their receipts, with no cluster, and reject any that are forged
+    Verify(auditing::Verify),
+    /// Write a version's heads to a file, for an auditor
+    Heads(auditing::Heads),
+    /// Show each member's alerts, silence and part in referrals
+    Tally(Reporting),
     /// Send open-loop traffic, and report how it was answered
     Load(scoring::Load),
     /// Recompute every answer in histories of load, and hold them to the promises
@@ -132,6 +140,9 @@ impl Command {
             Self::Cancel(target) => runs::cancel(&target).await,
             Self::Status(target) => runs::status(&target).await,
             Self::Score(score) => score.run().await,
+            Self::Verify(verify) => verify.run(),
+            Self::Heads(heads) => heads.run().await,
+            Self::Tally(target) => tally::run(&target).await,
             Self::Load(load) => load.run().await,
             Self::Check(check) => check.run().await,
             Self::Attack(attack) => attack.run().await,

@@ -20,11 +20,21 @@ pub struct Score {
     /// Add each panel's risk
     #[arg(long)]
     explain: bool,
+    /// Add the panels, and a receipt that `tribunal verify` can check
+    #[arg(long)]
+    receipt: bool,
 }
 
 impl Score {
     pub async fn run(self) -> anyhow::Result<()> {
-        for answer in Client::new(self.cluster.gateways()?)?.score_all(&self.customers, self.explain).await? {
+        let client = Client::new(self.cluster.gateways()?)?;
+        if self.receipt {
+            for customer in self.customers {
+                writeln!(std::io::stdout(), "{}", client.receipt(customer).await?)?;
+            }
+            return Ok(());
+        }
+        for answer in client.score_all(&self.customers, self.explain).await? {
             writeln!(std::io::stdout(), "{}", serde_json::to_string(&answer)?)?;
         }
         Ok(())

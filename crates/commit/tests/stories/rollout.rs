@@ -30,7 +30,7 @@ fn announced() -> Record {
         let (towers, preprocessing, tables) = Default::default();
         let contents =
             Contents { run, charter: none, roster: none, heads: none, towers, preprocessing, tables };
-        let manifest = Manifest { contents, seals: Vec::new(), alerts: Digest::default() };
+        let manifest = Manifest { contents, customers: 0, seals: Vec::new(), alerts: Digest::default() };
         record.start(Run::new(&Order { run, job: Job::Refresh, cancelled: false }, none, 0));
         record.announce(Publication { version: Version(number), manifest, signatures: Vec::new() });
         if number == 1 {

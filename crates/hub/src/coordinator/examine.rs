@@ -6,7 +6,7 @@ use cluster::{Setback, blocking, wire};
 use data::Roster;
 use model::{
     Heads,
-    alerts::{self, Examined},
+    alerts::{self, Alerts, Examined},
     seal::Sealing,
 };
 use tokio::sync::Mutex;
@@ -56,7 +56,8 @@ impl Attempt<'_> {
             examined.await.ok_or_else(|| Setback::Final("it showed embeddings that it has not sealed".into()))
         });
         let examined = examine.await?;
-        let alerts = blocking(move || version::alerts_file(&alerts::raise(&examined))).await?;
+        let alerts =
+            blocking(move || alerts::raise(&examined).into_iter().flat_map(Alerts::to_bytes).collect()).await;
         Ok(self.leader.hub.store().save(&version::folder(self.run), alerts).await?)
     }
 }

@@ -222,7 +222,7 @@ impl Attempt<'_> {
         for Sealed { index, crown, .. } in sealed {
             seals.push(Seal { index, root: store.save(&folder, crown).await? });
         }
-        Ok(Manifest { contents, seals, alerts })
+        Ok(Manifest { contents, customers: pinned.roster.len() as u32, seals, alerts })
     }
 
     async fn sign(&self, manifest: Manifest) -> Result<Publication, Stumble> {

@@ -1,15 +1,17 @@
 //! What the gateway says about one application, and how that is written in JSON.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
-use charter::{CustomerId, MemberSet};
+use charter::{Charter, CustomerId, MemberSet, Row, Version};
 use model::{
+    Layout,
     alerts::Alerts,
+    seal::Contributions,
     verdict::{Prediction, Standing, Verdict, widen},
 };
 use serde::{Serialize, Serializer};
 
-use crate::version::Loaded;
+use crate::{receipt::Receipt, tally::Mark, version::Loaded};
 
 pub struct Answer {
     pub customer: CustomerId,
@@ -22,6 +24,25 @@ pub struct Answer {
     pub alerts: Alerts,
     /// Each panel's risk, if the client asked.
     pub risks: Option<Vec<f32>>,
+    /// Comes with the risks.
+    pub evidence: Option<Evidence>,
+    pub receipt: Option<Box<Receipt>>,
+}
+
+/// What a receipt can be made from.
+pub struct Evidence {
+    pub row: Row,
+    /// By member.
+    pub batch: Arc<[Contributions]>,
+    pub place: usize,
+}
+
+/// As much of a version as it takes to write an answer down.
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    pub version: Version,
+    pub charter: &'a Charter,
+    pub layout: &'a Layout,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +94,8 @@ impl Answer {
             mismatched: nobody,
             alerts: Alerts::default(),
             risks: None,
+            evidence: None,
+            receipt: None,
         }
     }
 
@@ -85,52 +108,63 @@ impl Answer {
         }
     }
 
-    pub fn alerts_by_kind(&self) -> [(&'static str, MemberSet); 3] {
-        [("seal_mismatch", self.mismatched), ("replay", self.alerts.replay), ("anomaly", self.alerts.anomaly)]
+    /// A refusal gets none. It may take a second, so keep it off the threads that serve.
+    pub fn add_receipt(&mut self) -> io::Result<()> {
+        if let (Some(version), Some(Evidence { row, batch, place })) = (&self.version, &self.evidence) {
+            self.receipt = Some(Box::new(Receipt::issue(version, *row, batch, *place)?));
+        }
+        Ok(())
     }
 
-    fn names(&self, members: MemberSet) -> impl Iterator<Item = &str> + Clone {
-        self.version.iter().flat_map(move |version| members.iter().map(|member| version.charter.name(member)))
-    }
-}
-
-impl Serialize for Answer {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+    pub fn under<'a>(&'a self, terms: Option<Terms<'a>>) -> impl Serialize {
+        let names = move |members: MemberSet| {
+            terms
+                .into_iter()
+                .flat_map(move |terms| members.iter().map(move |member| terms.charter.name(member)))
+        };
         let verdict = self.verdict.ok();
         let prediction = verdict.map(|verdict| match verdict.prediction {
             Prediction::Approve => "approve",
             Prediction::Decline => "decline",
         });
-        let could_flip = match verdict.map(|verdict| verdict.standing) {
-            Some(Standing::Flagged { could_flip }) => could_flip,
-            _ => MemberSet::EMPTY,
-        };
-        let panels = self.version.as_ref().zip(self.risks.as_ref()).map(|(version, risks)| {
-            let panels = version.layout.panels().iter().zip(risks);
+        let panels = terms.zip(self.risks.as_ref()).map(|(terms, risks)| {
+            let panels = terms.layout.panels().iter().zip(risks);
             let heard = panels.filter(|(panel, _)| !self.missing.iter().any(|member| panel.contains(member)));
             heard
-                .map(|(&panel, &risk)| PanelJson { members: self.names(panel).collect(), risk: widen(risk) })
+                .map(|(&panel, &risk)| PanelJson { members: names(panel).collect(), risk: widen(risk) })
                 .collect()
         });
-        let json = AnswerJson {
+        AnswerJson {
             customer_id: self.customer.0.to_string(),
-            version: self.version.as_ref().map(|version| version.publication.version.0),
+            version: terms.map(|terms| terms.version.0),
             status: self.status().name(),
             prediction,
             action: prediction.filter(|_| self.status() == Status::Certified).unwrap_or("refer"),
             risk: verdict.map(|verdict| verdict.risk),
             risk_bounds: verdict.and_then(|verdict| verdict.risk_bounds),
-            could_flip: self.names(could_flip).collect(),
-            missing: self.names(self.missing).collect(),
-            alerts: self
-                .alerts_by_kind()
+            could_flip: names(Mark::CouldFlip.on(self)).collect(),
+            missing: names(self.missing).collect(),
+            alerts: Mark::ALERTS
                 .into_iter()
-                .flat_map(|(kind, members)| self.names(members).map(move |member| AlertJson { member, kind }))
+                .flat_map(|mark| {
+                    names(mark.on(self)).map(move |member| AlertJson { member, kind: mark.name() })
+                })
                 .collect(),
             reason: self.verdict.err().map(Refusal::reason),
             panels,
-        };
-        json.serialize(serializer)
+            receipt: self.receipt.as_deref(),
+        }
+    }
+}
+
+impl Serialize for Answer {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let terms = self.version.as_ref().map(|loaded| Terms {
+            version: loaded.publication.version,
+            charter: &loaded.charter,
+            layout: &loaded.layout,
+        });
+        self.under(terms).serialize(serializer)
     }
 }
 
@@ -150,6 +184,8 @@ struct AnswerJson<'a> {
     reason: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     panels: Option<Vec<PanelJson<'a>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    receipt: Option<&'a Receipt>,
 }
 
 #[derive(Serialize)]

@@ -100,7 +100,7 @@ impl Embedders {
                 if tried < replicas.len() { deadline.min(Instant::now() + hedge_after) } else { deadline };
             match timeout_at(patience, calls.next()).await {
                 Ok(Some((Ok(openings), took))) => {
-                    if contributions.admit(&seal.sealing, &seal.crown, asked, &openings) {
+                    if contributions.admit(&seal.sealing, &seal.crown, asked, openings) {
                         pool.note_latency(took);
                         return contributions;
                     }

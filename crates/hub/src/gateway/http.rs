@@ -24,7 +24,7 @@ use super::{
     batcher::Batcher,
     buffers::{Buffers, Share},
     metrics::Metrics,
-    request::{self, Rejection},
+    request::{self, Application, Rejection},
     tokens::{Permissions, Tokens},
 };
 
@@ -87,8 +87,13 @@ async fn score(edge: &Edge, request: Request, caller: &Caller) -> Result<Respons
         return Err(Rejection::WrongMethod);
     }
     let (permissions, body) = edge.admit(request, caller)?;
-    let (customer, explain) = request::single(&read(body, MAX_SINGLE_BYTES, None).await?, permissions)?;
-    let answers = edge.score(&[customer], explain).await;
+    let Application { customer, explain, receipt } =
+        request::single(&read(body, MAX_SINGLE_BYTES, None).await?, permissions)?;
+    let mut answers = edge.score(&[customer], explain).await;
+    if receipt {
+        let issued = cluster::blocking(move || answers[0].add_receipt().map(|()| answers));
+        answers = issued.await.map_err(|_| Rejection::Unwritable)?;
+    }
     let status = match answers[0].verdict {
         Ok(_) => StatusCode::OK,
         Err(Refusal::UnknownCustomer) => StatusCode::NOT_FOUND,
@@ -130,7 +135,7 @@ impl Edge {
     async fn score(&self, customers: &[CustomerId], explain: bool) -> Vec<Answer> {
         let answers = self.batcher.score(customers, explain).await;
         for answer in &answers {
-            self.metrics.answers(answer.status()).inc();
+            self.metrics.count(answer);
         }
         answers
     }

@@ -7,7 +7,8 @@ use prometheus_client::metrics::{
     histogram::{Histogram, exponential_buckets},
 };
 
-use super::answer::Status;
+use super::answer::{Answer, Status};
+use crate::tally::Mark;
 
 pub struct Metrics {
     pub version: Gauge,
@@ -21,6 +22,7 @@ pub struct MemberMetrics {
     pub hedges: Counter,
     pub missing: Counter,
     pub seal_mismatches: Counter,
+    tally: [Counter; Mark::ALL.len()],
 }
 
 impl Metrics {
@@ -33,7 +35,12 @@ impl Metrics {
         let hedges = labelled("hedges", "Lookups repeated at another embedder", "member");
         let missing = labelled("missing", "Applications that a member did not contribute to", "member");
         let seal_mismatches = labelled("seal_mismatches", "Replies that failed their seal", "member");
-        let member = |name| MemberMetrics {
+        let tally = Family::<[(&str, String); 2], Counter>::default();
+        let tally = node.register("tally", "Answers that gave a member a mark", tally);
+        let member = |name: &str| MemberMetrics {
+            tally: Mark::ALL.map(|mark| {
+                tally.get_or_create_owned(&[("member", name.into()), ("mark", mark.name().into())])
+            }),
             hedges: hedges(name),
             missing: missing(name),
             seal_mismatches: seal_mismatches(name),
@@ -54,8 +61,16 @@ impl Metrics {
         }
     }
 
-    pub fn answers(&self, status: Status) -> &Counter {
-        &self.answers[status as usize]
+    pub fn count(&self, answer: &Answer) {
+        let status = answer.status();
+        self.answers[status as usize].inc();
+        if status != Status::Certified {
+            for mark in Mark::ALL {
+                for member in mark.on(answer).iter() {
+                    self.of(member).tally[mark as usize].inc();
+                }
+            }
+        }
     }
 
     pub fn of(&self, member: MemberId) -> &MemberMetrics {

@@ -2,7 +2,7 @@
 //! waits in the [`batcher`], gets its version from [`versions`] and its contributions from
 //! [`embedders`], and is judged in [`scorer`].
 
-mod answer;
+pub(crate) mod answer;
 mod batcher;
 mod buffers;
 mod door;

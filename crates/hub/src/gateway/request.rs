@@ -15,6 +15,8 @@ struct Single {
     customer_id: Value,
     #[serde(default)]
     explain: Value,
+    #[serde(default)]
+    receipt: Value,
 }
 
 #[derive(Deserialize)]
@@ -25,17 +27,24 @@ struct Batch {
     explain: Value,
 }
 
+pub struct Application {
+    pub customer: CustomerId,
+    pub explain: bool,
+    /// Implies `explain`.
+    pub receipt: bool,
+}
+
 /// The token in an `Authorization` header.
 pub fn token(credentials: &[u8]) -> Option<&[u8]> {
     let (scheme, token) = credentials.split_at_checked(7)?;
     scheme.eq_ignore_ascii_case(b"bearer ").then_some(token)
 }
 
-/// The customer, and whether to explain the answer.
-pub fn single(body: &[u8], permissions: Permissions) -> Result<(CustomerId, bool), Rejection> {
+pub fn single(body: &[u8], permissions: Permissions) -> Result<Application, Rejection> {
     let single: Single = parse(body)?;
     let customer = customer(&single.customer_id).ok_or_else(|| Rejection::NotAnId("customer_id".into()))?;
-    Ok((customer, explain(&single.explain, permissions)?))
+    let receipt = flag("receipt", &single.receipt, permissions)?;
+    Ok(Application { customer, explain: flag("explain", &single.explain, permissions)? || receipt, receipt })
 }
 
 pub fn batch(body: &[u8], permissions: Permissions) -> Result<(Vec<CustomerId>, bool), Rejection> {
@@ -46,7 +55,7 @@ pub fn batch(body: &[u8], permissions: Permissions) -> Result<(Vec<CustomerId>, 
     }
     let parse = |(at, id)| customer(id).ok_or_else(|| Rejection::NotAnId(format!("customer_ids[{at}]")));
     let customers = ids.iter().enumerate().map(parse).collect::<Result<_, _>>()?;
-    Ok((customers, explain(&batch.explain, permissions)?))
+    Ok((customers, flag("explain", &batch.explain, permissions)?))
 }
 
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Rejection> {
@@ -61,12 +70,13 @@ fn customer(id: &Value) -> Option<CustomerId> {
     id.as_str().filter(|id| !id.starts_with('+'))?.parse().ok()
 }
 
-fn explain(asked: &Value, permissions: Permissions) -> Result<bool, Rejection> {
+/// Panels and receipts both show what lies behind an answer, so they take the same permission.
+fn flag(name: &'static str, asked: &Value, permissions: Permissions) -> Result<bool, Rejection> {
     match asked {
         Value::Null | Value::Bool(false) => Ok(false),
         Value::Bool(true) if permissions.explain => Ok(true),
         Value::Bool(true) => Err(Rejection::MayNotExplain),
-        _ => Err(Rejection::NotAFlag),
+        _ => Err(Rejection::NotAFlag(name)),
     }
 }
 
@@ -75,7 +85,7 @@ fn explain(asked: &Value, permissions: Permissions) -> Result<bool, Rejection> {
 pub enum Rejection {
     #[error("send a valid token, as `Authorization: Bearer <token>`")]
     BadToken,
-    #[error("this token may not ask for `explain`")]
+    #[error("this token may not ask for `explain` or a `receipt`")]
     MayNotExplain,
     #[error("there is nothing at this path; send applications to POST /v1/score or /v1/score/batch")]
     NoSuchPath,
@@ -99,6 +109,6 @@ pub enum Rejection {
     NotAnId(String),
     #[error("`customer_ids` must be a list")]
     NotAList,
-    #[error("`explain` must be true or false")]
-    NotAFlag,
+    #[error("`{0}` must be true or false")]
+    NotAFlag(&'static str),
 }

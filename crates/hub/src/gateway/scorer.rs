@@ -4,11 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use charter::{CustomerId, MemberId, MemberSet, Row};
 use futures::future::join_all;
-use model::{seal::Contributions, verdict::Verdict};
+use model::seal::Contributions;
 use tokio::time::Instant;
 
 use super::{
-    answer::{Answer, Refusal},
+    answer::{Answer, Evidence, Refusal},
     batcher::{Call, FULL_BATCH_ROWS},
     embedders::Embedders,
     metrics::Metrics,
@@ -78,7 +78,7 @@ impl Scorer {
             join_all(members.map(|member| self.embedders.ask(member, &version, &asked, deadline))).await;
         let embeddings: Vec<_> = contributions.iter().map(|member| Some(member.embeddings())).collect();
         let risks = version.heads.risks(&embeddings, asked.len());
-        Hearing { version, asked, places, contributions, risks }
+        Hearing { version, asked, places, contributions: contributions.into(), risks }
     }
 }
 
@@ -89,7 +89,7 @@ struct Hearing {
     /// For each customer on the roster, their position in what follows.
     places: Vec<Option<usize>>,
     /// By member.
-    contributions: Vec<Contributions>,
+    contributions: Arc<[Contributions]>,
     /// Those of panels that seat a missing member mean nothing, and are never read.
     risks: Vec<f32>,
 }
@@ -100,7 +100,7 @@ impl Hearing {
         let Some(place) = place else {
             return Answer { version, ..Answer::refused(customer, Refusal::UnknownCustomer) };
         };
-        let members = (0..).map(MemberId).zip(&self.contributions);
+        let members = (0..).map(MemberId).zip(self.contributions.iter());
         let missing: MemberSet =
             members.filter(|(_, said)| !said.has(place)).map(|(member, _)| member).collect();
         let mismatched =
@@ -108,14 +108,12 @@ impl Hearing {
 
         let panels = self.version.layout.panels().len();
         let risks = &self.risks[place * panels..][..panels];
-        let verdict = match missing.iter().next() {
-            None => Ok(rule.full(risks)),
-            Some(member) if missing.len() == 1 => Ok(rule.without(member, risks)),
-            Some(_) => Err(Refusal::TooFewMembers),
-        };
-        let alerts = self.version.alerts(self.asked[place].1);
-        let verdict = verdict.map(|verdict| Verdict { standing: alerts.demote(verdict.standing), ..verdict });
-        let risks = (explain && verdict.is_ok()).then(|| risks.to_vec());
-        Answer { customer, version, verdict, missing, mismatched, alerts, risks }
+        let row = self.asked[place].1;
+        let alerts = self.version.alerts(row);
+        let verdict = rule.judge(missing, alerts, risks).ok_or(Refusal::TooFewMembers);
+        let explain = explain && verdict.is_ok();
+        let risks = explain.then(|| risks.to_vec());
+        let evidence = explain.then(|| Evidence { row, batch: self.contributions.clone(), place });
+        Answer { customer, version, verdict, missing, mismatched, alerts, risks, evidence, receipt: None }
     }
 }

@@ -141,7 +141,7 @@ fn risks(loaded: &Loaded, asked: &[(CustomerId, Row)], shards: &[Bytes]) -> Resu
             pages.open(shard, row.0 as usize % SHARD_ROWS, &mut openings).context("a shard is too short")?;
         }
         let mut sealed = Contributions::none(&seal.sealing, asked.len());
-        let passed = sealed.admit(&seal.sealing, &seal.crown, asked, &openings);
+        let passed = sealed.admit(&seal.sealing, &seal.crown, asked, openings.into());
         ensure!(passed, "the pages in the store of {} fail its seal", loaded.charter.name(member));
         contributions.push(sealed);
     }

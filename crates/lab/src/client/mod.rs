@@ -14,7 +14,7 @@ use bytes::Bytes;
 use charter::CustomerId;
 use http::{Method, StatusCode};
 use serde::{Deserialize, de::DeserializeOwned};
-use serde_json::json;
+use serde_json::{Value, json};
 
 pub use answer::{Action, Alert, AlertKind, Answer, PanelRisk, Prediction, Status};
 use endpoint::Endpoint;
@@ -50,6 +50,14 @@ impl Client {
     /// A refusal is an answer. An error means that no gateway gave one.
     pub async fn score(&self, customer: CustomerId, explain: bool) -> Result<Answer> {
         self.ask(SCORE_PATH, application(customer, explain), |_| true).await
+    }
+
+    /// An answer with its receipt, with nothing left out or added.
+    pub async fn receipt(&self, customer: CustomerId) -> Result<Value> {
+        let body = json!({"customer_id": customer.to_string(), "receipt": true}).to_string();
+        let answer: Value = self.ask(SCORE_PATH, body.into(), |_| true).await?;
+        ensure!(answer.get("status").is_some(), "the gateway sent no answer: {answer}");
+        Ok(answer)
     }
 
     /// One answer for each customer, in order.

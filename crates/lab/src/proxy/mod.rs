@@ -49,6 +49,8 @@ pub enum Message {
     Frozen(wire::Chunk),
     /// A piece of the crown of the trainer's seal.
     Sealed(wire::SealReply),
+    /// A piece of the sealed entries that the bank examines for alerts.
+    Shown(wire::Chunk),
 }
 
 /// The calls of the `Trainer` service, in the order that a term makes them.

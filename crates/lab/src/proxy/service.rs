@@ -43,7 +43,7 @@ impl Trainer for Service {
     type TrainStream = BoxStream<'static, Result<wire::FromTrainer, Status>>;
     type EmbedStream = BoxStream<'static, Result<wire::Chunk, Status>>;
     type SealStream = BoxStream<'static, Result<wire::SealReply, Status>>;
-    type ShowStream = Streaming<wire::Chunk>;
+    type ShowStream = BoxStream<'static, Result<wire::Chunk, Status>>;
 
     async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::Empty> {
         self.pass(Call::Ping, self.trainer.clone().ping(request.into_inner())).await
@@ -124,7 +124,13 @@ impl Trainer for Service {
     }
 
     async fn show(&self, request: Request<wire::ShowRequest>) -> Reply<Self::ShowStream> {
-        self.pass(Call::Show, self.trainer.clone().show(request.into_inner())).await
+        let chunks = self.pass(Call::Show, self.trainer.clone().show(request.into_inner())).await?;
+        Ok(chunks.map(|chunks| {
+            self.meddle(chunks, Message::Shown, |message| match message {
+                Message::Shown(chunk) => Some(chunk),
+                _ => None,
+            })
+        }))
     }
 
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {

@@ -2,7 +2,11 @@
 
 use bytes::Bytes;
 use charter::{Contents, Digest, Manifest, Row, Signature, Version};
-use cluster::{Setback, blocking, wire};
+use cluster::{
+    Setback, blocking,
+    store::{Store, StoreError},
+    wire,
+};
 use data::SHARD_ROWS;
 use futures::{Stream, StreamExt, stream};
 use model::seal::{Pages, Sealing};
@@ -77,6 +81,9 @@ impl Session {
         let Some(seal) = manifest.seals.get(self.member().index()) else {
             return refuse("its seal is left out");
         };
+        if manifest.seals.len() != self.charter().members.len() {
+            return refuse("it does not hold one seal for each member");
+        }
         if manifest.contents.charter != self.charter().digest() {
             return refuse("that version was made under another charter");
         }
@@ -85,14 +92,47 @@ impl Session {
             return refuse("the manifest does not hold the seal that it made");
         }
 
-        let (name, statement) = (format!("signed/{version}"), wire::json(manifest));
-        match self.store().get(&name).await? {
-            Some(signed) if signed != statement => {
-                return refuse("it has signed another manifest under that number");
-            }
-            Some(_) => {}
-            None => self.store().put(&name, statement).await?,
+        if !claim(self.store(), version, manifest).await? {
+            return refuse("it has signed another manifest under that number");
         }
         Ok(manifest.sign(version, &self.home.secret))
+    }
+}
+
+/// Records that this member signs `manifest` as `version`, unless it has a rival. The bank could ask
+/// two of the member's trainers at once, so each writes before it looks, and one at least sees the other.
+async fn claim(store: &Store, version: Version, manifest: &Manifest) -> Result<bool, StoreError> {
+    let (folder, statement) = (format!("signed/{version}"), wire::json(manifest));
+    let own = format!("{folder}/{}", Digest::of(&statement));
+    let unrivalled = async || Ok(store.list(&folder).await?.iter().all(|name| *name == own));
+    if !unrivalled().await? {
+        return Ok(false);
+    }
+    store.put(&own, statement).await?;
+    unrivalled().await
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::RunId;
+    use cluster::store::StoreConfig;
+
+    use super::*;
+
+    fn manifest(name: &str) -> Manifest {
+        let (charter, roster, heads, towers, preprocessing, tables) = Default::default();
+        let contents = Contents { run: RunId(1), charter, roster, heads, towers, preprocessing, tables };
+        Manifest { contents, customers: 0, seals: Vec::new(), alerts: Digest::of(name.as_bytes()) }
+    }
+
+    #[tokio::test]
+    async fn two_manifests_never_get_one_number() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+        let sign = async |version, name| claim(&store, Version(version), &manifest(name)).await.unwrap();
+        assert_eq!([sign(1, "a").await, sign(1, "b").await, sign(1, "a").await], [true, false, true]);
+        for version in 2..20 {
+            assert_ne!(tokio::join!(sign(version, "a"), sign(version, "b")), (true, true));
+        }
     }
 }

@@ -9,6 +9,8 @@ mod replay;
 mod spread;
 mod view;
 
+use std::ops::Range;
+
 use charter::{MemberId, MemberSet, Row};
 use rayon::prelude::*;
 
@@ -37,6 +39,11 @@ pub struct Alerts {
 impl Alerts {
     pub const BYTES: usize = 2;
 
+    /// Where a row's alerts lie among a whole roster's, end to end.
+    pub fn place(row: Row) -> Range<usize> {
+        row.0 as usize * Self::BYTES..(row.0 as usize + 1) * Self::BYTES
+    }
+
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         [self.replay.bits(), self.anomaly.bits()]
     }
@@ -52,7 +59,7 @@ impl Alerts {
 
     /// All that an alert can do. It is given no risk, prediction or contribution to change: if it
     /// could drop one, a liar that framed an honest member would control two.
-    pub fn demote(self, standing: Standing) -> Standing {
+    pub(crate) fn demote(self, standing: Standing) -> Standing {
         match standing {
             Standing::Certified(_) if !self.is_empty() => Standing::Flagged { could_flip: MemberSet::EMPTY },
             standing => standing,

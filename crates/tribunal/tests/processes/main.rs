@@ -3,6 +3,7 @@
 mod answers;
 mod attacks;
 mod bad_input;
+mod defences;
 mod edge;
 mod serving;
 mod support;

@@ -1,0 +1,50 @@
+//! What gateways count against each member, so that one who forces referrals stands out.
+
+use charter::MemberSet;
+use model::verdict::Standing;
+
+use crate::gateway::answer::Answer;
+
+/// Something that an answer says about a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    Silent,
+    SealMismatch,
+    Replay,
+    Anomaly,
+    CouldFlip,
+    /// The panels disagreed, yet those without this member did not. A liar that forces a referral
+    /// is the one member who could *not* flip it, so this is the mark that points at it.
+    Dissent,
+}
+
+impl Mark {
+    pub const ALL: [Self; 6] =
+        [Self::Silent, Self::SealMismatch, Self::Replay, Self::Anomaly, Self::CouldFlip, Self::Dissent];
+    /// The kinds of alert.
+    pub(crate) const ALERTS: [Self; 3] = [Self::SealMismatch, Self::Replay, Self::Anomaly];
+
+    pub fn name(self) -> &'static str {
+        ["silent", "seal_mismatch", "replay", "anomaly", "could_flip", "dissent"][self as usize]
+    }
+
+    /// The members that get this mark from an answer.
+    pub(crate) fn on(self, answer: &Answer) -> MemberSet {
+        let could_flip = match answer.verdict.map(|verdict| verdict.standing) {
+            Ok(Standing::Flagged { could_flip }) => could_flip,
+            _ => MemberSet::EMPTY,
+        };
+        let except = |all: MemberSet, some: MemberSet| some.iter().fold(all, MemberSet::without);
+        match (self, &answer.version) {
+            (Self::Silent, _) => except(answer.missing, answer.mismatched),
+            (Self::SealMismatch, _) => answer.mismatched,
+            (Self::Replay, _) => answer.alerts.replay,
+            (Self::Anomaly, _) => answer.alerts.anomaly,
+            (Self::CouldFlip, _) => could_flip,
+            (Self::Dissent, Some(version)) if !could_flip.is_empty() => {
+                except(version.charter.everyone(), could_flip)
+            }
+            (Self::Dissent, _) => MemberSet::EMPTY,
+        }
+    }
+}

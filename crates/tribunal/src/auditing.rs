@@ -1,0 +1,72 @@
+//! `tribunal heads` and `tribunal verify`.
+
+use std::{
+    fs,
+    io::{self, BufReader, Write},
+    path::PathBuf,
+};
+
+use anyhow::{Context, ensure};
+use charter::{Charter, Version};
+use clap::Args;
+use hub::receipt::Auditor;
+use serde_json::{Deserializer, Map, Value};
+
+use crate::Target;
+
+#[derive(Args)]
+pub struct Heads {
+    #[command(flatten)]
+    cluster: Target,
+    /// A version that is still kept [default: the served one]
+    #[arg(long)]
+    version: Option<Version>,
+    /// The safetensors file to write
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+impl Heads {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let heads = self.cluster.operator()?.heads(self.version).await?;
+        fs::write(&self.out, heads).with_context(|| format!("cannot write {}", self.out.display()))
+    }
+}
+
+#[derive(Args)]
+pub struct Verify {
+    /// The charter, from a source that you trust
+    #[arg(long, value_name = "FILE")]
+    charter: PathBuf,
+    /// What `tribunal heads` wrote for the answers' version
+    #[arg(long, value_name = "FILE")]
+    heads: PathBuf,
+    /// Answers with receipts, one after another, as `score --receipt` prints them
+    #[arg(value_name = "ANSWERS", default_value = "/dev/stdin")]
+    answers: PathBuf,
+}
+
+impl Verify {
+    pub fn run(self) -> anyhow::Result<()> {
+        let reading = |file: &PathBuf| format!("cannot read {}", file.display());
+        let charter = fs::read_to_string(&self.charter).with_context(|| reading(&self.charter))?;
+        let charter = Charter::from_toml(&charter).with_context(|| reading(&self.charter))?;
+        let heads = fs::read(&self.heads).with_context(|| reading(&self.heads))?;
+        let auditor = Auditor::new(charter, &heads).with_context(|| reading(&self.heads))?;
+
+        let answers = BufReader::new(fs::File::open(&self.answers).with_context(|| reading(&self.answers))?);
+        let (mut read, mut rejected) = (0, 0);
+        for answer in Deserializer::from_reader(answers).into_iter::<Map<String, Value>>() {
+            let answer = answer.with_context(|| reading(&self.answers))?;
+            let customer = answer.get("customer_id").cloned().unwrap_or_default();
+            let outcome = auditor.verify(answer);
+            (read, rejected) = (read + 1, rejected + usize::from(outcome.is_err()));
+            let outcome =
+                outcome.map_or_else(|forgery| format!("REJECTED, {forgery}"), |()| "verified".into());
+            writeln!(io::stdout(), "customer {customer}: {outcome}")?;
+        }
+        ensure!(read > 0, "{} holds no answer", self.answers.display());
+        ensure!(rejected == 0, "{rejected} of {read} answers were rejected");
+        Ok(())
+    }
+}
