@@ -38,7 +38,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     let asked: Vec<_> =
         input.rows.iter().map(|&(row, _)| (CustomerId(row.into()), Row(row.into()))).collect();
     let mut contributions = Contributions::none(sealing, asked.len());
-    contributions.admit(sealing, crown, &asked, &openings);
+    contributions.admit(sealing, crown, &asked, openings.into());
     for (at, embedding) in contributions.embeddings().chunks(WIDTH).enumerate() {
         assert!(!contributions.has(at) || embedding == [input.rows[at].0; WIDTH]);
     }

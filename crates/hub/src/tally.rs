@@ -13,8 +13,8 @@ pub enum Mark {
     Replay,
     Anomaly,
     CouldFlip,
-    /// The panels disagreed, yet those without this member did not. A liar that forces a referral
-    /// is the one member who could *not* flip it, so this is the mark that points at it.
+    /// The panels disagreed, and only leaving out this member makes them agree. A liar that forces
+    /// a referral is the one member who could *not* flip it, so this is the mark that points at it.
     Dissent,
 }
 
@@ -41,7 +41,7 @@ impl Mark {
             (Self::Replay, _) => answer.alerts.replay,
             (Self::Anomaly, _) => answer.alerts.anomaly,
             (Self::CouldFlip, _) => could_flip,
-            (Self::Dissent, Some(version)) if !could_flip.is_empty() => {
+            (Self::Dissent, Some(version)) if could_flip.len() + 1 == version.charter.members.len() => {
                 except(version.charter.everyone(), could_flip)
             }
             (Self::Dissent, _) => MemberSet::EMPTY,

@@ -62,8 +62,14 @@ impl fmt::Display for Tally {
                 write!(f, "{:>14.2}%", 100.0 * marks[mark.name()] as f64 / self.answers.max(1) as f64)?;
             }
         }
-        writeln!(f, "\n\nA dissent is a referral on which the panels without the member agreed.")?;
-        writeln!(f, "A member that forces referrals has the most of them, and could flip the fewest.")?;
+        writeln!(
+            f,
+            "\n\nA dissent is a referral that only this member explains: the panels without it agreed."
+        )?;
+        writeln!(
+            f,
+            "A member that forces referrals has many of them. So has one that knows more than the rest."
+        )?;
         for (member, failed) in self.failed_replies.iter().filter(|&(_, &failed)| failed > 0) {
             writeln!(f, "{failed} replies from {member} failed its seal.")?;
         }

@@ -109,17 +109,19 @@ pub fn raise(members: &[Examined]) -> Vec<Alerts> {
     let allowance = allowance(rows, MemberSet::all(members.len()));
     let mut alerts = vec![Alerts::default(); rows];
     for (member, examined) in (0..).map(MemberId).zip(members) {
-        let others = View::median(members.iter().map(|other| &other.view), member);
-        let views = Comparison::new(&examined.view, &others);
-        let surprises = views.surprises();
+        let own = &examined.view;
+        let mut others: Vec<_> = members.iter().map(|other| &other.view).collect();
+        others.remove(member.index());
+        let surprises = Comparison::new(own, &View::median(&others)).surprises();
         let discordant = above(&surprises, limit(&surprises, allowance));
         for row in examined.strays.iter().chain(&discordant) {
             let alerts = &mut alerts[row.0 as usize];
             alerts.anomaly = alerts.anomaly.with(member);
         }
+        let others: Vec<_> = others.iter().map(|other| Comparison::new(own, other)).collect();
         let radii = examined.crowds.iter().enumerate();
         let allowance = allowance / radii.len();
-        for row in radii.flat_map(|(at, crowds)| replayed(crowds, at == 0, &views, allowance)) {
+        for row in radii.flat_map(|(at, crowds)| replayed(crowds, at == 0, own, &others, allowance)) {
             let alerts = &mut alerts[row.0 as usize];
             alerts.replay = alerts.replay.with(member);
         }

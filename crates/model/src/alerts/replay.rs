@@ -5,31 +5,61 @@ use charter::Row;
 
 use super::{
     crowds::{Crowd, MIN_CROWD_ROWS},
-    view::Comparison,
+    view::{Comparison, View},
 };
 
 /// A crowd is worth replaying if its member's view of it is this many standard deviations safer
 /// than usual.
 const STRONG: f32 = 0.8;
-/// How many standard errors the others' disagreement must come to, where crowds arise by chance.
-const SIGNIFICANT: f32 = 4.0;
+/// How many standard errors another member's view of a crowd must be out by, to count.
+const SIGNIFICANT: f32 = 2.5;
+
+/// What another member makes of a crowd that looks safe to its own. Customers who really are alike
+/// look safe to both. A replay's do not.
+#[derive(PartialEq)]
+enum Testimony {
+    Confirms,
+    Contradicts,
+    Unsure,
+}
 
 /// The replayed rows among one member's crowds of one radius. At most `allowance` of them are
-/// picked for being rare. The rest must be outsized, strong, and not borne out by the others.
-pub fn replayed(crowds: &[Crowd], exact: bool, views: &Comparison, allowance: usize) -> Vec<Row> {
+/// picked for being rare. The rest must be outsized and strong, and the others must not bear them out.
+pub fn replayed(
+    crowds: &[Crowd],
+    exact: bool,
+    own: &View,
+    others: &[Comparison],
+    allowance: usize,
+) -> Vec<Row> {
     if crowds.iter().map(Vec::len).sum::<usize>() <= allowance {
         return crowds.concat();
     }
-    let usual = usual_rows(crowds, views.own.rows());
-    let is_replay = |crowd: &&Crowd| {
-        let (own, others) = (views.own.mean(crowd), views.others.mean(crowd));
-        // Customers who really are alike look safe to the others too. A replay's do not.
-        let expected = views.correlation * own;
-        let significant = (others - expected) * (crowd.len() as f32).sqrt() > SIGNIFICANT;
-        let not_borne_out = significant && others > expected / 3.0;
-        own < -STRONG && crowd.len() >= MIN_CROWD_ROWS * usual && (not_borne_out || exact && usual == 1)
+    let usual = usual_rows(crowds, own.rows());
+    let is_unfounded = |crowd: &Crowd| {
+        let count = |said| others.iter().filter(|views| testimony(views, crowd) == said).count();
+        // Where copies never arise by chance, the crowd must be confirmed. Elsewhere it must be
+        // contradicted. Either way it takes a majority to convict, as one could be framing it.
+        if exact && usual == 1 {
+            2 * count(Testimony::Confirms) < others.len()
+        } else {
+            2 * count(Testimony::Contradicts) > others.len()
+        }
     };
-    crowds.iter().filter(is_replay).flatten().copied().collect()
+    let is_suspect = |crowd: &Crowd| crowd.len() >= MIN_CROWD_ROWS * usual && own.mean(crowd) < -STRONG;
+    crowds.iter().filter(|crowd| is_suspect(crowd) && is_unfounded(crowd)).flatten().copied().collect()
+}
+
+fn testimony(views: &Comparison, crowd: &Crowd) -> Testimony {
+    let (seen, expected) = (views.other.mean(crowd), views.correlation * views.own.mean(crowd));
+    let margin = SIGNIFICANT / (crowd.len() as f32).sqrt();
+    if seen < (expected / 3.0).min(-margin) {
+        Testimony::Confirms
+    } else if seen > (expected / 3.0).max(expected + margin) {
+        Testimony::Contradicts
+    } else {
+        Testimony::Unsure
+    }
 }
 
 /// The size of the largest crowd after the first few, which may be a liar's donors.

@@ -23,11 +23,8 @@ impl View {
         Self::standardised(&embeddings.par_chunks(mean.len()).map(push).collect::<Vec<_>>())
     }
 
-    /// The middle view of everyone but one member. Among three or more, a single liar cannot drag
-    /// it outside the honest ones.
-    pub fn median<'a>(views: impl Iterator<Item = &'a Self>, without: MemberId) -> Self {
-        let mut views: Vec<_> = views.collect();
-        views.remove(without.index());
+    /// Among three or more, a single liar cannot drag it outside the honest ones.
+    pub fn median(views: &[&Self]) -> Self {
         let median = |steps: &mut Vec<i16>, row: usize| {
             steps.clear();
             steps.extend(views.iter().map(|view| view.0[row]));
@@ -62,23 +59,23 @@ impl View {
     }
 }
 
-/// One member's view, beside the others'.
+/// One member's view, beside another.
 pub struct Comparison<'a> {
     pub own: &'a View,
-    pub others: &'a View,
+    pub other: &'a View,
     pub correlation: f32,
 }
 
 impl<'a> Comparison<'a> {
-    pub fn new(own: &'a View, others: &'a View) -> Self {
-        let sum: i64 = own.0.par_iter().zip(&others.0).map(|(&a, &b)| i64::from(a) * i64::from(b)).sum();
-        Self { own, others, correlation: sum as f32 / own.rows() as f32 / (STEPS * STEPS) }
+    pub fn new(own: &'a View, other: &'a View) -> Self {
+        let sum: i64 = own.0.par_iter().zip(&other.0).map(|(&a, &b)| i64::from(a) * i64::from(b)).sum();
+        Self { own, other, correlation: sum as f32 / own.rows() as f32 / (STEPS * STEPS) }
     }
 
-    /// For each row, how far the member's view is from what the others' would lead one to expect.
+    /// For each row, how far the member's view is from what the other would lead one to expect.
     pub fn surprises(&self) -> Vec<f32> {
-        let surprise = |(&own, &others)| (f32::from(own) - self.correlation * f32::from(others)).abs();
-        self.own.0.par_iter().zip(&self.others.0).map(surprise).collect()
+        let surprise = |(&own, &other)| (f32::from(own) - self.correlation * f32::from(other)).abs();
+        self.own.0.par_iter().zip(&self.other.0).map(surprise).collect()
     }
 }
 

@@ -88,6 +88,7 @@ async fn tokens_rotate_without_a_restart_and_explain_is_a_permission_of_its_own(
     eventually("the new token works", async || ask(&new, false).await == UNTRAINED).await;
     assert_eq!(ask(&old, false).await, 401, "even on a connection that it opened");
     assert_eq!(ask(&new, true).await, 403);
+    assert_eq!(status(&new, "/v1/score", r#"{"customer_id": "1", "receipt": true}"#.into()).await, 403);
     assert_eq!(status(&new, "/v1/score/batch", batch(&[CustomerId(1)], true)).await, 403);
 
     fs::write(&file, "[[tokens]]\ntoken = \"a secret, cut sho").unwrap();
