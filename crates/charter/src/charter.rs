@@ -13,6 +13,14 @@ pub struct Charter {
     /// Decline above this probability of default. It is policy, because a cut-off tuned on
     /// served scores would let one member move the votes of panels it is not on.
     pub cutoff: f64,
+    /// From 0 to 1: how far each panel's score is drawn towards the median of its members' solo scores.
+    /// More certifies more answers, and ranks worse. Above 0, each member trains one more tower.
+    #[serde(default)]
+    pub agreement: f64,
+    /// How far a panel may lean, in log-odds, where that cannot change its vote. More lets the served
+    /// risk rank better, and widens its bounds.
+    #[serde(default = "default_leeway")]
+    pub leeway: f64,
     /// Seeds the first weights and the order of rows. It is public.
     pub seed: u64,
     /// How many past versions stay in the stores, for rollbacks.
@@ -72,6 +80,10 @@ impl Default for Learning {
     }
 }
 
+fn default_leeway() -> f64 {
+    0.7
+}
+
 fn default_keep_versions() -> usize {
     3
 }
@@ -90,6 +102,8 @@ impl Charter {
         Self {
             label_holder: label_holder.to_owned(),
             cutoff: 0.12,
+            agreement: 0.0,
+            leeway: default_leeway(),
             seed,
             keep_versions: default_keep_versions(),
             privacy: Privacy::default(),
@@ -161,6 +175,8 @@ impl Charter {
         }
         require(self.member(&self.label_holder).is_some(), "label_holder", "must name one of the members")?;
         require(self.cutoff > 0.0 && self.cutoff < 1.0, "cutoff", "must lie strictly between 0 and 1")?;
+        require((0.0..=1.0).contains(&self.agreement), "agreement", "must be from 0 to 1")?;
+        require((0.0..=2.0).contains(&self.leeway), "leeway", "must be from 0 to 2")?;
         require(self.keep_versions <= 16, "keep_versions", "must be at most 16")?;
         require(self.privacy.redraw_days != Some(0), "privacy.redraw_days", "must be at least 1")?;
         self.learning.validate()
@@ -271,6 +287,8 @@ mod tests {
         let edits = [
             ("cutoff = 0.12", "cutoff = 0.12\ncutof = 0.2", "cutof"),
             ("cutoff = 0.12", "cutoff = 1.0", "cutoff"),
+            ("agreement = 0.0", "agreement = 1.5", "agreement"),
+            ("leeway = 0.7", "leeway = nan", "leeway"),
             ("label_epsilon = 1.0", "label_epsilon = -1", "label_epsilon"),
             ("tower_hidden = 32", "tower_hidden = 0", "learning.tower_hidden"),
             ("label_holder = \"bank\"", "label_holder = \"baker\"", "label_holder"),

@@ -17,18 +17,22 @@ use crate::{
     matrix::cut,
     network::{BLOCK_ROWS, Block, Gradient, Network},
     pace::Pace,
-    privacy::{Noise, sigmoid},
+    privacy::{Noise, log_odds, sigmoid},
     tensors::{Reader, WeightsError, Writer},
 };
 
 /// A guess at any lender's odds of default. The true odds would leak into the first gradients.
 const FIRST_LOG_ODDS: f32 = -2.0;
 
-/// One head for each of the layout's panels.
+const BASE_LOG_ODDS: &str = "base_log_odds";
+
+/// One head for each of the layout's panels and solos.
 #[derive(Clone)]
 pub struct Heads {
     layout: Layout,
     networks: Vec<Network>,
+    /// The log-odds of default among the refit's labels. No member has a hand in it.
+    base_log_odds: f32,
 }
 
 impl Heads {
@@ -39,19 +43,25 @@ impl Heads {
     /// Each panel's probability of default, row by row. A panel that seats a missing member gives NaN.
     pub fn risks(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<f32> {
         let embeddings = Embeddings::new(&self.layout, embeddings.iter().copied(), rows);
-        let panels = self.networks.len();
-        let mut risks = vec![f32::NAN; rows * panels];
+        let heads = self.networks.len();
+        let mut scores = vec![f32::NAN; rows * heads];
         let mut block = Block::default();
         for rows in cut(rows, BLOCK_ROWS) {
             for (panel, head) in
                 self.networks.iter().enumerate().filter(|&(panel, _)| embeddings.cover(panel))
             {
                 head.forward(&mut block, rows.len(), |inputs| embeddings.gather(panel, rows.clone(), inputs));
-                for (row, &logit) in rows.clone().zip(block.outputs.iter()) {
-                    risks[row * panels + panel] = sigmoid(logit);
+                for (row, &score) in rows.clone().zip(block.outputs.iter()) {
+                    scores[row * heads + panel] = score;
                 }
             }
         }
+        if let Some(reporting) = self.layout.reporting() {
+            reporting.adjust(scores.chunks_exact_mut(heads), self.base_log_odds);
+        }
+        let panels = self.layout.panels().len();
+        let mut risks = Vec::with_capacity(rows * panels);
+        scores.chunks_exact(heads).for_each(|row| risks.extend(row[..panels].iter().copied().map(sigmoid)));
         risks
     }
 
@@ -84,7 +94,9 @@ impl Heads {
             learner.network
         };
         let networks = self.networks.into_par_iter().enumerate().map(refit).collect();
-        Self { layout: self.layout, networks }
+        let defaults = true_labels.iter().filter(|&&defaulted| defaulted).count();
+        let base_log_odds = log_odds((defaults + 1) as f64 / (true_labels.len() + 2) as f64);
+        Self { layout: self.layout, networks, base_log_odds }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -92,15 +104,17 @@ impl Heads {
         for (panel, head) in self.networks.iter().enumerate() {
             writer.weights(&prefix(panel), head.shape, &head.weights);
         }
+        writer.number(BASE_LOG_ODDS, self.base_log_odds);
         writer.finish()
     }
 
     pub fn from_bytes(layout: &Layout, bytes: &[u8]) -> Result<Self, WeightsError> {
         let reader = Reader::new(bytes)?;
-        let shapes = layout.panels().iter().map(|&panel| layout.head_shape(panel)).enumerate();
+        let shapes = layout.trained().iter().map(|&panel| layout.head_shape(panel)).enumerate();
         let networks = shapes
             .map(|(panel, shape)| Ok(Network { shape, weights: reader.weights(&prefix(panel), shape)? }));
-        Ok(Self { layout: layout.clone(), networks: networks.collect::<Result<_, WeightsError>>()? })
+        let networks = networks.collect::<Result<_, WeightsError>>()?;
+        Ok(Self { layout: layout.clone(), networks, base_log_odds: reader.number(BASE_LOG_ODDS)? })
     }
 }
 
@@ -119,7 +133,7 @@ impl HeadTraining {
             head.weights[head.shape.ranges().output_bias].fill(FIRST_LOG_ODDS);
             Learner::new(head, Pace::of_heads(plan))
         };
-        let learners = layout.panels().iter().map(learner).collect();
+        let learners = layout.trained().iter().map(learner).collect();
         Self { layout: layout.clone(), noise: Noise::of(epsilon), learners }
     }
 
@@ -183,7 +197,7 @@ impl HeadTraining {
 
     pub fn heads(&self) -> Heads {
         let networks = self.learners.iter().map(|learner| learner.network.clone()).collect();
-        Heads { layout: self.layout.clone(), networks }
+        Heads { layout: self.layout.clone(), networks, base_log_odds: FIRST_LOG_ODDS }
     }
 }
 

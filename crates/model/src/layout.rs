@@ -1,14 +1,17 @@
 use charter::{Charter, Learning, MemberId, MemberSet, Panel};
 
-use crate::{encoding::GRADIENT_BYTES, network::Shape};
+use crate::{encoding::GRADIENT_BYTES, network::Shape, reporting::Reporting};
 
 /// Which panels there are, how large their networks are, and where each tower lies in a message.
 ///
 /// Embeddings and gradients are row-major. A member's row holds its towers in the order of the
-/// panels that seat it.
+/// panels that seat it, and then its solo's, if the charter asks for `agreement`.
 #[derive(Clone, Debug)]
 pub struct Layout {
-    panels: Vec<Panel>,
+    /// The panels, and then any solos, which are trained like them but never reported.
+    trained: Vec<Panel>,
+    reported: usize,
+    reporting: Option<Reporting>,
     seats: Vec<Vec<Seat>>,
     members: MemberSet,
     learning: Learning,
@@ -25,12 +28,18 @@ pub(crate) struct Seat {
 impl Layout {
     /// The charter's panels, with the bench last.
     pub fn of(charter: &Charter) -> Self {
-        let mut panels = charter.everyone().panels();
-        panels.push(charter.everyone());
-        Self::new(panels, &charter.learning)
+        let (everyone, reporting) = (charter.everyone(), Reporting::of(charter));
+        let mut trained = everyone.panels();
+        trained.push(everyone);
+        let reported = trained.len();
+        if reporting.needs_solos() {
+            trained.extend(everyone.iter().map(Panel::only));
+        }
+        Self { reported, reporting: Some(reporting), ..Self::new(trained, &charter.learning) }
     }
 
-    /// Any panels at all, as long as none is empty and every member has a seat.
+    /// Any panels at all, as long as none is empty and every member has a seat. Each reports its
+    /// head's score as it is.
     pub fn new(panels: Vec<Panel>, learning: &Learning) -> Self {
         let members: MemberSet = panels.iter().flat_map(|panel| panel.iter()).collect();
         assert!(members == MemberSet::all(members.len()) && !panels.contains(&Panel::EMPTY));
@@ -45,20 +54,21 @@ impl Layout {
             };
             panel.iter().map(seat).collect()
         });
-        Self { seats: seats.collect(), panels, members, learning: learning.clone() }
+        let (seats, reported) = (seats.collect(), panels.len());
+        Self { trained: panels, reported, reporting: None, seats, members, learning: learning.clone() }
     }
 
     pub fn panels(&self) -> &[Panel] {
-        &self.panels
+        &self.trained[..self.reported]
     }
 
     pub fn members(&self) -> MemberSet {
         self.members
     }
 
-    /// The panels that seat this member, in the order of its towers.
+    /// The panels that seat this member, a solo among them, in the order of its towers.
     pub fn panels_of(&self, member: MemberId) -> impl Iterator<Item = Panel> {
-        self.panels.iter().copied().filter(move |panel| panel.contains(member))
+        self.trained.iter().copied().filter(move |panel| panel.contains(member))
     }
 
     /// The values that one tower gives for a row.
@@ -74,6 +84,15 @@ impl Layout {
     /// For one row.
     pub fn gradient_bytes(&self, member: MemberId) -> usize {
         self.embedding_bytes(member) * GRADIENT_BYTES
+    }
+
+    /// Everything that has a head.
+    pub(crate) fn trained(&self) -> &[Panel] {
+        &self.trained
+    }
+
+    pub(crate) fn reporting(&self) -> Option<&Reporting> {
+        self.reporting.as_ref()
     }
 
     pub(crate) fn seats(&self, panel: usize) -> &[Seat] {

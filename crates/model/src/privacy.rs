@@ -48,6 +48,10 @@ pub fn sigmoid(logit: f32) -> f32 {
     1.0 / (1.0 + libm::expf(-logit))
 }
 
+pub fn log_odds(risk: f64) -> f32 {
+    libm::log(risk / (1.0 - risk)) as f32
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -9,7 +9,8 @@
 //! ```
 //!
 //! Tower `s` sends `round(127 * z / sqrt(1 + z * z))`. A head's `x` is its members' embeddings side
-//! by side, over 127, and its risk is `1 / (1 + exp(-z))`. A checkpoint adds the optimiser's tensors.
+//! by side, over 127, and its `z` is log-odds, which `reporting.rs` adjusts with the help of
+//! `base_log_odds`. A checkpoint adds the optimiser's tensors.
 
 use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
 
@@ -36,6 +37,10 @@ impl Writer {
             let bytes = part.flat_map(|value| value.to_le_bytes()).collect();
             self.0.push((format!("{prefix}.{name}"), Dtype::F32, dimensions, bytes));
         }
+    }
+
+    pub fn number(&mut self, name: &str, number: f32) {
+        self.0.push((name.to_owned(), Dtype::F32, Vec::new(), number.to_le_bytes().into()));
     }
 
     pub fn count(&mut self, name: &str, count: u64) {
@@ -70,6 +75,10 @@ impl<'a> Reader<'a> {
             values.extend(bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes));
         }
         Ok(Floats::from(values.as_slice()))
+    }
+
+    pub fn number(&self, name: &str) -> Result<f32, WeightsError> {
+        Ok(f32::from_bits(u32::from_le(bytemuck::pod_read_unaligned(self.bytes(name, Dtype::F32, &[])?))))
     }
 
     pub fn count(&self, name: &str) -> Result<u64, WeightsError> {

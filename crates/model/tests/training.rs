@@ -55,6 +55,13 @@ impl World {
         Self::new(members, 1000, Some(4), Some(701))
     }
 
+    /// Six steps, under an amended charter.
+    fn amended(members: usize, amend: impl FnOnce(&mut Charter)) -> Self {
+        let mut charter = charter(members);
+        amend(&mut charter);
+        Self { layout: Layout::of(&charter), ..Self::brief(members) }
+    }
+
     fn fill(&self, member: usize, positions: &[u32]) -> impl Fn(Range<usize>, &mut [f32]) + Sync {
         move |range, out| {
             let cells = positions[range].iter().flat_map(|&position| &self.tables[member][position as usize]);
@@ -185,8 +192,11 @@ fn a_wrong_checkpoint_is_refused_and_changes_nothing() {
 
 #[test]
 fn poison_reaches_only_the_panels_that_seat_the_poisoner() {
-    for (members, poison) in [(3, f32::NAN), (5, f32::MAX), (5, -4.0), (8, 40.0)] {
-        let (honest, poisoner) = (World::brief(members), MemberId(2));
+    let plain = [(3, f32::NAN), (5, f32::MAX), (5, -4.0), (8, 40.0)].map(|case| (case, 0.0));
+    let blended = [(3, -4.0), (4, 40.0), (5, f32::NAN)].map(|case| (case, 0.5));
+    for ((members, poison), agreement) in plain.into_iter().chain(blended) {
+        let honest = World::amended(members, |charter| charter.agreement = agreement);
+        let poisoner = MemberId(2);
         let mut poisoned = honest.clone();
         poisoned.tables[poisoner.index()].iter_mut().step_by(3).for_each(|row| row.fill(poison));
         let [before, after] = [&honest, &poisoned].map(|world| {
@@ -201,7 +211,7 @@ fn poison_reaches_only_the_panels_that_seat_the_poisoner() {
 
 #[test]
 fn a_row_scores_the_same_alone_and_without_members_that_its_panel_lacks() {
-    let world = World::brief(5);
+    let world = World::amended(5, |charter| charter.agreement = 0.5);
     let run = Run::whole(&world);
     let (heads, embeddings, missing) = (run.heads.heads(), run.embeddings(), MemberId(3));
     let together = run.risks(&heads);
@@ -221,6 +231,14 @@ fn a_row_scores_the_same_alone_and_without_members_that_its_panel_lacks() {
             assert!(if panel.contains(missing) { risk.is_nan() } else { risk == together[row as usize] });
         }
     }
+}
+
+#[test]
+fn agreement_costs_one_tower_and_only_when_asked_for() {
+    let bytes = |members, agreement| {
+        Layout::of(&Charter { agreement, ..charter(members) }).embedding_bytes(MemberId(1))
+    };
+    assert_eq!([bytes(5, 0.0), bytes(5, 0.1), bytes(3, 0.0), bytes(3, 0.1)], [28, 32, 8, 8]);
 }
 
 #[test]

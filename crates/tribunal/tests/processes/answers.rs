@@ -65,6 +65,26 @@ async fn three_five_or_eight_members_learn_something_and_answer_by_the_rule() {
 }
 
 #[tokio::test]
+async fn at_full_agreement_the_answer_is_the_majority_of_five_solos() {
+    let consortium = Consortium::up_with(small_world(), |settings| {
+        settings.replicas = 1;
+        settings.amendments.extend(["agreement=1", "leeway=0", "privacy.label_epsilon=4"].map(Into::into));
+    })
+    .await;
+    consortium.train().await;
+    let mut names: Vec<_> = consortium.world.members().collect();
+    names.sort_unstable();
+    for answer in consortium.answers().await {
+        assert_follows_from_its_panels(&answer, &names);
+        // Of the ten medians of three, three are the second of the five solos, four the third, three the fourth.
+        let mut risks: Vec<_> = answer.panels.unwrap()[..10].iter().map(|panel| panel.risk).collect();
+        risks.sort_by(f64::total_cmp);
+        assert_eq!(risks, [0, 0, 0, 3, 3, 3, 3, 7, 7, 7].map(|first| risks[first]));
+        assert_eq!(answer.risk, Some(risks[3]));
+    }
+}
+
+#[tokio::test]
 async fn the_commands_take_a_consortium_from_nothing_to_answers_and_back() {
     let mut consortium = Consortium::up().await;
     let customer = consortium.customers()[0];
