@@ -8,6 +8,7 @@ pub mod client;
 pub mod load;
 pub mod privacy;
 pub mod proxy;
+pub mod quality;
 pub mod relay;
 pub mod rivals;
 pub mod simulator;

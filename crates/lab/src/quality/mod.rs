@@ -1,0 +1,10 @@
+//! How good the model is: trained in one process by the production code, and judged on customers
+//! whose labels it never saw.
+
+mod hearings;
+mod pool;
+mod report;
+
+pub use hearings::Hearings;
+pub use pool::{FOLDS, Pool, Trained};
+pub use report::{Outcome, Report};
