@@ -19,7 +19,7 @@ const BASE_RATE_HASTE: f32 = 30.0;
 
 /// The strength of the prior on every weight. In a tower's first layer it grows as a power of the inputs.
 const PRIOR: f32 = 100.0;
-const INPUT_POWER: f32 = 0.7;
+const INPUT_POWER: f32 = 0.9;
 
 /// Only a handful of rows would ask for more, and far more would make the weights overshoot zero.
 const MAX_DECAY: f32 = 20.0;
