@@ -42,6 +42,18 @@ impl Heads {
 
     /// Each panel's probability of default, row by row. A panel that seats a missing member gives NaN.
     pub fn risks(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<f32> {
+        let (mut scores, heads) = (self.scores(embeddings, rows), self.networks.len());
+        if let Some(reporting) = self.layout.reporting() {
+            reporting.adjust(scores.chunks_exact_mut(heads), self.base_log_odds);
+        }
+        let panels = self.layout.panels().len();
+        let mut risks = Vec::with_capacity(rows * panels);
+        scores.chunks_exact(heads).for_each(|row| risks.extend(row[..panels].iter().copied().map(sigmoid)));
+        risks
+    }
+
+    /// Each head's own log-odds, row by row, before any blend or lean.
+    pub(crate) fn scores(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<f32> {
         let embeddings = Embeddings::new(&self.layout, embeddings.iter().copied(), rows);
         let heads = self.networks.len();
         let mut scores = vec![f32::NAN; rows * heads];
@@ -56,13 +68,7 @@ impl Heads {
                 }
             }
         }
-        if let Some(reporting) = self.layout.reporting() {
-            reporting.adjust(scores.chunks_exact_mut(heads), self.base_log_odds);
-        }
-        let panels = self.layout.panels().len();
-        let mut risks = Vec::with_capacity(rows * panels);
-        scores.chunks_exact(heads).for_each(|row| risks.extend(row[..panels].iter().copied().map(sigmoid)));
-        risks
+        scores
     }
 
     /// Fits the heads to true labels, over frozen towers. Nothing of this may be sent to a member,

@@ -87,9 +87,8 @@ fn slopes(heads: &Heads, member: MemberId, mean: &[f32]) -> Vec<f32> {
         let mut row: Vec<_> = layout.members().iter().map(|m| vec![0; layout.embedding_bytes(m)]).collect();
         let nudged = mean.iter().enumerate().map(|(i, mean)| if i == at { mean + nudge } else { *mean });
         row[member.index()] = nudged.map(|value| value as i8 as u8).collect();
-        let risks = heads.risks(&row.iter().map(|bytes| Some(&bytes[..])).collect::<Vec<_>>(), 1);
-        let odds = risks.iter().map(|&risk| libm::logf(risk / (1.0 - risk)));
-        odds.filter(|odds| odds.is_finite()).sum::<f32>()
+        let scores = heads.scores(&row.iter().map(|bytes| Some(&bytes[..])).collect::<Vec<_>>(), 1);
+        scores.into_iter().filter(|score| score.is_finite()).sum::<f32>()
     };
     (0..mean.len()).map(|at| log_odds(at, NUDGE_LEVELS) - log_odds(at, -NUDGE_LEVELS)).collect()
 }
