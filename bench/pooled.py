@@ -28,12 +28,17 @@ SETTINGS = {
 }
 
 
-def pool(folder):
-    """Everyone's columns and the labels, in the order of the roster."""
+def read(folder):
+    """Each member's columns, and the labels, in the order of the roster."""
     files = sorted(file for file in folder.iterdir() if file.suffix in READERS)
     tables = [READERS[file.suffix](file).astype({"customer_id": "uint64"}).set_index("customer_id") for file in files]
     labels = next(table for table in tables if "default" in table).pop("default").sort_index()
-    columns = pandas.concat([table.reindex(labels.index) for table in tables], axis=1, ignore_index=True)
+    return [table.reindex(labels.index) for table in tables], labels
+
+
+def pool(folder):
+    tables, labels = read(folder)
+    columns = pandas.concat(tables, axis=1, ignore_index=True)
     words = columns.select_dtypes(exclude="number").columns
     return columns.astype(dict.fromkeys(words, "category")), labels
 
