@@ -10,8 +10,10 @@ use std::{path::PathBuf, time::Instant};
 use charter::{Charter, CharterError, Epsilon};
 use clap::{Args, Parser};
 use data::synth::{Settings, World};
-use lab::quality::{FOLDS, Hearings, Pool, Report};
-use model::Layout;
+use lab::{
+    attack::Scene,
+    quality::{Hearings, Report},
+};
 
 #[derive(Parser)]
 struct Arguments {
@@ -31,9 +33,9 @@ struct Arguments {
     seed: u64,
     #[command(flatten)]
     terms: Terms,
-    /// The quarter to hold out.
-    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..i64::from(FOLDS)))]
-    fold: u32,
+    /// The quarter to hold out, from 0 to 3.
+    #[arg(long, default_value_t = 0)]
+    fold: u8,
     /// The default rates among certified approvals at which to read the frontier.
     #[arg(long, value_delimiter = ',', default_value = "0.02,0.025,0.03")]
     default_rates: Vec<f64>,
@@ -46,8 +48,8 @@ struct Arguments {
 struct Terms {
     #[arg(long, value_name = "E|off", default_value_t)]
     label_epsilon: Epsilon,
-    #[arg(long)]
-    cutoff: Option<f64>,
+    #[arg(long, default_value_t = 0.12)]
+    cutoff: f64,
     #[arg(long)]
     agreement: Option<f64>,
     #[arg(long)]
@@ -63,7 +65,7 @@ struct Terms {
 impl Terms {
     fn amend(self, mut charter: Charter) -> Result<Charter, CharterError> {
         charter.privacy.label_epsilon = self.label_epsilon;
-        charter.cutoff = self.cutoff.unwrap_or(charter.cutoff);
+        charter.cutoff = self.cutoff;
         charter.agreement = self.agreement.unwrap_or(charter.agreement);
         charter.leeway = self.leeway.unwrap_or(charter.leeway);
         let learning = &mut charter.learning;
@@ -77,25 +79,17 @@ impl Terms {
 fn main() -> anyhow::Result<()> {
     let Arguments { data, customers, features, members, shared, seed, terms, fold, default_rates, json } =
         Arguments::parse();
-    let pool = match data {
-        Some(folder) => Pool::read(&folder)?,
-        None => {
-            let folder = tempfile::tempdir()?;
-            let settings = Settings { customers, features, members, shared, seed, ..Settings::default() };
-            World::new(settings)?.write(folder.path(), |_| ())?;
-            Pool::read(folder.path())?
-        }
-    };
-    let charter = terms.amend(Charter { seed, ..pool.charter.clone() })?;
-    let (taught, held_out) = pool.split(fold)?;
+    let scratch = tempfile::tempdir()?;
+    if data.is_none() {
+        let settings = Settings { customers, features, members, shared, seed, ..Settings::default() };
+        World::new(settings)?.write(scratch.path(), |_| ())?;
+    }
+    let mut scene = Scene::of_fold(data.as_deref().unwrap_or(scratch.path()), fold)?;
+    scene.charter = terms.amend(Charter { seed, ..scene.charter })?;
 
     let started = Instant::now();
-    let trained = pool.train(&charter, &Layout::of(&charter), &taught);
-    eprintln!("trained on {} rows in {:.1?}", taught.len(), started.elapsed());
-
-    let hearings =
-        Hearings::new(charter.everyone(), &pool.risks(&trained, &held_out), &pool.defaults(&held_out));
-    let report = Report::new(&charter, &hearings, &default_rates);
+    let report = Report::new(&scene.charter, &Hearings::of(&scene), &default_rates);
+    eprintln!("learned from {} rows and judged the rest in {:.1?}", scene.labelled.len(), started.elapsed());
     println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
     Ok(())
 }

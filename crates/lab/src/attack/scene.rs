@@ -49,17 +49,29 @@ impl Scene {
         let hidden = (0..world.settings().customers).filter(|&index| !world.is_labelled(index));
         let hidden: HashMap<_, _> =
             hidden.map(|index| (world.customer(index), world.defaults(index))).collect();
-        Self::read(folder, |customer, _| hidden.get(&customer).copied())
+        Self::read(folder, |_, customer, _| hidden.get(&customer).copied())
     }
 
     /// Hides some of the bank's labels, to have applicants whose outcomes are known.
     pub fn of_files(folder: &Path) -> Result<Self> {
         let applies = |id: CustomerId| Digest::of(&id.0.to_le_bytes()).0[0].is_multiple_of(APPLICANT_IN);
-        Self::read(folder, |customer, label| label.filter(|_| applies(customer)))
+        Self::read(folder, |_, customer, label| label.filter(|_| applies(customer)))
+    }
+
+    /// Deals the roster's rows in turn to four folds, and hides the labels of one. Other tools can
+    /// make the same split.
+    pub fn of_fold(folder: &Path, fold: u8) -> Result<Self> {
+        let applies = |row: Row| row.0 % u32::from(APPLICANT_IN) == u32::from(fold);
+        let scene = Self::read(folder, |row, _, label| label.filter(|_| applies(row)))?;
+        ensure!(!scene.applicants.is_empty(), "fold {fold} has no labelled customer; the folds are 0 to 3");
+        Ok(scene)
     }
 
     /// `applicant` gives the outcomes of those who apply.
-    fn read(folder: &Path, applicant: impl Fn(CustomerId, Option<bool>) -> Option<bool>) -> Result<Self> {
+    fn read(
+        folder: &Path,
+        applicant: impl Fn(Row, CustomerId, Option<bool>) -> Option<bool>,
+    ) -> Result<Self> {
         let names = data::members_in(folder)?;
         let sources = names.iter().map(|name| Source::find(folder, name)).collect::<Result<Vec<_>, _>>()?;
         let bank = sources.iter().position(|source| source.has_labels().unwrap_or(false));
@@ -68,7 +80,7 @@ impl Scene {
 
         let (mut labelled, mut applicants, mut defaults) = (Vec::new(), Vec::new(), Vec::new());
         for (row, label) in (0..).map(Row).zip(labels) {
-            let outcome = applicant(roster.customer(row), label);
+            let outcome = applicant(row, roster.customer(row), label);
             applicants.extend(outcome.map(|_| row));
             labelled.extend(label.filter(|_| outcome.is_none()).map(|_| row));
             defaults.push(outcome.or(label) == Some(true));

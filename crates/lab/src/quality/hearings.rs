@@ -4,7 +4,11 @@ use charter::MemberSet;
 use model::verdict::{Rule, widen};
 
 use super::Outcome;
-use crate::auc;
+use crate::{
+    attack::{Scene, Trained},
+    auc,
+    rivals::TopLayer,
+};
 
 const CALIBRATION_GROUPS: usize = 10;
 
@@ -20,11 +24,15 @@ struct Hearing {
 pub struct Hearings(Vec<Hearing>);
 
 impl Hearings {
+    /// Trains under the scene's charter, and hears its applicants. Alerts are left out.
+    pub fn of(scene: &Scene) -> Self {
+        let trained = Trained::honestly(scene, TopLayer::Tribunal);
+        let defaults: Vec<_> = scene.applicants.iter().map(|&row| scene.defaults(row)).collect();
+        Self::new(scene.charter.everyone(), &trained.risks(&trained.truth(&scene.applicants)), &defaults)
+    }
+
     /// `risks` has a row for each customer: the panels' risks, then the bench's.
-    ///
-    /// # Panics
-    /// If there are no customers.
-    pub fn new(everyone: MemberSet, risks: &[f32], defaults: &[bool]) -> Self {
+    fn new(everyone: MemberSet, risks: &[f32], defaults: &[bool]) -> Self {
         // Neither the served risk nor its bounds depend on the rule's cut-off.
         let rule = Rule::new(everyone, 0.5);
         let hear = |(risks, &defaulted): (&[f32], &bool)| {

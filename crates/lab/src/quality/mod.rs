@@ -2,9 +2,7 @@
 //! whose labels it never saw.
 
 mod hearings;
-mod pool;
 mod report;
 
 pub use hearings::Hearings;
-pub use pool::{FOLDS, Pool, Trained};
 pub use report::{Outcome, Report};
