@@ -3,8 +3,10 @@
 
 pub mod attack;
 mod auc;
+pub mod campaign;
 pub mod check;
 pub mod client;
+pub mod liar;
 pub mod load;
 pub mod privacy;
 pub mod proxy;

@@ -2,6 +2,7 @@
 
 mod attack;
 mod auditing;
+mod campaign;
 mod checking;
 mod consortium;
 mod demo;
@@ -83,6 +84,8 @@ enum Command {
     Check(checking::Check),
     /// Attack Tribunal and its rivals, measure what leaks, and write tables and plots
     Attack(attack::Attack),
+    /// Start a consortium, strike it with random faults under load, and check every promise
+    Campaign(campaign::Campaign),
     /// Bring a lost or old ledger up to the copy in the bank's store
     RestoreLedger(Target),
     /// Stop a consortium that `up` started
@@ -120,9 +123,13 @@ impl Target {
 
 impl Reporting {
     fn print(&self, report: &impl serde::Serialize, in_words: impl std::fmt::Display) -> anyhow::Result<()> {
-        let text = if self.json { serde_json::to_string(report)? } else { in_words.to_string() };
-        Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
+        print(self.json, report, in_words)
     }
+}
+
+fn print(json: bool, report: &impl serde::Serialize, in_words: impl std::fmt::Display) -> anyhow::Result<()> {
+    let text = if json { serde_json::to_string(report)? } else { in_words.to_string() };
+    Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
 }
 
 impl Command {
@@ -146,6 +153,7 @@ impl Command {
             Self::Load(load) => load.run().await,
             Self::Check(check) => check.run().await,
             Self::Attack(attack) => attack.run().await,
+            Self::Campaign(campaign) => campaign.run().await,
             Self::RestoreLedger(target) => runs::restore_ledger(&target).await,
             Self::Down(target) => LocalCluster::open(&target.dir)?.down(),
             Self::Node(_) => unreachable!("a node makes its own runtime"),

@@ -23,6 +23,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 pub use wiring::Wiring;
+pub(crate) use wiring::move_behind;
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// Chunks on their way in one direction. Beyond it, the sender's socket fills.

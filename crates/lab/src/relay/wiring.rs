@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Context;
 use cluster::config::{self, NodeConfig, RoleConfig};
-use local::{Lifetime, LocalCluster};
+use local::{Lifetime, LocalCluster, LocalNode};
 use rustix::process::Signal;
 use tokio::time::sleep;
 
@@ -35,9 +35,6 @@ impl Wiring {
     pub async fn insert(cluster: &mut LocalCluster, name: &str) -> anyhow::Result<Self> {
         let node = cluster.node(name)?.clone();
         let mut config: NodeConfig = config::read(&node.config)?;
-        let public = config.listen;
-        anyhow::ensure!(public.ip() != BEHIND, "{name} is already wired");
-        config.listen.set_ip(BEHIND.into());
         let peers = match &mut config.role {
             RoleConfig::Trainer(trainer) => &mut trainer.enlist.coordinators,
             RoleConfig::Embedder(embedder) => &mut embedder.enlist.coordinators,
@@ -46,14 +43,7 @@ impl Wiring {
             RoleConfig::Ledger { .. } => &mut Vec::new(),
         };
         let outgoing = peers.iter_mut().map(divert).collect::<Result<_, _>>()?;
-        fs::write(&node.config, toml::to_string(&config)?)?;
-
-        node.signal(Signal::KILL);
-        // A dying process gives up its lock and its port in no fixed order.
-        while node.running().is_some() || std::net::TcpStream::connect(public).is_ok() {
-            sleep(POLL).await;
-        }
-        let incoming = Relay::start(public, config.listen)?;
+        let incoming = Relay::start(node.address.parse()?, move_behind(&node, config).await?.listen)?;
         cluster.start(name, Lifetime::Tethered)?;
         Ok(Self { incoming, outgoing })
     }
@@ -71,6 +61,20 @@ impl Wiring {
     pub fn heal(&self) {
         self.set(Flow::Open, Flow::Open);
     }
+}
+
+/// Kills a node, and writes it this configuration with another address. Its own is free on return.
+pub(crate) async fn move_behind(node: &LocalNode, mut config: NodeConfig) -> anyhow::Result<NodeConfig> {
+    let public = config.listen;
+    anyhow::ensure!(public.ip() != BEHIND, "something already stands before {}", node.name);
+    config.listen.set_ip(BEHIND.into());
+    fs::write(&node.config, toml::to_string(&config)?)?;
+    // A dying process gives up its lock and its port in no fixed order.
+    while node.running().is_some() || std::net::TcpStream::connect(public).is_ok() {
+        node.signal(Signal::KILL);
+        sleep(POLL).await;
+    }
+    Ok(config)
 }
 
 /// Points an address, with or without a scheme, at a new relay to where it pointed before.

@@ -1,3 +1,10 @@
-//! Scoring while machines fail.
+//! Scoring while machines fail. Every answer that these tests get also goes through the history checker.
 
+mod campaign;
 mod checker;
+mod members;
+mod outages;
+mod replicas;
+mod rollouts;
+mod scene;
+mod stale;

@@ -1,0 +1,75 @@
+//! Scoring needs only gateways and embedders, for as long as a lease lasts.
+
+use lab::{campaign::disk::StoreOutage, client::Status};
+use rustix::process::Signal;
+use servers::Etcd;
+
+use super::scene::{BOTH, Scene};
+use crate::support::eventually;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn scoring_rides_out_the_loss_of_coordinators_trainers_and_stores() {
+    let mut scene = Scene::up().await;
+    // This one leaves the directory, and will find no coordinator to put it back.
+    scene.stop("telecom-embedder-0").await;
+    let watch = scene.watch(BOTH);
+    scene.sample(BOTH).await;
+    scene.kill("coordinator").await;
+    scene.kill("trainer").await;
+    scene.start("telecom-embedder-0");
+    scene.in_use("telecom-embedder-0").await;
+    scene.stop("telecom-embedder-1").await;
+
+    let store = |node: local::LocalNode| scene.cluster.dir.join("stores").join(node.member);
+    let stores: Vec<_> = scene.nodes("trainer-0").into_iter().map(store).collect();
+    let outages: Vec<_> = stores.iter().map(|store| StoreOutage::begin(store).unwrap()).collect();
+    scene.heard(watch).await.assert_full();
+    outages.into_iter().for_each(|outage| outage.end().unwrap());
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn scoring_outlives_the_ledger_by_a_lease_and_returns_with_it() {
+    let mut scene = Scene::up().await;
+    let watch = scene.watch(BOTH);
+    scene.kill("ledger").await;
+    scene.sample(BOTH).await;
+    scene.start("ledger");
+    eventually("the ledger is back", async || scene.operator.record().await.is_ok()).await;
+    scene.heard(watch).await.assert_full();
+
+    let watch = scene.watch(BOTH);
+    scene.signal("ledger", Signal::STOP);
+    for gateway in scene.nodes("gateway") {
+        eventually("the lease runs out", async || !gateway.is_ready().await).await;
+    }
+    scene.sample(BOTH).await.assert_all(|answer| answer.status == Status::Refused);
+    scene.signal("ledger", Signal::CONT);
+    scene.ready("gateway").await;
+    scene.sample(BOTH).await.assert_full();
+    scene.publish(&["refresh"]).await;
+    assert_eq!(scene.heard(watch).await.versions(), [1, 2]);
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn scoring_rides_out_etcd_elections() {
+    let mut etcd = Etcd::start().unwrap();
+    let mut scene = Scene::up_with(|settings| settings.ledger = Some(etcd.config())).await;
+    let watch = scene.watch(BOTH);
+
+    let killed = etcd.leader().unwrap();
+    etcd.kill(killed);
+    scene.publish(&["refresh"]).await;
+    etcd.restart(&[killed]).unwrap();
+
+    let paused = etcd.leader().unwrap();
+    etcd.pause(paused).unwrap();
+    scene.publish(&["train", "--epochs", "5"]).await;
+    etcd.resume(paused).unwrap();
+
+    let heard = scene.heard(watch).await;
+    heard.assert_full();
+    assert_eq!(heard.versions(), [1, 2, 3]);
+    scene.check().await;
+}

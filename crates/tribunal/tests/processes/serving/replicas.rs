@@ -1,0 +1,104 @@
+//! Embedders and gateways come and go, and clients do not notice.
+
+use lab::{
+    load::{Keys, Load, Traffic},
+    relay::Flow,
+};
+use rustix::process::Signal;
+
+use super::scene::{BOTH, Scene};
+use crate::support::eventually;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn losing_pausing_or_cutting_off_one_embedder_of_each_member_degrades_nothing() {
+    let mut scene = Scene::up().await;
+    let both_ways = scene.wire("payroll-embedder-0").await;
+    let one_way = scene.wire("retailer-embedder-1").await;
+    scene.in_use("payroll-embedder-0").await;
+    scene.in_use("retailer-embedder-1").await;
+
+    let watch = scene.watch(BOTH);
+    scene.sample(BOTH).await;
+    scene.signal("insurer-embedder-0", Signal::STOP);
+    both_ways.cut();
+    one_way.set(Flow::Open, Flow::Cut);
+    scene.kill("telecom-embedder-1").await;
+    scene.stop("bank-embedder-0").await;
+    scene.heard(watch).await.assert_full();
+
+    // Each comes back into use by itself, and can then stand in for its sibling.
+    scene.signal("insurer-embedder-0", Signal::CONT);
+    [&both_ways, &one_way].iter().for_each(|wiring| wiring.heal());
+    scene.start("telecom-embedder-1");
+    scene.start("bank-embedder-0");
+    for returned in ["insurer-embedder-0", "telecom-embedder-1", "payroll-embedder-0"] {
+        scene.in_use(returned).await;
+    }
+    let watch = scene.watch(BOTH);
+    for sibling in ["insurer-embedder-1", "telecom-embedder-0", "payroll-embedder-1"] {
+        scene.kill(sibling).await;
+    }
+    scene.heard(watch).await.assert_full();
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn embedders_and_gateways_are_added_and_removed_while_running() {
+    let mut scene = Scene::up().await;
+    scene.add("telecom-embedder-2", "telecom-embedder-0").await;
+    scene.add("bank-gateway-2", "bank-gateway-0").await;
+    scene.settle(&[2]).await;
+    scene.in_use("telecom-embedder-2").await;
+
+    let watch = scene.watch(&[2]);
+    for old in ["telecom-embedder-0", "telecom-embedder-1", "bank-gateway-0", "bank-gateway-1"] {
+        scene.stop(old).await;
+    }
+    scene.publish(&["refresh"]).await;
+    let heard = scene.heard(watch).await;
+    heard.assert_full();
+    assert_eq!(heard.versions(), [1, 2]);
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_answers_what_it_has_taken_on_before_it_stops_and_a_killed_one_costs_a_retry() {
+    let mut scene = Scene::up().await;
+    let gateway = scene.nodes("gateway-0").remove(0);
+    let insurer = scene.nodes("insurer-embedder");
+    let lookups = async || {
+        let rows = insurer.iter().map(|node| node.metric("tribunal_embedder_rows_total"));
+        futures::future::join_all(rows).await.into_iter().flatten().sum::<f64>()
+    };
+
+    // The request is held up by one member, and is known to be under way once another has been asked.
+    scene.signal("telecom-embedder", Signal::STOP);
+    let (before, client, customer) = (lookups().await, scene.client(), scene.world.customer(1));
+    let drain = async {
+        eventually("the request is under way", async || lookups().await > before).await;
+        gateway.signal(Signal::TERM);
+        eventually("the gateway is not ready", async || !gateway.is_ready().await).await;
+        scene.signal("telecom-embedder", Signal::CONT);
+    };
+    let body = format!(r#"{{"customer_id":"{customer}"}}"#);
+    let (reply, ()) = tokio::join!(client.post(0, "/v1/score", body.into()), drain);
+    assert_eq!(reply.unwrap().0, 200);
+
+    scene.stop("gateway-0").await;
+    scene.start("gateway-0");
+    scene.settle(BOTH).await;
+    let answered = async || gateway.metric("tribunal_batch_rows_sum").await.unwrap_or(0.0);
+    let traffic = Traffic::Rate {
+        per_second: 300.0,
+        seconds: 3.0,
+        keys: Keys::Uniform,
+        customers: scene.customers(),
+        seed: 0,
+    };
+    let load = Load { gateways: scene.gateways(), traffic, history: None, explain: false, threads: None };
+    let (before, load) = (answered().await, tokio::task::spawn_blocking(|| load.run()));
+    eventually("the load has begun", async || answered().await > before || load.is_finished()).await;
+    scene.kill("gateway-0").await;
+    let by_status = load.await.unwrap().unwrap().by_status;
+    assert_eq!(by_status.certified + by_status.flagged, 900, "{by_status}");
+}

@@ -1,0 +1,85 @@
+//! New versions take over under load, whatever interrupts them, and old ones are retired.
+
+use std::{fs, path::Path};
+
+use commit::Record;
+use rustix::process::Signal;
+
+use super::scene::{BOTH, Scene};
+use crate::support::{assert_fails_naming, eventually};
+
+/// The runs whose sealed objects are below this folder.
+fn sealed_runs(folder: &Path) -> Vec<u64> {
+    fn holds_a_file(path: &Path) -> bool {
+        path.is_file()
+            || fs::read_dir(path).into_iter().flatten().flatten().any(|entry| holds_a_file(&entry.path()))
+    }
+    (1..10).filter(|run| holds_a_file(&folder.join(format!("sealed/{run}")))).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retrains_refreshes_and_rollbacks_cost_no_answer_and_old_versions_are_retired() {
+    let mut scene = Scene::up_with(|settings| settings.amendments.push("keep_versions = 1".into())).await;
+    let (first, watch) = (scene.answers().await, scene.watch(BOTH));
+    scene.sample(BOTH).await;
+    let retrained = scene.publish(&["train", "--epochs", "5"]).await;
+    assert_ne!(scene.answers().await[0].risk, first[0].risk);
+
+    let rolled_back = scene.publish(&["rollback"]).await;
+    assert_ne!(rolled_back.model_digest, retrained.model_digest);
+    for (then, now) in first.iter().zip(scene.answers().await) {
+        assert_eq!((now.version, now.risk, &now.panels), (Some(3), then.risk, &then.panels));
+    }
+    scene.publish(&["refresh"]).await;
+    let heard = scene.heard(watch).await;
+    heard.assert_full();
+    assert_eq!(heard.versions(), [1, 2, 3, 4]);
+
+    // Version 3 is kept, and its contents are those of run 1.
+    assert_fails_naming(scene.command(&["rollback", "--to", "2"]).await, &["not kept"]);
+    for node in scene.nodes("trainer-0") {
+        let store = scene.cluster.dir.join("stores").join(&node.member);
+        eventually("the stores retire run 2", async || sealed_runs(&store) == [1, 4]).await;
+    }
+    for node in scene.nodes("gateway") {
+        eventually("the gateways drop old runs", async || sealed_runs(&node.data_dir.join("cache")) == [4])
+            .await;
+    }
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_roll_out_finishes_by_itself_after_its_coordinators_die_at_each_stage() {
+    let mut scene = Scene::up().await;
+    let line = scene.wire("bank-gateway-1").await;
+    scene.settle(BOTH).await;
+    let (watch, operator) = (scene.watch(&[0]), scene.operator.clone());
+    let reaches = async |stage: fn(&Record) -> bool| {
+        while !operator.record().await.is_ok_and(|record| stage(&record)) {}
+    };
+
+    // A gateway that is away holds up the switch.
+    scene.signal("gateway-1", Signal::STOP);
+    let command = tokio::spawn(scene.command(&["train", "--epochs", "5"]));
+    reaches(|record| record.serving.next.is_some()).await;
+    command.abort();
+    scene.kill("coordinator").await;
+    scene.signal("gateway-1", Signal::CONT);
+
+    // One that is slow to hear of the switch holds up the activation.
+    let slow = lab::relay::Flow::Delayed(std::time::Duration::from_millis(300));
+    line.set(slow, lab::relay::Flow::Open);
+    scene.start("coordinator");
+    reaches(|record| record.is_switching() || record.serving.next.is_none()).await;
+    scene.kill("coordinator").await;
+    line.heal();
+    scene.sample(&[0]).await.assert_full();
+
+    scene.start("coordinator");
+    eventually("version 2 is served", async || scene.status().await.version == Some(charter::Version(2)))
+        .await;
+    scene.settle(BOTH).await;
+    assert_eq!(scene.sample(BOTH).await.versions(), [2]);
+    scene.heard(watch).await.assert_full();
+    scene.check().await;
+}

@@ -1,0 +1,203 @@
+//! A consortium that serves a version, and clients that keep asking its gateways and never retry.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    ops::{Deref, DerefMut},
+    path::PathBuf,
+    time::Duration,
+};
+
+use cluster::config::{self, NodeConfig, RoleConfig};
+use hub::operator::{Operator, Published};
+use lab::{
+    check::{Archive, check},
+    client::{Answer, Client, Gateways, Status},
+    load::Patrol,
+    relay::Wiring,
+};
+use local::{LocalNode, Settings};
+
+use crate::support::{Consortium, eventually, small_world};
+
+pub const BOTH: &[usize] = &[0, 1];
+const PACE: Duration = Duration::from_millis(20);
+/// How many more requests a watch waits for before it ends.
+const LAST_REQUESTS: usize = 20;
+
+pub struct Scene {
+    consortium: Consortium,
+    pub operator: Operator,
+    archive: Archive,
+    histories: Vec<PathBuf>,
+}
+
+/// For each request, its answer or why there was none.
+pub struct Heard(pub Vec<Result<Answer, String>>);
+
+impl Scene {
+    pub async fn up() -> Self {
+        Self::up_with(|_| ()).await
+    }
+
+    pub async fn up_with(adjust: impl FnOnce(&mut Settings)) -> Self {
+        let consortium = Consortium::up_with(small_world(), adjust).await;
+        let config = consortium.cluster.operator_config().unwrap();
+        let (operator, archive) = (Operator::new(&config), Archive::open(&config, &BTreeMap::new()));
+        let mut scene = Self {
+            consortium,
+            operator: operator.unwrap(),
+            archive: archive.unwrap(),
+            histories: Vec::new(),
+        };
+        scene.publish(&["train", "--epochs", "2"]).await;
+        scene.settle(BOTH).await;
+        scene
+    }
+
+    pub async fn publish(&mut self, command: &[&str]) -> Published {
+        let published = self.json(command).await;
+        self.archive.preserve().await.unwrap();
+        published
+    }
+
+    pub fn watch(&self, gateways: &[usize]) -> Patrol {
+        Patrol::start(self.only(gateways), self.customers(), PACE).unwrap()
+    }
+
+    pub async fn heard(&mut self, watch: Patrol) -> Heard {
+        let enough = watch.ended() + LAST_REQUESTS;
+        eventually("more requests end", async || watch.ended() >= enough).await;
+        let history = self.cluster.dir.join(format!("history-{}", self.histories.len()));
+        let lines = watch.finish(&history).await.unwrap();
+        self.histories.push(history);
+        Heard(
+            lines
+                .into_iter()
+                .map(|line| line.parsed_answer().unwrap().ok_or(line.error.unwrap_or_default()))
+                .collect(),
+        )
+    }
+
+    /// What these gateways say from now on.
+    pub async fn sample(&mut self, gateways: &[usize]) -> Heard {
+        self.heard(self.watch(gateways)).await
+    }
+
+    /// Waits until these gateways give full answers.
+    pub async fn settle(&self, gateways: &[usize]) {
+        for &gateway in gateways {
+            let (client, customer) = (Client::new(self.only(&[gateway])).unwrap(), self.world.customer(0));
+            eventually("answers are full", async || {
+                client.score(customer, false).await.is_ok_and(|it| is_full(&it))
+            })
+            .await;
+        }
+    }
+
+    /// Waits until every gateway is getting embeddings from this embedder.
+    pub async fn in_use(&mut self, embedder: &str) {
+        let node = self.cluster.node(embedder).unwrap().clone();
+        let rows = async || node.metric("tribunal_embedder_rows_total").await.unwrap_or(0.0);
+        for gateway in 0..self.cluster.gateways.len() {
+            let (before, watch) = (rows().await, self.watch(&[gateway]));
+            eventually(&format!("{embedder} is in use"), async || rows().await > before).await;
+            self.heard(watch).await;
+        }
+    }
+
+    pub async fn wire(&mut self, name: &str) -> Wiring {
+        // A gateway that is killed leaves a lease behind, which the next roll-out would wait for.
+        self.stop(name).await;
+        let wiring = Wiring::insert(&mut self.cluster, name).await.unwrap();
+        self.ready(name).await;
+        wiring
+    }
+
+    pub async fn stop(&self, part: &str) {
+        self.signal(part, rustix::process::Signal::TERM);
+        eventually("the nodes drain", async || self.nodes(part).iter().all(|node| node.running().is_none()))
+            .await;
+    }
+
+    /// Starts one more node like an existing one, on the same ports of another address.
+    pub async fn add(&mut self, name: &str, like: &str) {
+        let model = self.cluster.node(like).unwrap().clone();
+        let mut config: NodeConfig = config::read(&model.config).unwrap();
+        let file = model.config.with_file_name(format!("{name}.toml"));
+        [&mut config.listen, &mut config.metrics].into_iter().for_each(|at| at.set_ip([127, 0, 0, 3].into()));
+        (config.name, config.pid_file) = (name.into(), Some(file.with_extension("pid")));
+        config.data_dir.set_file_name(name);
+        match &mut config.role {
+            RoleConfig::Embedder(embedder) => embedder.enlist.advertise = config.listen.to_string(),
+            _ => self.cluster.gateways.push(format!("http://{}", config.listen)),
+        }
+        fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
+        self.cluster.nodes.push(LocalNode {
+            name: config.name,
+            data_dir: config.data_dir,
+            command: model.command.iter().map(|word| word.replace(like, name)).collect(),
+            metrics: format!("http://{}/metrics", config.metrics),
+            address: config.listen.to_string(),
+            config: file,
+            ..model
+        });
+        self.start(name);
+        self.ready(name).await;
+    }
+
+    /// Holds all that was heard to the promises.
+    pub async fn check(self) {
+        let report = check(&self.archive, &self.histories, Duration::ZERO).await.unwrap();
+        assert!(report.is_clean(), "{report}");
+    }
+
+    fn only(&self, gateways: &[usize]) -> Gateways {
+        Gateways {
+            urls: gateways.iter().map(|&at| self.cluster.gateways[at].clone()).collect(),
+            ..self.gateways()
+        }
+    }
+}
+
+impl Deref for Scene {
+    type Target = Consortium;
+
+    fn deref(&self) -> &Consortium {
+        &self.consortium
+    }
+}
+
+impl DerefMut for Scene {
+    fn deref_mut(&mut self) -> &mut Consortium {
+        &mut self.consortium
+    }
+}
+
+impl Heard {
+    #[track_caller]
+    pub fn assert_all(&self, holds: impl Fn(&Answer) -> bool) {
+        let others: Vec<_> = self.0.iter().filter(|heard| !heard.as_ref().is_ok_and(&holds)).collect();
+        assert!(others.is_empty(), "{} of {} are like {:?}", others.len(), self.0.len(), others[0]);
+    }
+
+    #[track_caller]
+    pub fn assert_full(&self) {
+        self.assert_all(is_full);
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = &Answer> {
+        self.0.iter().flatten()
+    }
+
+    /// The versions that answers named, in order and without repeats.
+    pub fn versions(&self) -> Vec<u64> {
+        let versions: std::collections::BTreeSet<_> =
+            self.answers().filter_map(|answer| answer.version).collect();
+        versions.into_iter().collect()
+    }
+}
+
+pub fn is_full(answer: &Answer) -> bool {
+    matches!(answer.status, Status::Certified | Status::Flagged)
+}

@@ -1,0 +1,134 @@
+//! A node that missed a roll-out catches up before it answers or reports ready.
+
+use std::{fs, process::Command};
+
+use lab::{
+    campaign::disk::{Damage, StoreOutage, snapshot},
+    client::Status,
+    relay::Flow,
+};
+use rustix::process::Signal;
+
+use super::scene::{BOTH, Scene};
+use crate::support::{eventually, text};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateways_that_sleep_through_a_roll_out_or_lose_the_ledger_never_serve_the_old_version() {
+    let mut scene = Scene::up().await;
+    scene.add("bank-gateway-2", "bank-gateway-0").await;
+    let (sleeper, deaf) = (scene.wire("bank-gateway-0").await, scene.wire("bank-gateway-1").await);
+    scene.settle(&[0, 1, 2]).await;
+    let (healthy, stale) = (scene.watch(&[2]), scene.watch(BOTH));
+
+    scene.signal("gateway-0", Signal::STOP);
+    sleeper.outgoing[0].set(Flow::Cut, Flow::Cut);
+    // The ledger still hears this one, but it does not hear the ledger.
+    deaf.outgoing[0].set(Flow::Open, Flow::Cut);
+    scene.publish(&["train", "--epochs", "5"]).await;
+    assert_eq!(scene.sample(&[2]).await.versions(), [2]);
+
+    // The sleeper wakes to waiting requests, and the ledger cannot tell it what it has missed.
+    scene.signal("gateway-0", Signal::CONT);
+    for gateway in [scene.nodes("gateway-0"), scene.nodes("gateway-1")].concat() {
+        assert!(!gateway.is_ready().await, "{} reports ready", gateway.name);
+    }
+    scene
+        .sample(BOTH)
+        .await
+        .assert_all(|answer| answer.status == Status::Refused && answer.version.is_none());
+
+    sleeper.heal();
+    deaf.heal();
+    scene.ready("gateway").await;
+    scene.settle(BOTH).await;
+    assert_eq!(scene.heard(stale).await.versions(), [1, 2]);
+    scene.heard(healthy).await.assert_full();
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nodes_that_return_with_an_old_empty_or_corrupt_disk_catch_up_first() {
+    let mut scene = Scene::up().await;
+    let returning = [scene.nodes("gateway-0"), scene.nodes("telecom-embedder-0")].concat();
+    returning.iter().for_each(|node| snapshot(&node.data_dir).unwrap());
+    scene.publish(&["train", "--epochs", "5"]).await;
+    assert_eq!(scene.sample(BOTH).await.versions(), [2]);
+
+    for damage in [Damage::Old, Damage::Wiped, Damage::Corrupt] {
+        for node in &returning {
+            scene.kill(&node.name).await;
+            damage.befall(&node.data_dir).unwrap();
+        }
+        let watch = scene.watch(&[0]);
+        returning.iter().for_each(|node| scene.start(&node.name));
+        scene.ready("gateway-0").await;
+        scene.settle(&[0]).await;
+        assert_eq!(scene.heard(watch).await.versions(), [2]);
+        scene.in_use("telecom-embedder-0").await;
+    }
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_embedder_is_not_called_ready_on_the_word_of_a_gateway_that_knows_no_version() {
+    let mut scene = Scene::up().await;
+    let embedder = scene.nodes("telecom-embedder-0").remove(0);
+    scene.stop("gateway").await;
+    scene.kill(&embedder.name).await;
+    Damage::Wiped.befall(&embedder.data_dir).unwrap();
+
+    // A gateway that starts without the bank's store can find the embedders, but cannot trust the ledger.
+    let copies = StoreOutage::begin(&scene.cluster.dir.join("stores/bank/ledger")).unwrap();
+    scene.start(&embedder.name);
+    scene.start("gateway-0");
+    let gateway = scene.nodes("gateway-0").remove(0);
+    eventually("the gateway is stuck", async || gateway.log().contains("cannot renew")).await;
+    for _ in 0..3 {
+        scene.sample(&[0]).await.assert_all(|answer| answer.status == Status::Refused);
+        assert!(!embedder.is_ready().await);
+    }
+    copies.end().unwrap();
+    scene.ready(&embedder.name).await;
+    scene.settle(&[0]).await;
+    scene.check().await;
+}
+
+/// Shifts the wall clock of a process that preloads it by `SHIFT_S` seconds.
+const WRONG_CLOCK: &str = "
+#define _GNU_SOURCE
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int failed = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec += SHIFT_S;
+    return failed;
+}";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateways_whose_clocks_are_a_year_out_roll_out_like_any_other() {
+    const YEAR_S: i64 = 366 * 86_400;
+    let mut scene = Scene::up().await;
+    scene.stop("gateway").await;
+    for (name, shift_s) in [("bank-gateway-0", -YEAR_S), ("bank-gateway-1", YEAR_S)] {
+        let [source, library] = ["c", "so"].map(|kind| scene.cluster.dir.join(format!("{name}.{kind}")));
+        fs::write(&source, WRONG_CLOCK).unwrap();
+        let arguments =
+            ["-shared", "-fPIC", &format!("-DSHIFT_S={shift_s}"), "-o", text(&library), text(&source)];
+        assert!(Command::new("cc").args(arguments).status().unwrap().success());
+        let node = scene.cluster.nodes.iter_mut().find(|node| node.name == name).unwrap();
+        node.command.splice(..0, ["env".into(), format!("LD_PRELOAD={}", text(&library))]);
+    }
+    scene.start("gateway");
+    scene.settle(BOTH).await;
+    let year = |node: &local::LocalNode| node.log().lines().last().unwrap()[..4].parse::<u32>().unwrap();
+    let years: Vec<_> = scene.nodes("gateway").iter().map(year).collect();
+    assert!(years[1] >= years[0] + 2, "the clocks are not wrong: {years:?}");
+
+    let watch = scene.watch(BOTH);
+    scene.publish(&["train", "--epochs", "5"]).await;
+    let heard = scene.heard(watch).await;
+    heard.assert_full();
+    assert_eq!(heard.versions(), [1, 2]);
+    scene.check().await;
+}
