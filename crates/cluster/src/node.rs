@@ -2,10 +2,7 @@
 
 use std::{
     path::PathBuf,
-    sync::{
-        Arc, Mutex, PoisonError,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, Mutex, PoisonError},
 };
 
 use axum::{Router, extract::State, http::StatusCode, routing::get};
@@ -29,7 +26,7 @@ pub struct Node {
     pub data_dir: PathBuf,
     /// Cancelled when the node should finish what it is doing and exit.
     pub stopping: CancellationToken,
-    ready: AtomicBool,
+    ready: Mutex<Box<dyn Fn() -> bool + Send>>,
     registry: Mutex<Registry>,
 }
 
@@ -51,7 +48,7 @@ impl Node {
             identity,
             data_dir: config.data_dir.clone(),
             stopping: CancellationToken::new(),
-            ready: AtomicBool::new(false),
+            ready: Mutex::new(Box::new(|| false)),
             registry: Mutex::new(Registry::with_prefix("tribunal")),
         }))
     }
@@ -62,11 +59,17 @@ impl Node {
     }
 
     pub fn set_ready(&self, ready: bool) {
-        self.ready.store(ready, Ordering::Relaxed);
+        self.ready_while(move || ready);
+    }
+
+    /// For readiness that runs out by itself, also while the process is paused.
+    pub fn ready_while(&self, holds: impl Fn() -> bool + Send + 'static) {
+        *self.ready.lock().unwrap_or_else(PoisonError::into_inner) = Box::new(holds);
     }
 
     pub fn readiness(&self) -> StatusCode {
-        let ready = self.ready.load(Ordering::Relaxed) && !self.stopping.is_cancelled();
+        let ready =
+            self.ready.lock().unwrap_or_else(PoisonError::into_inner)() && !self.stopping.is_cancelled();
         if ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
     }
 

@@ -2,7 +2,7 @@
 //! gateways ask for, by digest, so an old or empty disk only makes it slower to start.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
     time::{Duration, Instant},
 };
@@ -42,6 +42,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let embedder = Embedder {
         cache: Cache::open(&node.data_dir.join("cache"), Store::open(&config.store)?)?,
         seals: Mutex::default(),
+        on_disk: Mutex::default(),
         rows_served: node.register("embedder_rows", "Embeddings looked up", Counter::default()),
         node: node.clone(),
     };
@@ -64,6 +65,8 @@ struct Embedder {
     cache: Cache,
     /// By the digest of their index.
     seals: Mutex<HashMap<Digest, Wanted>>,
+    /// The runs that the disk was last cleared for.
+    on_disk: Mutex<BTreeSet<RunId>>,
     rows_served: Counter,
 }
 
@@ -72,6 +75,12 @@ struct Wanted {
     last_asked: Instant,
     loaded: Arc<OnceLock<Loaded>>,
     _loading: AbortOnDropHandle<()>,
+}
+
+impl Wanted {
+    fn is_loaded(&self) -> bool {
+        self.loaded.get().is_some()
+    }
 }
 
 struct Loaded {
@@ -85,23 +94,22 @@ impl embedder_server::Embedder for Embedder {
         let asked =
             request.get_ref().seals.iter().map(wire::Earlier::parse).collect::<Result<Vec<_>, _>>()?;
         let mut seals = self.seals();
-        let (now, mut changed, mut ready) = (Instant::now(), false, Vec::new());
+        let now = Instant::now();
         for &(run, index) in &asked {
             if !seals.contains_key(&index) && seals.len() < MAX_SEALS {
                 seals.insert(index, self.start_loading(run, index));
-                changed = true;
             }
-            if let Some(wanted) = seals.get_mut(&index) {
-                wanted.last_asked = now;
-                ready.extend(wanted.loaded.get().map(|_| wire::bytes(index)));
-            }
+            seals.entry(index).and_modify(|wanted| wanted.last_asked = now);
         }
-        changed |= seals.extract_if(|_, wanted| now - wanted.last_asked > UNWANTED).count() > 0;
-        if changed {
+        // A gateway that is starting or behind must not cost this embedder the version being served.
+        if request.get_ref().current {
+            seals.retain(|_, wanted| now - wanted.last_asked <= UNWANTED);
             self.clear_disk(&seals);
+            let is_loaded = |(_, index): &(_, _)| seals.get(index).is_some_and(Wanted::is_loaded);
+            self.node.set_ready(asked.first().is_none_or(is_loaded));
         }
-        // Gateways name the active version first.
-        self.node.set_ready(asked.first().is_none_or(|&(_, active)| ready.contains(&wire::bytes(active))));
+        let loaded = seals.iter().filter(|(_, wanted)| wanted.is_loaded());
+        let ready = loaded.map(|(&index, _)| wire::bytes(index)).collect();
         Ok(Response::new(PrepareReply { ready, draining: self.node.stopping.is_cancelled() }))
     }
 
@@ -149,7 +157,13 @@ impl Embedder {
     }
 
     fn clear_disk(&self, seals: &HashMap<Digest, Wanted>) {
-        let wanted: Vec<_> = seals.values().map(|wanted| SealIndex::folder(wanted.run)).collect();
+        let runs = seals.values().map(|wanted| wanted.run).collect();
+        let mut on_disk = self.on_disk.lock().unwrap_or_else(PoisonError::into_inner);
+        if *on_disk == runs {
+            return;
+        }
+        *on_disk = runs;
+        let wanted: Vec<_> = on_disk.iter().copied().map(SealIndex::folder).collect();
         let cache = self.cache.clone();
         tokio::spawn(async move { cache.retain(|folder| wanted.iter().any(|kept| kept == folder)).await });
     }

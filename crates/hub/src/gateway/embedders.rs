@@ -12,8 +12,9 @@ use std::{
 
 use charter::{CustomerId, Digest, Manifest, MemberId, Role, Row};
 use cluster::{Node, identity::Peer, wire};
+use commit::Moment;
 use futures::{StreamExt, stream::FuturesUnordered};
-use model::seal::Contributions;
+use model::seal::{Contributions, Pages};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout_at},
@@ -22,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     metrics::Metrics,
-    replica::{Line, Replica},
+    replica::{Line, Replica, Wanted},
 };
 use crate::{directory::Directory, version::Loaded};
 
@@ -30,6 +31,12 @@ const DISCOVER_EVERY: Duration = Duration::from_millis(250);
 /// A lookup is repeated elsewhere once it has taken half as long again as usual, and this much more.
 const HEDGE_MARGIN: Duration = Duration::from_millis(5);
 const MAX_ATTEMPTS: usize = 3;
+/// An embedder that has left the directory may come back when there is no coordinator to tell.
+const REMEMBERED: Duration = Duration::from_secs(3600);
+/// For one member. Beyond it, those that have left the directory are forgotten.
+const MAX_REPLICAS: usize = 128;
+/// A probe may have to connect and shake hands, however short the deadline is.
+const LEAST_PROBE_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Embedders {
     node: Arc<Node>,
@@ -41,7 +48,7 @@ pub struct Embedders {
 
 struct Pool {
     replicas: RwLock<BTreeMap<String, Probed>>,
-    wanted: watch::Sender<wire::PrepareRequest>,
+    wanted: watch::Sender<Wanted>,
     turn: AtomicUsize,
     usual_us: AtomicU64,
 }
@@ -85,6 +92,8 @@ impl Embedders {
             index: wire::bytes(seal.index),
             rows: asked.iter().map(|(_, row)| row.0).collect(),
         };
+        let reply_bytes =
+            asked.len() * Pages { embedding_bytes: version.layout.embedding_bytes(member) }.opening_bytes();
         let hedge_after = (pool.usual() * 3 / 2 + HEDGE_MARGIN).min(self.deadline / 2);
         let replicas = pool.choose(seal.index);
         let mut calls = FuturesUnordered::new();
@@ -92,37 +101,42 @@ impl Embedders {
         while Instant::now() < deadline || tried == 0 {
             if let Some(replica) = replicas.get(tried) {
                 let (request, sent) = (request.clone(), Instant::now());
-                calls.push(async move { (replica.look_up(request).await, sent.elapsed()) });
+                calls.push(
+                    async move { (replica, replica.look_up(request, reply_bytes).await, sent.elapsed()) },
+                );
                 metrics.hedges.inc_by((tried > 0).into());
                 tried += 1;
             }
             let patience =
                 if tried < replicas.len() { deadline.min(Instant::now() + hedge_after) } else { deadline };
             match timeout_at(patience, calls.next()).await {
-                Ok(Some((Ok(openings), took))) => {
+                Ok(Some((replica, Ok(openings), took))) => {
                     if contributions.admit(&seal.sealing, &seal.crown, asked, openings) {
+                        replica.acquit();
                         pool.note_latency(took);
                         return contributions;
                     }
                     metrics.seal_mismatches.inc();
+                    replica.suspect();
                 }
+                Ok(Some((replica, Err(_), _))) => replica.suspect(),
+                Err(_overdue) => replicas[tried - 1].suspect(),
                 Ok(None) => break,
-                Ok(Some((Err(_), _))) | Err(_) => {}
             }
-            replicas[tried - 1].suspect();
         }
         metrics.missing.inc_by((0..asked.len()).filter(|&at| !contributions.has(at)).count() as u64);
         contributions
     }
 
     /// Has the embedders hold these versions ready, the active one first.
-    pub fn want(&self, manifests: &[&Manifest]) {
+    pub fn want(&self, manifests: &[&Manifest], current_until: Moment) {
         for (at, pool) in self.pools.iter().enumerate() {
             let seal = |manifest: &&Manifest| {
                 Some(wire::Earlier::new(manifest.contents.run, manifest.seals.get(at)?.index))
             };
-            let wanted = wire::PrepareRequest { seals: manifests.iter().filter_map(seal).collect() };
-            pool.wanted.send_if_modified(|last| std::mem::replace(last, wanted) != *last);
+            let wanted = Wanted { seals: manifests.iter().filter_map(seal).collect(), current_until };
+            // Only other seals are worth a probe out of turn.
+            pool.wanted.send_if_modified(|last| std::mem::replace(last, wanted).seals != last.seals);
         }
     }
 
@@ -145,12 +159,16 @@ impl Embedders {
             let listed = directory.addresses(Role::Embedder).await.unwrap_or_default();
             for ((member, pool), addresses) in (0..).map(MemberId).zip(&self.pools).zip(listed) {
                 let mut replicas = pool.replicas.write().unwrap_or_else(PoisonError::into_inner);
-                replicas.retain(|address, (replica, _)| addresses.contains(address) || replica.is_up());
+                let has_room = replicas.len() <= MAX_REPLICAS;
+                replicas.retain(|address, (replica, _)| {
+                    addresses.contains(address) || has_room && replica.answered_within(REMEMBERED)
+                });
                 for address in addresses {
                     replicas.entry(address.clone()).or_insert_with(|| {
                         let (identity, peer) =
                             (self.node.identity.clone(), Peer { member, role: Role::Embedder });
-                        let line = Line { identity, address, peer, patience: self.deadline * 5 };
+                        let patience = LEAST_PROBE_PATIENCE.max(self.deadline * 5);
+                        let line = Line { identity, address, peer, patience };
                         let replica = Arc::<Replica>::default();
                         let probing = tokio::spawn(replica.clone().probe(line, pool.wanted.subscribe()));
                         (replica, AbortOnDropHandle::new(probing))

@@ -15,15 +15,38 @@ use cluster::{
     net,
     wire::{self, embedder_client::EmbedderClient},
 };
+use commit::Moment;
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tonic::{Status, transport::Channel};
+
+use crate::clock;
 
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// After this many failed probes in a row, nothing waits for the embedder until one succeeds.
 const FAILURES_TO_DOWN: u32 = 2;
+/// How long an embedder that failed a lookup is asked last. A good probe does not shorten it, since one
+/// that is slow or lying passes those.
+const SUSPICION: Duration = Duration::from_secs(1);
+/// Room for a probe's whole reply, and for a lookup's framing. A member may be hostile, so nothing
+/// longer is read.
+const SPARE_BYTES: usize = 4096;
+
+/// The seals that embedders should hold ready.
+#[derive(Default)]
+pub struct Wanted {
+    pub seals: Vec<wire::Earlier>,
+    /// After this moment, the ledger may well want others.
+    pub current_until: Moment,
+}
+
+impl Wanted {
+    fn request(&self) -> wire::PrepareRequest {
+        wire::PrepareRequest { seals: self.seals.clone(), current: clock::now() < self.current_until }
+    }
+}
 
 #[derive(Default)]
 pub struct Replica {
@@ -37,8 +60,10 @@ struct Health {
     client: Option<EmbedderClient<Channel>>,
     /// The indexes of the seals that it has loaded.
     ready: Vec<Bytes>,
-    /// It has failed, or been overtaken, since its last good probe.
-    suspect: bool,
+    /// When it last answered a probe.
+    answered: Option<Instant>,
+    /// When it last failed or was overtaken, unless it has served a lookup since.
+    suspected: Option<Instant>,
 }
 
 impl Replica {
@@ -46,36 +71,43 @@ impl Replica {
         self.health().client.is_some()
     }
 
+    pub fn answered_within(&self, span: Duration) -> bool {
+        is_within(self.health().answered, span)
+    }
+
     /// How reluctant to be to ask it for this seal. `None` means that there is no point.
     pub fn reluctance(&self, index: Digest) -> Option<(bool, usize)> {
         let health = self.health();
         let able = health.client.is_some() && health.ready.iter().any(|ready| **ready == index.0);
-        able.then(|| (health.suspect, self.in_flight.load(Ordering::Relaxed)))
+        able.then(|| (is_within(health.suspected, SUSPICION), self.in_flight.load(Ordering::Relaxed)))
     }
 
     pub fn suspect(&self) {
-        self.health().suspect = true;
+        self.health().suspected = Some(Instant::now());
     }
 
-    pub async fn look_up(&self, request: wire::LookupRequest) -> Result<Bytes, Status> {
-        let mut client =
+    pub fn acquit(&self) {
+        self.health().suspected = None;
+    }
+
+    pub async fn look_up(&self, request: wire::LookupRequest, reply_bytes: usize) -> Result<Bytes, Status> {
+        let client =
             self.health().client.clone().ok_or_else(|| Status::unavailable("the embedder is down"))?;
         let _counted = InFlight::enter(&self.in_flight);
-        Ok(client.lookup(request).await?.into_inner().openings)
+        let reply = client.max_decoding_message_size(reply_bytes + SPARE_BYTES).lookup(request).await?;
+        Ok(reply.into_inner().openings)
     }
 
     /// Keeps telling the embedder which seals are wanted, and learns its health from the replies.
-    pub async fn probe(self: Arc<Self>, line: Line, mut wanted: watch::Receiver<wire::PrepareRequest>) {
+    pub async fn probe(self: Arc<Self>, line: Line, mut wanted: watch::Receiver<Wanted>) {
         let mut failures = 0;
         // Each failure dials afresh, because TCP backs off for seconds on a line that was cut.
         while let Ok(channel) = net::channel(&line.identity, &line.address, line.peer) {
-            let mut client = EmbedderClient::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
+            let mut client = EmbedderClient::new(channel).max_decoding_message_size(SPARE_BYTES);
             loop {
-                let request = wanted.borrow_and_update().clone();
+                let request = wanted.borrow_and_update().request();
                 let Ok(Ok(reply)) = timeout(line.patience, client.prepare(request)).await else { break };
-                let wire::PrepareReply { ready, draining } = reply.into_inner();
-                *self.health() =
-                    Health { client: (!draining).then(|| client.clone()), ready, suspect: false };
+                self.hear(reply.into_inner(), &client);
                 failures = 0;
                 timeout(PROBE_EVERY, wanted.changed()).await.ok();
             }
@@ -90,9 +122,23 @@ impl Replica {
         }
     }
 
+    fn hear(
+        &self,
+        wire::PrepareReply { ready, draining }: wire::PrepareReply,
+        client: &EmbedderClient<Channel>,
+    ) {
+        let mut health = self.health();
+        health.client = (!draining).then(|| client.clone());
+        (health.ready, health.answered) = (ready, Some(Instant::now()));
+    }
+
     fn health(&self) -> MutexGuard<'_, Health> {
         self.health.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn is_within(moment: Option<Instant>, span: Duration) -> bool {
+    moment.is_some_and(|moment| moment.elapsed() < span)
 }
 
 /// How to reach an embedder.

@@ -9,7 +9,7 @@ use commit::{
     rollout::{LEASE, Lease, Presence, RENEWAL},
 };
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Mutex, Notify, watch},
     time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -25,6 +25,8 @@ use crate::{
 };
 
 const RETRY: Duration = Duration::from_millis(100);
+/// How long a read of the ledger counts as news. It is less than the slack that a roll-out leaves after a lease.
+const NEWS: Duration = Duration::from_millis(750);
 /// A gateway that has just started gives the embedders this long before it answers without some.
 const FIRST_CONTACT: Duration = Duration::from_secs(2);
 /// A roll-out waits this long for a member's second embedder, once its first has loaded.
@@ -41,6 +43,8 @@ pub struct Versions {
     known: watch::Sender<Known>,
     /// A batch is waiting for a fresh read of the ledger.
     wanted_now: Notify,
+    /// Held until a write of the presence has ended.
+    writing: Arc<Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -48,6 +52,10 @@ struct Known {
     lease: Lease,
     loaded: BTreeMap<Version, Arc<Loaded>>,
     ready: Option<Version>,
+    /// When the last read of the ledger began that was found to continue what was known.
+    read: Option<Moment>,
+    /// When the last write of the presence began that succeeded.
+    written: Option<Moment>,
 }
 
 impl Known {
@@ -58,17 +66,21 @@ impl Known {
         let version = self.lease.version().ok_or(Refusal::NoVersion)?;
         self.loaded.get(&version).cloned().ok_or(Refusal::CatchingUp)
     }
+
+    /// During a switch the lease covers nothing ahead, and it is enough that the ledger is answering.
+    fn is_ready(&self, now: Moment) -> bool {
+        let lately = Moment(now.0.saturating_sub(NEWS));
+        let moment = if self.read > Some(lately) { lately } else { now };
+        !matches!(self.pin(moment), Err(Refusal::CatchingUp))
+    }
+
+    fn presence(&self) -> Presence {
+        Presence { ready: self.ready, yielded: self.lease.yielded() }
+    }
 }
 
-/// What the renewing loop remembers from one turn to the next.
-#[derive(Default)]
-struct Renewal {
-    /// When the last write of the presence began, and what it said.
-    written: Option<(Moment, Presence)>,
-    /// When the ledger was last read and found to continue what was known.
-    trusted: Option<Moment>,
-    loading: BTreeMap<Version, AbortOnDropHandle<()>>,
-}
+/// The tasks that load versions, and then wait for the embedders to.
+type Loading = BTreeMap<Version, AbortOnDropHandle<()>>;
 
 impl Versions {
     pub fn new(
@@ -89,6 +101,7 @@ impl Versions {
             metrics,
             known: watch::Sender::default(),
             wanted_now: Notify::new(),
+            writing: Arc::default(),
         })
     }
 
@@ -104,78 +117,105 @@ impl Versions {
         known.borrow().pin(arrived)
     }
 
+    /// Reads and writes go on side by side. During a switch every batch waits for a read, and must not
+    /// also wait for the ledger's disk.
     pub async fn keep(self: &Arc<Self>) -> Infallible {
-        let (mut renewal, mut failing) = (Renewal::default(), false);
+        let known = self.known.subscribe();
+        self.node.ready_while(move || known.borrow().is_ready(clock::now()));
+        tokio::join!(self.keep_reading(), self.keep_writing()).0
+    }
+
+    /// Gives the lease up, so that no roll-out waits for it to run out.
+    pub async fn leave(&self) {
+        self.known.send_modify(|known| known.lease = Lease::default());
+        let _no_write_after_this = self.writing.lock().await;
+        self.ledger.delete(&self.key, &[]).await.ok();
+    }
+
+    async fn keep_reading(self: &Arc<Self>) -> Infallible {
+        let (mut loading, mut failing) = (Loading::new(), false);
         loop {
-            let renewed = self.renew(&mut renewal).await;
-            let asked = clock::now();
-            let pinned = self.known.borrow().pin(if renewed.is_ok() { Moment::default() } else { asked });
-            self.node.set_ready(!matches!(pinned, Err(Refusal::CatchingUp)));
-            match renewed {
+            let read = self.read(&mut loading).await;
+            match &read {
                 Ok(()) => drop(timeout(RENEWAL, self.wanted_now.notified()).await),
-                Err(ref error) => {
+                Err(error) => {
                     if !failing {
                         tracing::warn!("cannot renew the lease: {error:#}");
                     }
                     sleep(RETRY).await;
                 }
             }
-            failing = renewed.is_err();
+            failing = read.is_err();
         }
     }
 
-    /// Gives the lease up, so that no roll-out waits for it to run out.
-    pub async fn leave(&self) {
-        self.known.send_modify(|known| known.lease = Lease::default());
-        self.ledger.delete(&self.key, &[]).await.ok();
-    }
-
-    async fn renew(self: &Arc<Self>, renewal: &mut Renewal) -> anyhow::Result<()> {
+    async fn read(self: &Arc<Self>, loading: &mut Loading) -> anyhow::Result<()> {
         // While this gateway was away, a version may have been served that a restored ledger forgot.
-        let away = renewal.trusted.is_none_or(|trusted| clock::now().since(trusted) > LEASE);
+        let away = self.known.borrow().read.is_none_or(|read| clock::now().since(read) > LEASE);
         let copy = if away { Some(mirror::newest(self.cache.store()).await?) } else { None };
 
-        let (presence, began) = (self.presence(), clock::now());
-        let due = renewal.written.is_none_or(|(at, said)| said != presence || began.since(at) >= RENEWAL);
-        if due {
-            self.ledger.put(&self.key, wire::json(&presence), &[]).await?;
-            renewal.written = Some((began, presence));
-        }
+        let written = self.known.borrow().written;
         let read_at = clock::now();
         let (record, _) = keys::record(&self.ledger).await?;
         anyhow::ensure!(copy.is_none_or(|copy| !mirror::is_stale(&record, &copy)), mirror::STALE_LEDGER);
 
         let mut lease = self.known.borrow().lease.clone();
-        lease.observe(&record, read_at, due.then_some(began))?;
-        renewal.trusted = Some(read_at);
+        lease.observe(&record, read_at, written)?;
         self.metrics.version.set(lease.version().map_or(0, |version| version.0 as i64));
-        self.follow(&record, renewal);
+        self.follow(&record, read_at, loading);
         self.known.send_modify(|known| {
-            known.lease = lease;
-            known.loaded.retain(|version, _| renewal.loading.contains_key(version));
+            (known.lease, known.read) = (lease, Some(read_at));
+            known.loaded.retain(|version, _| loading.contains_key(version));
         });
-        if self.presence() != presence {
-            self.wanted_now.notify_one();
-        }
         Ok(())
     }
 
-    fn presence(&self) -> Presence {
-        let known = self.known.borrow();
-        Presence { ready: known.ready, yielded: known.lease.yielded() }
+    /// Writes only while reads succeed. A gateway that is heard and cannot hear would never yield its
+    /// lease, nor be seen to let it run out.
+    async fn keep_writing(&self) -> Infallible {
+        let (mut known, mut began) = (self.known.subscribe(), None);
+        let mut failing = false;
+        loop {
+            known.wait_for(|known| known.read > began).await.ok();
+            let presence = known.borrow().presence();
+            began = Some(clock::now());
+            let written = self.write(presence).await;
+            match &written {
+                Ok(()) => {
+                    self.known.send_modify(|known| known.written = began);
+                    timeout(RENEWAL, known.wait_for(|known| known.presence() != presence)).await.ok();
+                    self.wanted_now.notify_one();
+                }
+                Err(error) if !failing => tracing::warn!("cannot write to the ledger: {error:#}"),
+                Err(_) => {}
+            }
+            failing = written.is_err();
+        }
+    }
+
+    /// A task of its own, so that it cannot be abandoned and then land after [`Self::leave`].
+    async fn write(&self, presence: Presence) -> anyhow::Result<()> {
+        let (ledger, key, turn) =
+            (self.ledger.clone(), self.key.clone(), self.writing.clone().lock_owned().await);
+        let put = tokio::spawn(async move {
+            let _turn = turn;
+            ledger.put(&key, wire::json(&presence), &[]).await
+        });
+        Ok(put.await?.map(drop)?)
     }
 
     /// Starts loading the versions that the record names, and drops the others.
-    fn follow(self: &Arc<Self>, record: &Record, renewal: &mut Renewal) {
+    fn follow(self: &Arc<Self>, record: &Record, read_at: Moment, loading: &mut Loading) {
         let wanted: Vec<_> = record.serving.wanted().collect();
-        if wanted.iter().map(|publication| &publication.version).eq(renewal.loading.keys()) {
+        self.embedders
+            .want(&wanted.iter().map(|wanted| &wanted.manifest).collect::<Vec<_>>(), read_at + NEWS);
+        if wanted.iter().map(|publication| &publication.version).eq(loading.keys()) {
             return;
         }
-        self.embedders.want(&wanted.iter().map(|publication| &publication.manifest).collect::<Vec<_>>());
-        renewal.loading.retain(|&version, _| wanted.iter().any(|publication| publication.version == version));
+        loading.retain(|&version, _| wanted.iter().any(|publication| publication.version == version));
         for &publication in &wanted {
             let load = || AbortOnDropHandle::new(tokio::spawn(self.clone().load(publication.clone())));
-            renewal.loading.entry(publication.version).or_insert_with(load);
+            loading.entry(publication.version).or_insert_with(load);
         }
         let folders: Vec<_> =
             wanted.iter().map(|wanted| version::folder(wanted.manifest.contents.run)).collect();
@@ -199,12 +239,10 @@ impl Versions {
         };
         timeout(FIRST_CONTACT, reach(Readiness::EveryMemberHas)).await.ok();
         self.known.send_modify(|known| drop(known.loaded.insert(version, loaded.clone())));
-        self.wanted_now.notify_one();
 
         reach(Readiness::EveryMemberHas).await;
         timeout(STRAGGLERS, reach(Readiness::EveryEmbedderHas)).await.ok();
         self.known.send_modify(|known| known.ready = known.ready.max(Some(version)));
-        self.wanted_now.notify_one();
         tracing::info!(%version, "ready");
     }
 }
