@@ -93,7 +93,8 @@ async fn damaged_messages_do_not_disturb_scoring() {
     let embedder = line(&consortium, "gateway", "telecom-embedder");
     let lookup = wire::LookupRequest { index: wire::bytes(index), rows: vec![0, 17, 5999] };
     harass(&embedder, "/tribunal.Embedder/Lookup", &[lookup.encode_to_vec()]).await;
-    let prepare = wire::PrepareRequest { seals: vec![wire::Earlier::new(manifest.contents.run, index)] };
+    let prepare =
+        wire::PrepareRequest { seals: vec![wire::Earlier::new(manifest.contents.run, index)], current: true };
     harass(&embedder, "/tribunal.Embedder/Prepare", &[prepare.encode_to_vec()]).await;
 
     let enlist = wire::EnlistRequest { address: "127.0.0.1:1".into(), leaving: false };
