@@ -7,3 +7,4 @@ mod defences;
 mod edge;
 mod serving;
 mod support;
+mod training;

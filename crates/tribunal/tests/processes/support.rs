@@ -22,7 +22,7 @@ use tokio::{
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tribunal");
 /// Only there to turn a hang into a failure. No test here measures speed.
-const PATIENCE: Duration = Duration::from_secs(600);
+pub const PATIENCE: Duration = Duration::from_secs(600);
 
 /// Each consortium is two dozen processes, so only a few run at once.
 static TURNS: LazyLock<Semaphore> =

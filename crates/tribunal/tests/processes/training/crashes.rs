@@ -1,0 +1,162 @@
+//! Kills at each point of a commit, and in every other stage of a run.
+
+use lab::proxy::Call;
+
+use super::{
+    damage::{self, Jam, limit_files},
+    trap::Trap,
+    trial::*,
+};
+
+const VICTIMS: [&[&str]; 5] =
+    [&["telecom-trainer"], &["bank-trainer"], &["coordinator"], &["ledger"], TRAINING_NODES];
+
+#[derive(Clone, Copy, Debug)]
+enum Point {
+    NobodyHasApplied,
+    AllButOneHaveStored,
+    AllHaveStored,
+    InTheLedgerAlone,
+    CommittedButUntold,
+}
+
+impl Point {
+    const ALL: [Self; 5] = [
+        Self::NobodyHasApplied,
+        Self::AllButOneHaveStored,
+        Self::AllHaveStored,
+        Self::InTheLedgerAlone,
+        Self::CommittedButUntold,
+    ];
+
+    /// Holds the commit of `step` at this point. The one before it must be made already.
+    async fn reach(self, trial: &mut Trial, step: u64) -> Option<Jam> {
+        let stored = |trial: &Trial, members: &[&str]| {
+            trial.checkpoints("bank", "heads").contains(&step)
+                && members.iter().all(|member| trial.checkpoints(member, "towers").contains(&step))
+        };
+        let others = ["bank", "insurer", "payroll", "retailer"];
+        match self {
+            Self::NobodyHasApplied => {
+                trial.set(Trap::Embeddings(step - 1));
+                trial.sprung().await;
+            }
+            Self::AllButOneHaveStored => {
+                trial.set(Trap::Gradients(step - 1));
+                trial.until("the others have stored", async || stored(trial, &others)).await;
+                assert!(!stored(trial, &["telecom"]));
+            }
+            Self::AllHaveStored => {
+                trial.set(Trap::Stored(step));
+                let all = async || stored(trial, &others) && stored(trial, &["telecom"]);
+                trial.until("all have stored", all).await;
+            }
+            Self::InTheLedgerAlone => {
+                let copies = trial.store("bank").join("ledger");
+                let copied = async |trial: &Trial| {
+                    !damage::files(&copies.join(trial.record().await.sequence.to_string())).is_empty()
+                };
+                trial.until("the bank has copied the ledger", async || copied(trial).await).await;
+                let (before, jam) = (trial.record().await.sequence, Jam::of(copies));
+                trial.set(Trap::Embeddings(step));
+                trial.until("the ledger is written", async || trial.record().await.sequence > before).await;
+                return Some(jam);
+            }
+            Self::CommittedButUntold => {
+                trial.set(Trap::Committed(step));
+                trial.committed(step).await;
+                return None;
+            }
+        }
+        assert!(trial.record().await.runs[0].committed_step().0 < step, "committed at {self:?}");
+        None
+    }
+}
+
+async fn kill_every_role_at_every_point(shape: Shape, commit_steps: u64) {
+    let mut trial = Trial::up_with(shape, commit_steps, |_| ()).await;
+    let mut step = commit_steps;
+    let train = trial.order_until(step).await;
+    for point in Point::ALL {
+        for victims in VICTIMS {
+            let jam = point.reach(&mut trial, step + commit_steps).await;
+            trial.crash(victims).await;
+            drop(jam);
+            trial.revive(victims).await;
+            step += 2 * commit_steps;
+            trial.advance_to(step).await;
+        }
+    }
+    trial.finish(train).await;
+}
+
+#[tokio::test]
+async fn every_role_is_killed_at_every_point_of_a_commit_of_one_step() {
+    kill_every_role_at_every_point(Shape::default(), 1).await;
+}
+
+#[tokio::test]
+async fn every_role_is_killed_at_every_point_of_a_commit_of_several_steps() {
+    kill_every_role_at_every_point(Shape { amendments: &["learning.epochs = 12"], ..Shape::default() }, 4)
+        .await;
+}
+
+#[tokio::test]
+async fn everything_is_killed_at_once_at_full_speed() {
+    let mut trial = Trial::up().await;
+    let train = trial.order_until(10).await;
+    for step in [35, 70, 105] {
+        // It springs as the others reach the step, with checkpoints and commits still on their way.
+        trial.set(Trap::Gradients(step));
+        trial.sprung().await;
+        trial.crash(&[""]).await;
+        trial.revive(&[""]).await;
+    }
+    trial.finish(train).await;
+}
+
+#[tokio::test]
+async fn all_crash_at_every_call_of_ingest_recovery_and_sealing() {
+    let mut trial = Trial::up().await;
+    let traps = [
+        Trap::Reply(Call::Begin),
+        Trap::Reply(Call::Supply),
+        Trap::Reply(Call::Ingest),
+        Trap::Stored(50),
+        Trap::Call(Call::Ingest),
+        Trap::Reply(Call::Survey),
+        Trap::Reply(Call::Train),
+        Trap::Reply(Call::Freeze),
+        Trap::Reply(Call::Embed),
+        Trap::Reply(Call::Seal),
+        Trap::Call(Call::Sign),
+        Trap::Reply(Call::Sign),
+    ];
+    trial.set(traps[0]);
+    let train = trial.order();
+    for &next in &traps[1..] {
+        trial.sprung().await;
+        trial.crash(TRAINING_NODES).await;
+        trial.set(next);
+        trial.revive(TRAINING_NODES).await;
+    }
+    trial.sprung().await;
+    trial.crash(TRAINING_NODES).await;
+    trial.revive(TRAINING_NODES).await;
+    assert_eq!(trial.finish(train).await.0, 1);
+}
+
+#[tokio::test]
+async fn a_trainer_dies_halfway_through_writing_a_table_a_checkpoint_and_a_seal() {
+    let mut trial = Trial::up().await;
+    trial.set(Trap::Call(Call::Ingest));
+    let train = trial.order();
+    for next in [Call::Train, Call::Seal, Call::Sign] {
+        let seated = trial.sprung().await;
+        limit_files(&seated, Some(4096));
+        trial.set(Trap::Call(next));
+        trial.until("the write kills it", async || seated.running().is_none()).await;
+        trial.revive(&[&seated.name]).await;
+    }
+    trial.finish(train).await;
+}

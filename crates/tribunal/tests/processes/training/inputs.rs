@@ -1,0 +1,104 @@
+//! Files, noisy labels and clocks that change under a run.
+
+use std::{collections::BTreeSet, fs, process::Command};
+
+use data::synth::World;
+use local::Lifetime;
+
+use super::{damage::empty, trial::*};
+use crate::support::*;
+
+/// The same customers, with other columns and other labels.
+fn change_files(trial: &Trial) {
+    let other = data::synth::Settings { default_rate: 0.3, missing: 0.3, ..small_world() };
+    World::new(other).unwrap().write(&trial.settings.data, |_| ()).unwrap();
+}
+
+#[tokio::test]
+async fn a_run_keeps_the_data_it_began_with() {
+    let mut trial = Trial::up().await;
+    let train = trial.order_until(30).await;
+    change_files(&trial);
+    trial.crash(TRAINING_NODES).await;
+    empty(&trial.cluster.dir.join("disks/telecom-trainer-0"));
+    trial.revive(TRAINING_NODES).await;
+    trial.advance_to(60).await;
+
+    empty(&trial.settings.data);
+    trial.crash(&[&trial.leader().await.name, &trial.sprung().await.name]).await;
+    trial.finish(train).await;
+}
+
+#[tokio::test]
+async fn a_run_halts_if_its_data_is_lost_and_the_file_has_changed() {
+    for member in ["telecom", "bank"] {
+        let mut trial = Trial::up().await;
+        let train = trial.order_until(30).await;
+        trial.crash(TRAINING_NODES).await;
+        change_files(&trial);
+        empty(&trial.store(member).join("scratch"));
+        for node in trial.nodes(&format!("{member}-trainer")).iter().chain(&trial.nodes("coordinator")) {
+            empty(&node.data_dir);
+        }
+        trial.revive(TRAINING_NODES).await;
+        trial.halts(train, &[member, "file has changed"]).await;
+        trial.meddle(|message| vec![message]);
+        trial.train().await;
+    }
+}
+
+#[tokio::test]
+async fn lost_noisy_labels_are_never_drawn_again_unnoticed() {
+    let mut trial = Trial::up().await;
+    let draws = trial.store("bank").join("draws");
+    trial.finish(trial.order()).await;
+    empty(&draws);
+    trial.finish(trial.order()).await;
+    assert_eq!(trial.status().await.label_epsilons.len(), 1);
+
+    // The same coins on changed labels would show which had changed.
+    fs::rename(&draws, draws.with_extension("lost")).unwrap();
+    change_files(&trial);
+    trial.halts(trial.order(), &["noisy labels", "privacy"]).await;
+
+    let mut settings = trial.settings.clone();
+    settings.amendments.push("privacy.label_epsilon = 2".into());
+    trial.cluster.down().unwrap();
+    trial.cluster = local::LocalCluster::up(&settings, Lifetime::Tethered).await.unwrap();
+    trial.train().await;
+    assert_eq!(trial.status().await.label_epsilons, ["1", "2"]);
+}
+
+/// Several times a second, and differently in each process, the date moves by up to 600 days.
+const JUMPING_CLOCK: &str = r#"
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int failed = syscall(SYS_clock_gettime, clock, now);
+    if (clock == CLOCK_REALTIME) now->tv_sec += ((now->tv_nsec / 100000000 + getpid()) % 3 - 1) * 300 * 86400L;
+    return failed;
+}
+"#;
+
+#[tokio::test]
+async fn clocks_that_jump_change_nothing() {
+    let mut trial = Trial::up().await;
+    let [source, library] = ["clock.c", "clock.so"].map(|name| trial.cluster.dir.join(name));
+    fs::write(&source, JUMPING_CLOCK).unwrap();
+    success(
+        Command::new("cc").args(["-shared", "-fPIC", text(&source), "-o", text(&library)]).output().unwrap(),
+    );
+    for part in TRAINING_NODES {
+        trial.restart_under(part, &["env", &format!("LD_PRELOAD={}", text(&library))]).await;
+    }
+    let train = trial.order_until(30).await;
+    trial.crash(&[&trial.leader().await.name, &trial.sprung().await.name]).await;
+    trial.finish(train).await;
+
+    let logs: Vec<_> = trial.nodes("").iter().map(|node| node.log()).collect();
+    let months: BTreeSet<_> =
+        logs.iter().flat_map(|log| log.lines()).filter_map(|line| line.get(..7)).collect();
+    assert!(months.len() >= 3, "the clocks did not jump");
+}

@@ -1,0 +1,185 @@
+//! A dishonest trainer harms only its own panels, or stops the run under its own name.
+
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use cluster::wire::{Batch, FromTrainer, from_trainer::Body};
+use lab::{
+    client::Answer,
+    proxy::{Call, Message},
+};
+
+use super::{damage::empty, trap::Trap, trial::*};
+use crate::support::*;
+
+/// Has the telecom send whatever `lie` makes of each of its messages in training.
+fn lie(trial: &Trial, lie: impl Fn(u64, Body) -> Vec<(u64, Body)> + Clone + Send + 'static) {
+    trial.meddle(move |message| match message {
+        Message::FromTrainer(FromTrainer { run, term, step, body: Some(body) }) => {
+            let stamp =
+                |(step, body)| Message::FromTrainer(FromTrainer { run, term, step, body: Some(body) });
+            lie(step, body).into_iter().map(stamp).collect()
+        }
+        message => vec![message],
+    });
+}
+
+/// The same, for its embeddings at one step.
+fn lie_at(trial: &Trial, at: u64, forge: fn(Batch) -> Vec<Batch>) {
+    lie(trial, move |step, body| match body {
+        Body::Embeddings(batch) if step == at => {
+            forge(batch).into_iter().map(|batch| (step, Body::Embeddings(batch))).collect()
+        }
+        body => vec![(step, body)],
+    });
+}
+
+fn reversed(batch: &Batch) -> Batch {
+    Batch { values: batch.values.iter().rev().copied().collect(), ..batch.clone() }
+}
+
+async fn halts_under_its_name(trial: &Trial, train: Train, offence: &str) {
+    let reason = trial.halts(train, &[offence]).await;
+    assert!(reason.starts_with("telecom: "), "{reason}");
+}
+
+#[tokio::test]
+async fn a_breach_of_the_protocol_halts_the_run_under_the_liars_name() {
+    let trial = Trial::up().await;
+    let forgeries: [(&str, fn(Batch) -> Vec<Batch>); 4] = [
+        ("wrong shape", |batch| vec![Batch { values: batch.values.slice(1..), ..batch }]),
+        ("other rows", |batch| vec![Batch { rows: vec![7; 32].into(), ..batch }]),
+        ("other rows", |batch| vec![Batch { index: u32::MAX, ..batch }]),
+        ("32 bytes", |batch| vec![Batch { rows: Default::default(), ..batch }]),
+    ];
+    for (offence, forge) in forgeries {
+        lie_at(&trial, 25, forge);
+        halts_under_its_name(&trial, trial.order(), offence).await;
+    }
+    lie_at(&trial, 25, |batch| vec![batch.clone(), reversed(&batch)]);
+    halts_under_its_name(&trial, trial.order(), "different contents").await;
+
+    lie(&trial, |step, body| vec![(if step == 25 { u64::MAX } else { step }, body)]);
+    halts_under_its_name(&trial, trial.order(), "not reached").await;
+
+    trial.meddle(|message| match message {
+        Message::Frozen(_) => vec![message.clone(), message],
+        message => vec![message],
+    });
+    halts_under_its_name(&trial, trial.order(), "were due").await;
+    trial.finish(trial.order()).await;
+}
+
+#[tokio::test]
+async fn changed_embeddings_are_blamed_on_the_liar_and_not_on_whoever_lost_a_store() {
+    let mut trial = Trial::up().await;
+    let train = trial.order_until(100).await;
+    trial.crash(TRAINING_NODES).await;
+    empty(&trial.store("insurer"));
+    // By the first commit that the ledger still lists, this has changed what everyone sends.
+    lie_at(&trial, 5, |batch| vec![reversed(&batch)]);
+    trial.revive(TRAINING_NODES).await;
+    halts_under_its_name(&trial, train, "recomputing").await;
+}
+
+#[tokio::test]
+async fn acknowledging_a_checkpoint_that_was_never_made_halts_the_run() {
+    let trial = Trial::up().await;
+    lie(&trial, |step, body| match body {
+        Body::Stored(_) => vec![(step, Body::Stored(vec![7; 32].into()))],
+        body => vec![(step, body)],
+    });
+    halts_under_its_name(&trial, trial.order(), "acknowledged").await;
+}
+
+#[tokio::test]
+async fn acknowledging_checkpoints_and_keeping_none_halts_the_run() {
+    let trial = Trial::up().await;
+    let towers = trial.store("telecom").join("scratch/1/towers");
+    lie(&trial, move |step, body| {
+        if let Body::Stored(_) = body {
+            fs::remove_dir_all(towers.join(step.to_string())).ok();
+        }
+        vec![(step, body)]
+    });
+    halts_under_its_name(&trial, trial.order(), "acknowledged").await;
+}
+
+#[tokio::test]
+async fn the_bytes_of_nans_and_infinities_change_no_panel_that_the_liar_is_not_on() {
+    let trial = Trial::up().await;
+    trial.finish(trial.order()).await;
+    let honest = trial.answers().await;
+
+    let wild = |length| {
+        let values = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY, -f32::NAN].map(f32::to_le_bytes);
+        values.as_flattened().iter().copied().cycle().take(length).collect()
+    };
+    trial.meddle(move |mut message| {
+        match &mut message {
+            Message::FromTrainer(FromTrainer { body: Some(Body::Embeddings(batch)), .. }) => {
+                batch.values = wild(batch.values.len());
+            }
+            Message::Frozen(chunk) => chunk.data = wild(chunk.data.len()),
+            _ => {}
+        }
+        vec![message]
+    });
+    trial.train().await;
+    let poisoned = trial.answers().await;
+
+    let risks = |answers: &[Answer], with_liar: bool| -> Vec<f64> {
+        let panels = answers.iter().flat_map(|answer| answer.panels.as_ref().unwrap());
+        let chosen = panels.filter(|panel| panel.members.contains(&"telecom".into()) == with_liar);
+        chosen.map(|panel| panel.risk).collect()
+    };
+    assert!(risks(&poisoned, false) == risks(&honest, false));
+    assert!(risks(&poisoned, true) != risks(&honest, true));
+}
+
+#[tokio::test]
+async fn a_flood_of_repeats_does_not_fill_the_coordinators_memory() {
+    const FLOOD_BYTES: usize = 512 << 20;
+    let mut trial = Trial::up().await;
+    let train = trial.order_until(20).await;
+    let leader = trial.leader().await;
+    let (before, flooded) = (peak_megabytes(&leader), Arc::new(AtomicUsize::new(0)));
+    let counter = flooded.clone();
+    lie(&trial, move |step, body| match &body {
+        Body::Embeddings(batch) if counter.load(Relaxed) < FLOOD_BYTES => {
+            counter.fetch_add(1000 * batch.values.len(), Relaxed);
+            vec![(step, body); 1000]
+        }
+        _ => vec![(step, body)],
+    });
+    trial.succeeds(train).await;
+    assert!(flooded.load(Relaxed) >= FLOOD_BYTES);
+    assert!(peak_megabytes(&leader) < before + 128);
+}
+
+#[tokio::test]
+async fn silence_at_any_point_is_a_pause_under_the_liars_name() {
+    let mut trial = Trial::up().await;
+    let traps = [
+        (Trap::Call(Call::Begin), "taking"),
+        (Trap::Reply(Call::Ingest), "taking"),
+        (Trap::Embeddings(25), "step 25"),
+        (Trap::Stored(50), "step 50"),
+        (Trap::Call(Call::Seal), "taking"),
+        (Trap::Call(Call::Sign), "taking"),
+    ];
+    trial.set(traps[0].0);
+    let train = trial.order();
+    for (trap, reason) in traps {
+        trial.set(trap);
+        trial.sprung().await;
+        trial.paused_for("telecom", reason).await;
+    }
+    success(trial.command(&["cancel"]).await);
+    assert_fails_naming(train.await.unwrap(), &["cancelled"]);
+}

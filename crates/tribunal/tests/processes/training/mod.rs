@@ -1,0 +1,16 @@
+//! Training under faults. One oracle judges it all: a run ends with the model digest of a run without
+//! faults, and its committed step never falls. [`trial::Trial`] checks both.
+
+mod crashes;
+mod damage;
+mod disks;
+mod inputs;
+mod liars;
+mod long_run;
+mod old_ledger;
+mod orders;
+mod pauses;
+mod real_servers;
+mod takeovers;
+mod trap;
+mod trial;

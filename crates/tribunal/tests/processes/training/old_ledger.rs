@@ -1,0 +1,95 @@
+//! A ledger restored from an old backup is refused, and `docs/recovery.md` gives the way on.
+
+use std::{fs, path::PathBuf};
+
+use charter::Version;
+use hub::operator::State;
+
+use super::{
+    damage::{Backup, empty},
+    trial::*,
+};
+use crate::support::*;
+
+fn ledger_file(trial: &Trial) -> PathBuf {
+    trial.store("ledger.redb")
+}
+
+async fn back_up_ledger(trial: &mut Trial) -> Vec<u8> {
+    trial.crash(&["ledger"]).await;
+    let copy = fs::read(ledger_file(trial)).unwrap();
+    trial.revive(&["ledger"]).await;
+    copy
+}
+
+/// The versions that the gateways answer with. A refusal has none.
+async fn versions(trial: &Trial) -> Vec<u64> {
+    let answers = trial.client().score_all(&trial.customers()[..10], false).await.unwrap_or_default();
+    answers.iter().filter_map(|answer| answer.risk.and(answer.version)).collect()
+}
+
+async fn restored_in_mid_run(old: impl AsyncFnOnce(&mut Trial) -> Option<Vec<u8>>) {
+    let mut trial = Trial::up().await;
+    trial.finish(trial.order()).await;
+    let old = old(&mut trial).await;
+    trial.finish(trial.order()).await;
+    let train = trial.order_until(50).await;
+
+    trial.crash(&["ledger", "gateway"]).await;
+    old.map_or_else(|| fs::remove_file(ledger_file(&trial)), |old| fs::write(ledger_file(&trial), old)).unwrap();
+    trial.revive(&["ledger", "gateway"]).await;
+    trial.halts(train, &["restore-ledger"]).await;
+    let status = trial.status().await;
+    assert_eq!((status.version, status.training.committed_step.0), (Some(Version(2)), 50));
+    for gateway in trial.nodes("gateway") {
+        eventually("the gateway refuses the ledger", async || gateway.log().contains("restore-ledger")).await;
+    }
+    assert!(versions(&trial).await.is_empty());
+
+    success(trial.command(&["restore-ledger"]).await);
+    assert_ne!(trial.operator.status().await.unwrap().training.state, State::Halted);
+    assert_fails_naming(trial.command(&["restore-ledger"]).await, &["left alone"]);
+    let train = trial.order();
+    eventually("version 2 is served again", async || versions(&trial).await == [2; 10]).await;
+    assert_eq!(trial.finish(train).await, Version(3));
+    assert_eq!(trial.resumed_from(), 50);
+}
+
+#[tokio::test]
+async fn an_old_ledger_is_refused_until_it_is_restored_from_the_banks_store() {
+    restored_in_mid_run(async |trial| Some(back_up_ledger(trial).await)).await;
+}
+
+#[tokio::test]
+async fn so_is_a_new_ledger_in_place_of_a_lost_one() {
+    restored_in_mid_run(async |_| None).await;
+}
+
+#[tokio::test]
+async fn when_the_banks_store_is_old_too_the_members_refuse_until_they_agree_to_forget() {
+    let mut trial = Trial::up().await;
+    trial.finish(trial.order()).await;
+    let (ledger, store) = (back_up_ledger(&mut trial).await, Backup::of(&trial.store("bank")));
+    trial.json::<hub::operator::Published>(&["train", "--epochs", "1"]).await;
+    assert_eq!(versions(&trial).await, [2; 10]);
+
+    let bank = &["ledger", "coordinator", "bank-trainer"];
+    trial.crash(bank).await;
+    fs::write(ledger_file(&trial), ledger).unwrap();
+    store.restore();
+    trial.forget_history();
+    trial.revive(bank).await;
+    trial.halts(trial.order(), &["An old ledger", "docs/recovery.md"]).await;
+    let refuse = async || {
+        let versions = versions(&trial).await;
+        assert!(!versions.contains(&1));
+        versions.is_empty()
+    };
+    eventually("the gateways refuse", refuse).await;
+
+    trial.crash(&["trainer", "gateway"]).await;
+    trial.world.members().for_each(|member| empty(&trial.store(member).join("chain")));
+    trial.revive(&["trainer", "gateway"]).await;
+    // The bank has forgotten version 2, but clients have not.
+    assert_eq!(trial.finish(trial.order()).await, Version(3));
+}

@@ -1,0 +1,61 @@
+//! The brief's first failure: a pause with thousands of batches in flight.
+
+use std::time::Duration;
+
+use lab::proxy::Message;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+use super::trial::*;
+
+/// Loses, repeats and reorders batches in both directions. Some come whole steps late.
+fn bad_network() -> impl FnMut(Message) -> Vec<Message> + Clone {
+    let (mut seed, mut delayed) = (0, Vec::new());
+    move |message| {
+        if !matches!(message, Message::ToTrainer(_) | Message::FromTrainer(_)) {
+            return vec![message];
+        }
+        seed += 1;
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        match dice.random_range(0..100) {
+            0..2 => Vec::new(),
+            2..7 => {
+                delayed.push(message);
+                Vec::new()
+            }
+            7..17 => {
+                delayed.push(message.clone());
+                vec![message]
+            }
+            17..30 if !delayed.is_empty() => {
+                vec![message, delayed.swap_remove(dice.random_range(0..delayed.len()))]
+            }
+            _ => vec![message],
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_member_stops_for_two_seconds_with_4000_batches_in_flight() {
+    // Six steps, each of 1,024 batches from each member.
+    let amendments = &["learning.step_rows = 32768", "learning.batch_rows = 32", "learning.epochs = 36"];
+    let mut trial = Trial::up_with(Shape { amendments, ..Shape::default() }, 1, |_| ()).await;
+    let train = trial.order_until(2).await;
+    let (telecom, leader) = (trial.sprung().await, trial.leader().await);
+    let in_flight = async || leader.metric("tribunal_coordinator_batches_in_flight").await.unwrap_or(0.0);
+    trial.until("4,000 batches are in flight", async || in_flight().await >= 4000.0).await;
+
+    telecom.signal(Signal::STOP);
+    trial.meddle(bad_network());
+    let (paused, ()) = tokio::join!(trial.paused_for("telecom", ""), sleep(Duration::from_secs(2)));
+    assert!(in_flight().await >= 4000.0);
+    assert_eq!((paused.step.0, paused.committed_step.0), (2, 2));
+    telecom.signal(Signal::CONT);
+
+    trial.succeeds(train).await;
+    for node in trial.nodes("trainer").iter().chain([&leader]) {
+        assert!(peak_megabytes(node) < 256, "{} held {} MB", node.name, peak_megabytes(node));
+    }
+}
