@@ -17,7 +17,7 @@ pub const GATEWAYS: &str = "gateways/";
 /// Followed by `<role>/<member>/<address>`: a trainer or an embedder that has enlisted.
 pub const NODES: &str = "nodes/";
 
-/// The leader's sign of life, with what it is waiting for. Nothing is decided by its contents.
+/// The leader's sign of life, with what it is waiting for. No promise rests on its contents.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pulse {
     pub at_unix_ms: u64,
@@ -26,6 +26,8 @@ pub struct Pulse {
     /// The members that have yet to finish what they were last asked.
     pub working: MemberSet,
     pub pause: Option<Pause>,
+    /// Measured during a pause.
+    pub reach: Option<Reach>,
     /// Why this leader will do no work at all.
     pub refusal: Option<String>,
 }
@@ -35,6 +37,15 @@ pub struct Pause {
     pub members: MemberSet,
     pub reason: String,
     pub since_unix_ms: u64,
+}
+
+/// What a coordinator can reach. The greater makes the better leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reach {
+    /// Whether the bank's store takes its writes.
+    pub store: bool,
+    /// How many members have a trainer that answers it.
+    pub members: usize,
 }
 
 #[derive(Debug, thiserror::Error)]

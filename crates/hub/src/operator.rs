@@ -9,7 +9,10 @@ use cluster::{config::OperatorConfig, ledger::Ledger, store::Store, wire};
 use commit::{Job, Order, Outcome, Record, Run, Stage, rollout::LEASE};
 use data::Roster;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
 
 use crate::{
     clock,
@@ -20,12 +23,16 @@ use crate::{
 const POLL: Duration = Duration::from_millis(100);
 /// A pulse that looks older than this by our clock is watched for as long again, by ours alone.
 const SUSPECT_PULSE: Duration = Duration::from_millis(700);
+/// `status` must work while the store is down. The coordinator checks the ledger against it too.
+const MIRROR_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Operator {
     pub charter: Arc<Charter>,
     ledger: Ledger,
     store: Store,
+    /// The newest record seen, at first in the bank's store. The ledger must never be behind it.
+    newest: Arc<Mutex<Option<Record>>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,6 +93,7 @@ impl Operator {
             charter,
             ledger: Ledger::connect(&config.ledger, &identity)?,
             store: Store::open(&config.store)?,
+            newest: Arc::default(),
         })
     }
 
@@ -197,15 +205,35 @@ impl Operator {
         restored.sequence = restored.sequence.max(record.sequence + 1);
         let written = self.ledger.put(RECORD, wire::json(&restored), &[(RECORD, revision)]).await?;
         written.context("the ledger changed meanwhile; try again")?;
+        // It holds the refusal of a leader that the write above has deposed.
+        self.ledger.delete(PULSE, &[]).await?;
         Ok(restored.serving.version())
+    }
+
+    /// The ledger's record, or one already seen if the ledger has gone back, and whether it has.
+    async fn newest_record(&self) -> Result<(Record, bool), ReadError> {
+        let mut known = self.newest.lock().await.clone();
+        if known.is_none() {
+            known = timeout(MIRROR_PATIENCE, mirror::newest(&self.store)).await.ok().and_then(Result::ok);
+        }
+        let record = self.record().await?;
+        let (newest, stale) = match known {
+            Some(known) if mirror::is_stale(&record, &known) => (known, true),
+            _ => (record, false),
+        };
+        *self.newest.lock().await = Some(newest.clone());
+        Ok((newest, stale))
     }
 
     async fn look(&self) -> Result<(Status, Seen), ReadError> {
         let (order, order_revision) = keys::read(&self.ledger, ORDER).await?;
         let (pulse, beat) = keys::read::<Pulse>(&self.ledger, PULSE).await?;
         let mut pulse = pulse.unwrap_or_default();
-        let seen =
-            Seen { record: self.record().await?, order, order_revision, refusal: pulse.refusal.clone() };
+        let (record, stale) = self.newest_record().await?;
+        if stale {
+            pulse.refusal = Some(mirror::STALE_LEDGER.into());
+        }
+        let seen = Seen { record, order, order_revision, refusal: pulse.refusal.clone() };
         if seen.active().is_some()
             && Duration::from_millis(clock::unix_ms().abs_diff(pulse.at_unix_ms)) > SUSPECT_PULSE
         {

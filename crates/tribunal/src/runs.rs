@@ -1,12 +1,13 @@
 //! The commands that order, follow and end runs.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, convert::Infallible, time::Duration};
 
 use anyhow::Context;
 use charter::Version;
 use commit::{Job, Outcome, Stage};
 use hub::operator::{Operator, Published, State, Training};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tokio::time::sleep;
 
 use crate::{Reporting, Target};
 
@@ -25,13 +26,31 @@ pub async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Resul
 }
 
 pub async fn cancel(target: &Target) -> anyhow::Result<()> {
-    match target.operator()?.cancel().await? {
+    let operator = target.operator()?;
+    let ended = tokio::select! {
+        ended = operator.cancel() => ended?,
+        never = explain_waiting(&operator) => match never {},
+    };
+    match ended {
         (run, Outcome::Served) => {
             anyhow::bail!("run {run} had already switched versions; use `tribunal rollback`")
         }
         (run, _) => println!("Run {run} has ended."),
     }
     Ok(())
+}
+
+async fn explain_waiting(operator: &Operator) -> Infallible {
+    let mut said = String::new();
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        if let Ok(status) = operator.status().await
+            && said != describe(&status.training)
+        {
+            said = describe(&status.training);
+            eprintln!("waiting for the run to end: {said}");
+        }
+    }
 }
 
 pub async fn status(target: &Reporting) -> anyhow::Result<()> {

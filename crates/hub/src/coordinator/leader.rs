@@ -1,7 +1,7 @@
 //! Becoming the leader, and writing to the ledger as it. The ledger refuses every write of a
 //! deposed leader, so the timing here only decides how soon work resumes.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use charter::MemberSet;
 use cluster::{
@@ -12,14 +12,18 @@ use cluster::{
 use commit::{Record, Stillness};
 use tokio::{
     sync::{Mutex, OwnedMutexGuard, watch},
-    time::sleep,
+    time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{Hub, progress::Progress, rollout, runs};
+use super::{
+    Hub,
+    progress::{Progress, SLOW},
+    rollout, runs,
+};
 use crate::{
     clock,
-    keys::{self, LEADER, PULSE, RECORD},
+    keys::{self, LEADER, PULSE, Pulse, RECORD},
     mirror,
 };
 
@@ -39,24 +43,47 @@ pub async fn stand(hub: Arc<Hub>) -> Infallible {
 
 /// Returns the revision of the leader's key, once that names this coordinator.
 async fn win(hub: &Hub) -> Revision {
-    let mut stillness = Stillness::default();
-    let mut attempt = async || {
+    let mut watch = Watch::default();
+    loop {
+        match watch.try_for_seat(hub).await {
+            Ok(Some(seat)) => return seat,
+            Ok(None) => {}
+            // The leader may have been just as unable to reach the ledger, and is not to blame.
+            Err(_) => watch = Watch::default(),
+        }
+        sleep(BEAT).await;
+    }
+}
+
+/// What a standby has seen of the leader.
+#[derive(Default)]
+struct Watch {
+    pulse: Stillness<(Revision, Revision)>,
+    outreached: Stillness<(Revision, bool)>,
+}
+
+impl Watch {
+    async fn try_for_seat(&mut self, hub: &Hub) -> Result<Option<Revision>, LedgerError> {
         let (leader, pulse) = tokio::try_join!(hub.ledger.get(LEADER), hub.ledger.get(PULSE))?;
         hub.node.set_ready(true);
         // A coordinator that finds its own name there has restarted, and need not wait for itself.
         let vacant = leader.as_ref().is_none_or(|leader| leader.value == hub.node.name.as_bytes());
+        let its_reach = pulse.as_ref().and_then(|pulse| wire::document::<Pulse>(&pulse.value).ok()?.reach);
+        let outreached = its_reach.is_some() && its_reach < *hub.reach.borrow();
         let [leader, pulse] =
             [leader, pulse].map(|entry| entry.map_or(Revision::ABSENT, |entry| entry.revision));
-        if stillness.observe((leader, pulse), clock::now()) < TAKE_OVER_AFTER && !vacant {
+
+        let now = clock::now();
+        let silent = self.pulse.observe((leader, pulse), now) >= TAKE_OVER_AFTER;
+        let unfit = self.outreached.observe((leader, outreached), now) >= TAKE_OVER_AFTER && outreached;
+        let unchanged: &[_] = if vacant || unfit {
+            &[(LEADER, leader)]
+        } else if silent {
+            &[(LEADER, leader), (PULSE, pulse)]
+        } else {
             return Ok(None);
-        }
-        hub.ledger.put(LEADER, hub.node.name.clone().into(), &[(LEADER, leader), (PULSE, pulse)]).await
-    };
-    loop {
-        if let Ok(Some(seat)) = attempt().await {
-            return seat;
-        }
-        sleep(BEAT).await;
+        };
+        hub.ledger.put(LEADER, hub.node.name.clone().into(), unchanged).await
     }
 }
 
@@ -187,10 +214,21 @@ impl Leader {
         self.mirror(record).await;
     }
 
+    /// For a small read or write of the bank's store, which is a pause if it takes long.
+    pub async fn promptly<T>(&self, call: impl Future<Output = T>) -> T {
+        let mut call = pin!(call);
+        if let Ok(result) = timeout(SLOW, &mut call).await {
+            return result;
+        }
+        let bank = MemberSet::only(self.hub.charter().bank());
+        let _hold = self.progress.hold(bank, "the coordinator's store is taking long to answer");
+        call.await
+    }
+
     async fn with_store<T, F: Future<Output = Result<T, StoreError>>>(&self, attempt: impl Fn() -> F) -> T {
         let mut held = None;
         loop {
-            match attempt().await {
+            match self.promptly(attempt()).await {
                 Ok(result) => return result,
                 Err(error) => {
                     let bank = self.hub.charter().bank();
@@ -204,7 +242,7 @@ impl Leader {
     async fn beat(&self) {
         loop {
             let written = self.written.lock().await;
-            let pulse = self.progress.pulse(written.0.last_run());
+            let pulse = self.progress.pulse(written.0.last_run(), *self.hub.reach.borrow());
             let put = self
                 .hub
                 .ledger

@@ -5,6 +5,7 @@ mod examine;
 mod labels;
 mod leader;
 mod progress;
+mod reach;
 mod rollout;
 mod runs;
 mod seats;
@@ -25,10 +26,10 @@ use cluster::{
     wire::directory_server::DirectoryServer,
 };
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, sync::watch};
 use tonic::service::Routes;
 
-use crate::directory::Directory;
+use crate::{directory::Directory, keys::Reach};
 
 pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
@@ -40,13 +41,15 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         ledger,
         directory: directory.clone(),
         metrics: Metrics::new(&node),
+        reach: watch::Sender::default(),
         node: node.clone(),
     });
     let admit = |peer: Peer| matches!(peer.role, Role::Trainer | Role::Embedder);
     let routes = Routes::new(DirectoryServer::new(directory));
     tokio::select! {
         served = net::serve(listener, &node.identity, admit, routes, node.stopping.clone()) => Ok(served?),
-        never = leader::stand(hub) => match never {},
+        never = leader::stand(hub.clone()) => match never {},
+        never = reach::keep(&hub) => match never {},
     }
 }
 
@@ -59,6 +62,7 @@ struct Hub {
     ledger: Ledger,
     directory: Directory,
     metrics: Metrics,
+    reach: watch::Sender<Option<Reach>>,
 }
 
 impl Hub {

@@ -3,14 +3,18 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
 };
 
 use charter::{MemberSet, RunId, Step};
 
 use crate::{
     clock,
-    keys::{Pause, Pulse},
+    keys::{Pause, Pulse, Reach},
 };
+
+/// A wait of this long, for something that should be quick, is reported as a pause.
+pub const SLOW: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
 pub struct Progress(Arc<Mutex<State>>);
@@ -36,9 +40,8 @@ impl Progress {
         self.state().step = step;
     }
 
-    pub fn set_working(&self, change: impl FnOnce(MemberSet) -> MemberSet) {
-        let mut state = self.state();
-        state.working = change(state.working);
+    pub fn set_working(&self, members: MemberSet) {
+        self.state().working = members;
     }
 
     pub fn hold(&self, members: MemberSet, reason: impl Into<String>) -> Hold {
@@ -53,7 +56,7 @@ impl Progress {
         self.state().refusal = Some(reason.to_owned());
     }
 
-    pub fn pulse(&self, run: RunId) -> Pulse {
+    pub fn pulse(&self, run: RunId, reach: Option<Reach>) -> Pulse {
         let state = self.state();
         let members = state.holds.values().flat_map(|pause| pause.members.iter()).collect();
         let pause = state.holds.values().next().map(|oldest| Pause { members, ..oldest.clone() });
@@ -63,6 +66,7 @@ impl Progress {
             step: state.step,
             working: state.working,
             pause,
+            reach,
             refusal: state.refusal.clone(),
         }
     }

@@ -9,11 +9,12 @@ use cluster::{
     wire,
 };
 use commit::{Order, Outcome, Record, Run, Stage};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     Hub, labels,
     leader::Leader,
+    progress::Hold,
     rollout::Gateways,
     seats::{self, Seating, Stumble},
     term,
@@ -22,6 +23,8 @@ use crate::{clock, keys};
 
 const POLL: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(500);
+/// A term that lasts this long is at work, though it may have nothing new for the ledger yet.
+const RELAPSE: Duration = Duration::from_secs(10);
 
 pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallible {
     let mut retired = RunId(0);
@@ -84,9 +87,18 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
 async fn announce(leader: &Arc<Leader>) -> Result<(), String> {
     let charter = leader.hub.charter();
     let mut seating = Seating::new(charter.members.len());
-    while leader.settled().await.serving.next.is_none() {
-        let Err(Stumble { member, setback }) = term::work(leader, &mut seating).await else { continue };
-        leader.progress.set_working(|_| MemberSet::EMPTY);
+    let mut pause = None;
+    loop {
+        let before = leader.settled().await;
+        if before.serving.next.is_some() {
+            return Ok(());
+        }
+        let worked = tokio::select! {
+            worked = term::work(leader, &mut seating) => worked,
+            never = end_on_progress(leader, &before, &mut pause) => match never {},
+        };
+        let Err(Stumble { member, setback }) = worked else { continue };
+        leader.progress.set_working(MemberSet::EMPTY);
         let setback =
             member.into_iter().fold(setback, |setback, member| setback.blaming(charter.name(member)));
         match setback {
@@ -94,12 +106,24 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), String> {
             Setback::Passing(reason) => {
                 tracing::warn!(reason, "the term has ended");
                 member.inspect(|&member| seating.pass_over(member));
-                let _hold = leader.progress.hold(MemberSet::only(member.unwrap_or(charter.bank())), reason);
+                let late = MemberSet::only(member.unwrap_or(charter.bank()));
+                pause.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);
                 sleep(RETRY).await;
             }
         }
     }
-    Ok(())
+}
+
+/// A new term is no proof that the trouble is over. One that fails like the last is the same pause.
+async fn end_on_progress(leader: &Leader, before: &Record, pause: &mut Option<Hold>) -> Infallible {
+    let progress = async {
+        while leader.record().runs == before.runs {
+            sleep(POLL).await;
+        }
+    };
+    timeout(RELAPSE, progress).await.ok();
+    *pause = None;
+    std::future::pending().await
 }
 
 /// Frees what no kept version needs. Whatever this misses goes after a later run.

@@ -9,11 +9,15 @@ use cluster::{
     net,
     wire::{self, trainer_client::TrainerClient},
 };
+use commit::Chain;
 use futures::future::{join_all, select_all, try_join_all};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 use tonic::{Status, transport::Channel};
 
-use super::{Hub, leader::Leader};
+use super::{Hub, leader::Leader, progress::SLOW};
 
 const PING_EVERY: Duration = Duration::from_millis(200);
 /// After this long without an answer, the run is reported as paused.
@@ -21,6 +25,8 @@ const SILENT: Duration = Duration::from_millis(400);
 /// After this much longer, the term ends so that a standby can take the seat.
 const GONE: Duration = Duration::from_secs(4);
 const AUDITION: Duration = Duration::from_millis(1500);
+/// A member is late once it has taken this many times longer than the last one to answer.
+const STRAGGLING: u32 = 3;
 const RETIRE_PATIENCE: Duration = Duration::from_secs(600);
 
 pub type Client = TrainerClient<Channel>;
@@ -72,7 +78,8 @@ impl Seating {
                 }
                 for _ in 0..queue.len() {
                     if let Ok(client) = connect(&leader.hub, member, &queue[0])
-                        && let Ok(Ok(())) = timeout(AUDITION, ping(leader, client.clone())).await
+                        && let Ok(Ok(())) =
+                            timeout(AUDITION, ping(client.clone(), leader.record().chain.clone())).await
                     {
                         return client;
                     }
@@ -99,14 +106,34 @@ impl Seats<'_> {
         &self,
         ask: impl AsyncFn(MemberId, Client) -> Result<T, Setback>,
     ) -> Result<Vec<T>, Stumble> {
-        let progress = &self.leader.progress;
-        progress.set_working(|_| MemberSet::all(self.clients.len()));
-        try_join_all(self.iter().map(async |(member, client)| {
+        let (progress, began) = (&self.leader.progress, Instant::now());
+        let everyone = MemberSet::all(self.clients.len());
+        let working = watch::Sender::new(everyone);
+        progress.set_working(everyone);
+        let answers = try_join_all(self.iter().map(async |(member, client)| {
             let answer = ask(member, client).await.map_err(|setback| Stumble::of(member, setback));
-            progress.set_working(|working| working.without(member));
+            working.send_modify(|working| *working = working.without(member));
+            progress.set_working(*working.borrow());
             answer
-        }))
-        .await
+        }));
+        tokio::select! {
+            answers = answers => answers,
+            never = self.name_stragglers(began, working.subscribe()) => match never {},
+        }
+    }
+
+    /// Nobody knows how long a call should take, so a member is late only beside those that have answered.
+    async fn name_stragglers(&self, began: Instant, mut working: watch::Receiver<MemberSet>) -> Infallible {
+        working.changed().await.ok();
+        loop {
+            let patience = SLOW + STRAGGLING * began.elapsed();
+            if timeout(patience, working.changed()).await.is_err() {
+                let late = *working.borrow();
+                let _hold =
+                    self.leader.progress.hold(late, "it is taking far longer to answer than the others");
+                working.changed().await.ok();
+            }
+        }
     }
 
     /// Returns when one of the trainers has gone.
@@ -128,7 +155,7 @@ impl Seats<'_> {
 async fn watch(leader: &Leader, member: MemberId, client: Client) -> Result<Infallible, Status> {
     loop {
         sleep(PING_EVERY).await;
-        let mut answer = pin!(ping(leader, client.clone()));
+        let mut answer = pin!(ping(client.clone(), leader.record().chain.clone()));
         match timeout(SILENT, &mut answer).await {
             Ok(answer) => answer?,
             Err(_) => {
@@ -146,11 +173,11 @@ fn silence(leader: &Leader, member: MemberId) -> super::progress::Hold {
     leader.progress.hold(MemberSet::only(member), reason)
 }
 
-async fn ping(leader: &Leader, mut client: Client) -> Result<(), Status> {
-    client.ping(wire::PingRequest { chain_json: wire::json(&leader.record().chain) }).await.map(drop)
+pub async fn ping(mut client: Client, chain: Chain) -> Result<(), Status> {
+    client.ping(wire::PingRequest { chain_json: wire::json(&chain) }).await.map(drop)
 }
 
-fn connect(hub: &Hub, member: MemberId, address: &str) -> Result<Client, net::NetError> {
+pub fn connect(hub: &Hub, member: MemberId, address: &str) -> Result<Client, net::NetError> {
     let channel = net::channel(&hub.node.identity, address, Peer { member, role: Role::Trainer })?;
     Ok(TrainerClient::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES))
 }

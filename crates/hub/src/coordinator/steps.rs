@@ -1,6 +1,6 @@
 //! Drives the coordinator's state machine with real sockets, the store and the ledger.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, slice, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use charter::{Digest, MemberId, MemberSet, RunId, Step};
@@ -38,13 +38,14 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     let learner = async |from: Option<&Commit>| {
         let mut learner = HeadTraining::new(layout, plan, charter.seed, charter.privacy.label_epsilon);
         if let Some(commit) = from {
-            learner.restore(&checkpoints.load(commit.step, commit.heads).await?)?;
+            learner.restore(&attempt.leader.promptly(checkpoints.load(commit.step, commit.heads)).await?)?;
         }
         Ok::<_, Setback>(learner)
     };
 
     let commits = attempt.pinned(|run| run.commits.clone());
-    let from = resume_point(&commits, &survey(attempt, &commits, &checkpoints).await?);
+    let held = survey(attempt, &commits, &checkpoints).await?;
+    let from = resume_point(&commits, &held);
     tracing::info!(step = from.map_or(0, |commit| commit.step.0), "resuming");
     let top = HubTop {
         learner: learner(from).await?,
@@ -68,6 +69,19 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     on_own_thread(driver.drive(machine, inboxes)).await?;
 
     let last = attempt.pinned(|run| run.commits.last().cloned()).expect("the last step is committed");
+    if from != commits.last() {
+        let still_held = survey(attempt, slice::from_ref(&last), &checkpoints).await?;
+        let lacks = |held: &[Step], commit: Option<&Commit>| commit.is_some_and(|c| !held.contains(&c.step));
+        // Losing checkpoints once is an accident. Recomputing for a store that keeps none would never end.
+        let forgetful = |member: &MemberId| {
+            lacks(&held[member.index()], commits.last()) && lacks(&still_held[member.index()], Some(&last))
+        };
+        if let Some(member) = charter.everyone().iter().find(forgetful) {
+            let reason =
+                "its store does not hold the checkpoints that it acknowledged, even after recomputing them";
+            return Err(Stumble::of(member, Setback::Final(reason.into())));
+        }
+    }
     Ok((learner(Some(&last)).await?.heads(), last))
 }
 
@@ -84,7 +98,8 @@ async fn survey(
         Ok(reply.into_inner().steps.into_iter().map(Step).collect())
     });
     let mut held = survey.await?;
-    held.push(own.held(commits.iter().map(|commit| (commit.step, commit.heads)).collect()).await?);
+    let own = own.held(commits.iter().map(|commit| (commit.step, commit.heads)).collect());
+    held.push(attempt.leader.promptly(own).await?);
     Ok(held)
 }
 

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{Contents, Digest, Manifest, MemberId, Publication, RunId, Seal, Signature, Term};
+use charter::{Contents, Digest, Manifest, MemberId, Publication, RunId, Seal, Signature, Term, Version};
 use cluster::{
     Setback, blocking,
     wire::{self, freeze_request},
@@ -52,7 +52,7 @@ enum Task {
 }
 
 /// The manifest of a kept version, or of the served one.
-fn earlier(record: &Record, version: Option<charter::Version>) -> Result<Manifest, Setback> {
+fn earlier(record: &Record, version: Option<Version>) -> Result<Manifest, Setback> {
     let version = version.or(record.serving.version());
     let found = record.serving.kept().find(|kept| Some(kept.version) == version);
     found
@@ -116,14 +116,22 @@ impl Attempt<'_> {
             inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
         };
         let begin = self.seats.each(async |_, mut trainer| {
-            let lacking = trainer.begin(request.clone()).await?.into_inner().lacking;
+            let wire::BeginReply { lacking, signed } = trainer.begin(request.clone()).await?.into_inner();
             for (_, input) in inputs.iter().filter(|&&(digest, _)| lacking.contains(&wire::bytes(digest))) {
                 let pieces = wire::chunks(input.clone()).map(move |data| wire::SupplyRequest { term, data });
                 trainer.supply(stream::iter(pieces.collect::<Vec<_>>())).await?;
             }
-            Ok(())
+            Ok(Version(signed))
         });
-        begin.await.map(drop)
+        // A bank that has lost its history learns here which numbers are spent. It takes two members'
+        // word, since one could use up every number.
+        let mut signed = begin.await?;
+        signed.sort_unstable();
+        let spent = signed[signed.len() - 2];
+        if spent > self.leader.record().numbered {
+            self.leader.update(move |record| record.numbered = spent).await;
+        }
+        Ok(())
     }
 
     async fn ingest(

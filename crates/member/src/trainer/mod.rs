@@ -126,7 +126,7 @@ impl trainer_server::Trainer for Trainer {
                 lacking.push(input);
             }
         }
-        Ok(Response::new(wire::BeginReply { lacking }))
+        Ok(Response::new(wire::BeginReply { lacking, signed: session.highest_signed().await?.0 }))
     }
 
     async fn supply(&self, request: Request<Streaming<wire::SupplyRequest>>) -> Reply<wire::Empty> {

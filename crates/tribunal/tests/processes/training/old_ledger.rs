@@ -36,7 +36,8 @@ async fn restored_in_mid_run(old: impl AsyncFnOnce(&mut Trial) -> Option<Vec<u8>
     let train = trial.order_until(50).await;
 
     trial.crash(&["ledger", "gateway"]).await;
-    old.map_or_else(|| fs::remove_file(ledger_file(&trial)), |old| fs::write(ledger_file(&trial), old)).unwrap();
+    old.map_or_else(|| fs::remove_file(ledger_file(&trial)), |old| fs::write(ledger_file(&trial), old))
+        .unwrap();
     trial.revive(&["ledger", "gateway"]).await;
     trial.halts(train, &["restore-ledger"]).await;
     let status = trial.status().await;

@@ -124,6 +124,7 @@ impl Trial {
 
     /// For when the bank has lost every copy of its history, and so cannot keep its promise.
     pub fn forget_history(&mut self) {
+        self.operator = Operator::new(&self.cluster.operator_config().unwrap()).unwrap();
         self.oracle = watch(self.operator.clone());
     }
 
