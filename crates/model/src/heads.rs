@@ -13,7 +13,7 @@ use crate::{
     dice::Dice,
     embeddings::{Embeddings, Replies},
     layout::seed_name,
-    learner::{Learner, shard_rows},
+    learner::{Learner, TASK_WEIGHTS, shard_rows},
     matrix::cut,
     network::{BLOCK_ROWS, Block, Gradient, Network},
     pace::Pace,
@@ -154,7 +154,9 @@ impl HeadTraining {
         let shards = (ranges, Replies::shards(&self.layout, &mut gradients, shard_rows)).into_par_iter();
         let shards: Vec<_> =
             shards.map(|(rows, replies)| self.shard(&embeddings, noisy_labels, rows, replies)).collect();
-        self.learners.par_iter_mut().enumerate().for_each(|(panel, learner)| {
+        // Small heads are updated sooner than another thread could wake.
+        let task_heads = TASK_WEIGHTS / self.learners[0].network.weights.len();
+        self.learners.par_iter_mut().with_min_len(task_heads).enumerate().for_each(|(panel, learner)| {
             learner.update(&shards.iter().map(|by_panel| &by_panel[panel]).collect::<Vec<_>>(), rows);
         });
         gradients

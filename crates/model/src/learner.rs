@@ -16,7 +16,7 @@ const SQUARE_MEMORY: f32 = 0.99;
 const NEGLIGIBLE: f32 = 1e-18;
 
 /// Weights in one parallel task.
-const TASK_WEIGHTS: usize = 4096;
+pub const TASK_WEIGHTS: usize = 4096;
 
 /// A step's rows are summed in at most this many shards, which bounds both threads and memory.
 const MAX_SHARDS: usize = 16;
