@@ -1,7 +1,10 @@
 //! Where things are filed in a store. Everything that a run makes lies under its number, so
 //! retiring an old run can never touch a newer one's objects.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use charter::{Digest, RunId, Step};
@@ -27,12 +30,19 @@ pub fn sealed(run: RunId, kind: &str) -> String {
 pub struct Checkpoints {
     store: Store,
     folder: String,
-    discarding: Arc<Mutex<()>>,
+    /// What the sweep that waits for its turn will delete below, or 0 if none waits.
+    next_floor: Arc<AtomicU64>,
+    sweeping: Arc<Mutex<()>>,
 }
 
 impl Checkpoints {
     pub fn towers(store: &Store, run: RunId) -> Self {
-        Self { store: store.clone(), folder: scratch(run, "towers"), discarding: Arc::default() }
+        Self {
+            store: store.clone(),
+            folder: scratch(run, "towers"),
+            next_floor: Arc::default(),
+            sweeping: Arc::default(),
+        }
     }
 
     pub fn heads(store: &Store, run: RunId) -> Self {
@@ -56,16 +66,19 @@ impl Checkpoints {
         Ok(held)
     }
 
-    /// Deletes those below `floor` in the background. What one call misses, a later one finds.
+    /// Deletes those below `floor` in the background. Calls made during one sweep share the next.
     pub fn discard(&self, floor: Step) {
-        let Ok(turn) = self.discarding.clone().try_lock_owned() else { return };
-        let (store, folder) = (self.store.clone(), self.folder.clone());
+        if self.next_floor.swap(floor.0, Relaxed) > 0 || floor.0 == 0 {
+            return;
+        }
+        let Self { store, folder, next_floor, sweeping } = self.clone();
         tokio::spawn(async move {
-            let old = |name: &str| number_at(name, 3).is_some_and(|step| step < floor.0);
+            let _turn = sweeping.lock().await;
+            let floor = next_floor.swap(0, Relaxed);
+            let old = |name: &str| number_at(name, 3).is_some_and(|step| step < floor);
             if let Err(error) = delete_where(&store, &folder, old).await {
                 tracing::warn!(%error, "cannot delete old checkpoints yet");
             }
-            drop(turn);
         });
     }
 }

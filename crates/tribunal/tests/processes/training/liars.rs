@@ -17,6 +17,8 @@ use lab::{
 use super::{damage::empty, trap::Trap, trial::*};
 use crate::support::*;
 
+type Forgery = fn(Batch) -> Vec<Batch>;
+
 /// Has the telecom send whatever `lie` makes of each of its messages in training.
 fn lie(trial: &Trial, lie: impl Fn(u64, Body) -> Vec<(u64, Body)> + Clone + Send + 'static) {
     trial.meddle(move |message| match message {
@@ -30,7 +32,7 @@ fn lie(trial: &Trial, lie: impl Fn(u64, Body) -> Vec<(u64, Body)> + Clone + Send
 }
 
 /// The same, for its embeddings at one step.
-fn lie_at(trial: &Trial, at: u64, forge: fn(Batch) -> Vec<Batch>) {
+fn lie_at(trial: &Trial, at: u64, forge: Forgery) {
     lie(trial, move |step, body| match body {
         Body::Embeddings(batch) if step == at => {
             forge(batch).into_iter().map(|batch| (step, Body::Embeddings(batch))).collect()
@@ -51,7 +53,7 @@ async fn halts_under_its_name(trial: &Trial, train: Train, offence: &str) {
 #[tokio::test]
 async fn a_breach_of_the_protocol_halts_the_run_under_the_liars_name() {
     let trial = Trial::up().await;
-    let forgeries: [(&str, fn(Batch) -> Vec<Batch>); 4] = [
+    let forgeries: [(&str, Forgery); 4] = [
         ("wrong shape", |batch| vec![Batch { values: batch.values.slice(1..), ..batch }]),
         ("other rows", |batch| vec![Batch { rows: vec![7; 32].into(), ..batch }]),
         ("other rows", |batch| vec![Batch { index: u32::MAX, ..batch }]),

@@ -1,5 +1,7 @@
 //! A run belongs to the cluster, which always says what it is doing.
 
+use std::process::Stdio;
+
 use charter::Version;
 use hub::operator::State;
 use tokio::{
@@ -7,15 +9,14 @@ use tokio::{
     process::{Child, Command},
 };
 
-use super::{damage::files, trial::*};
+use super::{damage::files, trap::Trap, trial::*};
 use crate::support::*;
 
 /// Starts a command, and returns once it has said this on standard error.
 async fn saying(trial: &Trial, command: &str, words: &str) -> Child {
     let mut child = Command::new(PROGRAM);
     child.args([command, "--dir", text(&trial.cluster.dir)]).kill_on_drop(true);
-    let mut child =
-        child.stdout(std::process::Stdio::null()).stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let mut child = child.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(child.stderr.as_mut().unwrap()).lines();
     let said = async { while !lines.next_line().await.unwrap().expect("it has exited").contains(words) {} };
     tokio::time::timeout(PATIENCE, said).await.expect("it never said so");
@@ -69,7 +70,7 @@ async fn a_run_is_cancelled_even_with_a_member_or_every_coordinator_down() {
 async fn old_checkpoints_are_collected_and_never_a_committed_or_later_one() {
     let mut trial = Trial::up().await;
     let train = trial.order_until(100).await;
-    trial.set(super::trap::Trap::Stored(110));
+    trial.set(Trap::Stored(110));
     for (member, kind) in trial.world.members().map(|member| (member, "towers")).chain([("bank", "heads")]) {
         let collected = async || trial.checkpoints(member, kind) == [70, 80, 90, 100, 110];
         trial.until(&format!("{member} has only the newest {kind}"), collected).await;

@@ -49,7 +49,8 @@ async fn a_member_stops_for_two_seconds_with_4000_batches_in_flight() {
 
     telecom.signal(Signal::STOP);
     trial.meddle(bad_network());
-    let (paused, ()) = tokio::join!(trial.paused_for("telecom", ""), sleep(Duration::from_secs(2)));
+    sleep(Duration::from_secs(2)).await;
+    let paused = trial.paused_for("telecom", "").await;
     assert!(in_flight().await >= 4000.0);
     assert_eq!((paused.step.0, paused.committed_step.0), (2, 2));
     telecom.signal(Signal::CONT);
