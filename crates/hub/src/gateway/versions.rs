@@ -133,19 +133,19 @@ impl Versions {
     }
 
     async fn keep_reading(self: &Arc<Self>) -> Infallible {
-        let (mut loading, mut failing) = (Loading::new(), false);
+        let (mut loading, mut logged) = (Loading::new(), None);
         loop {
-            let read = self.read(&mut loading).await;
-            match &read {
-                Ok(()) => drop(timeout(RENEWAL, self.wanted_now.notified()).await),
-                Err(error) => {
-                    if !failing {
-                        tracing::warn!("cannot renew the lease: {error:#}");
+            let failure = self.read(&mut loading).await.err().map(|error| format!("{error:#}"));
+            match &failure {
+                None => drop(timeout(RENEWAL, self.wanted_now.notified()).await),
+                Some(reason) => {
+                    if failure != logged {
+                        tracing::warn!("cannot renew the lease: {reason}");
                     }
                     sleep(RETRY).await;
                 }
             }
-            failing = read.is_err();
+            logged = failure;
         }
     }
 
