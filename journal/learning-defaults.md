@@ -28,6 +28,8 @@ columns a member matter, through steps, waves and products) and *mixed* (every c
 Over ten equal groups by risk, the served risk is off by .007 to .021 on average. Plain Adam was off by up to .060.
 
 ## Against the targets, privacy off
+These figures, like those above, are from before `leeway` and a stronger prior. [frontier.md](frontier.md) has the later ones.
+
 | data | served AUC | bench | LightGBM | certified | of approvals | of declines |
 |---|---|---|---|---|---|---|
 | `synth`, 400,000 × 200, seed 0 | .8070 | .8228 | .8211 | 62.4% | 69% | 36% |
