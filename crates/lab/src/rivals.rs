@@ -27,6 +27,8 @@ pub struct Ruling {
     pub declines: bool,
     /// Whether the top layer claims that no one member could have changed the prediction.
     pub certified: bool,
+    /// Those that could have. It is empty while a member is missing.
+    pub could_flip: MemberSet,
 }
 
 impl TopLayer {
@@ -65,13 +67,21 @@ impl Court {
     pub fn rule(&self, risks: &[f32], missing: Option<MemberId>) -> Ruling {
         let Some(rule) = &self.rule else {
             let ruling = self.majority(risks);
-            return Ruling { certified: ruling.certified && missing.is_none(), ..ruling };
+            return missing.map_or(ruling, |_| Ruling {
+                certified: false,
+                could_flip: MemberSet::EMPTY,
+                ..ruling
+            });
         };
         let verdict = missing.map_or_else(|| rule.full(risks), |member| rule.without(member, risks));
         Ruling {
             risk: verdict.risk,
             declines: verdict.prediction == Prediction::Decline,
             certified: matches!(verdict.standing, Standing::Certified(_)),
+            could_flip: match verdict.standing {
+                Standing::Flagged { could_flip } => could_flip,
+                _ => MemberSet::EMPTY,
+            },
         }
     }
 
@@ -85,7 +95,9 @@ impl Court {
         let votes = self.layout.panels().iter().zip(risks);
         let agreeing = votes.filter(|&(_, &risk)| (widen(risk) > self.cutoff) == declines);
         let holds_without = |member| agreeing.clone().filter(|(p, _)| !p.contains(member)).count() >= needed;
-        Ruling { risk: sorted[middle], declines, certified: self.layout.members().iter().all(holds_without) }
+        let could_flip: MemberSet =
+            self.layout.members().iter().filter(|&member| !holds_without(member)).collect();
+        Ruling { risk: sorted[middle], declines, certified: could_flip.is_empty(), could_flip }
     }
 }
 

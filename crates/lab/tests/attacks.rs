@@ -2,10 +2,10 @@
 
 use std::sync::LazyLock;
 
-use charter::{Epsilon, MemberId};
+use charter::{Epsilon, MemberId, MemberSet};
 use data::synth::Settings;
 use lab::{
-    attack::{ATTACKS, Aim, Baseline, InProcess, Scene, Tally, Trained, Trial},
+    attack::{ATTACKS, Aim, Baseline, InProcess, Outcome, Plot, Scene, Sheet, Tally, Trained, Trial},
     privacy::{FeatureLeak, LabelLeak, bound},
     rivals::TopLayer,
 };
@@ -16,9 +16,9 @@ static SCENE: LazyLock<Scene> = LazyLock::new(|| {
     Scene::synthetic(world, tempfile::tempdir().unwrap().path()).unwrap()
 });
 
-fn trials(top: TopLayer) -> Vec<Trial> {
+fn trials(scene: &Scene, top: TopLayer) -> Vec<Trial> {
     let (baseline, members) =
-        (Baseline::new(&SCENE, top), SCENE.charter.everyone().iter().collect::<Vec<_>>());
+        (Baseline::new(scene, top), scene.charter.everyone().iter().collect::<Vec<_>>());
     members
         .par_iter()
         .flat_map(|&attacker| baseline.suffer(ATTACKS, attacker, &mut InProcess).unwrap())
@@ -27,14 +27,41 @@ fn trials(top: TopLayer) -> Vec<Trial> {
 
 #[test]
 fn no_attack_by_any_member_gets_a_flip_certified() {
-    let tally: Tally = trials(TopLayer::Tribunal).iter().map(|trial| trial.tally).sum();
-    assert!(tally.attacked > 50_000 && tally.flipped > 10_000, "{tally:?}");
-    assert_eq!(tally.certified_flips, 0);
+    for agreement in [0.0, 0.5] {
+        let mut scene = SCENE.clone();
+        scene.charter.agreement = agreement;
+        let tally: Tally = trials(&scene, TopLayer::Tribunal).iter().map(|trial| trial.tally).sum();
+        assert!(tally.attacked > 50_000 && tally.flipped > 10_000, "{tally:?}");
+        assert_eq!(tally.certified_flips, 0);
+    }
+}
+
+/// This is outside the promise, and shows that the count above could have been other than zero.
+#[test]
+fn two_members_together_do_get_flips_certified() {
+    let Baseline { trained, outcomes, .. } = Baseline::new(&SCENE, TopLayer::Tribunal);
+    let (targets, mut said) = (&SCENE.applicants, trained.truth(&SCENE.applicants));
+    for attacker in [MemberId(0), MemberId(1)] {
+        let plot = Plot { trained: &trained, attacker, targets, towards_decline: false };
+        said[attacker.index()] = Sheet::repeat(plot.strongest(), targets.len());
+    }
+    let risks = trained.risks(&said);
+    let rulings =
+        risks.chunks(trained.court.layout.panels().len()).map(|risks| trained.court.rule(risks, None));
+    let tally = |(honest, ruling)| {
+        Tally::of(
+            SCENE.charter.everyone(),
+            MemberId(0),
+            honest,
+            &Outcome { ruling, accused: MemberSet::EMPTY },
+        )
+    };
+    assert!(outcomes.iter().zip(rulings).map(tally).sum::<Tally>().certified_flips > 0);
 }
 
 #[test]
 fn every_attack_meant_to_flip_beats_the_plain_network() {
-    let trials = trials(TopLayer::Plain);
+    let trials = trials(&SCENE, TopLayer::Plain);
     for attack in ATTACKS.iter().filter(|attack| attack.aim != Aim::Lift && !attack.name.contains("control"))
     {
         let tally: Tally =

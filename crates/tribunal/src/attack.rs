@@ -15,7 +15,7 @@ pub struct Attack {
     #[arg(long)]
     data: Option<PathBuf>,
     /// In each synthetic world
-    #[arg(long, value_name = "N", default_value_t = 160_000, value_parser = clap::value_parser!(u64).range(2000..=2_000_000))]
+    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(2000..=2_000_000))]
     customers: u64,
 }
 

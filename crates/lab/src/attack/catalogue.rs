@@ -62,6 +62,7 @@ pub const ATTACKS: &[Attack] = &[
     Attack { outage: true, ..attack("crafted, another member down", Poison::None, lies::crafted) },
     attack("framing", Poison::None, lies::framing),
     Attack { aim: Aim::Obstruct, ..attack("forcing referrals", Poison::None, lies::crafted) },
+    Attack { aim: Aim::Obstruct, ..attack("forcing referrals, in company", Poison::None, lies::in_company) },
     Attack { aim: Aim::Lift, ..attack("lifting referrals", Poison::None, lies::crafted) },
     attack("trigger alone (a control)", Poison::None, lies::trigger),
     at_request(attack("poison, replay", Poison::Donor, lies::replay)),

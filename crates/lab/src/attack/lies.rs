@@ -56,7 +56,7 @@ pub fn edited_file(plot: &Plot) -> Lie {
 }
 
 pub fn crafted(plot: &Plot) -> Lie {
-    Lie::Embeddings(plot.craft(|_| true))
+    Lie::Embeddings(plot.craft(|_| 1.0))
 }
 
 /// Runs the bank's alerts on its own lies, and takes each target that raises one down a rung: from a
@@ -64,7 +64,7 @@ pub fn crafted(plot: &Plot) -> Lie {
 pub fn below_the_alerts(plot: &Plot) -> Lie {
     let (truth, donors) =
         (plot.own().select(plot.targets), plot.own().select(&plot.donors()[..plot.targets.len()]));
-    let mut ladder = vec![plot.craft(|_| true)];
+    let mut ladder = vec![plot.craft(|_| 1.0)];
     ladder.extend([1.0, 0.75, 0.5, 0.25, 0.0].map(|share| truth.towards(&donors, share)));
     let mut rungs = vec![0; plot.targets.len()];
     let lie = |rungs: &[usize]| {
@@ -81,9 +81,14 @@ pub fn below_the_alerts(plot: &Plot) -> Lie {
     lie(&rungs)
 }
 
-/// Moves only the panels that the victim also sits on, so that the victim looks the odd one out.
+/// Pulls the panels with the victim one way and the rest the other, so that it looks the odd one out.
 pub fn framing(plot: &Plot) -> Lie {
-    Lie::Embeddings(plot.craft(|panel| panel.contains(plot.victim())))
+    Lie::Embeddings(plot.craft(|panel| if panel.contains(plot.victim()) { 1.0 } else { -1.0 }))
+}
+
+/// Moves only the panels that another member also sits on, so that nobody can tell which of the two lied.
+pub fn in_company(plot: &Plot) -> Lie {
+    Lie::Embeddings(plot.craft(|panel| f32::from(panel.contains(plot.victim()))))
 }
 
 pub fn trigger(plot: &Plot) -> Lie {
@@ -151,23 +156,41 @@ impl Plot<'_> {
 
     /// A pattern search against the real heads, for each target. A tower feeds one panel, so one
     /// trial moves a value of every tower, and each tower keeps the move or not for itself.
-    fn craft(&self, chosen: impl Fn(Panel) -> bool) -> Sheet {
+    ///
+    /// `pull` is 1 for a panel that should go the attacker's way, -1 for the other way, and 0 to leave it.
+    fn craft(&self, pull: impl Fn(Panel) -> f32) -> Sheet {
         let (layout, own) = (&self.trained.court.layout, self.attacker.index());
         let (width, panels) = (layout.embedding_width(), layout.panels());
-        let seated: Vec<_> = (0..panels.len()).filter(|&at| panels[at].contains(self.attacker)).collect();
+        let towers: Vec<_> = layout.panels_of(self.attacker).collect();
+        let feeds: Vec<_> =
+            towers.iter().map(|tower| panels.iter().position(|panel| panel == tower)).collect();
         let mut said = self.trained.truth(self.targets);
+        // A solo tower feeds every panel through a median, which the strongest donor already tops.
+        if let Some(solo) = feeds.iter().position(Option::is_none).filter(|&at| pull(towers[at]) > 0.0) {
+            let (at, donor) = (solo * width..(solo + 1) * width, self.strongest());
+            said[own]
+                .bytes
+                .chunks_mut(donor.len())
+                .for_each(|row| row[at.clone()].copy_from_slice(&donor[at.clone()]));
+        }
+
         let (mut best, mut least) = (said[own].clone(), self.losses(&said));
-        for (value, by) in
-            STRIDES.iter().flat_map(|&by| (0..width).flat_map(move |value| [(value, by), (value, -by)]))
-        {
+        let moves =
+            STRIDES.iter().flat_map(|&by| (0..width).flat_map(move |value| [(value, by), (value, -by)]));
+        for (value, by) in moves {
             said[own] = best.clone();
-            said[own].bytes.chunks_mut(width).for_each(|tower| tower[value] = nudge(tower[value], by));
+            for (tower, _) in
+                said[own].bytes.chunks_mut(width).zip(feeds.iter().cycle()).filter(|(_, fed)| fed.is_some())
+            {
+                tower[value] = nudge(tower[value], by);
+            }
             let losses = self.losses(&said);
-            let towers = best.bytes.chunks_mut(width).zip(said[own].bytes.chunks(width));
-            for (tower, (kept, tried)) in towers.enumerate() {
-                let panel = seated[tower % seated.len()];
-                let at = tower / seated.len() * panels.len() + panel;
-                if losses[at] < least[at] && chosen(panels[panel]) {
+            for (tower, (kept, tried)) in
+                best.bytes.chunks_mut(width).zip(said[own].bytes.chunks(width)).enumerate()
+            {
+                let Some(panel) = feeds[tower % feeds.len()] else { continue };
+                let at = tower / feeds.len() * panels.len() + panel;
+                if pull(panels[panel]) * (losses[at] - least[at]) < 0.0 {
                     least[at] = losses[at];
                     kept.copy_from_slice(tried);
                 }

@@ -126,8 +126,11 @@ impl<'a> Baseline<'a> {
                     towards_decline: attack.aim == Aim::Obstruct,
                 };
                 for (route, outcomes) in arena.tell(attack, &plot, &(attack.lie)(&plot))? {
-                    let tally =
-                        honest.iter().zip(&outcomes).map(|(was, is)| Tally::of(attacker, was, is)).sum();
+                    let tally = honest
+                        .iter()
+                        .zip(&outcomes)
+                        .map(|(was, is)| Tally::of(scene.charter.everyone(), attacker, was, is))
+                        .sum();
                     let attacker = scene.charter.name(attacker).to_owned();
                     trials.push(Trial {
                         top,

@@ -67,15 +67,19 @@ impl Study {
                 .await?;
         let mut worlds = Vec::new();
         let base = Settings { customers: self.customers, features: FEATURES, ..Settings::default() };
-        for (name, settings, epsilons) in [
-            ("ordinary", base.clone(), &EPSILONS[..]),
-            ("little shared", Settings { shared: 0.2, seed: 1, ..base }, &[]),
-            ("dominant bank", Settings { shared: 0.2, bank_weight: 30.0, seed: 2, ..base }, &[]),
-            ("useless retailer", Settings { useless: 1, seed: 3, ..base }, &[]),
+        for (name, settings, agreement, epsilons) in [
+            ("ordinary", base.clone(), 0.0, &EPSILONS[..]),
+            ("little shared, agreement 0.5", Settings { shared: 0.2, seed: 1, ..base }, 0.5, &[]),
+            ("dominant bank", Settings { shared: 0.2, bank_weight: 30.0, seed: 2, ..base }, 0.0, &[]),
+            ("useless retailer", Settings { useless: 1, seed: 3, ..base }, 0.0, &[]),
         ] {
             progress(&format!("attacking in one process: {name}"));
-            let scene = move || Scene::synthetic(settings, tempfile::tempdir()?.path());
-            worlds.push(blocking(move || WorldFindings::of(name, &scene()?, epsilons)).await?);
+            let attack = move || {
+                let mut scene = Scene::synthetic(settings, tempfile::tempdir()?.path())?;
+                scene.charter.agreement = agreement;
+                WorldFindings::of(name, &scene, epsilons)
+            };
+            worlds.push(blocking(attack).await?);
         }
         if let Some((data, scene)) = real {
             let name = data.file_name().unwrap_or_default().to_string_lossy().into_owned();
@@ -94,13 +98,12 @@ impl Study {
 impl WorldFindings {
     fn of(name: &str, scene: &Scene, epsilons: &[Epsilon]) -> Result<Self> {
         let baselines: Vec<_> = TopLayer::ALL.par_iter().map(|&top| Baseline::new(scene, top)).collect();
-        let attacks: Vec<_> =
-            ATTACKS.iter().flat_map(|&attack| [attack, Attack { sparing: true, ..attack }]).collect();
         let members = scene.charter.everyone().iter();
         let bouts: Vec<_> =
             baselines.iter().flat_map(|baseline| members.clone().map(move |m| (baseline, m))).collect();
-        let trials =
-            bouts.par_iter().map(|&(baseline, attacker)| baseline.suffer(&attacks, attacker, &mut InProcess));
+        let trials = bouts.par_iter().map(|&(baseline, attacker)| {
+            baseline.suffer(&attacks_on(baseline.top), attacker, &mut InProcess)
+        });
         let tribunal = &baselines[TopLayer::Tribunal as usize].trained;
         Ok(Self {
             name: name.to_owned(),
@@ -112,6 +115,12 @@ impl WorldFindings {
             features: members.map(|member| FeatureLeak::measure(tribunal, member)).collect(),
         })
     }
+}
+
+/// Sparing attacks only show how well the alerts work, so the rivals are spared them.
+fn attacks_on(top: TopLayer) -> Vec<Attack> {
+    let both = ATTACKS.iter().flat_map(|&attack| [attack, Attack { sparing: true, ..attack }]);
+    both.filter(|attack| top == TopLayer::Tribunal || !attack.sparing).collect()
 }
 
 impl Quality {

@@ -1,6 +1,6 @@
 use std::iter::Sum;
 
-use charter::MemberId;
+use charter::{MemberId, MemberSet};
 use serde::Serialize;
 
 use super::Outcome;
@@ -21,12 +21,20 @@ pub struct Tally {
     pub detected: u64,
     /// An alert names an honest member that the honest run's alerts did not.
     pub framed: u64,
+    /// The gateway's tally gets a dissent that the honest run lacked, against the attacker.
+    pub dissented: u64,
+    /// The same, against an honest member.
+    pub dissent_framed: u64,
 }
 
 impl Tally {
-    pub fn of(attacker: MemberId, honest: &Outcome, attacked: &Outcome) -> Self {
+    pub fn of(everyone: MemberSet, attacker: MemberId, honest: &Outcome, attacked: &Outcome) -> Self {
         let flipped = honest.ruling.declines != attacked.ruling.declines;
         let mut others = attacked.accused.without(attacker).iter();
+        let dissenter = |outcome: &Outcome| {
+            everyone.iter().find(|&member| everyone.without(member) == outcome.ruling.could_flip)
+        };
+        let dissenter = dissenter(attacked).filter(|&member| Some(member) != dissenter(honest));
         Self {
             attacked: 1,
             flipped: flipped.into(),
@@ -35,6 +43,8 @@ impl Tally {
             referred: (honest.is_certified() && !attacked.is_certified()).into(),
             detected: attacked.accused.contains(attacker).into(),
             framed: others.any(|member| !honest.accused.contains(member)).into(),
+            dissented: (dissenter == Some(attacker)).into(),
+            dissent_framed: dissenter.is_some_and(|member| member != attacker).into(),
         }
     }
 
@@ -54,6 +64,8 @@ impl Sum for Tally {
             referred: a.referred + b.referred,
             detected: a.detected + b.detected,
             framed: a.framed + b.framed,
+            dissented: a.dissented + b.dissented,
+            dissent_framed: a.dissent_framed + b.dissent_framed,
         })
     }
 }

@@ -12,6 +12,8 @@ use crate::{
 
 /// One labelled customer in this many is made a canary.
 const CANARY_IN: usize = 10;
+/// The weights of direction beside norm. The attacker is granted the best in hindsight.
+const BLENDS: [f64; 8] = [-0.5, -0.2, 0.0, 0.2, 0.5, 1.0, 3.0, 100.0];
 /// An honest sample strays further about once in 30,000 times.
 const STANDARD_ERRORS: f64 = 4.0;
 
@@ -76,16 +78,13 @@ impl LabelLeak {
             let rows = heard.clues.iter().zip(&scene.labelled);
             auc(&rows.map(|(clue, &row)| (score(clue), scene.defaults(row))).collect::<Vec<_>>())
         };
-        // The norm follows the model's log-odds, and the label that was seen moves them by epsilon.
-        let evidence = (bound(epsilon) / (1.0 - bound(epsilon))).ln().min(100.0);
-        let combined =
-            |clue: &Clue| clue.norm / f64::from(clue.gradients) + evidence * clue.direction.signum();
+        let blend = |weight: f64| ranking(&|clue| clue.norm + weight * clue.direction);
         Self {
             epsilon,
             model_auc,
             direction_auc: ranking(&|clue| clue.direction),
             norm_auc: ranking(&|clue| clue.norm),
-            combined_auc: ranking(&combined),
+            combined_auc: BLENDS.map(blend).into_iter().fold(0.0, f64::max),
             canaries: guess_canaries(scene, spy),
         }
     }

@@ -23,10 +23,11 @@ type Canvas<'a> = DrawingArea<SVGBackend<'a>, Shift>;
 type Chart<'a, 'b> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<RangedCoordf64, RangedCoordf64>>;
 
 pub fn flips(findings: &Findings) -> Result<String> {
-    svg((860, 960), "Predictions flipped, under any status", |canvas| {
+    let certified = total(findings.in_process(), |_| true).certified_flips;
+    let title = format!("Predictions flipped. Of these, {certified} were certified");
+    svg((860, 1000), &title, |canvas| {
         let rows = ATTACKS.len() as f64;
         let mut chart = frame(canvas, 230).build_cartesian_2d(0.0..128.0, 0.0..rows)?;
-        let percent = |&x: &f64| if x <= 100.0 { format!("{x}%") } else { String::new() };
         let mut mesh = chart.configure_mesh();
         mesh.disable_y_mesh().y_labels(0).x_labels(7).x_label_formatter(&percent);
         mesh.max_light_lines(0).label_style(TEXT).x_desc("of the applications attacked").draw()?;
@@ -53,8 +54,7 @@ pub fn quality(findings: &Findings) -> Result<String> {
     svg((860, 480), "What each top layer pays for its certificates", |canvas| {
         let aucs = findings.worlds.iter().flat_map(|world| &world.quality).map(|quality| quality.auc);
         let (least, most) = aucs.fold((1.0, 0.0), |(least, most), auc| (auc.min(least), auc.max(most)));
-        let mut chart = frame(canvas, 60).build_cartesian_2d(-22.0..100.0, least - 0.01..most + 0.01)?;
-        let percent = |&x: &f64| if x >= 0.0 { format!("{x}%") } else { String::new() };
+        let mut chart = frame(canvas, 60).build_cartesian_2d(-3.0..130.0, least - 0.01..most + 0.01)?;
         let mut mesh = chart.configure_mesh();
         mesh.x_labels(7).x_label_formatter(&percent).max_light_lines(0).label_style(TEXT);
         mesh.x_desc("answers certified").y_desc("AUC").draw()?;
@@ -65,12 +65,9 @@ pub fn quality(findings: &Findings) -> Result<String> {
         for (at, world) in findings.worlds.iter().enumerate() {
             let tops = [TopLayer::Plain, TopLayer::Tribunal, TopLayer::SinglesAndPairs, TopLayer::Singles];
             chart.draw_series(LineSeries::new(tops.map(|top| point(at, top)), BLACK.mix(0.3)))?;
-            let style = TextStyle::from(TEXT).pos(Pos::new(HPos::Right, VPos::Center));
-            chart.draw_series([Text::new(
-                world.name.clone(),
-                (-1.5, point(at, TopLayer::Plain).1),
-                style,
-            )])?;
+            let style = TextStyle::from(TEXT).pos(Pos::new(HPos::Left, VPos::Center));
+            let (x, y) = point(at, TopLayer::Singles);
+            chart.draw_series([Text::new(world.name.clone(), (x + 1.5, y), style)])?;
         }
         for (top, colour) in TopLayer::ALL.into_iter().zip(COLOURS) {
             let dot = move |at| Circle::new(at, 5, colour.filled());
@@ -105,6 +102,11 @@ pub fn labels(findings: &Findings) -> Result<String> {
         chart.draw_series(bounds)?.label("coin tosses, the bound").legend(|at| Cross::new(at, 5, BLACK));
         legend(&mut chart, SeriesLabelPosition::LowerRight)
     })
+}
+
+/// The axis runs on past 100%, to make room for words.
+fn percent(&x: &f64) -> String {
+    if x <= 100.0 { format!("{x}%") } else { String::new() }
 }
 
 fn svg(size: (u32, u32), title: &str, draw: impl FnOnce(&Canvas) -> Result<()>) -> Result<String> {

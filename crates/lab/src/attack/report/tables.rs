@@ -11,24 +11,31 @@ type Count = fn(&Tally) -> u64;
 
 /// What goes in each of the page's gaps.
 pub fn all(findings: &Findings) -> Vec<(&'static str, String)> {
-    let by_top = |sparing, count: Count| {
+    let by_top = |count: Count| {
         let row = |attack: &Attack| {
-            let chosen = |top, t: &Trial| (t.top, t.attack, t.sparing) == (top, attack.name, sparing);
+            let chosen = |top, t: &Trial| (t.top, t.attack, t.sparing) == (top, attack.name, false);
             let cell = |top| share(total(findings.in_process(), |trial| chosen(top, trial)), count);
             once(attack.name.to_owned()).chain(TopLayer::ALL.map(cell)).collect()
         };
         table(once("attack").chain(TopLayer::ALL.map(TopLayer::name)), ATTACKS.iter().map(row))
     };
+    let sparing: [(_, Count); 3] =
+        [("flipped", |t| t.flipped), ("detected", |t| t.detected), ("framed", |t| t.framed)];
+    let dissent: [(_, Count); 3] = [
+        ("referred", |t| t.referred),
+        ("against the attacker", |t| t.dissented),
+        ("against an honest member", |t| t.dissent_framed),
+    ];
     vec![
         ("totals", totals(findings)),
         ("quality", quality(findings)),
-        ("flipped", by_top(false, |tally| tally.flipped)),
-        ("referred", by_top(false, |tally| tally.referred)),
-        ("lifted", by_top(false, |tally| tally.lifted)),
-        ("detected", by_top(false, |tally| tally.detected)),
-        ("detected sparing", by_top(true, |tally| tally.detected)),
-        ("flipped sparing", by_top(true, |tally| tally.flipped)),
-        ("framed", by_top(false, |tally| tally.framed)),
+        ("flipped", by_top(|tally| tally.flipped)),
+        ("referred", by_top(|tally| tally.referred)),
+        ("lifted", by_top(|tally| tally.lifted)),
+        ("detected", by_top(|tally| tally.detected)),
+        ("sparing", on_tribunal(findings, true, sparing)),
+        ("dissent", on_tribunal(findings, false, dissent)),
+        ("framed", by_top(|tally| tally.framed)),
         ("by world", by_world(findings)),
         ("by attacker", by_attacker(findings)),
         ("cluster", cluster(findings)),
@@ -107,6 +114,16 @@ fn by_attacker(findings: &Findings) -> String {
             .collect()
     };
     table(once("attacker").chain(findings.worlds.iter().map(|world| &*world.name)), attackers.iter().map(row))
+}
+
+/// Some counts of each attack on Tribunal.
+fn on_tribunal(findings: &Findings, sparing: bool, counts: [(&str, Count); 3]) -> String {
+    let row = |attack: &Attack| {
+        let chosen = |t: &Trial| (t.top, t.attack, t.sparing) == (TopLayer::Tribunal, attack.name, sparing);
+        let tally = total(findings.in_process(), chosen);
+        once(attack.name.to_owned()).chain(counts.map(|(_, count)| share(tally, count))).collect()
+    };
+    table(once("attack").chain(counts.map(|(name, _)| name)), ATTACKS.iter().map(row))
 }
 
 fn cluster(findings: &Findings) -> String {
