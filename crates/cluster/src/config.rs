@@ -116,8 +116,8 @@ pub struct Limits {
     pub deadline_ms: u64,
     /// Applications being scored at once. More are refused.
     pub max_in_flight: usize,
-    /// Applications a second. More are refused. A refusal costs over half of what an answer does, so
-    /// only a gateway that is rated well below its peak can turn away a flood and stay on time.
+    /// Applications a second. More are refused. A refusal costs most of what an answer does, so
+    /// only a gateway rated at about a fifth of its peak stays on time at three times its rating.
     pub max_per_second: Option<NonZeroU32>,
     /// Beyond this, strangers and then the longest idle are closed. One of HTTP/2 counts as 32.
     pub max_connections: usize,

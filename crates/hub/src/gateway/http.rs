@@ -52,7 +52,7 @@ pub struct Api {
 
 impl Site for Api {
     async fn respond(self: Arc<Self>, mut request: Request, caller: Arc<Caller>) -> Response {
-        // Nearly every request is this one, and the router would add a fifteenth to its cost.
+        // Nearly every request is this one, and the router would add a tenth to its cost.
         if request.uri().path() == "/v1/score" {
             return score(&self.edge, request, &caller).await.into_response();
         }
