@@ -21,7 +21,7 @@ No fault gave a wrong model. The bugs were in going on, and in saying why not.
 | With a full store, `status` flickered between `paused` and `running`. | The pause lasts until the run advances, or a term survives 10 s. |
 | After an old ledger was restored, `status` went back to an earlier run and step, and `train` said only that its run was not listed. | The operator checks the ledger against the bank's copy, and against what it has seen. |
 | With the bank's store old too, the next run offered a spent version number, and halted at its very end. | Members say what they have signed. The bank takes the second highest, so one liar cannot use up the numbers. |
-| A gateway logged only its first failure, so "connection refused" hid "the ledger is old". This failed one run in several. | Each new reason is logged. |
+| A gateway logged only its first failure, so "connection refused" hid "the ledger is old". It showed in one run of the test, after passing in another. | Each new reason is logged. |
 | `cancel` waited in silence when no coordinator led. | It says what it waits for. |
 
 Three more were found by reading, and never seen to fail: a sweep of old checkpoints was skipped if another was running; the coordinator's refusal
@@ -42,6 +42,8 @@ At full size a standby must also fetch and check its member's table. That is not
 The test makes about 274,000 steps: the reference, the run, and a recomputation from 0. With three members and four rows a step, a step took
 0.68 to 0.72 ms on the busy machine. Each step woke the thread pool to update four tiny heads. Updating them in place gave 0.46 to 0.51 ms,
 and cut the coordinator's processor time from 0.67 to 0.28 ms a step, with the same digest. Committing every 20 steps makes it 0.72 ms.
+
+Pinned to two cores of the busy machine, that test took 252 s, and the other 35 took 825 s one after another. None was timed on an idle machine.
 
 ## Left as it is
 - A trainer that answers pings and nothing else is a named pause, and its standby is not tried. It may only be slow, and a change of seat is dear.
