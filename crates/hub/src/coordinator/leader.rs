@@ -14,7 +14,7 @@ use tokio::{
     sync::{Mutex, OwnedMutexGuard, watch},
     time::{sleep, timeout},
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
     Hub,
@@ -105,7 +105,9 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
         let gateways = rollout::Gateways::default();
         tokio::join!(runs::serve_orders(&leader, &gateways), gateways.watch(&leader))
     };
-    leader.deposed.run_until_cancelled(async { tokio::join!(leader.beat(), work) }).await;
+    // A task of its own, so that nothing in the work can delay the pulse.
+    let _pulse = AbortOnDropHandle::new(tokio::spawn(leader.clone().beat()));
+    leader.deposed.run_until_cancelled(work).await;
 }
 
 pub struct Leader {
@@ -239,7 +241,7 @@ impl Leader {
         }
     }
 
-    async fn beat(&self) {
+    async fn beat(self: Arc<Self>) {
         loop {
             let written = self.written.lock().await;
             let pulse = self.progress.pulse(written.0.last_run(), *self.hub.reach.borrow());
