@@ -1,31 +1,36 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// Interchangeable servers. Every caller uses the same one until it fails, and then the next.
+/// Interchangeable servers. Callers in the same lane use the same one until it fails, and then the next.
 pub struct Rota<T> {
     servers: Vec<T>,
-    current: AtomicUsize,
+    /// The current server of each lane. There are as many lanes as servers, and each starts at its own.
+    lanes: Vec<AtomicUsize>,
 }
 
 /// One server's turn to answer a call.
 pub struct Turn<'a, T> {
     pub server: &'a T,
-    rota: &'a Rota<T>,
+    lane: &'a AtomicUsize,
     index: usize,
+    next: usize,
     answered: bool,
 }
 
 impl<T> Rota<T> {
     /// `None` if there are no servers.
     pub fn new(servers: Vec<T>) -> Option<Self> {
-        (!servers.is_empty()).then_some(Self { servers, current: AtomicUsize::new(0) })
+        let lanes = (0..servers.len()).map(AtomicUsize::new).collect();
+        (!servers.is_empty()).then_some(Self { servers, lanes })
     }
 
-    /// Each server once, beginning with the current one.
-    pub fn turns(&self) -> impl Iterator<Item = Turn<'_, T>> {
-        let first = self.current.load(Relaxed);
-        (first..first + self.servers.len()).map(|index| {
-            let index = index % self.servers.len();
-            Turn { server: &self.servers[index], rota: self, index, answered: false }
+    /// Each server once, beginning with the lane's current one. Any number names a lane.
+    pub fn turns(&self, lane: usize) -> impl Iterator<Item = Turn<'_, T>> {
+        let count = self.servers.len();
+        let lane = &self.lanes[lane % count];
+        let first = lane.load(Relaxed);
+        (first..first + count).map(move |index| {
+            let (index, next) = (index % count, (index + 1) % count);
+            Turn { server: &self.servers[index], lane, index, next, answered: false }
         })
     }
 }
@@ -42,8 +47,7 @@ impl<T> Drop for Turn<'_, T> {
     fn drop(&mut self) {
         if !self.answered {
             // Of many calls that fail together, only the first moves the rota on.
-            let next = (self.index + 1) % self.rota.servers.len();
-            let _ = self.rota.current.compare_exchange(self.index, next, Relaxed, Relaxed);
+            let _ = self.lane.compare_exchange(self.index, self.next, Relaxed, Relaxed);
         }
     }
 }
@@ -55,9 +59,9 @@ mod tests {
     #[test]
     fn calls_that_fail_together_move_on_by_one_server() {
         let rota = Rota::new(vec!['a', 'b', 'c']).unwrap();
-        let turn = || rota.turns().next().unwrap();
+        let turn = || rota.turns(0).next().unwrap();
         turn().answered();
         drop([turn(), turn(), turn()]);
-        assert_eq!(rota.turns().map(|turn| *turn.server).collect::<String>(), "bca");
+        assert_eq!(rota.turns(0).map(|turn| *turn.server).collect::<String>(), "bca");
     }
 }

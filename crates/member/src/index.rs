@@ -5,7 +5,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 /// How many shards are on their way to or from the store at once.
-pub const PARALLEL_SHARDS: usize = 4;
+pub const PARALLEL_SHARDS: usize = 8;
 
 /// The list of one seal's shards, as a trainer leaves it for the embedders.
 #[derive(Serialize, Deserialize)]

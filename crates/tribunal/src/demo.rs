@@ -18,7 +18,7 @@ use lab::{
 };
 use local::{Lifetime, LocalCluster, Settings};
 
-use crate::{Target, runs};
+use crate::{Target, evaluate::Quality, runs};
 
 const LOAD_SECONDS: f64 = 5.0;
 
@@ -79,7 +79,7 @@ impl Demo {
         let declined = applicants.iter().zip(&answers).filter(|(_, answer)| answer.action == Action::Decline);
         let declined: Vec<_> = declined.map(|(&customer, _)| customer).collect();
         show_examples(&answers);
-        show_quality(&answers, unseen.iter().map(|&index| world.defaults(index)));
+        println!("   {}", Quality::of(&answers, unseen.iter().map(|&index| world.defaults(index))));
 
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let per_second = (1000 * cores).min(30_000) as f64;
@@ -136,24 +136,4 @@ fn show_examples(answers: &[Answer]) {
             println!("   {customer:>20}  risk {risk:.3}  {status} {prediction}: {flippers} could flip it");
         }
     }
-}
-
-fn show_quality(answers: &[Answer], defaults: impl Iterator<Item = bool>) {
-    let scored: Vec<_> =
-        answers.iter().zip(defaults).filter_map(|(answer, default)| Some((answer.risk?, default))).collect();
-    let count =
-        |chosen: &dyn Fn(&Answer) -> bool| answers.iter().filter(|answer| chosen(answer)).count() as f64;
-    let certified = |prediction| {
-        count(&|answer| answer.status == Status::Certified && answer.prediction == Some(prediction))
-    };
-    let [approvals, declines] =
-        [Prediction::Approve, Prediction::Decline].map(|p| count(&|answer| answer.prediction == Some(p)));
-    println!(
-        "   AUC {:.3}. Approved {:.0}%. Certified {:.0}% ({:.0}% of approvals, {:.0}% of declines).",
-        lab::auc(&scored),
-        100.0 * approvals / answers.len() as f64,
-        100.0 * count(&|answer| answer.status == Status::Certified) / answers.len() as f64,
-        100.0 * certified(Prediction::Approve) / approvals.max(1.0),
-        100.0 * certified(Prediction::Decline) / declines.max(1.0),
-    );
 }

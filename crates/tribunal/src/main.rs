@@ -6,6 +6,7 @@ mod campaign;
 mod checking;
 mod consortium;
 mod demo;
+mod evaluate;
 mod node;
 mod runs;
 mod scoring;
@@ -78,6 +79,8 @@ enum Command {
     Heads(auditing::Heads),
     /// Show each member's alerts, silence and part in referrals
     Tally(Reporting),
+    /// Measure the served version on outcomes that training never saw
+    Evaluate(evaluate::Evaluate),
     /// Send open-loop traffic, and report how it was answered
     Load(scoring::Load),
     /// Recompute every answer in histories of load, and hold them to the promises
@@ -150,6 +153,7 @@ impl Command {
             Self::Verify(verify) => verify.run(),
             Self::Heads(heads) => heads.run().await,
             Self::Tally(target) => tally::run(&target).await,
+            Self::Evaluate(evaluate) => evaluate.run().await,
             Self::Load(load) => load.run().await,
             Self::Check(check) => check.run().await,
             Self::Attack(attack) => attack.run().await,

@@ -163,7 +163,7 @@ impl Ledger {
         F: Future<Output = Result<Response<T>, Status>>,
     {
         let mut failures = Vec::new();
-        for turn in self.servers.turns().take(most) {
+        for turn in self.servers.turns(0).take(most) {
             let Server { url, client } = turn.server;
             match tokio::time::timeout(CALL_TIMEOUT, call(client.clone())).await {
                 Ok(Ok(reply)) => {

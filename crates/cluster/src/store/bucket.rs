@@ -72,14 +72,16 @@ impl Bucket {
         let key = &self.key(name);
         let patience = SILENCE + Duration::from_secs(bytes.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S);
         let bytes = &bytes;
-        self.ask(|server| async move { Ok(timeout(patience, server.put(key, bytes.clone().into())).await??) })
-            .await
-            .map(drop)
+        self.ask(name, |server| async move {
+            Ok(timeout(patience, server.put(key, bytes.clone().into())).await??)
+        })
+        .await
+        .map(drop)
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {
         let key = &self.key(name);
-        self.ask(|server| async move {
+        self.ask(name, |server| async move {
             let Some(found) = unless_absent(timeout(SILENCE, server.get(key)).await?)? else {
                 return Ok(None);
             };
@@ -96,7 +98,7 @@ impl Bucket {
 
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Failure> {
         let key = &self.key(prefix);
-        self.ask(|server| async move {
+        self.ask(prefix, |server| async move {
             let (mut objects, mut names) = (server.list(Some(key)), Vec::new());
             while let Some(object) = timeout(SILENCE, objects.try_next()).await?? {
                 let parts = object.location.prefix_match(&self.prefix);
@@ -109,20 +111,21 @@ impl Bucket {
 
     pub async fn delete(&self, name: &str) -> Result<(), Failure> {
         let key = &self.key(name);
-        self.ask(|server| async move { unless_absent(timeout(SILENCE, server.delete(key)).await?) })
+        self.ask(name, |server| async move { unless_absent(timeout(SILENCE, server.delete(key)).await?) })
             .await
             .map(drop)
     }
 
-    /// Every call may be repeated safely, so each server is tried in turn.
-    async fn ask<'a, T, F>(&'a self, call: impl Fn(&'a AmazonS3) -> F) -> Result<T, Failure>
+    /// Every call may be repeated safely, so each server is tried in turn. The object's name picks
+    /// the first, which spreads a table's shards over all of them.
+    async fn ask<'a, T, F>(&'a self, name: &str, call: impl Fn(&'a AmazonS3) -> F) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        let began = Instant::now();
+        let (began, lane) = (Instant::now(), name.bytes().map(usize::from).sum());
         loop {
             let mut failures = Vec::new();
-            for turn in self.servers.turns() {
+            for turn in self.servers.turns(lane) {
                 let Server { endpoint, client } = turn.server;
                 match call(client).await {
                     Ok(answer) => {
