@@ -109,8 +109,13 @@ pub fn summary(published: &Published) -> String {
     let Published { version, steps, rows, seconds, model_digest, .. } = published;
     let stages: Vec<_> =
         published.stage_seconds.iter().map(|(stage, seconds)| format!("{stage} {seconds:.1}")).collect();
+    let work = match (steps, rows) {
+        (0, 0) => "published again".into(),
+        (0, _) => format!("{rows} rows resealed"),
+        _ => format!("{steps} steps over {rows} rows"),
+    };
     format!(
-        "Serving version {version}, model {model_digest:.12}: {steps} steps over {rows} rows in {seconds:.1} s ({}).",
+        "Serving version {version}, model {model_digest:.12}: {work} in {seconds:.1} s ({}).",
         stages.join(", ")
     )
 }
