@@ -9,7 +9,7 @@ use model::{
     alerts::{self, Alerts, Examined},
     seal::Sealing,
 };
-use tokio::sync::Mutex;
+use tokio::sync::Semaphore;
 
 use super::{
     seats::Stumble,
@@ -34,10 +34,11 @@ impl Attempt<'_> {
         (roster, heads): (&Roster, &Heads),
         seals: &[Sealed],
     ) -> Result<Digest, Stumble> {
-        // Members take turns, since one's entries for 40 million customers are nearly 2 GB.
-        let turn = Mutex::new(());
+        // One member's entries for 40 million customers are nearly 2 GB. With two at a time, one can be
+        // on its way while the other is examined.
+        let turns = Semaphore::new(2);
         let examine = self.seats.each(async |member: MemberId, mut trainer| {
-            let _turn = turn.lock().await;
+            let _turn = turns.acquire().await;
             let Sealed { index, crown, blank } = seals[member.index()].clone();
             let sealing = Sealing::new(contents.digest(), member, self.layout.embedding_bytes(member));
             let request = wire::ShowRequest { term: self.term.0, index: wire::bytes(index) };
