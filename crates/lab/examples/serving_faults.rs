@@ -23,6 +23,8 @@ use lab::{
 };
 
 const CUSTOMERS: u64 = 200_000;
+/// More than the rate needs, so that the load keeps up on a busy machine.
+const SENDERS: usize = 6;
 const LOAD_S: f64 = 10.0;
 /// The load opens its connections in this time, too.
 const STRIKE_AT: Duration = Duration::from_secs(3);
@@ -64,7 +66,7 @@ async fn main() -> Result<()> {
     operator.run(Job::Train { epochs: Some(1) }, |_| ()).await?;
 
     println!(
-        "| fault | degraded | refused | unanswered | retries | p99 ms | p99.9 ms | full again after, s |"
+        "| fault | degraded | refused | unanswered | retries | p99 ms | send lag p99 ms | full again after, s |"
     );
     println!("|---|---|---|---|---|---|---|---|");
     let trial = Trial { ground: &ground, archive, per_second, history: dir.path().join("history.jsonl") };
@@ -101,7 +103,13 @@ impl Trial<'_> {
             seed: 0,
         };
         let gateways = ground.gateways.clone();
-        let load = Load { gateways, traffic, history: Some(history.clone()), explain: false, threads: None };
+        let load = Load {
+            gateways,
+            traffic,
+            history: Some(history.clone()),
+            explain: false,
+            threads: Some(SENDERS),
+        };
         let strike = async {
             tokio::time::sleep(STRIKE_AT).await;
             fault.await?;
@@ -113,9 +121,9 @@ impl Trial<'_> {
         ensure!(checked.is_clean(), "{checked}");
         let full_again_s = (last_not_full(history)? + report.started_unix - over_unix).max(0.0);
         let ByStatus { degraded, refused, unanswered, .. } = report.by_status;
-        let Report { retries, p99_ms, p999_ms, .. } = report;
+        let Report { retries, p99_ms, send_lag_p99_ms, .. } = report;
         println!(
-            "| {name} | {degraded} | {refused} | {unanswered} | {retries} | {p99_ms:.0} | {p999_ms:.0} | {full_again_s:.2} |"
+            "| {name} | {degraded} | {refused} | {unanswered} | {retries} | {p99_ms:.0} | {send_lag_p99_ms:.0} | {full_again_s:.2} |"
         );
         Ok(())
     }

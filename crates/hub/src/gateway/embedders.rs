@@ -35,8 +35,6 @@ const MAX_ATTEMPTS: usize = 3;
 const REMEMBERED: Duration = Duration::from_secs(3600);
 /// For one member. Beyond it, those that have left the directory are forgotten.
 const MAX_REPLICAS: usize = 128;
-/// A probe may have to connect and shake hands, however short the deadline is.
-const LEAST_PROBE_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Embedders {
     node: Arc<Node>,
@@ -96,6 +94,11 @@ impl Embedders {
             asked.len() * Pages { embedding_bytes: version.layout.embedding_bytes(member) }.opening_bytes();
         let hedge_after = (pool.usual() * 3 / 2 + HEDGE_MARGIN).min(self.deadline / 2);
         let replicas = pool.choose(seal.index);
+        let began = Instant::now();
+        // Waiting out every deadline for a member that is away would tie up all the clients' connections.
+        let is_away = replicas.iter().all(|replica| replica.is_overdue());
+        let deadline =
+            if is_away { deadline.min(began + hedge_after.max(self.deadline / 4)) } else { deadline };
         let mut calls = FuturesUnordered::new();
         let mut tried = 0;
         while Instant::now() < deadline || tried == 0 {
@@ -123,6 +126,10 @@ impl Embedders {
                 Err(_overdue) => replicas[tried - 1].suspect(),
                 Ok(None) => break,
             }
+        }
+        // If this gateway overslept the deadline, replies may be lying unread.
+        if !calls.is_empty() && deadline.elapsed() < self.deadline / 4 {
+            replicas[..tried].iter().for_each(|replica| replica.note_silence_since(began));
         }
         metrics.missing.inc_by((0..asked.len()).filter(|&at| !contributions.has(at)).count() as u64);
         contributions
@@ -167,8 +174,7 @@ impl Embedders {
                     replicas.entry(address.clone()).or_insert_with(|| {
                         let (identity, peer) =
                             (self.node.identity.clone(), Peer { member, role: Role::Embedder });
-                        let patience = LEAST_PROBE_PATIENCE.max(self.deadline * 5);
-                        let line = Line { identity, address, peer, patience };
+                        let line = Line { identity, address, peer, deadline: self.deadline };
                         let replica = Arc::<Replica>::default();
                         let probing = tokio::spawn(replica.clone().probe(line, pool.wanted.subscribe()));
                         (replica, AbortOnDropHandle::new(probing))

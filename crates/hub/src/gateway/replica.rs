@@ -25,6 +25,8 @@ use tonic::{Status, transport::Channel};
 use crate::clock;
 
 const PROBE_EVERY: Duration = Duration::from_millis(200);
+/// A probe may have to connect and shake hands, however short the deadline is.
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 /// After this many failed probes in a row, nothing waits for the embedder until one succeeds.
 const FAILURES_TO_DOWN: u32 = 2;
 /// How long an embedder that failed a lookup is asked last. A good probe does not shorten it, since one
@@ -64,6 +66,10 @@ struct Health {
     answered: Option<Instant>,
     /// When it last failed or was overtaken, unless it has served a lookup since.
     suspected: Option<Instant>,
+    /// When it last served a lookup.
+    served: Option<Instant>,
+    /// It let a whole deadline pass, and has been in time with no lookup or probe since.
+    overdue: bool,
 }
 
 impl Replica {
@@ -87,7 +93,18 @@ impl Replica {
     }
 
     pub fn acquit(&self) {
-        self.health().suspected = None;
+        let mut health = self.health();
+        (health.suspected, health.served, health.overdue) = (None, Some(Instant::now()), false);
+    }
+
+    /// A lookup's deadline has passed. That says little if the embedder has served others meanwhile.
+    pub fn note_silence_since(&self, asked: Instant) {
+        let mut health = self.health();
+        health.overdue |= health.served < Some(asked);
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.health().overdue
     }
 
     pub async fn look_up(&self, request: wire::LookupRequest, reply_bytes: usize) -> Result<Bytes, Status> {
@@ -100,14 +117,17 @@ impl Replica {
 
     /// Keeps telling the embedder which seals are wanted, and learns its health from the replies.
     pub async fn probe(self: Arc<Self>, line: Line, mut wanted: watch::Receiver<Wanted>) {
-        let mut failures = 0;
+        let (mut failures, patience) = (0, LEAST_PATIENCE.max(line.deadline * 5));
         // Each failure dials afresh, because TCP backs off for seconds on a line that was cut.
         while let Ok(channel) = net::channel(&line.identity, &line.address, line.peer) {
             let mut client = EmbedderClient::new(channel).max_decoding_message_size(SPARE_BYTES);
             loop {
-                let request = wanted.borrow_and_update().request();
-                let Ok(Ok(reply)) = timeout(line.patience, client.prepare(request)).await else { break };
+                let (request, sent) = (wanted.borrow_and_update().request(), Instant::now());
+                let Ok(Ok(reply)) = timeout(patience, client.prepare(request)).await else { break };
                 self.hear(reply.into_inner(), &client);
+                if sent.elapsed() < line.deadline {
+                    self.health().overdue = false;
+                }
                 failures = 0;
                 timeout(PROBE_EVERY, wanted.changed()).await.ok();
             }
@@ -146,7 +166,8 @@ pub struct Line {
     pub identity: Identity,
     pub address: String,
     pub peer: Peer,
-    pub patience: Duration,
+    /// Of a lookup.
+    pub deadline: Duration,
 }
 
 struct InFlight<'a>(&'a AtomicUsize);
