@@ -2,7 +2,7 @@
 
 use lab::{campaign::disk::StoreOutage, client::Status};
 use rustix::process::Signal;
-use servers::Etcd;
+use servers::{Etcd, S3};
 
 use super::scene::{BOTH, Scene};
 use crate::support::eventually;
@@ -54,8 +54,11 @@ async fn scoring_outlives_the_ledger_by_a_lease_and_returns_with_it() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn scoring_rides_out_etcd_elections() {
-    let mut etcd = Etcd::start().unwrap();
-    let mut scene = Scene::up_with(|settings| settings.ledger = Some(etcd.config())).await;
+    let (mut etcd, s3) = (Etcd::start().unwrap(), S3::start(&["stores"]).unwrap());
+    let mut scene = Scene::up_with(|settings| {
+        (settings.ledger, settings.store) = (Some(etcd.config()), Some(s3.config("stores")))
+    })
+    .await;
     let watch = scene.watch(BOTH);
 
     let killed = etcd.leader().unwrap();
