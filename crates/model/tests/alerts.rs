@@ -122,6 +122,14 @@ fn what_is_implausible_alone_or_beside_the_others_is_an_anomaly() {
 }
 
 #[test]
+fn plausible_forgeries_are_anomalies_when_they_are_many() {
+    let plausible =
+        |row| embed([-1.7 + 0.2 * noise(row, 0, 9), noise(row, 1, 9), noise(row, 2, 9), noise(row, 3, 9)]);
+    let alerts = World::new(20_000, columns).forge(2000, plausible);
+    assert!(share(&alerts, |alerts| alerts.anomaly.contains(LIAR)) > 0.9);
+}
+
+#[test]
 fn a_liar_cannot_pile_alerts_on_an_honest_member() {
     let dormant = |row| risk(row) < -0.8;
     let framed = World::new(20_000, |member, row| match member {

@@ -5,6 +5,7 @@
 //! two bytes for each customer, so serving an alert is a look-up.
 
 mod crowds;
+mod favourites;
 mod replay;
 mod spread;
 mod view;
@@ -16,6 +17,7 @@ use rayon::prelude::*;
 
 use self::{
     crowds::Crowd,
+    favourites::Favourites,
     replay::replayed,
     spread::Spread,
     view::{Comparison, View},
@@ -28,6 +30,11 @@ const SAMPLE_ROWS: usize = 1 << 16;
 /// A squared distance from the member's mean, for each value, that is an anomaly in any number of
 /// rows. The average row's is below 1.
 const FAR: f32 = 9.0;
+/// An embedding is worth forging if its member's view of it is this many standard deviations safer
+/// than usual.
+const STRONG: f32 = 0.8;
+/// By how many standard errors another member's view of some rows must be out, to count.
+const SIGNIFICANT: f32 = 2.5;
 
 /// The members whose sealed embeddings for one customer look like lies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,6 +80,7 @@ pub struct Examined {
     view: View,
     /// The rows that are implausible alone.
     strays: Vec<Row>,
+    favourites: Favourites,
     /// For each radius.
     crowds: Vec<Vec<Crowd>>,
 }
@@ -99,7 +107,12 @@ impl Examined {
             distances[row.0 as usize] = distances[row.0 as usize].min(far);
         }
         let limit = limit(&distances, allowance(rows, heads.layout().members()));
-        Self { strays: above(&distances, limit.min(far)), view, crowds }
+        Self {
+            strays: above(&distances, limit.min(far)),
+            favourites: Favourites::new(embeddings, blank, &view),
+            view,
+            crowds,
+        }
     }
 }
 
@@ -114,11 +127,11 @@ pub fn raise(members: &[Examined]) -> Vec<Alerts> {
         others.remove(member.index());
         let surprises = Comparison::new(own, &View::median(&others)).surprises();
         let discordant = above(&surprises, limit(&surprises, allowance));
-        for row in examined.strays.iter().chain(&discordant) {
+        let others: Vec<_> = others.iter().map(|other| Comparison::new(own, other)).collect();
+        for row in examined.strays.iter().chain(&discordant).chain(examined.favourites.disowned(&others)) {
             let alerts = &mut alerts[row.0 as usize];
             alerts.anomaly = alerts.anomaly.with(member);
         }
-        let others: Vec<_> = others.iter().map(|other| Comparison::new(own, other)).collect();
         let radii = examined.crowds.iter().enumerate();
         let allowance = allowance / radii.len();
         for row in radii.flat_map(|(at, crowds)| replayed(crowds, at == 0, own, &others, allowance)) {

@@ -4,15 +4,10 @@
 use charter::Row;
 
 use super::{
+    SIGNIFICANT, STRONG,
     crowds::{Crowd, MIN_CROWD_ROWS},
     view::{Comparison, View},
 };
-
-/// A crowd is worth replaying if its member's view of it is this many standard deviations safer
-/// than usual.
-const STRONG: f32 = 0.8;
-/// How many standard errors another member's view of a crowd must be out by, to count.
-const SIGNIFICANT: f32 = 2.5;
 
 /// What another member makes of a crowd that looks safe to its own. Customers who really are alike
 /// look safe to both. A replay's do not.
