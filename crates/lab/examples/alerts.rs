@@ -26,7 +26,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 enum Forgery {
     /// The strongest donor's embedding, with noise of this many levels on each value.
     Replay(f32),
-    /// Every value at the end of its range that lowers the bench's risk.
+    /// Every value at the end of its range that lowers the panels' risks.
     Corner,
     /// The victim's own embedding, moved this far towards the strongest donor's.
     Nudge(f32),
@@ -73,11 +73,14 @@ fn attack(version: &Loaded, liar: MemberId, embeddings: &[Vec<u8>]) {
     let alerted = (0..rows as u32).filter(|&row| !version.alerts(Row(row)).is_empty()).count();
     println!("{rows} customers, of whom {:.2}% have an alert", 100.0 * alerted as f64 / rows as f64);
 
-    let bench = |embeddings: &[&[u8]], rows| -> Vec<f32> {
+    let mean_risk = |embeddings: &[&[u8]], rows| -> Vec<f32> {
         let risks = version.heads.risks(&embeddings.iter().copied().map(Some).collect::<Vec<_>>(), rows);
-        risks.chunks(version.layout.panels().len()).map(|panels| panels[panels.len() - 1]).collect()
+        risks
+            .chunks(version.layout.panels().len())
+            .map(|panels| panels.iter().sum::<f32>() / panels.len() as f32)
+            .collect()
     };
-    let risks = bench(&embeddings.iter().map(Vec::as_slice).collect::<Vec<_>>(), rows);
+    let risks = mean_risk(&embeddings.iter().map(Vec::as_slice).collect::<Vec<_>>(), rows);
     let declined: Vec<_> = (0..rows).filter(|&row| f64::from(risks[row]) > version.charter.cutoff).collect();
     let mut safest: Vec<_> = (0..rows).collect();
     safest.sort_by(|&a, &b| risks[a].total_cmp(&risks[b]));
@@ -89,7 +92,7 @@ fn attack(version: &Loaded, liar: MemberId, embeddings: &[Vec<u8>]) {
             tried[at] = value as u8;
             let mut row: Vec<_> = embeddings.iter().map(|all| &all[victim * width..][..width]).collect();
             row[liar.index()] = &tried;
-            bench(&row, 1)[0]
+            mean_risk(&row, 1)[0]
         };
         if risk(127) < risk(-127) { 127.0 } else { -127.0 }
     };

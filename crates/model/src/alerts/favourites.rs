@@ -6,6 +6,7 @@ use rayon::prelude::*;
 
 use super::{
     SIGNIFICANT, STRONG,
+    crowds::Crowd,
     view::{Comparison, View},
 };
 
@@ -19,9 +20,15 @@ const RISKY: f32 = 0.2;
 pub struct Favourites(Vec<Row>);
 
 impl Favourites {
-    pub fn new(embeddings: &[u8], blank: &[u8], view: &View) -> Self {
+    /// Exact copies are left out. One honest value of a discrete column may be misjudged by the
+    /// heads, and would then fill band after band.
+    pub fn new(embeddings: &[u8], blank: &[u8], copies: &[Crowd], view: &View) -> Self {
+        let mut copied = vec![false; view.rows()];
+        copies.iter().flatten().for_each(|row| copied[row.0 as usize] = true);
         let rows = embeddings.par_chunks(embeddings.len() / view.rows()).zip(0..view.rows() as u32);
-        let known = rows.filter(|&(embedding, _)| embedding != blank).map(|(_, row)| Row(row));
+        let known = rows
+            .filter(|&(embedding, row)| embedding != blank && !copied[row as usize])
+            .map(|(_, row)| Row(row));
         let mut rows: Vec<_> = known.filter(|&row| view.mean(&[row]) < -STRONG).collect();
         rows.par_sort_unstable_by_key(|&row| (view.steps(row.0 as usize), row));
         Self(rows)

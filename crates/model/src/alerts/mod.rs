@@ -109,7 +109,7 @@ impl Examined {
         let limit = limit(&distances, allowance(rows, heads.layout().members()));
         Self {
             strays: above(&distances, limit.min(far)),
-            favourites: Favourites::new(embeddings, blank, &view),
+            favourites: Favourites::new(embeddings, blank, &crowds[0], &view),
             view,
             crowds,
         }
