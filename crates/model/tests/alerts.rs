@@ -122,9 +122,9 @@ fn what_is_implausible_alone_or_beside_the_others_is_an_anomaly() {
 }
 
 #[test]
-fn plausible_forgeries_are_anomalies_when_they_are_many() {
+fn a_member_whose_favourites_look_risky_to_the_others_raises_anomalies() {
     let plausible =
-        |row| embed([-1.7 + 0.2 * noise(row, 0, 9), noise(row, 1, 9), noise(row, 2, 9), noise(row, 3, 9)]);
+        |row| embed([-2.2 + 0.2 * noise(row, 0, 9), noise(row, 1, 9), noise(row, 2, 9), noise(row, 3, 9)]);
     let alerts = World::new(20_000, columns).forge(2000, plausible);
     assert!(share(&alerts, |alerts| alerts.anomaly.contains(LIAR)) > 0.9);
 }

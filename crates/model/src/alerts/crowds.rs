@@ -26,31 +26,38 @@ pub type Crowd = Vec<Row>;
 pub fn find(embeddings: &[u8], blank: &[u8], view: &View) -> Vec<Vec<Crowd>> {
     let width = embeddings.len() / view.rows();
     let key = |(row, embedding): (usize, &[u8])| {
-        let cell = embedding.iter().fold(0u32, |hash, byte| {
-            (hash.rotate_left(5) ^ u32::from(byte.wrapping_add(32) >> CELL_SHIFT)).wrapping_mul(0x9e37_79b9)
-        });
-        (cell, view.steps(row), Row(row as u32))
+        let cell = hash(embedding.iter().map(|byte| byte.wrapping_add(32) >> CELL_SHIFT));
+        // It brings exact copies together, and spares the sort from fetching embeddings.
+        let fingerprint = (hash(embedding.iter().copied()) >> 16) as u16;
+        (embedding != blank).then(|| (cell, view.steps(row), fingerprint, Row(row as u32)))
     };
-    let embedding = |row: Row| &embeddings[row.0 as usize * width..][..width];
-    let mut order: Vec<_> = embeddings.par_chunks(width).enumerate().map(key).collect();
-    order.retain(|&(.., row)| embedding(row) != blank);
-    order.par_sort_unstable_by(|a, b| {
-        (a.0, a.1).cmp(&(b.0, b.1)).then_with(|| (embedding(a.2), a.2).cmp(&(embedding(b.2), b.2)))
-    });
-    let at_radius = |radius_squared: u32| {
-        let gather = |stretch: &[(u32, i16, Row)]| {
-            gather(stretch.iter().map(|&(.., row)| (row, embedding(row))), radius_squared * width as u32)
-        };
-        order.par_chunks(STRETCH_ROWS).flat_map_iter(gather).collect()
+    let mut order: Vec<_> = embeddings.par_chunks(width).enumerate().filter_map(key).collect();
+    order.par_sort_unstable();
+
+    let in_stretch = |stretch: &[(u32, i16, u16, Row)]| {
+        let rows = || stretch.iter().map(|&(.., row)| row);
+        let fetched =
+            rows().map(|row| &embeddings[row.0 as usize * width..][..width]).collect::<Vec<_>>().concat();
+        RADII_SQUARED
+            .map(|radius_squared| gather(rows().zip(fetched.chunks(width)), radius_squared * width as u32))
     };
-    RADII_SQUARED.map(at_radius).into()
+    let mut crowds = vec![Vec::new(); RADII_SQUARED.len()];
+    for found in order.par_chunks(STRETCH_ROWS).map(in_stretch).collect::<Vec<_>>() {
+        crowds.iter_mut().zip(found).for_each(|(crowds, found)| crowds.extend(found));
+    }
+    crowds
+}
+
+/// A collision costs little: rows are still compared value by value.
+fn hash(bytes: impl Iterator<Item = u8>) -> u32 {
+    bytes.fold(0, |hash, byte| (hash.rotate_left(5) ^ u32::from(byte)).wrapping_mul(0x9e37_79b9))
 }
 
 /// Each row joins a recent group whose first row is within reach, or starts one.
 fn gather<'a>(rows: impl Iterator<Item = (Row, &'a [u8])>, reach: u32) -> Vec<Crowd> {
     let (mut open, mut crowds) = (VecDeque::<(&[u8], Vec<Row>)>::new(), Vec::new());
     for (row, embedding) in rows {
-        let near = open.iter().position(|(first, _)| distance_squared(first, embedding) <= reach);
+        let near = open.iter().position(|(first, _)| is_within(reach, first, embedding));
         let mut group = near.and_then(|at| open.remove(at)).unwrap_or((embedding, Vec::new()));
         group.1.push(row);
         open.push_front(group);
@@ -62,6 +69,8 @@ fn gather<'a>(rows: impl Iterator<Item = (Row, &'a [u8])>, reach: u32) -> Vec<Cr
     crowds.into_iter().map(|(_, rows)| rows).collect()
 }
 
-fn distance_squared(a: &[u8], b: &[u8]) -> u32 {
-    a.iter().zip(b).map(|(&a, &b)| u32::from((a as i8).abs_diff(b as i8)).pow(2)).sum()
+/// Most pairs are told apart by their first few values.
+fn is_within(reach: u32, a: &[u8], b: &[u8]) -> bool {
+    let mut squares = a.iter().zip(b).map(|(&a, &b)| u32::from((a as i8).abs_diff(b as i8)).pow(2));
+    squares.try_fold(reach, u32::checked_sub).is_some()
 }
