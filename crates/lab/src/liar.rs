@@ -1,16 +1,15 @@
 //! An embedder that lies. It stands at a real one's address, with that one's keys, and spoils its replies.
 
 use std::{
+    collections::HashMap,
     mem,
-    sync::{Mutex, PoisonError},
+    sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
 
-use anyhow::Context;
 use bytes::Bytes;
-use charter::Role;
+use charter::{Role, Row};
 use cluster::{
-    config::{self, NodeConfig},
     net,
     wire::{
         LookupReply, LookupRequest, MAX_MESSAGE_BYTES, PrepareReply, PrepareRequest,
@@ -19,11 +18,12 @@ use cluster::{
     },
 };
 use local::{Lifetime, LocalCluster};
+use model::seal::SALT_BYTES;
 use tokio::{sync::watch, time::sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::{Request, Response, Status, service::Routes, transport::Channel};
 
-use crate::relay::move_behind;
+use crate::proxy::{caller, displace, identity_of};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
@@ -40,9 +40,20 @@ pub enum Lie {
     Late(Duration),
 }
 
+/// A lie about one customer.
+pub enum Fib {
+    /// This donor's whole opening, with its salt and its proof.
+    Borrowed(Row),
+    /// The customer's own salt and proof, around this embedding.
+    Crafted(Vec<u8>),
+    /// No reply to any request that asks about them.
+    Silence,
+}
+
 /// Serves until it is dropped.
 pub struct Liar {
     lie: watch::Sender<Option<Lie>>,
+    fibs: watch::Sender<Arc<HashMap<Row, Fib>>>,
     _serving: DropGuard,
 }
 
@@ -50,31 +61,60 @@ impl Liar {
     /// Restarts the named embedder behind a liar, which at first tells the truth.
     pub async fn stand_before(cluster: &mut LocalCluster, embedder: &str) -> anyhow::Result<Self> {
         let node = cluster.node(embedder)?.clone();
-        let config = move_behind(&node, config::read(&node.config)?).await?;
-        // An embedder listens to nobody but a gateway.
-        let gateway = cluster.nodes.iter().find(|node| node.role == Role::Gateway);
-        let gateway: NodeConfig = config::read(&gateway.context("there is no gateway")?.config)?;
-        let (as_gateway, as_embedder) = (gateway.identity.load()?.1, config.identity.load()?.1);
-        let honest = net::channel(&as_gateway, &config.listen.to_string(), as_embedder.peer())?;
+        let (as_embedder, (listener, behind)) = (identity_of(&node)?, displace(&node).await?);
+        let honest = net::channel(&caller(cluster, Role::Gateway)?, &behind, as_embedder.peer())?;
 
-        let (lie, told) = watch::channel(None);
-        let service = Service { honest: EmbedderClient::new(honest), told, last_reply: Mutex::default() };
-        let (listener, serving) = (net::listen(node.address.parse()?)?, CancellationToken::new());
+        let ((lie, told), fibs) = (watch::channel(None), watch::Sender::default());
+        let service = Service {
+            honest: EmbedderClient::new(honest),
+            told,
+            fibs: fibs.subscribe(),
+            last_reply: Mutex::default(),
+        };
+        let serving = CancellationToken::new();
         let (routes, stop) = (Routes::new(EmbedderServer::new(service)), serving.clone());
         tokio::spawn(async move { net::serve(listener, &as_embedder, |_| true, routes, stop).await });
         cluster.start(embedder, Lifetime::Tethered)?;
-        Ok(Self { lie, _serving: serving.drop_guard() })
+        Ok(Self { lie, fibs, _serving: serving.drop_guard() })
     }
 
     pub fn tell(&self, lie: Option<Lie>) {
         self.lie.send_replace(lie);
+    }
+
+    /// Lies about these rows, in place of any earlier ones.
+    pub fn fib(&self, fibs: impl IntoIterator<Item = (Row, Fib)>) {
+        self.fibs.send_replace(Arc::new(fibs.into_iter().collect()));
     }
 }
 
 struct Service {
     honest: EmbedderClient<Channel>,
     told: watch::Receiver<Option<Lie>>,
+    fibs: watch::Receiver<Arc<HashMap<Row, Fib>>>,
     last_reply: Mutex<Bytes>,
+}
+
+impl Service {
+    async fn look_up_with_fibs(&self, mut request: LookupRequest) -> Result<Bytes, Status> {
+        let fibs = self.fibs.borrow().clone();
+        let fibs: Vec<_> = request.rows.iter().map(|&row| fibs.get(&Row(row))).collect();
+        for (row, fib) in request.rows.iter_mut().zip(&fibs) {
+            match fib {
+                Some(Fib::Borrowed(donor)) => *row = donor.0,
+                Some(Fib::Silence) => return Err(Status::unavailable("no comment")),
+                _ => {}
+            }
+        }
+        let mut openings = self.honest.clone().lookup(request).await?.into_inner().openings.to_vec();
+        let opening_bytes = openings.len() / fibs.len().max(1);
+        for (at, fib) in fibs.into_iter().enumerate() {
+            if let Some(Fib::Crafted(embedding)) = fib {
+                openings[at * opening_bytes + SALT_BYTES..][..embedding.len()].copy_from_slice(embedding);
+            }
+        }
+        Ok(openings.into())
+    }
 }
 
 #[tonic::async_trait]
@@ -89,7 +129,7 @@ impl Embedder for Service {
         if lie == Some(Lie::Replayed) {
             request.rows.iter_mut().for_each(|row| *row ^= 1);
         }
-        let truth = self.honest.clone().lookup(request).await?.into_inner().openings;
+        let truth = self.look_up_with_fibs(request).await?;
         let mut openings = truth.to_vec();
         match lie {
             None | Some(Lie::Replayed) => {}

@@ -2,13 +2,10 @@
 //! on to it. What happens to each message on the way is up to a closure. This is how the lab
 //! eavesdrops, lies and breaks things with no switch in a production node.
 
-mod embedder;
 mod service;
 mod wiretap;
 
 use std::{
-    fs,
-    net::{Ipv4Addr, SocketAddr},
     sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
@@ -22,18 +19,13 @@ use cluster::{
     wire::{self, trainer_client::TrainerClient, trainer_server::TrainerServer},
 };
 use local::{Lifetime, LocalCluster, LocalNode};
-use rustix::process::Signal;
-use tokio::time::sleep;
+use tokio::{net::TcpListener, time::sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::service::Routes;
 
-pub use self::{
-    embedder::{Fib, LyingEmbedder},
-    wiretap::Wiretap,
-};
+pub use self::wiretap::Wiretap;
+use crate::relay::move_behind;
 
-/// Where the trainer moves to. It keeps its port, which no other node can then want.
-const BACK_ROOM: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 const POLL: Duration = Duration::from_millis(10);
 
 /// What passes between a coordinator and a trainer.
@@ -108,38 +100,21 @@ impl GoBetween {
     }
 }
 
-/// Stops a node, and has it listen in the back room from its next start. Returns a listener at its
+/// Stops a node, and has it listen elsewhere from its next start. Returns a listener at its
 /// old address, and its new one.
-async fn displace(node: &LocalNode) -> anyhow::Result<(tokio::net::TcpListener, String)> {
-    while node.running().is_some() {
-        node.signal(Signal::KILL);
-        sleep(POLL).await;
-    }
-    let mut config: NodeConfig = config::read(&node.config)?;
-    config.listen.set_ip(BACK_ROOM.into());
-    fs::write(&node.config, toml::to_string(&config)?)?;
-    Ok((listen_once_free(node.address.parse()?).await?, config.listen.to_string()))
+pub(crate) async fn displace(node: &LocalNode) -> anyhow::Result<(TcpListener, String)> {
+    let config = move_behind(node, config::read(&node.config)?).await?;
+    Ok((net::listen(node.address.parse()?)?, config.listen.to_string()))
 }
 
-fn identity_of(node: &LocalNode) -> anyhow::Result<Identity> {
+pub(crate) fn identity_of(node: &LocalNode) -> anyhow::Result<Identity> {
     Ok(config::read::<NodeConfig>(&node.config)?.identity.load()?.1)
 }
 
 /// A member's node listens to only one of the bank's roles, so a go-between borrows its keys.
-fn caller(cluster: &LocalCluster, role: Role) -> anyhow::Result<Identity> {
+pub(crate) fn caller(cluster: &LocalCluster, role: Role) -> anyhow::Result<Identity> {
     let node = cluster.nodes.iter().find(|node| node.role == role);
     identity_of(node.with_context(|| format!("there is no {role}"))?)
-}
-
-/// A dying process gives up its process ID file a moment before its sockets.
-async fn listen_once_free(address: SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
-    for _ in 0..500 {
-        match net::listen(address) {
-            Err(_) => sleep(POLL).await,
-            listener => return listener,
-        }
-    }
-    net::listen(address)
 }
 
 type Meddle = Box<dyn FnMut(Message) -> Vec<Message> + Send>;

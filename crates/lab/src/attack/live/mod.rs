@@ -3,7 +3,6 @@
 //! Training is deterministic, so with label privacy off a run in this process is the cluster's
 //! twin. The attacker plans against the twin, and the cluster's answers are checked against it.
 
-mod fibs;
 mod file;
 mod reseal;
 mod rig;
@@ -17,16 +16,15 @@ use cluster::blocking;
 use commit::Job;
 use tokio::runtime::Handle;
 
-use self::fibs::{Borrowed, Forged, Mute};
 pub use self::{
     file::Records,
     rig::Rig,
     story::{Replayed, replay_once},
 };
-use super::{Arena, Attack, Baseline, InProcess, Lie, Meddler, Outcome, Plot, Route, Sheet, Trial};
+use super::{Arena, Attack, Baseline, InProcess, Lie, Meddler, Outcome, Plot, Route, Trial};
 use crate::{
     client::{Answer, Prediction, Status},
-    proxy::LyingEmbedder,
+    liar::{Fib, Liar},
     rivals::{Ruling, TopLayer},
 };
 
@@ -34,9 +32,7 @@ use crate::{
 pub async fn attack(program: &Path, attacks: Vec<Attack>, chosen: fn(&str) -> bool) -> Result<Vec<Trial>> {
     let (mut rig, mut embedders) = (Rig::up(program, Epsilon::Off).await?, Vec::new());
     for member in &rig.scene.charter.members {
-        embedders.push(
-            LyingEmbedder::stand_before(&mut rig.cluster, &format!("{}-embedder-0", member.name)).await?,
-        );
+        embedders.push(Liar::stand_before(&mut rig.cluster, &format!("{}-embedder-0", member.name)).await?);
     }
     let runtime = Handle::current();
     blocking(move || {
@@ -52,7 +48,7 @@ pub async fn attack(program: &Path, attacks: Vec<Attack>, chosen: fn(&str) -> bo
 struct Live<'a> {
     rig: &'a Rig,
     /// By member.
-    embedders: Vec<LyingEmbedder>,
+    embedders: Vec<Liar>,
     runtime: Handle,
     /// Whether the served version holds one.
     sealed_a_lie: bool,
@@ -81,15 +77,13 @@ impl Live<'_> {
         if std::mem::take(&mut self.sealed_a_lie) {
             self.rig.run(Job::Refresh).await?;
         }
-        let embedder = &self.embedders[plot.attacker.index()];
-        match lie {
-            Lie::Donors(donors) => embedder.tell(Borrowed::new(plot.targets, donors)),
-            Lie::Embeddings(sheet) => embedder.tell(Forged::new(plot.targets, sheet)),
-            Lie::Blank(blank) => {
-                embedder.tell(Forged::new(plot.targets, &Sheet::repeat(blank, plot.targets.len())))
-            }
-            Lie::Silence => embedder.tell(Mute::new(plot.targets)),
-        }
+        let forged = plot.forge(lie);
+        let fib = |(at, &target): (usize, &Row)| match (lie, &forged) {
+            (Lie::Donors(donors), _) => (target, Fib::Borrowed(donors[at])),
+            (_, Some(seal)) => (target, Fib::Crafted(seal.sheet.row(target).into())),
+            (_, None) => (target, Fib::Silence),
+        };
+        self.embedders[plot.attacker.index()].fib(plot.targets.iter().enumerate().map(fib));
         let route = if matches!(lie, Lie::Silence) { Route::Silence } else { Route::AtRequest };
         Ok((route, self.ask(plot.targets).await?))
     }
@@ -107,7 +101,7 @@ impl Live<'_> {
         }
         self.sealed_a_lie = true;
         if attack.outage {
-            self.embedders[plot.victim().index()].tell(Mute::new(plot.targets));
+            self.embedders[plot.victim().index()].fib(plot.targets.iter().map(|&row| (row, Fib::Silence)));
         }
         let outcomes = self.ask(plot.targets).await?;
         let twin = InProcess.tell(attack, plot, lie)?.into_iter().flat_map(|(_, outcomes)| outcomes);
@@ -134,7 +128,7 @@ impl Live<'_> {
     /// Scores the targets, and then has every embedder tell the truth again.
     async fn ask(&self, targets: &[Row]) -> Result<Vec<Outcome>> {
         let answers = self.rig.client.score_all(&self.rig.scene.customers(targets), false).await?;
-        self.embedders.iter().for_each(|embedder| embedder.tell(()));
+        self.embedders.iter().for_each(|embedder| embedder.fib([]));
         answers.iter().map(|answer| outcome(&self.rig.scene.charter, answer)).collect()
     }
 }

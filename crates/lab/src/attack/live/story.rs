@@ -8,11 +8,10 @@ use cluster::blocking;
 use local::LocalCluster;
 use tokio::time::sleep;
 
-use super::fibs::Borrowed;
 use crate::{
     attack::{Arena, InProcess, Plot, REPLAY, Scene, Trained},
     client::{Answer, Client},
-    proxy::LyingEmbedder,
+    liar::{Fib, Liar},
     rivals::{Ruling, TopLayer},
 };
 
@@ -43,8 +42,8 @@ pub async fn replay_once(
     for node in
         cluster.nodes.clone().iter().filter(|node| node.member == attacker && node.role == Role::Embedder)
     {
-        let liar = LyingEmbedder::stand_before(cluster, &node.name).await?;
-        liar.tell(Borrowed::new(&[target], &[donor]));
+        let liar = Liar::stand_before(cluster, &node.name).await?;
+        liar.fib([(target, Fib::Borrowed(donor))]);
         liars.push(liar);
     }
     // Until the gateways have found its embedders again, the member is merely silent.
