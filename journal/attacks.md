@@ -1,0 +1,34 @@
+# The attack lab
+
+The certificate is a proof on paper. The lab is there to find where the code is not the paper, and to price what the proof leaves open.
+Results are in `docs/attacks.md`.
+
+## Two levels, one catalogue
+An attack is a poison and a lie, each a short function. Running all of them on clusters was out of reach: one small world takes
+about four minutes there (on a busy shared machine), and rival top layers cannot be served at all. Running them only in one process would test a copy.
+So both levels take the same attacks, and since training is deterministic, the lab requires that every sealed answer of the cluster equal
+its twin's in one process: risk, status and alerts. That needs label privacy off on the cluster, or the lab would have to borrow the bank's coins.
+
+A member needs no changed node to seal crafted embeddings. It writes a second seal to its own store, and hands the bank that one's crown.
+Its honest trainer signs for it, and its honest embedder serves it.
+
+## Crafting
+We search by moving one value at a time against `Heads::risks`, and not by gradients, which the model does not export. A tower feeds one
+panel, so 48 trials serve all towers at once. It flips 94% of the plain network's declines, and all of them after poisoning. On Tribunal
+a plain replay already gets nearly all that is to be had (44% against 46%, all referred), so a better optimiser has little left to win.
+
+## What we learned
+- No certified flip, at either level. The count can be other than zero: two members together get some, and a test keeps that so.
+- The majorities of singles, and of singles and pairs, are never fooled into a certificate either. Tribunal's gain over them is accuracy
+  (AUC .789 against .758 and .774; plain .795), and it certifies fewer (66% against 82% and 70%).
+- **Alerts stop the careless only.** Rehearsing against them took detection below 1%, and kept 43 of 46 points of flips. They also compare a member
+  with itself, so we measure 25 lies as well as thousands: forced referrals were caught 97% of the time in the first case, and 2% in the second.
+- A member names its own blank embedding, whose copies raise no alert. Naming the donor's took a mass replay from always caught to almost never.
+  We left that open: the bank cannot check the claim, and a different donor for each target hides nearly as well.
+- The tally's dissent marked a member that forced referrals on 78% of its targets, but on 4% once it moved only the panels shared with one other
+  member, which forced as many.
+- A degraded prediction belongs to whoever lies: it sits on three of the four panels left.
+- A backdoor in 0.1% of the rows flips the plain network every time, if planted on those who repaid though they looked the worst. An arbitrary
+  trigger flips 41% with no poison at all, hence the control.
+- Two attacks are weak by nature. Silence flips 26% of the plain network's declines, and a useless member's replay under 1%, until it poisons.
+- Replay flips 69% of the plain network's declines over all worlds and members, and 76% in the ordinary one, below the prototype's 78% to 94%.
