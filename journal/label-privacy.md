@@ -35,3 +35,6 @@ The decoder is one of our own towers, fitted by least squares, so its R² is a f
 A tap with the nodes' keys records every call between organisations, errors included, and knows nothing of the services. The test then looks for a planted word,
 integer and float there and in logs, output and metrics, after a run and after four spoiled files. To show that it can find something, it must find a customer's ID,
 which is allowed to cross, in the traffic, the output and the logs.
+
+That was not enough. With a trainer altered to quote its preprocessing in an error, the test still passed: bins' edges lie half-way between values, so the
+planted ones never appear in them. It now seeks those edges too, and fails on that trainer. It cannot see a value that is hashed or rescaled before it leaks.

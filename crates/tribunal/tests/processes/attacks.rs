@@ -102,8 +102,7 @@ async fn no_planted_value_shows_in_traffic_logs_errors_or_metrics() {
     }
 }
 
-/// Adds three columns, in which half the cells are canaries. So they are also among the quantiles and
-/// categories that preprocessing keeps.
+/// Adds three columns, in which half the cells are canaries.
 fn planted(records: &Records) -> Records {
     let cells = || (0..records.customers().unwrap().len()).map(|row| row % 2 == 0);
     let columns: [(&str, ArrayRef); 3] = [
@@ -123,14 +122,17 @@ fn planted(records: &Records) -> Records {
 }
 
 /// Each in text and in binary. A 32-bit float is too short to tell from chance, so it is sought in a pair.
-fn canaries() -> [Vec<u8>; 7] {
-    [
+fn canaries() -> Vec<Vec<u8>> {
+    let as_filed = [
         WORD.into(),
-        INTEGER.to_string().into(),
         INTEGER.to_le_bytes().into(),
-        (INTEGER as f64).to_le_bytes().into(),
         FLOAT.to_string().into(),
-        f64::from(FLOAT).to_le_bytes().into(),
         [FLOAT, 0.0].map(f32::to_le_bytes).concat(),
-    ]
+    ];
+    // Preprocessing keeps the edge between two bins, which is half-way to the other cells' zero.
+    let numbers = [INTEGER as f64, FLOAT.into()].into_iter().flat_map(|number| [number, number / 2.0]);
+    numbers
+        .flat_map(|number| [number.to_string().into(), number.to_le_bytes().into()])
+        .chain(as_filed)
+        .collect()
 }
