@@ -9,7 +9,7 @@ use std::{net::IpAddr, time::Duration};
 
 pub use client::channel;
 pub use crowd::Caller;
-pub use public::{PublicListener, Site};
+pub use public::{PublicListener, Site, Tls};
 pub use server::{listen, serve};
 
 use crate::identity::IdentityError;

@@ -18,7 +18,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tokio_util::{
+    sync::CancellationToken,
+    task::{AbortOnDropHandle, TaskTracker},
+};
 use tower::ServiceExt;
 
 use super::{
@@ -32,10 +35,17 @@ const WINDOW_BYTES: u32 = 256 << 10;
 
 pub struct PublicListener {
     pub socket: TcpListener,
-    pub tls: Option<TlsAcceptor>,
+    pub tls: Option<Tls>,
     pub max_connections: usize,
     /// Connections are dealt to these in turn.
     pub runtimes: Vec<Handle>,
+}
+
+pub struct Tls {
+    pub acceptor: TlsAcceptor,
+    /// Handshakes run here. One costs as much as many requests, and when a gateway dies, all its
+    /// clients arrive at the others at once.
+    pub runtime: Handle,
 }
 
 pub trait Site: Send + Sync + 'static {
@@ -56,7 +66,7 @@ impl Site for Router {
 struct Server<S> {
     site: Arc<S>,
     http: Builder<TokioExecutor>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Tls>,
     crowd: Crowd,
     stopping: CancellationToken,
 }
@@ -97,10 +107,14 @@ impl<S: Site> Server<S> {
             let Ok(stream) = TcpStream::from_std(stream) else { return };
             stream.set_nodelay(true).ok();
             let Some(tls) = &self.tls else { return self.converse(stream, &caller).await };
+            let handshake = AbortOnDropHandle::new(tls.runtime.spawn(tls.acceptor.accept(stream)));
             // Boxed, or every plain connection would carry the room for TLS.
-            if let Ok(stream) = Box::pin(tls.accept(stream)).await {
-                Box::pin(self.converse(stream, &caller)).await;
-            }
+            let secure = async {
+                if let Ok(Ok(stream)) = handshake.await {
+                    self.converse(stream, &caller).await;
+                }
+            };
+            Box::pin(secure).await;
         };
         caller.dismissed.run_until_cancelled(conversation).await;
         self.crowd.leave(&caller);

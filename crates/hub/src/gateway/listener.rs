@@ -3,14 +3,16 @@
 use std::{io, sync::Arc, thread};
 
 use anyhow::Context;
-use cluster::{config::HttpsConfig, net::PublicListener};
+use cluster::{
+    config::HttpsConfig,
+    net::{PublicListener, Tls},
+};
 use rustix::process::{Resource, getrlimit};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Handle},
 };
-use tokio_rustls::TlsAcceptor;
 
 pub fn open(
     socket: TcpListener,
@@ -27,25 +29,23 @@ pub fn open(
     let cores = Handle::current().metrics().num_workers();
     Ok(PublicListener {
         socket,
-        tls: tls.map(acceptor).transpose()?,
+        tls: tls.map(https).transpose()?,
         max_connections: max_connections.min((descriptors / 4 * 3) as usize),
-        runtimes: (0..cores).map(|_| client_thread()).collect::<Result<_, _>>()?,
+        runtimes: (0..cores).map(|_| client_thread("clients")).collect::<Result<_, _>>()?,
     })
 }
 
 /// Clients get threads of their own, for as long as the process lives. However many queue there, the
 /// members' replies and the lease's renewals do not queue behind them.
-fn client_thread() -> io::Result<Handle> {
+fn client_thread(name: &str) -> io::Result<Handle> {
     // Answers come from other threads, through the global queue. They go before requests not yet read.
     let runtime = Builder::new_current_thread().global_queue_interval(1).enable_all().build()?;
     let handle = runtime.handle().clone();
-    thread::Builder::new()
-        .name("clients".into())
-        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
     Ok(handle)
 }
 
-fn acceptor(config: &HttpsConfig) -> anyhow::Result<TlsAcceptor> {
+fn https(config: &HttpsConfig) -> anyhow::Result<Tls> {
     let HttpsConfig { certificate, key } = config;
     let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
     let chain = chain.with_context(|| format!("cannot read certificates from {}", certificate.display()))?;
@@ -57,5 +57,5 @@ fn acceptor(config: &HttpsConfig) -> anyhow::Result<TlsAcceptor> {
         .with_single_cert(chain, private)
         .with_context(|| format!("cannot serve {} with {}", certificate.display(), key.display()))?;
     tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    Ok(Arc::new(tls).into())
+    Ok(Tls { acceptor: Arc::new(tls).into(), runtime: client_thread("handshakes")? })
 }

@@ -1,6 +1,6 @@
 //! How to reach one gateway: its address, its TLS and the token.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -59,12 +59,13 @@ impl Endpoint {
         })
     }
 
-    pub async fn connect(&self) -> Result<Connection> {
+    pub async fn connect(&self) -> io::Result<Connection> {
         let stream = TcpStream::connect((self.host.as_str(), self.port)).await?;
         stream.set_nodelay(true)?;
         match &self.tls {
             Some(tls) => {
-                speak_http(tls.connect(ServerName::try_from(self.host.clone())?, stream).await?).await
+                let name = ServerName::try_from(self.host.clone()).map_err(io::Error::other)?;
+                speak_http(tls.connect(name, stream).await?).await
             }
             None => speak_http(stream).await,
         }
@@ -82,8 +83,8 @@ impl Endpoint {
     }
 }
 
-async fn speak_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Result<Connection> {
-    let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
+async fn speak_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> io::Result<Connection> {
+    let (connection, driver) = http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
     // The driver ends with the connection, and its errors reach whoever is waiting for a reply.
     tokio::spawn(driver);
     Ok(connection)
@@ -99,12 +100,7 @@ fn connector(authority_pem: Option<&str>) -> Result<TlsConnector> {
         ensure!(!roots.is_empty(), "the certificate authority's PEM holds no certificate");
     }
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    #[allow(
-        deprecated,
-        reason = "ring has no post-quantum key exchange, but it is the workspace's one provider"
-    )]
-    let provider = rustls::crypto::ring::default_provider();
-    let config = ClientConfig::builder_with_provider(Arc::new(provider))
+    let config = ClientConfig::builder_with_provider(Arc::new(cluster::identity::provider()))
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth();

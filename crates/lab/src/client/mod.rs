@@ -86,6 +86,7 @@ impl Client {
         tokio::time::timeout(TIMEOUT, pool.send(Method::POST, path.parse()?, body))
             .await
             .with_context(|| format!("gateway {} did not answer within {TIMEOUT:?}", pool.endpoint.url))?
+            .map_err(Into::into)
     }
 
     async fn ask<T: DeserializeOwned>(&self, path: &str, body: Bytes, is_final: fn(&T) -> bool) -> Result<T> {

@@ -42,7 +42,6 @@ pub struct Outcome {
     pub received: Instant,
     /// Who gave `reply`.
     pub gateway: Option<usize>,
-    /// The error is plain text: with backtraces on, making an `anyhow` error costs more than a request.
     pub reply: Result<(StatusCode, Vec<u8>), String>,
     pub retries: u32,
     pub hedges: u32,
@@ -129,7 +128,7 @@ impl Failover {
             tokio::spawn(timeout_at(give_up.into(), waiting.count()));
         }
         let (gateway, reply) = match best {
-            Some((gateway, reply)) => (Some(gateway), reply.map_err(|error| format!("{error:#}"))),
+            Some((gateway, reply)) => (Some(gateway), reply.map_err(|error| error.to_string())),
             None if tried.is_empty() => (None, Err(format!("no connection was free within {PATIENCE:?}"))),
             None => (None, Err(format!("no answer within {PATIENCE:?}"))),
         };

@@ -52,7 +52,7 @@ impl Link {
         self.heard().is_some_and(|heard| now.saturating_duration_since(heard) < SILENCE)
     }
 
-    pub async fn score(&self, application: Bytes) -> Result<Reply> {
+    pub async fn score(&self, application: Bytes) -> std::io::Result<Reply> {
         let reply = self.scoring.send(Method::POST, Uri::from_static(SCORE_PATH), application).await;
         self.note(reply.as_ref().is_ok_and(|(status, _)| !status.is_server_error()));
         reply
