@@ -13,12 +13,13 @@ little more than that constant. So three times a core's *peak* cannot even be re
 ## Choice
 1. **Clients have threads of their own**, one single-threaded runtime for each core, where answers go before unread requests. Members' replies and the lease
    never wait behind clients. In one shared runtime they did. A second work-stealing runtime cured that too, but it looks only now and then at the queue where answers arrive.
-2. **Shedding on measured delay.** An empty task is timed through each client thread's queue. Once it has waited over 30 ms three times running, behind at least 64 calls,
+2. **Shedding on measured delay.** An empty task is timed through each client thread's queue. Once it has waited over 60 ms three times running, behind at least 64 calls,
    a growing share is refused. The count of calls keeps a pause or a noisy neighbour from being taken for load.
 3. **A rating**, `max_per_second` (`up --max-per-second`), with a burst of 100 ms. It is unset by default, since it depends on the machine. Calls of over 64 customers
    take turns instead, and do not count towards it.
 
 ## Figures
+These were taken while shedding began at 30 ms. That refused answers that would have been on time (see [failover](failover.md)).
 One gateway core, runs of 4 or 5 s, on the machine described in [gateway efficiency](gateway-efficiency.md). Unrated, it is full at about 30,000 a second.
 The p99 includes refusals. In no run was an answer degraded.
 

@@ -44,7 +44,7 @@ impl Door {
             rating: limits.max_per_second.map(|rate| Mutex::new(Rating::new(rate.get(), Instant::now()))),
             calls: AtomicU64::new(0),
             admitted_percent: AtomicU64::new(100),
-            tolerated_wait: Duration::from_millis(limits.deadline_ms) * 3 / 10,
+            tolerated_wait: Duration::from_millis(limits.deadline_ms) * 6 / 10,
         }
     }
 

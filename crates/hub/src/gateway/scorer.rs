@@ -46,7 +46,7 @@ impl Scorer {
 
     /// Scores a large call from one version, a batch at a time, each with a deadline of its own.
     pub async fn score_alone(&self, customers: &[CustomerId], explain: bool) -> Result<Vec<Answer>, Refusal> {
-        let version = self.versions.pin(self.deadline / 2).await?;
+        let version = self.versions.pin(self.least_patience()).await?;
         let mut answers = Vec::with_capacity(customers.len());
         for batch in customers.chunks(FULL_BATCH_ROWS) {
             let hearing = self.hear_under(version.clone(), batch, Instant::now() + self.deadline).await;
@@ -57,13 +57,19 @@ impl Scorer {
     }
 
     async fn hear(&self, customers: &[CustomerId], queued: Duration) -> Result<Hearing, Refusal> {
-        // The members would be blamed for time that was lost here.
-        if queued > self.deadline / 2 {
+        if queued > self.deadline {
             return Err(Refusal::Overload);
         }
         let deadline = Instant::now() + (self.deadline - queued);
-        let version = self.versions.pin(self.deadline / 2 - queued).await?;
+        let version = self.versions.pin(self.least_patience()).await?;
+        let deadline = deadline.max(Instant::now() + self.least_patience());
         Ok(self.hear_under(version, customers, deadline).await)
+    }
+
+    /// However much time was lost in this gateway, the ledger and the members get this long. They
+    /// usually need far less, so a full answer can still be on time.
+    fn least_patience(&self) -> Duration {
+        self.deadline * 3 / 4
     }
 
     async fn hear_under(&self, version: Arc<Loaded>, customers: &[CustomerId], deadline: Instant) -> Hearing {
