@@ -1,5 +1,6 @@
 """Strikes nodes, alone and overlapping, and notes when each was certainly out."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -117,4 +118,6 @@ class Faults:
 
     def copy_disks(self):
         for node in self.cluster.nodes:
-            shutil.copytree(node["data_dir"], self.old_disk(node))
+            # The node is running, so files may vanish under the copy, as under a real backup.
+            with contextlib.suppress(shutil.Error):
+                shutil.copytree(node["data_dir"], self.old_disk(node))
