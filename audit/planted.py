@@ -18,6 +18,12 @@ def nudge(holder):
     holder["risk"] *= 1 + 1e-12
 
 
+def name_another_version(record):
+    answer = first(record, "flagged")
+    others = (answer | {"version": order["version"]} for order in record.orders)
+    answer.update(next(other for other in others if p.fault_free(record, other) != p.fault_free(record, answer)))
+
+
 def answer_through_a_silence(record):
     _, start, end = next(p.silences(record))
     single(record, "certified").update(sent=start + 1e-6, received=end - 1e-6)
@@ -39,7 +45,7 @@ PLANTS = {
     p.honest_runs_never_halt: [lambda r: r.statuses[0]["training"].update(state="halted")],
     p.answers_are_for_the_customers_asked: [lambda r: next(x for x in r.replies if len(x["asked"]) > 9)["answers"].reverse()],
     p.full_answers_equal_the_fault_free_ones: [lambda r: nudge(first(r, "certified", explain=False)),
-                                               lambda r: first(r, "flagged").update(version=r.orders[1]["version"])],
+                                               name_another_version],
     p.degraded_answers_are_the_median_of_the_rest: [lambda r: nudge(first(r, "degraded", explain=False)),
                                                     lambda r: first(r, "degraded")["panels"].pop()],
     p.verdicts_follow_from_the_panels: [lambda r: nudge(first(r, "certified")),
