@@ -1,7 +1,8 @@
 //! Everything that is in the ledger.
 
-use charter::{MemberSet, RunId, Step};
-use cluster::ledger::{Ledger, LedgerError, Revision};
+use charter::{MemberSet, RunId, Step, Version};
+use cluster::ledger::{Entry, Ledger, LedgerError, Revision};
+use commit::rollout::Presence;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The name of the coordinator that leads. Its revision fences every write that the leader makes.
@@ -12,7 +13,7 @@ pub const PULSE: &str = "pulse";
 pub const RECORD: &str = "record";
 /// The latest [`commit::Order`].
 pub const ORDER: &str = "order";
-/// Followed by a gateway process's name: its [`commit::rollout::Presence`].
+/// Followed by a gateway process's name: its [`Report`].
 pub const GATEWAYS: &str = "gateways/";
 /// Followed by `<role>/<member>/<address>`: a trainer or an embedder that has enlisted.
 pub const NODES: &str = "nodes/";
@@ -46,6 +47,25 @@ pub struct Reach {
     pub store: bool,
     /// How many members have a trainer that answers it.
     pub members: usize,
+}
+
+/// A gateway's presence, with what operators want to know of it. No promise rests on the latter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Report {
+    #[serde(flatten)]
+    pub presence: Presence,
+    /// The version that it last saw active.
+    pub serving: Option<Version>,
+    /// The members with no embedder that has the newest version which it has loaded.
+    pub lacking: MemberSet,
+}
+
+impl Report {
+    /// An entry that cannot be read promises nothing.
+    pub fn of(entry: &Entry) -> Self {
+        serde_json::from_slice(&entry.value).unwrap_or_default()
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -16,7 +16,7 @@ use tokio::{
 
 use crate::{
     clock,
-    keys::{self, ORDER, PULSE, Pause, Pulse, RECORD, ReadError},
+    keys::{self, GATEWAYS, ORDER, PULSE, Pause, Pulse, RECORD, ReadError, Report},
     mirror, version,
 };
 
@@ -25,6 +25,8 @@ const POLL: Duration = Duration::from_millis(100);
 const SUSPECT_PULSE: Duration = Duration::from_millis(700);
 /// `status` must work while the store is down. The coordinator checks the ledger against it too.
 const MIRROR_PATIENCE: Duration = Duration::from_secs(1);
+/// A gateway that has not taken up a new version by then has died or frozen since the switch.
+const UPTAKE_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Operator {
@@ -143,7 +145,9 @@ impl Operator {
                     following = following.or(known.find(ours).or(attaches).map(|(run, _)| run));
                     match following {
                         Some(run) if seen.active().is_none_or(|(active, _)| active != run) => {
-                            return published(&seen.record, run);
+                            let published = published(&seen.record, run)?;
+                            timeout(UPTAKE_PATIENCE, self.taken_up(published.version)).await.ok();
+                            return Ok(published);
                         }
                         None if seen.active().is_none() => ordered = Some(self.order(job, &seen).await?),
                         _ => report(Ok(&status.training)),
@@ -151,6 +155,14 @@ impl Operator {
                 }
             }
             sleep(POLL).await;
+        }
+    }
+
+    /// Until a gateway has seen that the switch is over, it holds no lease, and cannot outlive the ledger.
+    async fn taken_up(&self, version: Version) {
+        let serves = |entry| Report::of(&entry).serving >= Some(version);
+        while !self.ledger.list(GATEWAYS).await.is_ok_and(|entries| entries.into_iter().all(serves)) {
+            sleep(POLL / 4).await;
         }
     }
 

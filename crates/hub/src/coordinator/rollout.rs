@@ -14,7 +14,10 @@ use tokio::{
 };
 
 use super::leader::Leader;
-use crate::{clock, keys::GATEWAYS};
+use crate::{
+    clock,
+    keys::{GATEWAYS, Report},
+};
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 const DECIDE_EVERY: Duration = Duration::from_millis(25);
@@ -51,13 +54,22 @@ impl Gateways {
                     tracing::info!(version = %next.publication.version, "serving");
                 }
                 Ok(Decision::Wait(gateways)) if clock::now().since(began) > USUAL => {
-                    let reason = format!(
-                        "version {} waits for gateways to load it from every member, or for the leases of silent ones \
-                         to run out: {}",
-                        next.publication.version,
-                        if gateways.is_empty() { "none is running".into() } else { gateways.join(", ") },
-                    );
-                    hold.get_or_insert_with(|| leader.progress.hold(bank, "")).revise(bank, reason);
+                    let (members, cause) = match lacking_everywhere(leader).await {
+                        Some(members) => (members, "one of their embedders to load it".into()),
+                        None => (
+                            bank,
+                            format!(
+                                "gateways to load it from every member, or for the leases of silent ones to run out: {}",
+                                if gateways.is_empty() {
+                                    "none is running".into()
+                                } else {
+                                    gateways.join(", ")
+                                },
+                            ),
+                        ),
+                    };
+                    let reason = format!("version {} waits for {cause}", next.publication.version);
+                    hold.get_or_insert_with(|| leader.progress.hold(members, "")).revise(members, reason);
                 }
                 Ok(Decision::Wait(_)) | Err(_) => {}
             }
@@ -68,10 +80,9 @@ impl Gateways {
     async fn look(&self, leader: &Leader) -> Result<MutexGuard<'_, Rollout>, LedgerError> {
         let (ledger, mut rollout) = (&leader.hub.ledger, self.0.lock().await);
         let sighting = |entry: cluster::ledger::Entry| Sighting {
+            presence: Report::of(&entry).presence,
             gateway: entry.key,
             revision: entry.revision.0,
-            // An entry that cannot be read promises nothing.
-            presence: serde_json::from_slice(&entry.value).unwrap_or_default(),
         };
         let sightings = ledger.list(GATEWAYS).await?.into_iter().map(sighting).collect();
         for expired in rollout.observe(sightings, clock::now()) {
@@ -79,4 +90,11 @@ impl Gateways {
         }
         Ok(rollout)
     }
+}
+
+/// The members that no gateway can get the version from. If only some cannot, the fault may be the bank's.
+async fn lacking_everywhere(leader: &Leader) -> Option<MemberSet> {
+    let entries = leader.hub.ledger.list(GATEWAYS).await.ok()?;
+    let lacking = entries.iter().map(|entry| Report::of(entry).lacking.bits());
+    lacking.reduce(|all, one| all & one).map(MemberSet::from_bits).filter(|members| !members.is_empty())
 }

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use charter::{CustomerId, Digest, Manifest, MemberId, Role, Row};
+use charter::{CustomerId, Digest, Manifest, MemberId, MemberSet, Role, Row};
 use cluster::{Node, identity::Peer, wire};
 use commit::Moment;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -148,6 +148,15 @@ impl Embedders {
     }
 
     pub fn readiness(&self, version: &Loaded) -> Readiness {
+        self.readiness_by_member(version).min().unwrap_or(Readiness::SomeMemberLacks)
+    }
+
+    pub fn lacking(&self, version: &Loaded) -> MemberSet {
+        let members = (0..).map(MemberId).zip(self.readiness_by_member(version));
+        members.filter(|&(_, its)| its == Readiness::SomeMemberLacks).map(|(member, _)| member).collect()
+    }
+
+    fn readiness_by_member(&self, version: &Loaded) -> impl Iterator<Item = Readiness> {
         let of = |(pool, seal): (&Pool, &crate::version::LoadedSeal)| {
             let up = pool.all().into_iter().filter(|replica| replica.is_up());
             let loaded: Vec<_> = up.map(|replica| replica.reluctance(seal.index).is_some()).collect();
@@ -157,7 +166,7 @@ impl Embedders {
                 (true, false) => Readiness::EveryEmbedderHas,
             }
         };
-        self.pools.iter().zip(&version.seals).map(of).min().unwrap_or(Readiness::SomeMemberLacks)
+        self.pools.iter().zip(&version.seals).map(of)
     }
 
     /// Follows the directory. While the ledger is away, the embedders last seen there are kept.

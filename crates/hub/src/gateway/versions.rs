@@ -20,7 +20,9 @@ use super::{
     metrics::Metrics,
 };
 use crate::{
-    clock, keys, mirror,
+    clock,
+    keys::{self, Report},
+    mirror,
     version::{self, Loaded},
 };
 
@@ -74,8 +76,12 @@ impl Known {
         !matches!(self.pin(moment), Err(Refusal::CatchingUp))
     }
 
-    fn presence(&self) -> Presence {
-        Presence { ready: self.ready, yielded: self.lease.yielded() }
+    fn report(&self, embedders: &Embedders) -> Report {
+        Report {
+            presence: Presence { ready: self.ready, yielded: self.lease.yielded() },
+            serving: self.lease.version(),
+            lacking: self.loaded.values().last().map(|newest| embedders.lacking(newest)).unwrap_or_default(),
+        }
     }
 }
 
@@ -177,13 +183,15 @@ impl Versions {
         let mut failing = false;
         loop {
             known.wait_for(|known| known.read > began).await.ok();
-            let presence = known.borrow().presence();
+            let report = known.borrow().report(&self.embedders);
             began = Some(clock::now());
-            let written = self.write(presence).await;
+            let written = self.write(report).await;
             match &written {
                 Ok(()) => {
                     self.known.send_modify(|known| known.written = began);
-                    timeout(RENEWAL, known.wait_for(|known| known.presence() != presence)).await.ok();
+                    timeout(RENEWAL, known.wait_for(|known| known.report(&self.embedders) != report))
+                        .await
+                        .ok();
                     self.wanted_now.notify_one();
                 }
                 Err(error) if !failing => tracing::warn!("cannot write to the ledger: {error:#}"),
@@ -194,12 +202,12 @@ impl Versions {
     }
 
     /// A task of its own, so that it cannot be abandoned and then land after [`Self::leave`].
-    async fn write(&self, presence: Presence) -> anyhow::Result<()> {
+    async fn write(&self, report: Report) -> anyhow::Result<()> {
         let (ledger, key, turn) =
             (self.ledger.clone(), self.key.clone(), self.writing.clone().lock_owned().await);
         let put = tokio::spawn(async move {
             let _turn = turn;
-            ledger.put(&key, wire::json(&presence), &[]).await
+            ledger.put(&key, wire::json(&report), &[]).await
         });
         Ok(put.await?.map(drop)?)
     }

@@ -5,7 +5,7 @@ use rustix::process::Signal;
 use servers::{Etcd, S3};
 
 use super::scene::{BOTH, Scene};
-use crate::support::eventually;
+use crate::support::{eventually, success};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn scoring_rides_out_the_loss_of_coordinators_trainers_and_stores() {
@@ -50,6 +50,18 @@ async fn scoring_outlives_the_ledger_by_a_lease_and_returns_with_it() {
     scene.publish(&["refresh"]).await;
     assert_eq!(scene.heard(watch).await.versions(), [1, 2]);
     scene.check().await;
+}
+
+/// Idle gateways are the last to hear that a switch is over, and hold no lease until they do.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn scoring_outlives_a_ledger_that_stops_the_moment_a_version_is_published() {
+    let mut scene = Scene::up().await;
+    for _ in 0..3 {
+        success(scene.command(&["refresh"]).await);
+        scene.signal("ledger", Signal::STOP);
+        scene.sample(BOTH).await.assert_full();
+        scene.signal("ledger", Signal::CONT);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

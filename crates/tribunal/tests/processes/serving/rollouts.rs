@@ -2,11 +2,11 @@
 
 use std::{fs, path::Path};
 
-use commit::Record;
+use commit::{Record, Stage};
 use rustix::process::Signal;
 
 use super::scene::{BOTH, Scene};
-use crate::support::{assert_fails_naming, eventually};
+use crate::support::{assert_fails_naming, eventually, success};
 
 /// The runs whose sealed objects are below this folder.
 fn sealed_runs(folder: &Path) -> Vec<u64> {
@@ -46,6 +46,20 @@ async fn retrains_refreshes_and_rollbacks_cost_no_answer_and_old_versions_are_re
             .await;
     }
     scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_roll_out_that_waits_for_a_members_embedders_names_that_member() {
+    let scene = Scene::up().await;
+    scene.signal("telecom-embedder", Signal::STOP);
+    let refresh = tokio::spawn(scene.command(&["refresh"]));
+    eventually("the roll-out pauses for the telecom", async || {
+        let training = scene.status().await.training;
+        training.stage == Some(Stage::Rollout) && training.waiting_for == ["telecom"]
+    })
+    .await;
+    scene.signal("telecom-embedder", Signal::CONT);
+    success(refresh.await.unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
