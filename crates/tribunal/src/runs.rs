@@ -17,12 +17,14 @@ pub async fn publish(target: &Reporting, job: Job) -> anyhow::Result<()> {
 }
 
 pub async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Result<()> {
-    let previous = target.cluster.operator()?.status().await?.past_versions.pop();
-    publish(
-        target,
-        Job::Rollback { to: to.or(previous).context("there is no earlier version to return to")? },
-    )
-    .await
+    let to = match to {
+        Some(to) => to,
+        None => {
+            let previous = target.cluster.operator()?.status().await?.past_versions.pop();
+            previous.context("there is no earlier version to return to")?
+        }
+    };
+    publish(target, Job::Rollback { to }).await
 }
 
 pub async fn cancel(target: &Target) -> anyhow::Result<()> {

@@ -36,6 +36,8 @@ const PANELS_BYTES: usize = 1024;
 /// How much of a body that is too large is read and thrown away.
 const MAX_DISCARDED_BYTES: usize = 128 << 20;
 const BODY_PATIENCE: Duration = Duration::from_secs(5);
+/// A gateway that was itself frozen wakes to a timer that has run out, and a body that it has yet to read.
+const BODY_LAST_CALL: Duration = Duration::from_millis(500);
 
 pub struct Edge {
     pub node: Arc<Node>,
@@ -162,7 +164,11 @@ async fn read(mut body: Body, max_bytes: usize, mut share: Option<&mut Share>) -
         }
         kept
     };
-    timeout(BODY_PATIENCE, reading).await.map_err(|_| Rejection::SlowBody)?
+    tokio::pin!(reading);
+    match timeout(BODY_PATIENCE, &mut reading).await {
+        Ok(read) => read,
+        Err(_) => timeout(BODY_LAST_CALL, reading).await.map_err(|_| Rejection::SlowBody)?,
+    }
 }
 
 fn encode(reply: &impl Serialize, expected_bytes: usize) -> Result<Vec<u8>, Rejection> {

@@ -1,10 +1,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use rustix::process::Signal;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use super::*;
@@ -74,6 +75,25 @@ async fn loiterers_displace_neither_newcomers_nor_the_idle_connections_of_client
     let mut slow_bodies = loiter(&gateway, FLOOD, &own[..own.len() - 1]).await;
     until_at_most_open(&mut slow_bodies, MAX_CONNECTIONS).await;
     assert_eq!(status(&consortium.client(), "/v1/score", body.clone()).await, 200);
+}
+
+#[tokio::test]
+async fn a_gateway_that_froze_between_head_and_body_does_not_call_the_request_malformed() {
+    let consortium = serving(|_| ()).await;
+    let request = post("/v1/score", &consortium.cluster.token, &single(consortium.customers()[0], false));
+    let (start, end) = request.split_at(request.len() - 1);
+    let mut streams = loiter(&address(&consortium, "gateway"), 40, start).await;
+    sleep(Duration::from_millis(500)).await;
+    consortium.signal("gateway", Signal::STOP);
+    for stream in &mut streams {
+        stream.write_all(end).await.unwrap();
+    }
+    // Longer than a gateway waits for a body.
+    sleep(Duration::from_secs(6)).await;
+    consortium.signal("gateway", Signal::CONT);
+    for stream in &mut streams {
+        assert_ne!(exchange(stream, b"").await, "400");
+    }
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use rustix::process::Signal;
 use servers::{Etcd, S3};
 
 use super::scene::{BOTH, Scene};
-use crate::support::{eventually, success};
+use crate::support::{assert_fails_naming, eventually, success};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn scoring_rides_out_the_loss_of_coordinators_trainers_and_stores() {
@@ -50,6 +50,18 @@ async fn scoring_outlives_the_ledger_by_a_lease_and_returns_with_it() {
     scene.publish(&["refresh"]).await;
     assert_eq!(scene.heard(watch).await.versions(), [1, 2]);
     scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rollback_to_a_named_version_waits_for_the_ledger() {
+    let mut scene = Scene::up().await;
+    scene.publish(&["refresh"]).await;
+    scene.kill("ledger").await;
+    let rollback = tokio::spawn(scene.command(&["rollback", "--to", "1"]));
+    // This starts later and fails, so the rollback has met the outage too.
+    assert_fails_naming(scene.command(&["status"]).await, &["ledger"]);
+    scene.start("ledger");
+    success(rollback.await.unwrap());
 }
 
 /// Idle gateways are the last to hear that a switch is over, and hold no lease until they do.
