@@ -3,6 +3,9 @@ use tonic::{Code, Status};
 
 use crate::{explain, ledger::LedgerError, store::StoreError};
 
+/// gRPC carries an error in a header, and one that is too long breaks the call instead.
+const MAX_QUOTED_CHARS: usize = 1000;
+
 /// Why a term of a run ended early.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Setback {
@@ -26,10 +29,6 @@ impl Setback {
 
     #[must_use]
     pub fn blaming(self, member: &str) -> Self {
-        // The words are another organisation's, and are bound for the ledger and a terminal.
-        let quote = |text: String| {
-            text.chars().take(1000).map(|c| if c.is_control() { ' ' } else { c }).collect::<String>()
-        };
         match self {
             Self::Passing(text) => Self::Passing(format!("{member}: {}", quote(text))),
             Self::Final(text) => Self::Final(format!("{member}: {}", quote(text))),
@@ -75,8 +74,13 @@ impl From<Status> for Setback {
 impl From<Setback> for Status {
     fn from(setback: Setback) -> Self {
         match setback {
-            Setback::Passing(text) => Self::unavailable(text),
-            Setback::Final(text) => Self::failed_precondition(text),
+            Setback::Passing(text) => Self::unavailable(quote(text)),
+            Setback::Final(text) => Self::failed_precondition(quote(text)),
         }
     }
+}
+
+/// Words that pass between organisations, and are bound for the ledger and a terminal.
+fn quote(text: String) -> String {
+    text.chars().take(MAX_QUOTED_CHARS).map(|c| if c.is_control() { ' ' } else { c }).collect()
 }

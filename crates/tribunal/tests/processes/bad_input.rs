@@ -15,12 +15,13 @@ async fn a_bad_file_halts_the_run_by_name_and_leaves_the_version_served() {
 
     let (a, b) = (consortium.customers()[0], consortium.customers()[1]);
     let truncated = fs::read(consortium.file("insurer")).unwrap()[..5000].to_vec();
-    let cases: [(&str, Vec<u8>, &[&str]); 5] = [
+    let cases: [(&str, Vec<u8>, &[&str]); 6] = [
         (
             "payroll.csv",
             format!("customer_id,pay\n{a},1\n{b},2\n{a},3\n").into(),
             &["customer_id", &a.to_string()],
         ),
+        ("retailer.csv", format!("customer_id,{0},{0}\n1,2,3\n", "é".repeat(30_000)).into(), &["column"]),
         ("insurer.parquet", truncated, &[]),
         ("telecom.csv", b"id,calls\n1,2\n".into(), &["customer_id"]),
         ("bank.csv", b"customer_id,debt\n1,2\n".into(), &["default"]),
