@@ -16,7 +16,7 @@ One gateway core, on the machine described in [gateway efficiency](gateway-effic
 | **4 ms** | 0.45 + 0.17 | 4.3 ms | 7.2 ms | 0.98 + 0.21 | 100%, 76%, 95% |
 | 8 ms | 0.38 + 0.11 | 6.8 ms | 11.1 ms | 0.91 + 0.18 | 100%, 100%, 76% |
 
-30,000 a second is the very edge of one core, so the last column tells only that having no rest is bad. That was the design's first idea
+30,000 a second is the very edge of one core, so the last column tells only that having no rest is bad. That was our first idea
 ("take all that is queued"): the dispatcher wakes for nearly every request, and batches stay tiny.
 
 **Choice.** The rest is half a millisecond for each row of the last batch, up to `batch_spacing_ms`, which is 4. A quiet gateway still

@@ -29,7 +29,7 @@ toss the same coins again, the test failed as it should: all 2,377 changes were 
 
 ## Features
 The decoder is one of our own towers, fitted by least squares, so its R² is a floor. It got about .3 of 20 columns, and .9 to .99 of the Taiwan data's four or five:
-28 bytes have room for those. Nothing in the design protects a narrow table.
+28 bytes have room for those. Nothing in Tribunal protects a narrow table.
 
 ## Planted values
 A tap with the nodes' keys records every call between organisations, errors included, and knows nothing of the services. The test then looks for a planted word,

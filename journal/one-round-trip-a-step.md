@@ -31,7 +31,7 @@ simply done again.
 
 ## A wrong guess: blame by the running hash
 
-The design blames a divergence on the member whose running hash of sent embeddings differs from the ledger's. But a changed
+We first planned to blame a divergence on the member whose running hash of sent embeddings differs from the ledger's. But a changed
 embedding changes the honest members' gradients, and so their next embeddings. By the end of a commit group, every hash
 differs. The coordinator therefore also stores the hashes after each step, and blames whoever differs *first*. The simulator
 then found a hole in that too: see [simulator.md](simulator.md).

@@ -13,7 +13,7 @@ election, and no wall clock may be trusted.
 | Clients send the last version that they saw | Does not cover two clients, and needs their help. |
 | Leases alone: stop renewing, wait, switch | Scoring stops while the leases run out. |
 | etcd's own leases and watches | The embedded ledger would need them too, and the gateway must time itself anyway. |
-| **A lease, which a gateway yields during the switch** | Chosen. It is the design's suggestion. |
+| **A lease, which a gateway yields during the switch** | Chosen. |
 
 Only the last was built. It came down to one number in the gateway, `until`: requests that arrived before it may use the
 version last read. A renewal moves it 15 s on. A read that finds a switch under way pulls it back to the moment of that read,

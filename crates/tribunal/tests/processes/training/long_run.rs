@@ -1,4 +1,4 @@
-//! The brief's second failure, at its own step numbers.
+//! A crash that leaves the bank at step 91,200 and the telecom at step 91,180.
 
 use data::synth;
 use lab::proxy::Call;

@@ -1,4 +1,4 @@
-//! The brief's first failure: a pause with thousands of batches in flight.
+//! A member that pauses with thousands of batches in flight.
 
 use std::time::Duration;
 
