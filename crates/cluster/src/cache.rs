@@ -82,6 +82,12 @@ impl Cache {
         }
     }
 
+    /// Deletes, in the background, the copies in every folder but these.
+    pub fn keep_only(&self, folders: Vec<String>) {
+        let cache = self.clone();
+        tokio::spawn(async move { cache.retain(|folder| folders.iter().any(|kept| kept == folder)).await });
+    }
+
     fn disk_error(&self, name: &str, error: &io::Error) -> StoreError {
         StoreError::Disk {
             dir: self.disk.root().to_owned(),

@@ -118,6 +118,7 @@ pub struct Limits {
     pub max_in_flight: usize,
     /// Applications a second. More are refused. A refusal costs most of what an answer does, so
     /// only a gateway rated at about a fifth of its peak stays on time at three times its rating.
+    /// Large batch calls take turns instead, and count towards neither this nor `max_in_flight`.
     pub max_per_second: Option<NonZeroU32>,
     /// Beyond this, strangers and then the longest idle are closed. One of HTTP/2 counts as 32.
     pub max_connections: usize,
@@ -147,7 +148,7 @@ pub struct Tokens {
 #[serde(deny_unknown_fields)]
 pub struct Token {
     pub token: String,
-    /// Whether its holder may see each panel's risk.
+    /// Whether its holder may see each panel's risk, and get receipts.
     #[serde(default)]
     pub explain: bool,
 }

@@ -12,9 +12,11 @@ use tokio::{net::TcpListener, runtime::Handle};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    cache::Cache,
     config::NodeConfig,
     identity::{Identity, Peer},
     net::PublicListener,
+    store::{Store, StoreConfig},
 };
 
 const MAX_METRICS_CONNECTIONS: usize = 128;
@@ -56,6 +58,11 @@ impl Node {
     /// The label holder's nodes of one role.
     pub fn bank(&self, role: Role) -> Peer {
         Peer { member: self.charter.bank(), role }
+    }
+
+    /// This node's disk, in front of its member's store.
+    pub fn cache(&self, store: &StoreConfig) -> anyhow::Result<Cache> {
+        Ok(Cache::open(&self.data_dir.join("cache"), Store::open(store)?)?)
     }
 
     pub fn set_ready(&self, ready: bool) {

@@ -19,7 +19,6 @@ const CACHE_LINE_BYTES: usize = 64;
 
 /// A member's features for every customer of a roster, at one byte a cell.
 pub struct Table {
-    preprocessing: Preprocessing,
     layout: Layout,
     shards: Vec<Bytes>,
     columns: usize,
@@ -42,7 +41,7 @@ impl Table {
             rows += height;
             *shard = cells;
         }
-        Ok(Self { layout: Layout::of(&preprocessing), preprocessing, shards, columns, rows })
+        Ok(Self { layout: Layout::of(&preprocessing), shards, columns, rows })
     }
 
     pub fn rows(&self) -> usize {
@@ -51,10 +50,6 @@ impl Table {
 
     pub fn inputs(&self) -> usize {
         self.layout.inputs()
-    }
-
-    pub fn preprocessing(&self) -> &Preprocessing {
-        &self.preprocessing
     }
 
     /// Overwrites `out` with the rows' inputs, row after row. They are all within ±4.
@@ -88,7 +83,7 @@ impl Table {
 }
 
 #[cfg(target_arch = "x86_64")]
-#[allow(unsafe_code)]
+#[expect(unsafe_code, reason = "safe Rust has no prefetch")]
 fn prefetch(byte: &u8) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 processor has SSE, and a prefetch changes nothing that a program can see.

@@ -1,4 +1,4 @@
-//! Rosters and shards are safetensors files of one tensor each, read in place at any alignment.
+//! Rosters, shards and labels are safetensors files of one tensor each, read in place at any alignment.
 
 use bytes::Bytes;
 use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};

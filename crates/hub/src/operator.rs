@@ -1,7 +1,7 @@
 //! Giving orders and following runs. Both go through the ledger, so neither depends on which
 //! coordinator leads, and a run outlives the command that ordered it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use charter::{Charter, Digest, MemberSet, RunId, Step, Version};
@@ -27,6 +27,7 @@ const SUSPECT_PULSE: Duration = Duration::from_millis(700);
 const MIRROR_PATIENCE: Duration = Duration::from_secs(1);
 /// A gateway that has not taken up a new version by then has died or frozen since the switch.
 const UPTAKE_PATIENCE: Duration = Duration::from_secs(2);
+const NO_VERSION: &str = "no version is served yet; run `tribunal train`";
 
 #[derive(Clone)]
 pub struct Operator {
@@ -84,7 +85,7 @@ pub struct Published {
     pub rows: u64,
     pub seconds: f64,
     pub model_digest: Digest,
-    pub stage_seconds: std::collections::BTreeMap<Stage, f64>,
+    pub stage_seconds: BTreeMap<Stage, f64>,
     pub warning: Option<String>,
 }
 
@@ -109,8 +110,7 @@ impl Operator {
 
     /// The customers of the served version.
     pub async fn roster(&self) -> anyhow::Result<Roster> {
-        let served =
-            self.record().await?.serving.active.context("no version is served yet; run `tribunal train`")?;
+        let served = self.record().await?.serving.active.context(NO_VERSION)?;
         let contents = served.manifest.contents;
         Ok(Roster::from_bytes(self.store.load(&version::folder(contents.run), contents.roster).await?)?)
     }
@@ -118,8 +118,7 @@ impl Operator {
     /// The heads of a kept version, or of the served one, for an auditor.
     pub async fn heads(&self, version: Option<Version>) -> anyhow::Result<bytes::Bytes> {
         let serving = self.record().await?.serving;
-        let version =
-            version.or(serving.version()).context("no version is served yet; run `tribunal train`")?;
+        let version = version.or(serving.version()).context(NO_VERSION)?;
         let kept = serving.kept().find(|kept| kept.version == version);
         let contents = &kept.with_context(|| format!("version {version} is not kept"))?.manifest.contents;
         Ok(self.store.load(&version::folder(contents.run), contents.heads).await?)
@@ -332,7 +331,7 @@ fn published(record: &Record, id: RunId) -> anyhow::Result<Published> {
     };
     let reached = &run.reached_unix_ms;
     let spans = reached.iter().zip(reached.values().skip(1));
-    let stage_seconds: std::collections::BTreeMap<_, _> =
+    let stage_seconds: BTreeMap<_, _> =
         spans.map(|((&stage, &began), ended)| (stage, ended.saturating_sub(began) as f64 / 1000.0)).collect();
     let inputs = run.inputs.as_ref();
     Ok(Published {

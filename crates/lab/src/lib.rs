@@ -1,5 +1,5 @@
-//! The outside view of a consortium: a scoring client, a load generator, a simulator and measures of
-//! quality.
+//! The outside view of a consortium: a scoring client, load, checkers, a simulator, faults, attacks,
+//! and measures of quality and privacy. All dishonest behaviour lives here.
 
 pub mod attack;
 mod auc;

@@ -263,8 +263,7 @@ fn keys(folder: &Path, member: &str, seed: Option<u64>) -> anyhow::Result<(Secre
 
 /// The one member whose file has labels, or else the bank. `train` says what is wrong with a file.
 fn label_holder(data: &Path, members: &[String]) -> anyhow::Result<String> {
-    let has_labels =
-        |member: &&String| Source::find(data, member).and_then(|source| source.has_labels()).unwrap_or(false);
+    let has_labels = |member: &&String| Source::find(data, member).is_ok_and(|source| source.has_labels());
     match members.iter().filter(has_labels).collect::<Vec<_>>()[..] {
         [only] => Ok(only.clone()),
         _ if members.iter().any(|member| member == "bank") => Ok("bank".into()),
@@ -292,7 +291,9 @@ fn amend(charter: &Charter, amendments: &[String]) -> anyhow::Result<Charter> {
             amendment.parse().with_context(|| format!("`{amendment}` is not `field = value`"))?,
         );
     }
-    let amended = Charter { seed: charter.seed, ..terms.try_into()? };
+    let amended: Charter = terms.try_into()?;
+    ensure!(amended.seed == 0, "`seed` cannot be amended; give it as --seed");
+    let amended = Charter { seed: charter.seed, ..amended };
     amended.validate()?;
     Ok(amended)
 }

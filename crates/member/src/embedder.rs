@@ -14,7 +14,6 @@ use cluster::{
     cache::Cache,
     config::EmbedderConfig,
     net,
-    store::Store,
     wire::{self, LookupReply, LookupRequest, PrepareReply, PrepareRequest, embedder_server},
 };
 use data::SHARD_ROWS;
@@ -40,7 +39,7 @@ const DRAIN: Duration = Duration::from_millis(500);
 pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> anyhow::Result<()> {
     let enlistment = Enlistment::new(&node, &config.enlist)?;
     let embedder = Embedder {
-        cache: Cache::open(&node.data_dir.join("cache"), Store::open(&config.store)?)?,
+        cache: node.cache(&config.store)?,
         seals: Mutex::default(),
         on_disk: Mutex::default(),
         rows_served: node.register("embedder_rows", "Embeddings looked up", Counter::default()),
@@ -163,9 +162,7 @@ impl Embedder {
             return;
         }
         *on_disk = runs;
-        let wanted: Vec<_> = on_disk.iter().copied().map(SealIndex::folder).collect();
-        let cache = self.cache.clone();
-        tokio::spawn(async move { cache.retain(|folder| wanted.iter().any(|kept| kept == folder)).await });
+        self.cache.keep_only(on_disk.iter().copied().map(SealIndex::folder).collect());
     }
 }
 

@@ -14,7 +14,7 @@ pub struct Attack {
     /// A folder of members' files, to attack as well as the synthetic worlds
     #[arg(long)]
     data: Option<PathBuf>,
-    /// In each synthetic world
+    /// The size of each synthetic world
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(2000..=2_000_000))]
     customers: u64,
 }

@@ -24,7 +24,8 @@ const LOAD_SECONDS: f64 = 5.0;
 
 #[derive(Args)]
 pub struct Demo {
-    #[arg(long, default_value_t = 500_000, value_parser = clap::value_parser!(u64).range(1000..))]
+    /// The size of the synthetic world
+    #[arg(long, value_name = "N", default_value_t = 500_000, value_parser = clap::value_parser!(u64).range(1000..))]
     customers: u64,
 }
 

@@ -3,8 +3,7 @@
 mod attack;
 mod auditing;
 mod campaign;
-mod checking;
-mod consortium;
+mod check;
 mod demo;
 mod evaluate;
 mod node;
@@ -12,6 +11,7 @@ mod runs;
 mod scoring;
 mod synth;
 mod tally;
+mod up;
 
 use std::{io::Write, path::PathBuf, process::ExitCode};
 
@@ -40,7 +40,7 @@ enum Command {
     /// Write a synthetic credit world, one file for each member
     Synth(synth::Synth),
     /// Start a whole consortium on this machine
-    Up(consortium::Up),
+    Up(up::Up),
     /// Start this machine's nodes that are down
     Start {
         #[command(flatten)]
@@ -71,6 +71,8 @@ enum Command {
     Cancel(Target),
     /// Show the served version, and what training is doing
     Status(Reporting),
+    /// Print the first few IDs on the served roster, one a line
+    Customers(scoring::Customers),
     /// Score customers, and print one answer a line
     Score(scoring::Score),
     /// Recompute answers from their receipts, with no cluster, and reject any that are forged
@@ -84,7 +86,7 @@ enum Command {
     /// Send open-loop traffic, and report how it was answered
     Load(scoring::Load),
     /// Recompute every answer in histories of load, and hold them to the promises
-    Check(checking::Check),
+    Check(check::Check),
     /// Attack Tribunal and its rivals, measure what leaks, and write tables and plots
     Attack(attack::Attack),
     /// Start a consortium, strike it with random faults under load, and check every promise
@@ -149,6 +151,7 @@ impl Command {
             Self::Rollback { target, to } => runs::roll_back(&target, to).await,
             Self::Cancel(target) => runs::cancel(&target).await,
             Self::Status(target) => runs::status(&target).await,
+            Self::Customers(customers) => customers.run().await,
             Self::Score(score) => score.run().await,
             Self::Verify(verify) => verify.run(),
             Self::Heads(heads) => heads.run().await,

@@ -1,4 +1,4 @@
-//! `tribunal score` and `tribunal load`.
+//! `tribunal customers`, `tribunal score` and `tribunal load`.
 
 use std::{io::Write, path::PathBuf};
 
@@ -12,9 +12,28 @@ use lab::{
 use crate::{Reporting, Target};
 
 #[derive(Args)]
+pub struct Customers {
+    #[command(flatten)]
+    cluster: Target,
+    /// How many to print
+    #[arg(long, value_name = "N", default_value_t = 10)]
+    count: usize,
+}
+
+impl Customers {
+    pub async fn run(self) -> anyhow::Result<()> {
+        for customer in self.cluster.operator()?.roster().await?.customers().take(self.count) {
+            writeln!(std::io::stdout(), "{customer}")?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Args)]
 pub struct Score {
     #[command(flatten)]
     cluster: Target,
+    /// IDs, such as those that `tribunal customers` prints
     #[arg(required = true, value_name = "CUSTOMER")]
     customers: Vec<CustomerId>,
     /// Add each panel's risk
@@ -48,11 +67,13 @@ pub struct Load {
     /// Requests a second
     #[arg(long, requires = "seconds", required_unless_present = "trace")]
     rate: Option<f64>,
+    /// How long to send for
     #[arg(long, requires = "rate")]
     seconds: Option<f64>,
     /// Which customers apply
     #[arg(long, value_enum, default_value = "uneven")]
     keys: Keys,
+    /// Fixes the traffic
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Replay a Parquet file of `time` and `customer_id` instead

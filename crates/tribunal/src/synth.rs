@@ -12,11 +12,13 @@ pub struct Synth {
     /// The folder to write to
     #[arg(long, value_name = "DATA")]
     out: PathBuf,
+    /// How many customers the bank has
     #[arg(long, value_name = "N")]
     customers: u64,
     /// Columns, over all members
     #[arg(long, default_value_t = Settings::default().features)]
     features: usize,
+    /// From 3 to 8
     #[arg(long, default_value_t = Settings::default().members)]
     members: usize,
     /// The share of the signal that every member sees. The rest is private to one
@@ -43,8 +45,10 @@ pub struct Synth {
     /// The share of customers with a null label
     #[arg(long, default_value_t = Settings::default().unlabelled)]
     unlabelled: f64,
+    /// The share of customers who default
     #[arg(long, default_value_t = Settings::default().default_rate)]
     default_rate: f64,
+    /// The same settings and seed give the same files
     #[arg(long, default_value_t = Settings::default().seed)]
     seed: u64,
     /// Write only the settings, and have each ingest make the rows as it reads them

@@ -1,6 +1,6 @@
 //! A member's durable objects, in a folder or in an S3 bucket.
 //!
-//! A name is a path such as `runs/3/towers`. No call waits for ever.
+//! A name is a path such as `sealed/3/towers`. No call waits for ever.
 //!
 //! A write that returned an error may still take effect. So may a write that S3 was asked for twice:
 //! a paused server can apply the first copy long after the second succeeded. Whatever must never go

@@ -121,13 +121,13 @@ impl Source {
         Ok(Self { path: path.into(), file, format, columns })
     }
 
-    pub fn has_labels(&self) -> Result<bool, DataError> {
-        Ok(self.columns.contains_key(LABEL_COLUMN))
+    pub fn has_labels(&self) -> bool {
+        self.columns.contains_key(LABEL_COLUMN)
     }
 
     /// The label holder's customers as a roster, and their labels in its order.
     pub fn labels(&self) -> Result<(Roster, Vec<Option<bool>>), DataError> {
-        if !self.has_labels()? {
+        if !self.has_labels() {
             return Err(self.error(Problem::NoLabels));
         }
         let mut rows: Vec<(CustomerId, u32, Option<bool>)> = Vec::new();

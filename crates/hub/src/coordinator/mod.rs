@@ -37,7 +37,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
     let hub = Arc::new(Hub {
         data: config.data,
         secret: config::read_private::<SecretFile>(&config.secret)?.secret,
-        cache: Cache::open(&node.data_dir.join("cache"), Store::open(&config.store)?)?,
+        cache: node.cache(&config.store)?,
         ledger,
         directory: directory.clone(),
         metrics: Metrics::new(&node),

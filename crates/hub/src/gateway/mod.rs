@@ -18,7 +18,7 @@ mod versions;
 
 use std::{sync::Arc, time::Duration};
 
-use cluster::{Node, cache::Cache, config::GatewayConfig, ledger::Ledger, store::Store};
+use cluster::{Node, config::GatewayConfig, ledger::Ledger};
 use tokio::net::TcpListener;
 
 use self::{
@@ -37,7 +37,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let listener = listener::open(socket, config.tls.as_ref(), limits.max_connections)?;
     let tokens = Arc::new(Tokens::read(config.tokens)?);
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
-    let cache = Cache::open(&node.data_dir.join("cache"), Store::open(&config.store)?)?;
+    let cache = node.cache(&config.store)?;
     let metrics = Arc::new(Metrics::new(&node));
 
     let embedders = Arc::new(Embedders::new(node.clone(), deadline, metrics.clone()));

@@ -225,10 +225,8 @@ impl Versions {
             let load = || AbortOnDropHandle::new(tokio::spawn(self.clone().load(publication.clone())));
             loading.entry(publication.version).or_insert_with(load);
         }
-        let folders: Vec<_> =
-            wanted.iter().map(|wanted| version::folder(wanted.manifest.contents.run)).collect();
-        let cache = self.cache.clone();
-        tokio::spawn(async move { cache.retain(|folder| folders.iter().any(|kept| kept == folder)).await });
+        let folders = wanted.iter().map(|wanted| version::folder(wanted.manifest.contents.run));
+        self.cache.keep_only(folders.collect());
     }
 
     async fn load(self: Arc<Self>, publication: Publication) {

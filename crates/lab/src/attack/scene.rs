@@ -74,7 +74,7 @@ impl Scene {
     ) -> Result<Self> {
         let names = data::members_in(folder)?;
         let sources = names.iter().map(|name| Source::find(folder, name)).collect::<Result<Vec<_>, _>>()?;
-        let bank = sources.iter().position(|source| source.has_labels().unwrap_or(false));
+        let bank = sources.iter().position(Source::has_labels);
         let bank = bank.with_context(|| format!("no file in {} has a `default` column", folder.display()))?;
         let (roster, labels) = sources[bank].labels()?;
 

@@ -19,7 +19,6 @@ use cluster::{
     config::{self, SecretFile, TrainerConfig},
     folders::Retirement,
     net,
-    store::Store,
     wire::{self, trainer_server},
 };
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
@@ -35,15 +34,15 @@ const MAX_INPUT_BYTES: usize = 2 << 30;
 
 pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) -> anyhow::Result<()> {
     let enlistment = Enlistment::new(&node, &config.enlist)?;
-    let store = Store::open(&config.store)?;
     let home = Home {
         data: config.data,
         secret: config::read_private::<SecretFile>(&config.secret)?.secret,
-        cache: Cache::open(&node.data_dir.join("cache"), store.clone())?,
+        cache: node.cache(&config.store)?,
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
         node: node.clone(),
     };
-    let trainer = Trainer { home: Arc::new(home), witness: Witness::new(store), session: Mutex::default() };
+    let witness = Witness::new(home.cache.store().clone());
+    let trainer = Trainer { home: Arc::new(home), witness, session: Mutex::default() };
     let service =
         trainer_server::TrainerServer::new(trainer).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
 

@@ -226,3 +226,14 @@ async fn one_missing_member_degrades_answers_and_two_refuse_them() {
     consortium.ready("embedder").await;
     eventually("full answers return", async || consortium.answers().await == full).await;
 }
+
+#[tokio::test]
+async fn the_customers_listed_are_the_first_on_the_served_roster() {
+    let consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    assert_fails_naming(consortium.command(&["customers"]).await, &["tribunal train"]);
+    consortium.train().await;
+    let mut roster = consortium.customers();
+    roster.sort_unstable();
+    let listed = success(consortium.command(&["customers", "--count", "2"]).await);
+    assert_eq!(listed, format!("{}\n{}\n", roster[0], roster[1]));
+}

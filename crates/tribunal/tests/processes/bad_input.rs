@@ -81,3 +81,12 @@ async fn a_node_does_not_start_on_a_charter_with_an_unknown_field() {
     let started = tribunal(&["node", "--config", text(&consortium.nodes("gateway")[0].config)]).await;
     assert_fails_naming(started, &["charter.toml", "cut_off"]);
 }
+
+#[tokio::test]
+async fn the_seed_cannot_be_set_as_an_amendment() {
+    let folder = tempfile::tempdir().unwrap();
+    let (data, dir) = (folder.path().join("data"), folder.path().join("cluster"));
+    data::synth::World::new(small_world()).unwrap().write(&data, |_| ()).unwrap();
+    let up = tribunal(&["up", "--dir", text(&dir), "--data", text(&data), "--set", "seed=5"]).await;
+    assert_fails_naming(up, &["`seed`", "--seed"]);
+}

@@ -24,7 +24,7 @@ pub struct Up {
     /// Label privacy: smaller hides more, and needs more rows [default: 1]
     #[arg(long, value_name = "E|off")]
     label_epsilon: Option<Epsilon>,
-    /// Derive the charter's seed and the members' secrets from this, to repeat a model exactly
+    /// Derive the charter's seed and the members' secrets from this, to repeat a model exactly. Labels are then not private
     #[arg(long)]
     seed: Option<u64>,
     /// Amend the charter, as in --set learning.commit_steps=1
@@ -33,7 +33,7 @@ pub struct Up {
     /// How long gateways wait for a member
     #[arg(long, default_value_t = Limits::default().deadline_ms)]
     deadline_ms: u64,
-    /// Have each gateway refuse applications beyond this many a second
+    /// Have each gateway refuse applications beyond this many a second, not counting large batch calls
     #[arg(long, value_name = "RATE")]
     max_per_second: Option<NonZeroU32>,
     /// Use etcd, as this file describes, instead of the embedded ledger
