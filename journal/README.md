@@ -1,0 +1,40 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. "The prototype" is an
+early model in PyTorch, whose figures are marked as such.
+
+## The model
+- [The frontier](frontier.md): accuracy against referrals, and the dials `agreement` and `leeway`.
+- [Learning defaults](learning-defaults.md) that suit any size of table, with no early stopping.
+- [Embedding precision](embedding-precision.md): one byte a value costs nothing that we can measure.
+- [The matrix kernel](matrix-kernel.md): our own, so that every processor gives the same bits.
+
+## Defences
+- [Seals](seals.md): how much of the Merkle tree a gateway keeps.
+- [Alerts](alerts.md): raised once, at publication, and what they miss.
+- [Receipts](receipts.md), and what a member checks before it signs.
+- [Label privacy](label-privacy.md): how to measure what gradients give away.
+- [The attack lab](attacks.md): one catalogue, run in one process and on a cluster.
+- [An authority for each member](an-authority-for-each-member.md), so that none can speak as another.
+
+## Data
+- [Ingest](ingest.md): from a file in any order to a byte a cell, in bounded memory.
+- [The synthetic world](synthetic-world.md): hard enough not to flatter the model.
+
+## Training, the ledger and the stores
+- [One round trip a step](one-round-trip-a-step.md): the trainer asks, and the coordinator only answers.
+- [One record](one-record.md) in the ledger, and no control service.
+- [One client for two ledgers](one-client-for-two-ledgers.md): the embedded one speaks etcd's protocol.
+- [The S3 server](the-s3-server.md): what it took to make a put durable.
+- [The simulator](simulator.md): seeded schedules, model checking and planted bugs.
+- [Training under faults](training-faults.md): what real processes showed.
+
+## Serving
+- [Versions never go back](versions-never-go-back.md): a lease that a gateway yields.
+- [Batching](batching.md): how long to gather applications.
+- [Gateway efficiency](gateway-efficiency.md): what one core serves.
+- [Overload](overload.md): why a gateway must be rated well below its peak.
+- [Loitering connections](loitering-connections.md): close nothing until room runs out.
+- [Failover](failover.md): the storm of TLS handshakes when a gateway dies at peak.
+- [The load generator](load-generator.md): failing over in time without doubling the load.
+- [Serving under faults](serving-faults.md): the bugs found, and what clients see.
