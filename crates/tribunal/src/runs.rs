@@ -61,15 +61,12 @@ pub async fn status(target: &Reporting) -> anyhow::Result<()> {
         .version
         .map_or("No version is served yet.".into(), |version| format!("Serving version {version}."));
     let training = &status.training;
-    let run = training.run.map_or_else(String::new, |run| {
-        format!(
-            "Run {run}: {}. Step {} of {} is committed.",
-            describe(training),
-            training.committed_step,
-            training.steps
-        )
-    });
-    target.print(&status, format!("{served}\n{run}"))
+    let run = training.run.map_or_else(String::new, |run| format!("Run {run}: {}.", describe(training)));
+    let committed = match training.steps {
+        0 => String::new(),
+        steps => format!("Step {} of {steps} is committed.", training.committed_step),
+    };
+    target.print(&status, format!("{served}\n{run} {committed}"))
 }
 
 pub async fn restore_ledger(target: &Target) -> anyhow::Result<()> {
