@@ -79,10 +79,12 @@ async fn an_embedder_is_not_called_ready_on_the_word_of_a_gateway_that_knows_no_
 
     // A gateway that starts without the bank's store can find the embedders, but cannot trust the ledger.
     let copies = StoreOutage::begin(&scene.cluster.dir.join("stores/bank/ledger")).unwrap();
+    // It may have said the same in its last life, if it started before the ledger did.
+    let gateway = scene.nodes("gateway-0").remove(0);
+    let last_life = gateway.log().len();
     scene.start(&embedder.name);
     scene.start("gateway-0");
-    let gateway = scene.nodes("gateway-0").remove(0);
-    eventually("the gateway is stuck", async || gateway.log().contains("cannot renew")).await;
+    eventually("the gateway is stuck", async || gateway.log()[last_life..].contains("cannot renew")).await;
     for _ in 0..3 {
         scene.sample(&[0]).await.assert_all(|answer| answer.status == Status::Refused);
         assert!(!embedder.is_ready().await);
