@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, the options with their numbers, and what failed. "The prototype" is an
 early model in PyTorch, whose figures are marked as such.
 
+- [The baseline](baseline.md): the first whole system, which later figures are measured against.
+
 ## The model
 - [The frontier](frontier.md): accuracy against referrals, and the dials `agreement` and `leeway`.
 - [Learning defaults](learning-defaults.md) that suit any size of table, with no early stopping.
