@@ -13,7 +13,7 @@ import torch.distributed as dist
 from torch import nn
 
 MEMBERS, COLUMNS, WIDTH, BATCH, ROWS = 5, 400, 16, 4096, 204_800
-WARM_STEPS, STEPS = 50, 600
+WARM_STEPS, STEPS = 50, 400
 
 
 def member(rank, threads):

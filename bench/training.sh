@@ -5,7 +5,7 @@
 #   [PYTHON=python3] bench/training.sh [CORES=0-7] [ROUNDS=3] [TRIBUNAL=target/release/tribunal]
 set -euo pipefail
 cores=${1:-0-7} rounds=${2:-3} tribunal=${3:-target/release/tribunal}
-customers=400000 epochs=10
+customers=400000 epochs=5
 work=$(mktemp -d)
 trap '"$tribunal" down --dir "$work/cluster" 2>/dev/null; rm -rf "$work"' EXIT
 "$tribunal" synth --out "$work/data" --customers $customers --features 2000 2>/dev/null

@@ -38,6 +38,7 @@ const TRIALS: &[(&str, Fault, &[&str], u64)] = &[
     ("one embedder paused", Fault::Pause, &["telecom-embedder-0"], 4),
     ("one embedder cut off", CUT, &["telecom-embedder-0"], 4),
     ("one embedder drained", Fault::Terminate, &["telecom-embedder-0"], 3),
+    ("one embedder 200 ms slow", SLOW, &["telecom-embedder-0"], 4),
     ("one member paused for 2 s", Fault::Pause, &["telecom-embedder"], 2),
     ("one member cut off for 4 s", CUT, &["telecom-embedder"], 4),
     ("one member 200 ms slow for 4 s", SLOW, &["telecom-embedder"], 4),
@@ -66,9 +67,9 @@ async fn main() -> Result<()> {
     operator.run(Job::Train { epochs: Some(1) }, |_| ()).await?;
 
     println!(
-        "| fault | degraded | refused | unanswered | retries | p99 ms | send lag p99 ms | full again after, s |"
+        "| fault | degraded | refused | unanswered | retries | p99 ms | p99.9 ms | send lag p99 ms | full again after, s |"
     );
-    println!("|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|");
     let trial = Trial { ground: &ground, archive, per_second, history: dir.path().join("history.jsonl") };
     if "a roll-out".contains(&chosen) {
         trial.run("a roll-out", async { operator.run(Job::Refresh, |_| ()).await.map(drop) }).await?;
@@ -121,9 +122,9 @@ impl Trial<'_> {
         ensure!(checked.is_clean(), "{checked}");
         let full_again_s = (last_not_full(history)? + report.started_unix - over_unix).max(0.0);
         let ByStatus { degraded, refused, unanswered, .. } = report.by_status;
-        let Report { retries, p99_ms, send_lag_p99_ms, .. } = report;
+        let Report { retries, p99_ms, p999_ms, send_lag_p99_ms, .. } = report;
         println!(
-            "| {name} | {degraded} | {refused} | {unanswered} | {retries} | {p99_ms:.0} | {send_lag_p99_ms:.0} | {full_again_s:.2} |"
+            "| {name} | {degraded} | {refused} | {unanswered} | {retries} | {p99_ms:.0} | {p999_ms:.0} | {send_lag_p99_ms:.0} | {full_again_s:.2} |"
         );
         Ok(())
     }
