@@ -28,7 +28,14 @@ pub(crate) struct Seat {
 impl Layout {
     /// The charter's panels, with the bench last.
     pub fn of(charter: &Charter) -> Self {
-        Self::new(vec![charter.everyone()], &charter.learning)
+        let (everyone, reporting) = (charter.everyone(), Reporting::of(charter));
+        let mut trained = everyone.panels();
+        trained.push(everyone);
+        let reported = trained.len();
+        if reporting.needs_solos() {
+            trained.extend(everyone.iter().map(Panel::only));
+        }
+        Self { reported, reporting: Some(reporting), ..Self::new(trained, &charter.learning) }
     }
 
     /// Any panels at all, as long as none is empty and every member has a seat. Each reports its

@@ -55,15 +55,11 @@ impl Rule {
     /// The verdict to serve. There is none if two members are missing.
     pub fn judge(&self, missing: MemberSet, alerts: Alerts, risks: &[f32]) -> Option<Verdict> {
         let verdict = match missing.iter().next() {
-            None => self.plain(widen(risks[0])),
+            None => self.full(risks),
+            Some(member) if missing.len() == 1 => self.without(member, risks),
             Some(_) => return None,
         };
         Some(Verdict { standing: alerts.demote(verdict.standing), ..verdict })
-    }
-
-    fn plain(&self, risk: f64) -> Verdict {
-        let standing = Standing::Flagged { could_flip: MemberSet::EMPTY };
-        Verdict { risk, prediction: self.predict(risk), risk_bounds: None, standing }
     }
 
     /// The verdict when every member has contributed.
