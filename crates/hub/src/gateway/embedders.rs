@@ -111,7 +111,7 @@ impl Embedders {
                 tried += 1;
             }
             let patience =
-                deadline;
+                if tried < replicas.len() { deadline.min(Instant::now() + hedge_after) } else { deadline };
             match timeout_at(patience, calls.next()).await {
                 Ok(Some((replica, Ok(openings), took))) => {
                     if contributions.admit(&seal.sealing, &seal.crown, asked, openings) {
