@@ -109,9 +109,6 @@ impl Embedders {
                 );
                 metrics.hedges.inc_by((tried > 0).into());
                 tried += 1;
-                if tried == 1 && replicas.len() > 1 {
-                    continue;
-                }
             }
             let patience =
                 if tried < replicas.len() { deadline.min(Instant::now() + hedge_after) } else { deadline };
