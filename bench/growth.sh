@@ -8,7 +8,7 @@
 set -euo pipefail
 : "${FEATURES:=2000}" "${SYNTH=--streamed}" "${TRIBUNAL:=target/release/tribunal}"
 work=$(mktemp -d) && dir=$work/cluster
-trap '$TRIBUNAL down --dir "$dir" 2>/dev/null; rm -rf "$work"' EXIT
+trap '$TRIBUNAL down --dir "$dir" 2>/dev/null || true; rm -rf "$work"' EXIT
 ulimit -n hard
 
 megabytes() { du -smc "$@" | tail -1 | cut -f1; }

@@ -7,7 +7,7 @@ set -euo pipefail
 cores=${1:-0-7} rounds=${2:-3} tribunal=${3:-target/release/tribunal}
 customers=400000 epochs=5
 work=$(mktemp -d)
-trap '"$tribunal" down --dir "$work/cluster" 2>/dev/null; rm -rf "$work"' EXIT
+trap '"$tribunal" down --dir "$work/cluster" 2>/dev/null || true; rm -rf "$work"' EXIT
 "$tribunal" synth --out "$work/data" --customers $customers --features 2000 2>/dev/null
 
 train() {
