@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # What a gateway core serves, and what it does with more than that. Needs Linux, jq and wrk.
 #
-#     bench/gateway.sh [PART...]      parts: efficiency peak overload batches (default: all)
+#     bench/gateway.sh [PART...]      parts: efficiency peak overload batches (the default), and stutter
 #
 # The first gateway gets THREADS (1) cores from FIRST_CORE (0), and all else the rest up to LAST_CORE.
 # LIMITS amends its limits, as in LIMITS='batch_spacing_ms = 2'. REPLICAS (1) is the number of nodes of
@@ -53,15 +53,15 @@ start() {
 # Open-loop load at each of these rates. Processor time includes the kernel's, and any
 # spent on a backlog after the load's end.
 load() {
-    echo "offered/s on_time/s refused/s degraded p50_ms p99_ms send_lag_p99_ms gateway_cores embedder_cores peak_MB"
+    echo "offered/s on_time/s refused/s degraded p50_ms p99_ms p999_ms send_lag_p99_ms gateway_cores embedder_cores peak_MB"
     for rate; do
         local own=$(ticks "${gateways[@]}") others=$(ticks "${embedders[@]}")
         $tribunal load --dir "$dir" --rate "$rate" --seconds "$RUN_SECONDS" --keys uniform --json >"$work/report"
         jq -r --argjson s "$RUN_SECONDS" --argjson own "$(micros_since "$own" "${gateways[@]}")" \
             --argjson others "$(micros_since "$others" "${embedders[@]}")" \
             --argjson kb "$(awk '/VmHWM/ { print $2 }' "/proc/$gateway/status")" \
-            '[.sent / $s, .on_time / $s, .by_status.refused / $s, .by_status.degraded, .p50_ms, .p99_ms, .send_lag_p99_ms,
-              $own / 1e6 / $s, $others / 1e6 / $s, $kb / 1000] | map(. * 100 | round / 100) | join(" ")' "$work/report"
+            '[.sent / $s, .on_time / $s, .by_status.refused / $s, .by_status.degraded, .p50_ms, .p99_ms, .p999_ms,
+              .send_lag_p99_ms, $own / 1e6 / $s, $others / 1e6 / $s, $kb / 1000] | map(. * 100 | round / 100) | join(" ")' "$work/report"
     done
 }
 
@@ -90,6 +90,15 @@ batches() {
     hammer batches "$gateway" "$url" 8 1000 >"$work/batches" &
     load 5000
     wait $! && cat "$work/batches"
+}
+
+# One embedder stops for 0.3 s in every second. With REPLICAS=2, another can answer for it.
+stutter() {
+    for _ in $(seq "$RUN_SECONDS"); do
+        sleep 0.7 && kill -STOP "${embedders[0]}" && sleep 0.3 && kill -CONT "${embedders[0]}"
+    done &
+    load ${RATES:-10000}
+    wait $!
 }
 
 start >"$work/log" 2>&1 || { cat "$work/log"; exit 1; }
