@@ -6,6 +6,7 @@ early model in PyTorch, whose figures are marked as such.
 - [The baseline](baseline.md): the first whole system, which later figures are measured against.
 
 ## The model
+- [Ten panels](ten-panels.md): the top layer, and the ones it beat.
 - [The frontier](frontier.md): accuracy against referrals, and the dials `agreement` and `leeway`.
 - [Learning defaults](learning-defaults.md) that suit any size of table, with no early stopping.
 - [Embedding precision](embedding-precision.md): one byte a value costs nothing that we can measure.
@@ -30,10 +31,13 @@ early model in PyTorch, whose figures are marked as such.
 - [The S3 server](the-s3-server.md): what it took to make a put durable.
 - [The simulator](simulator.md): seeded schedules, model checking and planted bugs.
 - [Training under faults](training-faults.md): what real processes showed.
+- [Power loss](power-loss.md): what real machines showed, and how long recovery took.
+- [Step size](step-size.md): rows in a step, against round trips.
 
 ## Serving
 - [Versions never go back](versions-never-go-back.md): a lease that a gateway yields.
 - [Batching](batching.md): how long to gather applications.
+- [Hedging](hedging.md): when to ask a second embedder.
 - [Gateway efficiency](gateway-efficiency.md): what one core serves.
 - [Overload](overload.md): why a gateway must be rated well below its peak.
 - [Loitering connections](loitering-connections.md): close nothing until room runs out.
