@@ -40,6 +40,9 @@ and broke no promise. Their faults overlap freely, so a campaign says nothing ab
 
 Those found by reading have no test that fails without the fix.
 
+One failure was the test's own. It sent `SIGSTOP` to a member's embedders and at once expected refusals, but on a busy machine
+the first request was still answered, rightly. Pausing a node now waits until its threads have stopped.
+
 ## What clients see
 
     cargo build --release

@@ -19,7 +19,7 @@ better, but would have to be compiled on each fresh machine. It was not tried. T
    so this is a miss that we cannot tune away. `cargo test -p cluster -- --ignored` tests it.
 
 With etcd down, a read is an error and not "no such object", which matters because a lost object starts a recomputation. That is tested.
-Real power loss is not: new volume files' directory entries, and a torn last write, remain unproven.
+[Real power loss](power-loss.md) was tried later, and found one more trap. A torn last write remains unproven.
 
 A 400 MB object took 2.8 s to save and 0.8 s to load, digest included. In a folder it took 1.3 s and 0.3 s.
 

@@ -36,9 +36,14 @@ impl LocalNode {
         PidFile::holder(&self.config.with_extension("pid"))
     }
 
-    /// Does nothing to a node that is down.
+    /// Does nothing to a node that is down. After `STOP`, returns only once the node has stopped: its
+    /// threads run on until one of them is scheduled to take the signal.
     pub fn signal(&self, signal: Signal) {
-        self.running().map(|pid| kill_process(pid, signal));
+        let (Some(pid), began) = (self.running(), Instant::now()) else { return };
+        kill_process(pid, signal).ok();
+        while signal == Signal::STOP && has_live_thread(pid) && began.elapsed() < STOP_PATIENCE {
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     pub fn log(&self) -> String {
@@ -147,6 +152,13 @@ impl LocalCluster {
         self.children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
         self.children.len()
     }
+}
+
+/// Whether any of a process's threads is running, or could be woken.
+fn has_live_thread(pid: Pid) -> bool {
+    let threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).into_iter().flatten().flatten();
+    let mut stats = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
+    stats.any(|stat| stat.rsplit_once(") ").is_some_and(|(_, state)| state.starts_with(['R', 'S'])))
 }
 
 fn last_lines(log: &str) -> String {
