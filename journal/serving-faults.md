@@ -41,7 +41,7 @@ and broke no promise. Their faults overlap freely, so a campaign says nothing ab
 Those found by reading have no test that fails without the fix.
 
 One failure was the test's own. It sent `SIGSTOP` to a member's embedders and at once expected refusals, but on a busy machine
-the first request was still answered, rightly. Pausing a node now waits until its threads have stopped.
+one request was still answered, rightly. Pausing a node now waits until its threads have stopped.
 
 ## What clients see
 
@@ -79,6 +79,24 @@ No request went unanswered. The last column is from a quieter moment, with two s
   of processor time sheds load.
 - One more run of the members' rows, after the last fix and with two sending threads, gave p99s of 314 to 1,704 ms. That looked like
   the fix's doing. A repeat showed 600 ms of send lag before any fault, with no batch over 128 ms, hence the six threads.
+
+### Again, on a quiet machine
+
+One run of the same command, after the [changes to failover](failover.md), with nothing else running. The three misses above are gone.
+
+| fault | degraded | refused | p99 ms | p99.9 ms | full again after, s |
+|---|---|---|---|---|---|
+| none, or the ledger paused for 5 s | 0 | 0 | 8 | 11 to 14 | |
+| one embedder killed, paused, cut off, drained or slow | 0 | 0 | 8 | 10 to 13 | |
+| one member paused for 2 s | 60,713 | 0 | 34 | 101 | 0.03 |
+| one member cut off for 4 s | 121,499 | 0 | 34 | 101 | 0.06 |
+| one member 200 ms slow for 4 s | 119,002 | 0 | 34 | 101 | 0.00 |
+| two members paused for 2 s | 609 | 60,623 | 67 | 162 | 0.05 |
+| two members cut off for 4 s | 4,321 | 121,097 | 67 | 163 | 0.19 |
+| one gateway drained, or killed (7 and 630 retries) | 0 | 0 | 9 | 22 and 42 | |
+| a roll-out | 0 | 0 | 14 | 31 | |
+
+The slowest refusals still pass 150 ms at the client, which asks the second gateway after the first has refused.
 
 ## Not waiting for a member that is away
 

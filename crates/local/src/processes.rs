@@ -36,7 +36,7 @@ impl LocalNode {
         PidFile::holder(&self.config.with_extension("pid"))
     }
 
-    /// Does nothing to a node that is down. After `STOP`, returns only once the node has stopped: its
+    /// Does nothing to a node that is down. After `STOP`, waits up to 8 s until it has stopped: its
     /// threads run on until one of them is scheduled to take the signal.
     pub fn signal(&self, signal: Signal) {
         let (Some(pid), began) = (self.running(), Instant::now()) else { return };
