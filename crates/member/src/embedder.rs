@@ -14,18 +14,25 @@ use cluster::{
     cache::Cache,
     config::EmbedderConfig,
     net,
+    store::Store,
     wire::{self, LookupReply, LookupRequest, PrepareReply, PrepareRequest, embedder_server},
 };
+use commit::Link;
 use data::SHARD_ROWS;
 use model::seal::Pages;
 use prometheus_client::metrics::counter::Counter;
-use tokio::{net::TcpListener, time::sleep};
+use tokio::{
+    net::TcpListener,
+    sync::watch,
+    time::{sleep, timeout},
+};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Request, Response, Status, service::Routes};
 
 use crate::{
     enlist::Enlistment,
     index::{SealIndex, load_shards},
+    witness,
 };
 
 /// Longer than a lease, so that no gateway can still be serving a seal that is dropped.
@@ -33,13 +40,18 @@ const UNWANTED: Duration = Duration::from_secs(20);
 const MAX_SEALS: usize = 64;
 const MAX_LOOKUP_ROWS: usize = 16_384;
 const RELOAD: Duration = Duration::from_millis(500);
+/// Longer than a gateway takes to read the ledger again, so that it catches up with each head.
+const RECALL: Duration = Duration::from_secs(3);
 /// Long enough for every gateway's next health check to hear that this embedder is leaving.
 const DRAIN: Duration = Duration::from_millis(500);
 
 pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> anyhow::Result<()> {
     let enlistment = Enlistment::new(&node, &config.enlist)?;
+    let cache = node.cache(&config.store)?;
+    let (head, _recalling) = recall(cache.store().clone()).await;
     let embedder = Embedder {
-        cache: node.cache(&config.store)?,
+        cache,
+        head,
         seals: Mutex::default(),
         on_disk: Mutex::default(),
         rows_served: node.register("embedder_rows", "Embeddings looked up", Counter::default()),
@@ -59,9 +71,25 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     Ok(())
 }
 
+/// Follows the member's memory of the ledger. A store that is down does not keep a warm disk from serving.
+async fn recall(store: Store) -> (watch::Receiver<Link>, AbortOnDropHandle<()>) {
+    let (latest, mut head) = watch::channel(Link::default());
+    let recalling = tokio::spawn(async move {
+        loop {
+            if let Ok(link) = witness::remembered(&store).await {
+                latest.send_replace(link);
+            }
+            sleep(RECALL).await;
+        }
+    });
+    timeout(RECALL, head.changed()).await.ok();
+    (head, AbortOnDropHandle::new(recalling))
+}
+
 struct Embedder {
     node: Arc<Node>,
     cache: Cache,
+    head: watch::Receiver<Link>,
     /// By the digest of their index.
     seals: Mutex<HashMap<Digest, Wanted>>,
     /// The runs that the disk was last cleared for.
@@ -109,7 +137,8 @@ impl embedder_server::Embedder for Embedder {
         }
         let loaded = seals.iter().filter(|(_, wanted)| wanted.is_loaded());
         let ready = loaded.map(|(&index, _)| wire::bytes(index)).collect();
-        Ok(Response::new(PrepareReply { ready, draining: self.node.stopping.is_cancelled() }))
+        let (draining, head_json) = (self.node.stopping.is_cancelled(), wire::json(&*self.head.borrow()));
+        Ok(Response::new(PrepareReply { ready, draining, head_json }))
     }
 
     async fn lookup(&self, request: Request<LookupRequest>) -> Result<Response<LookupReply>, Status> {

@@ -5,5 +5,6 @@ pub mod embedder;
 mod enlist;
 mod index;
 pub mod trainer;
+mod witness;
 
 pub use index::SealIndex;

@@ -10,9 +10,9 @@ use std::{
     time::Duration,
 };
 
-use charter::{CustomerId, Digest, Manifest, MemberId, MemberSet, Role, Row};
+use charter::{CustomerId, Digest, MemberId, MemberSet, Publication, Role, Row};
 use cluster::{Node, identity::Peer, wire};
-use commit::Moment;
+use commit::{Moment, Record};
 use futures::{StreamExt, stream::FuturesUnordered};
 use model::seal::{Contributions, Pages};
 use tokio::{
@@ -135,16 +135,29 @@ impl Embedders {
         contributions
     }
 
-    /// Has the embedders hold these versions ready, the active one first.
-    pub fn want(&self, manifests: &[&Manifest], current_until: Moment) {
+    /// Has the embedders hold the record's versions ready, the active one first.
+    pub fn want(&self, record: &Record, current_until: Moment) {
         for (at, pool) in self.pools.iter().enumerate() {
-            let seal = |manifest: &&Manifest| {
+            let seal = |Publication { manifest, .. }: &Publication| {
                 Some(wire::Earlier::new(manifest.contents.run, manifest.seals.get(at)?.index))
             };
-            let wanted = Wanted { seals: manifests.iter().filter_map(seal).collect(), current_until };
+            let seals = record.serving.wanted().filter_map(seal).collect();
+            let wanted = Wanted { seals, current_until, chain: record.chain.clone() };
             // Only other seals are worth a probe out of turn.
             pool.wanted.send_if_modified(|last| std::mem::replace(last, wanted).seals != last.seals);
+            pool.all().iter().for_each(|replica| replica.compare_with(&record.chain));
         }
+    }
+
+    /// The members that remember more of the ledger than this gateway has read.
+    pub fn disputing(&self) -> MemberSet {
+        let disputes = |pool: &Pool| pool.all().iter().any(|replica| replica.disputes_the_ledger());
+        (0..)
+            .map(MemberId)
+            .zip(&self.pools)
+            .filter(|(_, pool)| disputes(pool))
+            .map(|(member, _)| member)
+            .collect()
     }
 
     pub fn readiness(&self, version: &Loaded) -> Readiness {

@@ -15,7 +15,7 @@ use cluster::{
     net,
     wire::{self, embedder_client::EmbedderClient},
 };
-use commit::Moment;
+use commit::{Chain, Link, Moment, rollout::LEASE};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -42,6 +42,8 @@ pub struct Wanted {
     pub seals: Vec<wire::Earlier>,
     /// After this moment, the ledger may well want others.
     pub current_until: Moment,
+    /// Of the record that named them.
+    pub chain: Chain,
 }
 
 impl Wanted {
@@ -70,6 +72,18 @@ struct Health {
     served: Option<Instant>,
     /// It let a whole deadline pass, and has been in time with no lookup or probe since.
     overdue: bool,
+    /// How far its member last remembered the ledger to have got, and when it was asked.
+    testimony: Option<(Link, Moment)>,
+    /// When it was last asked and remembered nothing that this gateway's ledger lacks.
+    corroborated: Option<Moment>,
+}
+
+impl Health {
+    /// If the ledger and the bank's store both come back old, only the members know of the versions
+    /// since. A member that lies about it makes itself missing, and no more.
+    fn backs_the_ledger(&self) -> bool {
+        self.corroborated.is_some_and(|asked| clock::now().since(asked) < LEASE)
+    }
 }
 
 impl Replica {
@@ -84,8 +98,24 @@ impl Replica {
     /// How reluctant to be to ask it for this seal. `None` means that there is no point.
     pub fn reluctance(&self, index: Digest) -> Option<(bool, usize)> {
         let health = self.health();
-        let able = health.client.is_some() && health.ready.iter().any(|ready| **ready == index.0);
+        let able = health.client.is_some()
+            && health.backs_the_ledger()
+            && health.ready.iter().any(|ready| **ready == index.0);
         able.then(|| (is_within(health.suspected, SUSPICION), self.in_flight.load(Ordering::Relaxed)))
+    }
+
+    pub fn compare_with(&self, chain: &Chain) {
+        let mut health = self.health();
+        if let Some((head, asked)) = health.testimony
+            && chain.extends(head).is_ok()
+        {
+            health.corroborated = Some(asked);
+        }
+    }
+
+    pub fn disputes_the_ledger(&self) -> bool {
+        let health = self.health();
+        is_within(health.answered, SUSPICION) && !health.backs_the_ledger()
     }
 
     pub fn suspect(&self) {
@@ -122,10 +152,11 @@ impl Replica {
         while let Ok(channel) = net::channel(&line.identity, &line.address, line.peer) {
             let mut client = EmbedderClient::new(channel).max_decoding_message_size(SPARE_BYTES);
             loop {
-                let (request, sent) = (wanted.borrow_and_update().request(), Instant::now());
+                let (request, sent) = (wanted.borrow_and_update().request(), clock::now());
                 let Ok(Ok(reply)) = timeout(patience, client.prepare(request)).await else { break };
-                self.hear(reply.into_inner(), &client);
-                if sent.elapsed() < line.deadline {
+                self.hear(reply.into_inner(), sent, &client);
+                self.compare_with(&wanted.borrow().chain);
+                if clock::now().since(sent) < line.deadline {
                     self.health().overdue = false;
                 }
                 failures = 0;
@@ -142,14 +173,12 @@ impl Replica {
         }
     }
 
-    fn hear(
-        &self,
-        wire::PrepareReply { ready, draining }: wire::PrepareReply,
-        client: &EmbedderClient<Channel>,
-    ) {
+    fn hear(&self, reply: wire::PrepareReply, asked: Moment, client: &EmbedderClient<Channel>) {
+        let wire::PrepareReply { ready, draining, head_json } = reply;
         let mut health = self.health();
         health.client = (!draining).then(|| client.clone());
         (health.ready, health.answered) = (ready, Some(Instant::now()));
+        health.testimony = wire::document(&head_json).ok().map(|head| (head, asked));
     }
 
     fn health(&self) -> MutexGuard<'_, Health> {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
-use charter::{Publication, Version};
+use charter::{MemberSet, Publication, Version};
 use cluster::{Node, cache::Cache, ledger::Ledger, wire};
 use commit::{
     Moment, Record,
@@ -141,21 +141,28 @@ impl Versions {
     async fn keep_reading(self: &Arc<Self>) -> Infallible {
         let (mut loading, mut logged) = (Loading::new(), None);
         loop {
-            let failure = self.read(&mut loading).await.err().map(|error| format!("{error:#}"));
-            match &failure {
-                None => drop(timeout(RENEWAL, self.wanted_now.notified()).await),
-                Some(reason) => {
-                    if failure != logged {
-                        tracing::warn!("cannot renew the lease: {reason}");
-                    }
-                    sleep(RETRY).await;
-                }
+            let read = self.read(&mut loading).await;
+            let trouble = match &read {
+                Ok(disputing) if disputing.is_empty() => None,
+                Ok(disputing) => Some(format!(
+                    "the ledger is behind the memory of {}; if this lasts, see \"An old ledger\" in docs/recovery.md",
+                    self.node.charter.names(*disputing).join(", ")
+                )),
+                Err(error) => Some(format!("cannot renew the lease: {error:#}")),
+            };
+            if let Some(trouble) = trouble.as_ref().filter(|_| trouble != logged) {
+                tracing::warn!("{trouble}");
             }
-            logged = failure;
+            logged = trouble;
+            match read {
+                Ok(_) => drop(timeout(RENEWAL, self.wanted_now.notified()).await),
+                Err(_) => sleep(RETRY).await,
+            }
         }
     }
 
-    async fn read(self: &Arc<Self>, loading: &mut Loading) -> anyhow::Result<()> {
+    /// Returns the members that will not serve under what was read.
+    async fn read(self: &Arc<Self>, loading: &mut Loading) -> anyhow::Result<MemberSet> {
         // While this gateway was away, a version may have been served that a restored ledger forgot.
         let away = self.known.borrow().read.is_none_or(|read| clock::now().since(read) > LEASE);
         let copy = if away { Some(mirror::newest(self.cache.store()).await?) } else { None };
@@ -173,7 +180,7 @@ impl Versions {
             (known.lease, known.read) = (lease, Some(read_at));
             known.loaded.retain(|version, _| loading.contains_key(version));
         });
-        Ok(())
+        Ok(self.embedders.disputing())
     }
 
     /// Writes only while reads succeed. A gateway that is heard and cannot hear would never yield its
@@ -215,8 +222,7 @@ impl Versions {
     /// Starts loading the versions that the record names, and drops the others.
     fn follow(self: &Arc<Self>, record: &Record, read_at: Moment, loading: &mut Loading) {
         let wanted: Vec<_> = record.serving.wanted().collect();
-        self.embedders
-            .want(&wanted.iter().map(|wanted| &wanted.manifest).collect::<Vec<_>>(), read_at + NEWS);
+        self.embedders.want(record, read_at + NEWS);
         if wanted.iter().map(|publication| &publication.version).eq(loading.keys()) {
             return;
         }

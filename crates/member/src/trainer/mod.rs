@@ -5,7 +5,6 @@ mod ingest;
 mod seal;
 mod session;
 mod steps;
-mod witness;
 
 use std::{
     path::PathBuf,
@@ -26,8 +25,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
-use self::{session::Session, witness::Witness};
+use self::session::Session;
 use crate::enlist::Enlistment;
+use crate::witness::Witness;
 
 /// Fits a roster of 250 million customers.
 const MAX_INPUT_BYTES: usize = 2 << 30;

@@ -94,3 +94,28 @@ async fn when_the_banks_store_is_old_too_the_members_refuse_until_they_agree_to_
     // The bank has forgotten version 2, but clients have not.
     assert_eq!(trial.finish(trial.order()).await, Version(3));
 }
+
+#[tokio::test]
+async fn after_a_restart_of_everything_only_the_members_know_that_the_bank_is_old() {
+    let mut trial = Trial::up().await;
+    trial.finish(trial.order()).await;
+    let (ledger, store) = (back_up_ledger(&mut trial).await, Backup::of(&trial.store("bank")));
+    trial.json::<hub::operator::Published>(&["train", "--epochs", "1"]).await;
+    assert_eq!(versions(&trial).await, [2; 10]);
+
+    let everything = &["ledger", "coordinator", "gateway", "trainer", "embedder"];
+    trial.crash(everything).await;
+    fs::write(ledger_file(&trial), ledger).unwrap();
+    store.restore();
+    trial.forget_history();
+    trial.revive(everything).await;
+    for gateway in trial.nodes("gateway") {
+        let has_tried = async || {
+            assert!(versions(&trial).await.is_empty());
+            let answer = trial.client().score_all(&trial.customers()[..1], false).await.unwrap_or_default();
+            gateway.log().contains("An old ledger") && answer.iter().any(|answer| answer.version == Some(1))
+        };
+        eventually("the gateway has loaded version 1, and has too few members for it", has_tried).await;
+    }
+    assert!(versions(&trial).await.is_empty());
+}

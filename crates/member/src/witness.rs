@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cluster::{Setback, folders, store::Store};
+use cluster::{
+    Setback, folders,
+    store::{Store, StoreError},
+};
 use commit::{Chain, Link};
 use tokio::sync::Mutex;
 
@@ -40,7 +43,7 @@ impl Witness {
 
     async fn check(&self, chain: &Chain, stored: &mut Link) -> Result<(), Setback> {
         let names = self.store.list(FOLDER).await?;
-        let known = names.iter().filter_map(|name| parse(name)).max().unwrap_or_default();
+        let known = newest(&names);
         chain.extends(known).and(chain.extends(*stored)).map_err(|error| {
             Setback::Final(format!(
                 "{error}, so it may be an old copy; see \"An old ledger\" in docs/recovery.md"
@@ -56,6 +59,15 @@ impl Witness {
         *stored = head;
         Ok(())
     }
+}
+
+/// The head that the member's trainers last stored.
+pub async fn remembered(store: &Store) -> Result<Link, StoreError> {
+    Ok(newest(&store.list(FOLDER).await?))
+}
+
+fn newest(names: &[String]) -> Link {
+    names.iter().filter_map(|name| parse(name)).max().unwrap_or_default()
 }
 
 fn parse(name: &str) -> Option<Link> {
