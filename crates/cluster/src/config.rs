@@ -124,6 +124,8 @@ pub struct Limits {
     pub max_connections: usize,
     /// The longest that a busy gateway gathers applications before it asks the members.
     pub batch_spacing_ms: u64,
+    /// How often answers are filed in the decision log. A crash loses those that are not filed yet.
+    pub log_every_ms: u64,
 }
 
 impl Default for Limits {
@@ -134,6 +136,7 @@ impl Default for Limits {
             max_per_second: None,
             max_connections: 32_768,
             batch_spacing_ms: 4,
+            log_every_ms: 2000,
         }
     }
 }

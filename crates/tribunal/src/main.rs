@@ -4,6 +4,7 @@ mod attack;
 mod auditing;
 mod campaign;
 mod check;
+mod decisions;
 mod demo;
 mod evaluate;
 mod node;
@@ -75,6 +76,8 @@ enum Command {
     Customers(scoring::Customers),
     /// Score customers, and print one answer a line
     Score(scoring::Score),
+    /// Look up or export the answers that gateways have given
+    Decisions(decisions::Decisions),
     /// Recompute answers from their receipts, with no cluster, and reject any that are forged
     Verify(auditing::Verify),
     /// Write a version's heads to a file, for an auditor
@@ -153,6 +156,7 @@ impl Command {
             Self::Status(target) => runs::status(&target).await,
             Self::Customers(customers) => customers.run().await,
             Self::Score(score) => score.run().await,
+            Self::Decisions(decisions) => decisions.run().await,
             Self::Verify(verify) => verify.run(),
             Self::Heads(heads) => heads.run().await,
             Self::Tally(target) => tally::run(&target).await,

@@ -49,7 +49,7 @@ pub enum StoreError {
     #[error("cannot open the store {store}: {reason}")]
     Config { store: String, reason: String },
     #[error(
-        "{0:?} cannot name an object: use letters, digits and `-_.`, between single slashes, with no leading dot"
+        "{0:?} cannot name an object: use letters, digits and `-_.=`, between single slashes, with no leading dot"
     )]
     Name(String),
     #[error("cannot {verb} {name:?} in the store {store}: {reason}")]
@@ -193,7 +193,7 @@ pub(crate) fn name_by_digest(folder: &str, digest: Digest) -> Result<String, Sto
 
 /// Names may come from the network, so none may lead out of a folder or need escaping in a URL.
 fn check(name: &str) -> Result<(), StoreError> {
-    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.=".contains(&byte);
     let valid = |part: &str| !part.is_empty() && !part.starts_with('.') && part.bytes().all(plain);
     if name.split('/').all(valid) { Ok(()) } else { Err(StoreError::Name(name.to_owned())) }
 }

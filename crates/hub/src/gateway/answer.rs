@@ -3,6 +3,7 @@
 use std::{io, sync::Arc};
 
 use charter::{Charter, CustomerId, MemberSet, Row, Version};
+use decisions::Decision;
 use model::{
     Layout,
     alerts::Alerts,
@@ -108,6 +109,38 @@ impl Answer {
         }
     }
 
+    fn prediction(&self) -> Option<&'static str> {
+        self.verdict.ok().map(|verdict| match verdict.prediction {
+            Prediction::Approve => "approve",
+            Prediction::Decline => "decline",
+        })
+    }
+
+    fn action(&self) -> &'static str {
+        self.prediction().filter(|_| self.status() == Status::Certified).unwrap_or("refer")
+    }
+
+    /// What the decision log keeps.
+    pub fn decision(&self, unix_us: i64) -> Decision {
+        let verdict = self.verdict.ok();
+        Decision {
+            unix_us,
+            customer: self.customer,
+            version: self.version.as_ref().map(|loaded| loaded.publication.version),
+            status: self.status().name(),
+            prediction: self.prediction(),
+            action: self.action(),
+            risk: verdict.map(|verdict| verdict.risk),
+            risk_bounds: verdict.and_then(|verdict| verdict.risk_bounds),
+            could_flip: Mark::CouldFlip.on(self),
+            missing: self.missing,
+            seal_mismatch: self.mismatched,
+            replay: self.alerts.replay,
+            anomaly: self.alerts.anomaly,
+            reason: self.verdict.err().map(Refusal::reason),
+        }
+    }
+
     /// A refusal gets none. It may take a second, so keep it off the threads that serve.
     pub fn add_receipt(&mut self) -> io::Result<()> {
         if let (Some(version), Some(Evidence { row, batch, place })) = (&self.version, &self.evidence) {
@@ -123,10 +156,6 @@ impl Answer {
                 .flat_map(move |terms| members.iter().map(move |member| terms.charter.name(member)))
         };
         let verdict = self.verdict.ok();
-        let prediction = verdict.map(|verdict| match verdict.prediction {
-            Prediction::Approve => "approve",
-            Prediction::Decline => "decline",
-        });
         let panels = terms.zip(self.risks.as_ref()).map(|(terms, risks)| {
             let panels = terms.layout.panels().iter().zip(risks);
             let heard = panels.filter(|(panel, _)| !self.missing.iter().any(|member| panel.contains(member)));
@@ -138,8 +167,8 @@ impl Answer {
             customer_id: self.customer.0.to_string(),
             version: terms.map(|terms| terms.version.0),
             status: self.status().name(),
-            prediction,
-            action: prediction.filter(|_| self.status() == Status::Certified).unwrap_or("refer"),
+            prediction: self.prediction(),
+            action: self.action(),
             risk: verdict.map(|verdict| verdict.risk),
             risk_bounds: verdict.and_then(|verdict| verdict.risk_bounds),
             could_flip: names(Mark::CouldFlip.on(self)).collect(),

@@ -23,6 +23,7 @@ use super::{
     answer::{Answer, Refusal},
     batcher::Batcher,
     buffers::{Buffers, Share},
+    log::Log,
     metrics::Metrics,
     request::{self, Application, Rejection},
     tokens::{Permissions, Tokens},
@@ -44,6 +45,7 @@ pub struct Edge {
     pub tokens: Arc<Tokens>,
     pub batcher: Batcher,
     pub buffers: Buffers,
+    pub log: Arc<Log>,
     pub metrics: Arc<Metrics>,
 }
 
@@ -136,6 +138,7 @@ impl Edge {
 
     async fn score(&self, customers: &[CustomerId], explain: bool) -> Vec<Answer> {
         let answers = self.batcher.score(customers, explain).await;
+        self.log.note(&answers).await;
         for answer in &answers {
             self.metrics.count(answer);
         }

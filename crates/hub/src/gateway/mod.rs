@@ -1,6 +1,6 @@
 //! Answers clients. An application comes in through [`listener`] and [`http`], passes the [`door`],
 //! waits in the [`batcher`], gets its version from [`versions`] and its contributions from
-//! [`embedders`], and is judged in [`scorer`].
+//! [`embedders`], and is judged in [`scorer`]. Its answer is kept in the [`log`].
 
 pub(crate) mod answer;
 mod batcher;
@@ -9,6 +9,7 @@ mod door;
 mod embedders;
 mod http;
 mod listener;
+mod log;
 mod metrics;
 mod replica;
 pub mod request;
@@ -22,22 +23,26 @@ use cluster::{Node, config::GatewayConfig, ledger::Ledger};
 use tokio::net::TcpListener;
 
 use self::{
-    batcher::Batcher, buffers::Buffers, door::Door, embedders::Embedders, metrics::Metrics, scorer::Scorer,
-    tokens::Tokens, versions::Versions,
+    batcher::Batcher, buffers::Buffers, door::Door, embedders::Embedders, log::Log, metrics::Metrics,
+    scorer::Scorer, tokens::Tokens, versions::Versions,
 };
 use crate::directory::Directory;
 
 pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) -> anyhow::Result<()> {
     let limits = config.limits;
     anyhow::ensure!(
-        limits.deadline_ms > 0 && limits.max_in_flight > 0 && limits.max_connections > 0,
-        "the gateway's `deadline_ms`, `max_in_flight` and `max_connections` must be at least 1"
+        limits.deadline_ms > 0
+            && limits.max_in_flight > 0
+            && limits.max_connections > 0
+            && limits.log_every_ms > 0,
+        "the gateway's `deadline_ms`, `max_in_flight`, `max_connections` and `log_every_ms` must be at least 1"
     );
     let deadline = Duration::from_millis(limits.deadline_ms);
     let listener = listener::open(socket, config.tls.as_ref(), limits.max_connections)?;
     let tokens = Arc::new(Tokens::read(config.tokens)?);
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
     let cache = node.cache(&config.store)?;
+    let log = Arc::new(Log::open(node.clone(), cache.store().clone()).await?);
     let metrics = Arc::new(Metrics::new(&node));
 
     let embedders = Arc::new(Embedders::new(node.clone(), deadline, metrics.clone()));
@@ -56,10 +61,12 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         tokens: tokens.clone(),
         batcher,
         buffers: Buffers::default(),
+        log: log.clone(),
         metrics,
     });
 
     let directory = Directory { ledger, charter: node.charter.clone() };
+    let logging = tokio::spawn(log.clone().keep(Duration::from_millis(limits.log_every_ms)));
     tokio::select! {
         () = listener.serve(api, node.stopping.clone()) => {}
         never = door.watch(&clients) => match never {},
@@ -67,6 +74,6 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         never = embedders.discover(directory) => match never {},
         never = tokens.watch() => match never {},
     }
-    versions.leave().await;
+    tokio::join!(versions.leave(), log.close(logging));
     Ok(())
 }

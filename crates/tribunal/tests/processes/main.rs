@@ -5,6 +5,7 @@ mod attacks;
 mod bad_input;
 mod defences;
 mod edge;
+mod explanations;
 mod serving;
 mod support;
 mod training;

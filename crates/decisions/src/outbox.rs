@@ -1,0 +1,96 @@
+//! From a gateway to the bank's store, by way of the node's disk, where files wait out any outage.
+
+use std::{convert::Infallible, path::Path, time::Duration};
+
+use cluster::store::{Store, StoreConfig, StoreError};
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use tokio::{sync::Notify, time::sleep};
+
+use crate::file::{self, FOLDER, File};
+
+/// About 6 GB, or more than two hours at 30,000 a second.
+const MAX_WAITING_DECISIONS: i64 = 250_000_000;
+const RETRY: Duration = Duration::from_secs(1);
+
+/// All count decisions, not files.
+#[derive(Clone, Default)]
+pub struct Counts {
+    pub stored: Counter,
+    /// On the node's disk, and not yet in the store.
+    pub waiting: Gauge,
+    pub dropped: Counter,
+}
+
+pub struct Outbox {
+    disk: Store,
+    store: Store,
+    counts: Counts,
+    posted: Notify,
+}
+
+impl Outbox {
+    /// Takes over whatever an earlier process left in `dir`.
+    pub async fn open(dir: &Path, store: Store, counts: Counts) -> Result<Self, StoreError> {
+        let disk = Store::open(&StoreConfig::folder(dir))?;
+        let left = disk.list(FOLDER).await.unwrap_or_default();
+        counts.waiting.set(left.iter().map(|name| i64::from(file::rows(name))).sum());
+        Ok(Self { disk, store, counts, posted: Notify::new() })
+    }
+
+    /// Returns once the file is durable: on the disk, or if that will not take it, in the store.
+    pub async fn post(&self, file: File) {
+        let rows = file::rows(&file.name);
+        loop {
+            if self.counts.waiting.get() < MAX_WAITING_DECISIONS {
+                match self.disk.put(&file.name, file.bytes.clone()).await {
+                    Ok(()) => {
+                        self.counts.waiting.inc_by(rows.into());
+                        return self.posted.notify_one();
+                    }
+                    Err(error) => tracing::warn!(%error, "cannot keep decisions on this node's disk"),
+                }
+            }
+            match self.store(&file).await {
+                Ok(()) => return,
+                Err(error) => tracing::error!(%error, "decisions have nowhere to go, and wait in memory"),
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    pub async fn keep_sending(&self) -> Infallible {
+        loop {
+            match self.send().await {
+                Ok(()) => self.posted.notified().await,
+                Err(error) => {
+                    tracing::warn!(%error, waiting = self.counts.waiting.get(), "cannot store decisions yet");
+                    sleep(RETRY).await;
+                }
+            }
+        }
+    }
+
+    /// Moves all that is on the disk to the store, oldest first.
+    pub async fn send(&self) -> Result<(), StoreError> {
+        for name in self.disk.list(FOLDER).await? {
+            let Some(bytes) = self.disk.get(&name).await? else { continue };
+            let (rows, intact) = (file::rows(&name), File::checked(&name, bytes));
+            if let Some(file) = &intact {
+                self.store(file).await?;
+            }
+            self.disk.delete(&name).await?;
+            self.counts.waiting.dec_by(rows.into());
+            if intact.is_none() {
+                tracing::error!(name, rows, "decisions were damaged on this node's disk, and are dropped");
+                self.counts.dropped.inc_by(rows.into());
+            }
+        }
+        Ok(())
+    }
+
+    async fn store(&self, file: &File) -> Result<(), StoreError> {
+        self.store.put(&file.name, file.bytes.clone()).await?;
+        self.counts.stored.inc_by(file::rows(&file.name).into());
+        Ok(())
+    }
+}
