@@ -2,7 +2,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, PublicKey};
+use crate::{Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, PublicKey, Schedule};
 
 /// The configuration that all members agree on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,10 +26,17 @@ pub struct Charter {
     /// How many past versions stay in the stores, for rollbacks.
     #[serde(default = "default_keep_versions")]
     pub keep_versions: usize,
+    /// The share of customers that is never trained on, so that each candidate can be measured on them.
+    #[serde(default = "default_held_out")]
+    pub held_out: f64,
     #[serde(default)]
     pub privacy: Privacy,
     #[serde(default)]
     pub learning: Learning,
+    /// Without one, training waits for an operator's order.
+    pub schedule: Option<Schedule>,
+    /// Without them, every candidate is published.
+    pub gates: Option<Gates>,
     pub members: Vec<Member>,
 }
 
@@ -84,6 +91,10 @@ fn default_leeway() -> f64 {
     0.7
 }
 
+fn default_held_out() -> f64 {
+    0.05
+}
+
 fn default_keep_versions() -> usize {
     3
 }
@@ -106,8 +117,11 @@ impl Charter {
             leeway: default_leeway(),
             seed,
             keep_versions: default_keep_versions(),
+            held_out: default_held_out(),
             privacy: Privacy::default(),
             learning: Learning::default(),
+            schedule: None,
+            gates: None,
             members,
         }
     }
@@ -179,6 +193,9 @@ impl Charter {
         require((0.0..=2.0).contains(&self.leeway), "leeway", "must be from 0 to 2")?;
         require(self.keep_versions <= 16, "keep_versions", "must be at most 16")?;
         require(self.privacy.redraw_days != Some(0), "privacy.redraw_days", "must be at least 1")?;
+        require((0.0..=0.5).contains(&self.held_out), "held_out", "must be from 0 to 0.5")?;
+        self.schedule.iter().try_for_each(Schedule::validate)?;
+        self.gates.iter().try_for_each(|gates| gates.validate(self.held_out))?;
         self.learning.validate()
     }
 }
@@ -204,7 +221,7 @@ impl Learning {
     }
 }
 
-fn require(holds: bool, field: &'static str, rule: impl Into<String>) -> Result<(), CharterError> {
+pub(crate) fn require(holds: bool, field: &'static str, rule: impl Into<String>) -> Result<(), CharterError> {
     if holds { Ok(()) } else { Err(CharterError::Field { field, rule: rule.into() }) }
 }
 
@@ -290,6 +307,11 @@ mod tests {
             ("agreement = 0.0", "agreement = 1.5", "agreement"),
             ("leeway = 0.7", "leeway = nan", "leeway"),
             ("label_epsilon = 1.0", "label_epsilon = -1", "label_epsilon"),
+            ("held_out = 0.05", "held_out = 0.9", "held_out"),
+            ("held_out = 0.05", "held_out = 0\ngates.min_auc = 0.7", "held_out"),
+            ("held_out = 0.05", "gates.min_auc = 70", "gates.min_auc"),
+            ("held_out = 0.05", "schedule.at_utc = \"25:00\"", "schedule.at_utc"),
+            ("held_out = 0.05", "schedule.every_seconds = 0", "schedule.every_seconds"),
             ("tower_hidden = 32", "tower_hidden = 0", "learning.tower_hidden"),
             ("label_holder = \"bank\"", "label_holder = \"baker\"", "label_holder"),
             ("name = \"insurer\"", "name = \"bank\"", "members"),

@@ -74,7 +74,13 @@ pub struct Commit {
 pub enum Outcome {
     Served,
     Cancelled,
-    Halted { reason: String },
+    Halted {
+        reason: String,
+    },
+    /// The candidate failed one of the charter's gates.
+    Rejected {
+        reason: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

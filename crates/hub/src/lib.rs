@@ -10,5 +10,6 @@ mod keys;
 mod mirror;
 pub mod operator;
 pub mod receipt;
+pub mod reports;
 pub mod tally;
 pub mod version;

@@ -10,10 +10,7 @@ use std::{path::PathBuf, time::Instant};
 use charter::{Charter, CharterError, Epsilon};
 use clap::{Args, Parser};
 use data::synth::{Settings, World};
-use lab::{
-    attack::Scene,
-    quality::{Hearings, Report},
-};
+use lab::{attack::Scene, quality::Report};
 
 #[derive(Parser)]
 struct Arguments {
@@ -88,7 +85,7 @@ fn main() -> anyhow::Result<()> {
     scene.charter = terms.amend(Charter { seed, ..scene.charter })?;
 
     let started = Instant::now();
-    let report = Report::new(&scene.charter, &Hearings::of(&scene), &default_rates);
+    let report = Report::new(&scene, &default_rates);
     eprintln!("learned from {} rows and judged the rest in {:.1?}", scene.labelled.len(), started.elapsed());
     println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
     Ok(())

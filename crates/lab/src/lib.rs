@@ -2,7 +2,6 @@
 //! and measures of quality and privacy. All dishonest behaviour lives here.
 
 pub mod attack;
-mod auc;
 pub mod campaign;
 pub mod check;
 pub mod client;
@@ -15,4 +14,4 @@ pub mod relay;
 pub mod rivals;
 pub mod simulator;
 
-pub use auc::auc;
+pub use report::auc;

@@ -2,10 +2,7 @@
 
 use charter::{Charter, Epsilon};
 use data::synth::Settings;
-use lab::{
-    attack::Scene,
-    quality::{Hearings, Report},
-};
+use lab::{attack::Scene, quality::Report};
 
 #[test]
 fn leeway_ranks_better_with_the_same_votes_and_agreement_certifies_more() {
@@ -14,7 +11,7 @@ fn leeway_ranks_better_with_the_same_votes_and_agreement_certifies_more() {
     let report = |agreement, leeway| {
         let mut charter = Charter { agreement, leeway, ..scene.charter.clone() };
         charter.privacy.label_epsilon = Epsilon::Off;
-        Report::new(&charter, &Hearings::of(&Scene { charter: charter.clone(), ..scene.clone() }), &[])
+        Report::new(&Scene { charter, ..scene.clone() }, &[])
     };
     let (plain, leaning, blended) = (report(0.0, 0.0), report(0.0, scene.charter.leeway), report(0.5, 0.0));
 

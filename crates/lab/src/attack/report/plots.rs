@@ -1,10 +1,10 @@
 use anyhow::Result;
 use charter::Epsilon;
 use plotters::{
-    coord::{Shift, types::RangedCoordf64},
     prelude::*,
     style::text_anchor::{HPos, Pos, VPos},
 };
+use report::plot::{COLOURS, TEXT, frame, legend, svg};
 
 use super::total;
 use crate::{
@@ -12,15 +12,6 @@ use crate::{
     privacy::{LabelLeak, bound},
     rivals::TopLayer,
 };
-
-/// Okabe and Ito's, which the colour-blind can tell apart.
-const COLOURS: [RGBColor; 4] =
-    [RGBColor(213, 94, 0), RGBColor(230, 159, 0), RGBColor(0, 158, 115), RGBColor(0, 114, 178)];
-const TITLE: (&str, u32) = ("sans-serif", 20);
-const TEXT: (&str, u32) = ("sans-serif", 15);
-
-type Canvas<'a> = DrawingArea<SVGBackend<'a>, Shift>;
-type Chart<'a, 'b> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<RangedCoordf64, RangedCoordf64>>;
 
 pub fn flips(findings: &Findings) -> Result<String> {
     let certified = total(findings.in_process(), |_| true).certified_flips;
@@ -107,25 +98,4 @@ pub fn labels(findings: &Findings) -> Result<String> {
 /// The axis runs on past 100%, to make room for words.
 fn percent(&x: &f64) -> String {
     if x <= 100.0 { format!("{x}%") } else { String::new() }
-}
-
-fn svg(size: (u32, u32), title: &str, draw: impl FnOnce(&Canvas) -> Result<()>) -> Result<String> {
-    let mut text = String::new();
-    let canvas = SVGBackend::with_string(&mut text, size).into_drawing_area();
-    canvas.fill(&WHITE)?;
-    draw(&canvas.titled(title, TITLE)?)?;
-    canvas.present()?;
-    drop(canvas);
-    Ok(text)
-}
-
-fn frame<'a, 'b>(canvas: &'a Canvas<'b>, left_pixels: u32) -> ChartBuilder<'a, 'static, SVGBackend<'b>> {
-    let mut frame = ChartBuilder::on(canvas);
-    frame.margin(14).x_label_area_size(44).y_label_area_size(left_pixels);
-    frame
-}
-
-fn legend<'a, 'b: 'a>(chart: &mut Chart<'a, 'b>, position: SeriesLabelPosition) -> Result<()> {
-    let mut legend = chart.configure_series_labels();
-    Ok(legend.position(position).legend_area_size(14).label_font(TEXT).background_style(WHITE).draw()?)
 }

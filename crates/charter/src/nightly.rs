@@ -1,0 +1,119 @@
+//! When a consortium retrains by itself, and what a candidate must meet to be published.
+
+use chrono::{DateTime, NaiveTime, Timelike};
+use serde::{Deserialize, Serialize};
+
+use crate::charter::{CharterError, require};
+
+const DAY_SECONDS: u32 = 24 * 60 * 60;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Schedule {
+    /// When a night begins, as `"02:30"`.
+    pub at_utc: TimeOfDay,
+    /// From one night to the next. Any period counts from `at_utc` on the first day of 1970.
+    pub every_seconds: u32,
+}
+
+impl Default for Schedule {
+    fn default() -> Self {
+        Self { at_utc: TimeOfDay::default(), every_seconds: DAY_SECONDS }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct TimeOfDay(NaiveTime);
+
+/// One period of the schedule, named by the Unix time at which it begins, in seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Night(pub i64);
+
+impl Schedule {
+    /// The night that has begun most recently.
+    pub fn night(&self, unix_ms: u64) -> Night {
+        let (now, first) = ((unix_ms / 1000) as i64, i64::from(self.at_utc.0.num_seconds_from_midnight()));
+        Night(now - (now - first).rem_euclid(self.every_seconds.into()))
+    }
+
+    pub fn after(&self, night: Night) -> Night {
+        Night(night.0 + i64::from(self.every_seconds))
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), CharterError> {
+        let sensible = (2..=366 * DAY_SECONDS).contains(&self.every_seconds);
+        require(sensible, "schedule.every_seconds", "must be from 2 seconds to a year")
+    }
+}
+
+/// Each is measured on the held-out customers. One that is unset admits everything.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Gates {
+    pub min_auc: Option<f64>,
+    /// Of the share of answers that are certified.
+    pub min_certified: Option<f64>,
+    /// From the served version's.
+    pub max_auc_drop: Option<f64>,
+    pub max_certified_drop: Option<f64>,
+    /// Of the population stability index, from the served version's risks to the candidate's.
+    pub max_drift: Option<f64>,
+}
+
+impl Gates {
+    pub(crate) fn validate(&self, held_out: f64) -> Result<(), CharterError> {
+        require(held_out > 0.0, "held_out", "must be above 0 in a charter with gates")?;
+        let bounded = [
+            ("gates.min_auc", self.min_auc, 1.0),
+            ("gates.min_certified", self.min_certified, 1.0),
+            ("gates.max_auc_drop", self.max_auc_drop, 1.0),
+            ("gates.max_certified_drop", self.max_certified_drop, 1.0),
+            ("gates.max_drift", self.max_drift, 100.0),
+        ];
+        bounded.into_iter().try_for_each(|(field, limit, most)| {
+            require(
+                limit.is_none_or(|it| (0.0..=most).contains(&it)),
+                field,
+                format!("must be from 0 to {most}"),
+            )
+        })
+    }
+}
+
+impl TryFrom<String> for TimeOfDay {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let time = NaiveTime::parse_from_str(&text, "%H:%M");
+        time.map(Self)
+            .map_err(|_| format!("`schedule.at_utc` must be a time such as \"02:30\", not {text:?}"))
+    }
+}
+
+impl From<TimeOfDay> for String {
+    fn from(time: TimeOfDay) -> Self {
+        time.0.format("%H:%M").to_string()
+    }
+}
+
+impl std::fmt::Display for Night {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        DateTime::from_timestamp(self.0, 0).unwrap_or_default().fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_night_lasts_from_its_time_to_the_next_day_s() {
+        let schedule: Schedule = toml::from_str("at_utc = \"02:30\"").unwrap();
+        let begins_ms = 1_800_066_600_000;
+        assert_eq!(schedule.night(begins_ms).to_string(), "2027-01-16 02:30:00 UTC");
+        assert_eq!(schedule.night(begins_ms + 86_399_999), schedule.night(begins_ms));
+        assert_eq!(schedule.after(schedule.night(begins_ms - 1)), schedule.night(begins_ms));
+    }
+}

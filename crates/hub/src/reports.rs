@@ -1,0 +1,79 @@
+//! The reports in the bank's store: one for each version, and one for each rejected candidate.
+//! Nothing that trains or serves depends on them.
+
+use charter::{RunId, Version};
+use cluster::{
+    folders::number_at,
+    store::{Store, StoreError},
+};
+use commit::{Outcome, Record};
+use futures::{StreamExt, TryStreamExt, stream};
+pub use report::{Headline, Report};
+
+use crate::mirror;
+
+/// Followed by `<run>/<version>`, or `<run>/rejected`.
+const FOLDER: &str = "reports";
+const MAX_LISTED: usize = 100;
+const PARALLEL_READS: usize = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Which {
+    Version(Version),
+    /// A rejected candidate has no other name.
+    Run(RunId),
+}
+
+#[derive(Clone)]
+pub struct Reports {
+    store: Store,
+}
+
+impl Reports {
+    pub fn new(bank_store: Store) -> Self {
+        Self { store: bank_store }
+    }
+
+    /// The latest hundred, newest first.
+    pub async fn list(&self) -> Result<Vec<Headline>, StoreError> {
+        let names = self.names().await?.into_iter().take(MAX_LISTED);
+        let reports = stream::iter(names).map(|name| self.read(name)).buffered(PARALLEL_READS);
+        Ok(reports.try_collect::<Vec<_>>().await?.iter().flatten().map(Report::headline).collect())
+    }
+
+    /// [`Report::page`] renders it. There is none if it was never made, or is lost.
+    pub async fn get(&self, which: Which) -> Result<Option<Report>, StoreError> {
+        let wanted = |name: &String| match which {
+            Which::Run(run) => number_at(name, 1) == Some(run.0),
+            Which::Version(version) => number_at(name, 2) == Some(version.0),
+        };
+        match self.names().await?.into_iter().find(wanted) {
+            Some(name) => self.read(name).await,
+            None => Ok(None),
+        }
+    }
+
+    async fn names(&self) -> Result<Vec<String>, StoreError> {
+        let (record, mut names) = tokio::try_join!(mirror::newest(&self.store), self.store.list(FOLDER))?;
+        names.retain(|name| stands(&record, name));
+        names.sort_by_key(|name| std::cmp::Reverse(number_at(name, 1)));
+        Ok(names)
+    }
+
+    async fn read(&self, name: String) -> Result<Option<Report>, StoreError> {
+        Ok(self.store.get(&name).await?.and_then(|json| serde_json::from_slice(&json).ok()))
+    }
+}
+
+/// A report is filed before its run ends, so that no crash can leave a version without one. It
+/// stands only if the run then ended as it says.
+fn stands(record: &Record, name: &str) -> bool {
+    let Some(id) = number_at(name, 1).map(RunId) else { return false };
+    let Some(run) = record.runs.iter().find(|run| run.id == id) else { return id < record.last_run() };
+    let version = number_at(name, 2).map(Version);
+    match (&run.outcome, &run.sealed) {
+        (Some(Outcome::Served), Some((served, _))) => version == Some(*served),
+        (Some(Outcome::Rejected { .. }), _) => version.is_none(),
+        _ => false,
+    }
+}

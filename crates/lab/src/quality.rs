@@ -1,0 +1,77 @@
+//! How good the model is: trained in one process by the production code, and judged on customers
+//! whose labels it never saw.
+
+use std::fmt;
+
+use report::{AtCutoff, Hearings, Ranking};
+use serde::Serialize;
+
+use crate::{
+    attack::{Scene, Trained},
+    rivals::TopLayer,
+};
+
+const USUAL_APPROVALS: f64 = 0.8;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub auc: f64,
+    pub bench_auc: f64,
+    pub calibration_error: f64,
+    pub mean_bounds_width: f64,
+    pub at_charter_cutoff: AtCutoff,
+    pub at_80_percent_approvals: AtCutoff,
+    /// Any model can certify more by approving worse customers, so compare models here.
+    pub frontier: Vec<AtCutoff>,
+}
+
+impl Report {
+    /// Trains under the scene's charter, and hears its applicants. Alerts are left out.
+    /// The frontier has a point for each of these default rates among certified approvals that can be met.
+    pub fn new(scene: &Scene, default_rates: &[f64]) -> Self {
+        let (charter, trained) = (&scene.charter, Trained::honestly(scene, TopLayer::Tribunal));
+        let applicants = scene.applicants.iter().map(|&row| (false, Some(scene.defaults(row))));
+        let risks = trained.risks(&trained.truth(&scene.applicants));
+        let hearings = Hearings::new(charter.everyone(), &risks, applicants);
+        let auc = |ranking: Option<Ranking>| ranking.map_or(f64::NAN, |ranking| ranking.auc);
+        Self {
+            auc: auc(hearings.served()),
+            bench_auc: auc(hearings.bench()),
+            calibration_error: hearings.calibration_error().unwrap_or(f64::NAN),
+            mean_bounds_width: hearings.mean_bounds_width(),
+            at_charter_cutoff: hearings.at_cutoff(charter.cutoff),
+            at_80_percent_approvals: hearings.at_approvals(USUAL_APPROVALS),
+            frontier: default_rates.iter().filter_map(|&rate| hearings.at_default_rate(rate)).collect(),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "AUC {:.4} (the bench's {:.4}), calibration error {:.4}, risk bounds {:.3} wide on average",
+            self.auc, self.bench_auc, self.calibration_error, self.mean_bounds_width
+        )?;
+        writeln!(
+            f,
+            "{:15}cut-off  approved  certified  of approvals  of declines  certified approvals' defaults",
+            ""
+        )?;
+        writeln!(f, "{:15}{}", "the charter", row(&self.at_charter_cutoff))?;
+        write!(f, "{:15}{}", "80% approvals", row(&self.at_80_percent_approvals))?;
+        self.frontier.iter().try_for_each(|at| write!(f, "\n{:15}{}", "the frontier", row(at)))
+    }
+}
+
+fn row(at: &AtCutoff) -> String {
+    format!(
+        "{:7.3}{:9.1}%{:10.1}%{:13.1}%{:12.1}%{:30.2}%",
+        at.cutoff,
+        100.0 * at.approvals,
+        100.0 * at.certified(),
+        100.0 * at.certified_approvals / at.approvals,
+        100.0 * at.certified_declines / (1.0 - at.approvals),
+        100.0 * at.certified_default_rate.unwrap_or(f64::NAN),
+    )
+}

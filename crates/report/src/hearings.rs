@@ -1,0 +1,175 @@
+//! What the panels said of some customers, and what any cut-off would make of it.
+
+use charter::MemberSet;
+use model::verdict::{Rule, widen};
+use serde::{Deserialize, Serialize};
+
+use crate::{Ranking, share};
+
+const CALIBRATION_GROUPS: usize = 10;
+
+struct Hearing {
+    risk: f64,
+    bench: f64,
+    /// The least and the greatest of the panels. A cut-off outside them certifies the answer.
+    bounds: [f64; 2],
+    alerted: bool,
+    defaulted: Option<bool>,
+}
+
+/// In rising order of served risk.
+pub struct Hearings(Vec<Hearing>);
+
+/// What one cut-off does. All but the default rates are shares of every customer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AtCutoff {
+    pub cutoff: f64,
+    pub approvals: f64,
+    pub certified_approvals: f64,
+    pub certified_declines: f64,
+    /// Among the approvals whose outcome is known.
+    pub default_rate: Option<f64>,
+    /// Among those of them that are certified.
+    pub certified_default_rate: Option<f64>,
+}
+
+impl AtCutoff {
+    pub fn certified(self) -> f64 {
+        self.certified_approvals + self.certified_declines
+    }
+}
+
+/// Customers of about the same risk, whose outcomes are known.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    pub customers: usize,
+    pub mean_risk: f64,
+    pub default_rate: f64,
+}
+
+impl Hearings {
+    /// `risks` has a row for each customer: the panels' risks, then the bench's. `customers` says
+    /// of each whether they have an alert, and whether they defaulted.
+    pub fn new(
+        everyone: MemberSet,
+        risks: &[f32],
+        customers: impl IntoIterator<Item = (bool, Option<bool>)>,
+    ) -> Self {
+        // Neither the served risk nor its bounds depend on the rule's cut-off.
+        let (rule, bench) = (Rule::new(everyone, 0.5), everyone.panels().len());
+        let hear = |(risks, (alerted, defaulted)): (&[f32], _)| {
+            let verdict = rule.full(risks);
+            let bounds = verdict.risk_bounds.expect("nobody is missing");
+            Hearing { risk: verdict.risk, bench: widen(risks[bench]), bounds, alerted, defaulted }
+        };
+        let mut hearings: Vec<_> = risks.chunks(bench + 1).zip(customers).map(hear).collect();
+        hearings.sort_by(|a, b| a.risk.total_cmp(&b.risk));
+        Self(hearings)
+    }
+
+    pub fn served(&self) -> Option<Ranking> {
+        Ranking::of(self.known(|hearing| hearing.risk))
+    }
+
+    pub fn bench(&self) -> Option<Ranking> {
+        Ranking::of(self.known(|hearing| hearing.bench))
+    }
+
+    /// Groups of nearly equal size, by served risk.
+    pub fn calibration(&self) -> Vec<Group> {
+        let known: Vec<_> = self.known(|hearing| hearing.risk).collect();
+        let group = |group: &[(f64, bool)]| Group {
+            customers: group.len(),
+            mean_risk: group.iter().map(|(risk, _)| risk).sum::<f64>() / group.len() as f64,
+            default_rate: share(group.iter().map(|&(_, defaulted)| defaulted)).unwrap_or_default(),
+        };
+        let edge = |at| at * known.len() / CALIBRATION_GROUPS;
+        let groups = (0..CALIBRATION_GROUPS).map(|at| &known[edge(at)..edge(at + 1)]);
+        groups.filter(|group| !group.is_empty()).map(group).collect()
+    }
+
+    /// How far the served risk is from the share who defaulted, on average over those groups.
+    pub fn calibration_error(&self) -> Option<f64> {
+        let groups = self.calibration();
+        let excess = |group: &Group| (group.mean_risk - group.default_rate).abs() * group.customers as f64;
+        let customers: usize = groups.iter().map(|group| group.customers).sum();
+        (customers > 0).then(|| groups.iter().map(excess).sum::<f64>() / customers as f64)
+    }
+
+    pub fn mean_bounds_width(&self) -> f64 {
+        self.0.iter().map(|hearing| hearing.bounds[1] - hearing.bounds[0]).sum::<f64>() / self.0.len() as f64
+    }
+
+    pub fn at_cutoff(&self, cutoff: f64) -> AtCutoff {
+        let (approved, declined) = self.0.split_at(self.0.partition_point(|hearing| hearing.risk <= cutoff));
+        let certified = |hearing: &&Hearing| {
+            !hearing.alerted && (hearing.bounds[1] <= cutoff || hearing.bounds[0] > cutoff)
+        };
+        let of_all = |count: usize| count as f64 / self.0.len() as f64;
+        AtCutoff {
+            cutoff,
+            approvals: of_all(approved.len()),
+            certified_approvals: of_all(approved.iter().filter(certified).count()),
+            certified_declines: of_all(declined.iter().filter(certified).count()),
+            default_rate: share(approved.iter().filter_map(|hearing| hearing.defaulted)),
+            certified_default_rate: share(approved.iter().filter(certified).filter_map(|it| it.defaulted)),
+        }
+    }
+
+    /// At the cut-off that approves this share of the customers.
+    pub fn at_approvals(&self, share: f64) -> AtCutoff {
+        let approved = (share * self.0.len() as f64).round() as usize;
+        self.at_cutoff(self.0[approved.clamp(1, self.0.len()) - 1].risk)
+    }
+
+    /// At the highest cut-off whose certified approvals default no more often than this, if there is one.
+    pub fn at_default_rate(&self, rate: f64) -> Option<AtCutoff> {
+        let clear = self.0.iter().filter(|hearing| !hearing.alerted);
+        let mut by_bound: Vec<_> = clear.filter_map(|it| Some((it.bounds[1], it.defaulted?))).collect();
+        by_bound.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let (mut approved, mut defaults, mut cutoff) = (0.0, 0.0, None);
+        for tied in by_bound.chunk_by(|a, b| a.0 == b.0) {
+            approved += tied.len() as f64;
+            defaults += tied.iter().filter(|(_, defaulted)| *defaulted).count() as f64;
+            if defaults <= rate * approved {
+                cutoff = Some(tied[0].0);
+            }
+        }
+        cutoff.map(|cutoff| self.at_cutoff(cutoff))
+    }
+
+    fn known(&self, score: fn(&Hearing) -> f64) -> impl Iterator<Item = (f64, bool)> {
+        self.0.iter().filter_map(move |hearing| Some((score(hearing), hearing.defaulted?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RISKS: [[f32; 4]; 4] =
+        [[0.1, 0.1, 0.2, 0.9], [0.1, 0.2, 0.7, 0.0], [0.3, 0.4, 0.5, 0.4], [0.6, 0.8, 0.9, 0.8]];
+
+    fn shares(it: AtCutoff) -> [f64; 3] {
+        [it.approvals, it.certified_approvals, it.certified_declines]
+    }
+
+    #[test]
+    fn four_customers_are_counted_as_by_hand() {
+        let customers = [false, true, false, true].map(|defaulted| (false, Some(defaulted)));
+        let hearings = Hearings::new(MemberSet::all(3), RISKS.as_flattened(), customers);
+        assert_eq!((hearings.served().unwrap().auc, hearings.bench().unwrap().auc), (0.75, 0.25));
+
+        assert_eq!(shares(hearings.at_approvals(0.5)), [0.5, 0.25, 0.5]);
+        assert_eq!(shares(hearings.at_default_rate(0.0).unwrap()), [0.75, 0.5, 0.25]);
+        assert_eq!(hearings.at_default_rate(0.4).unwrap().certified_default_rate, Some(1.0 / 3.0));
+    }
+
+    #[test]
+    fn an_alert_demotes_and_an_unknown_outcome_counts_in_shares_alone() {
+        let customers = [(true, None), (false, Some(true)), (false, Some(false)), (false, None)];
+        let at_half = Hearings::new(MemberSet::all(3), RISKS.as_flattened(), customers).at_approvals(0.5);
+        assert_eq!(shares(at_half), [0.5, 0.0, 0.5]);
+        assert_eq!((at_half.default_rate, at_half.certified_default_rate), (Some(1.0), None));
+    }
+}

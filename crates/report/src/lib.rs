@@ -1,0 +1,81 @@
+//! How good a candidate is: its figures on held-out customers, what the charter's gates make of them,
+//! and the page that shows both. No I/O. Nothing here may be sent to a member, since it comes from true labels.
+
+mod comparison;
+mod figures;
+mod gates;
+mod hearings;
+mod page;
+pub mod plot;
+mod ranking;
+
+use charter::{Digest, RunId, Version};
+use commit::Job;
+pub use comparison::{Answer, Band, Comparison, Pair};
+pub use figures::{Evidence, Figures, MemberFigures};
+pub use gates::{Check, Finding, Gate, check};
+pub use hearings::{AtCutoff, Group, Hearings};
+pub use ranking::{Ranking, auc};
+use serde::{Deserialize, Serialize};
+
+/// All that is kept about one version, or one rejected candidate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub run: RunId,
+    /// A rejected candidate has none.
+    pub version: Option<Version>,
+    pub job: Job,
+    pub assessed_unix_ms: u64,
+    pub model_digest: Digest,
+    /// The ε of every draw of noisy labels until then. The last was in force, and their sum was spent.
+    pub label_epsilons: Vec<String>,
+    /// There are none if nobody was held out.
+    pub figures: Option<Figures>,
+    /// With the version that was served at the time.
+    pub comparison: Option<Comparison>,
+    /// One for each of the charter's gates.
+    pub checks: Vec<Check>,
+}
+
+/// One line in a list of reports.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Headline {
+    pub run: RunId,
+    pub version: Option<Version>,
+    pub job: Job,
+    pub assessed_unix_ms: u64,
+    pub auc: Option<f64>,
+    pub approvals: Option<f64>,
+    pub certified: Option<f64>,
+    pub drift: Option<f64>,
+    pub rejection: Option<String>,
+}
+
+impl Report {
+    /// Why the candidate may not be published, if it may not.
+    pub fn rejection(&self) -> Option<String> {
+        let failed = self.checks.iter().filter(|check| check.finding == Finding::Failed);
+        failed.map(Check::to_string).reduce(|reasons, reason| format!("{reasons}; {reason}"))
+    }
+
+    pub fn headline(&self) -> Headline {
+        let figures = self.figures.as_ref();
+        Headline {
+            run: self.run,
+            version: self.version,
+            job: self.job,
+            assessed_unix_ms: self.assessed_unix_ms,
+            auc: figures.and_then(Figures::auc),
+            approvals: figures.map(|figures| figures.at_cutoff.approvals),
+            certified: figures.map(|figures| figures.at_cutoff.certified()),
+            drift: self.comparison.as_ref().map(|comparison| comparison.drift),
+            rejection: self.rejection(),
+        }
+    }
+}
+
+/// The share of these that are true. There is none of nothing.
+fn share(among: impl IntoIterator<Item = bool>) -> Option<f64> {
+    let (chosen, all) = among.into_iter().fold((0, 0), |(chosen, all), is| (chosen + u32::from(is), all + 1));
+    (all > 0).then(|| f64::from(chosen) / f64::from(all))
+}

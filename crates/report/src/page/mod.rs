@@ -1,0 +1,266 @@
+//! One HTML page for a report, which needs no script and no other file.
+
+mod plots;
+
+use anyhow::Result;
+use chrono::DateTime;
+use commit::Job;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use crate::{Comparison, Figures, Finding, Report};
+
+impl Report {
+    pub fn page(&self) -> Result<String> {
+        let title = self.title();
+        let page = html! {
+            (DOCTYPE)
+            html lang="en" {
+                head {
+                    meta charset="utf-8";
+                    meta name="viewport" content="width=device-width, initial-scale=1";
+                    title { "Tribunal: " (title) }
+                    style { (PreEscaped(include_str!("style.css"))) }
+                }
+                body {
+                    h1 { (title) }
+                    (self.origin())
+                    @if let Some(figures) = &self.figures {
+                        (summary(figures))
+                        (self.gates())
+                        (ranking(figures)?)
+                        (cutoff(figures)?)
+                        (calibration(figures)?)
+                        (stability(self.comparison.as_ref())?)
+                        (members(figures))
+                    } @else {
+                        p.warning { "Nobody was held out, so nothing was measured. Label more customers, or raise the charter's " code { "held_out" } "." }
+                    }
+                    (self.privacy())
+                }
+            }
+        };
+        Ok(page.into_string())
+    }
+
+    pub fn title(&self) -> String {
+        match self.version {
+            Some(version) => format!("Version {version}"),
+            None => format!("The rejected candidate of run {}", self.run),
+        }
+    }
+
+    fn origin(&self) -> Markup {
+        let assessed = DateTime::from_timestamp_millis(self.assessed_unix_ms as i64).unwrap_or_default();
+        html! {
+            p.note {
+                "Run " (self.run)
+                @match self.job {
+                    Job::Train { .. } => " trained model ",
+                    Job::Refresh => " sealed new data under model ",
+                    Job::Rollback { to } => { " returned to version " (to) ", whose figures these are. It has model " },
+                }
+                code { (format!("{:.12}", self.model_digest)) }
+                ". Assessed on " (assessed.format("%Y-%m-%d at %H:%M UTC")) "."
+            }
+            @if let Some(reason) = self.rejection() {
+                p.warning { b { "Not published: " } (reason) "." }
+            }
+        }
+    }
+
+    fn gates(&self) -> Markup {
+        html! {
+            @if !self.checks.is_empty() {
+                h2 { "Gates" }
+                table {
+                    tr { th { "measure" } th { "gate" } th { "limit" } th { "measured" } th { "finding" } }
+                    @for check in &self.checks {
+                        tr {
+                            td { (check.gate.measure()) }
+                            td { code { (check.gate) } }
+                            td { (check.limit) }
+                            td { (number(check.measured)) }
+                            td {
+                                @match check.finding {
+                                    Finding::Passed => "passed",
+                                    Finding::Failed => b { "failed" },
+                                    Finding::Waived => "waived: nothing to compare with",
+                                }
+                            }
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn privacy(&self) -> Markup {
+        let spent: Option<f64> = self.label_epsilons.iter().map(|epsilon| epsilon.parse::<f64>().ok()).sum();
+        html! {
+            h2 { "Label privacy" }
+            p {
+                "The ε in force is " b { (self.label_epsilons.last().map_or("unknown", String::as_str)) } ". "
+                @match spent {
+                    Some(spent) => { "Spent so far: " b { ((spent * 1e6).round() / 1e6) } },
+                    None => { "What has been spent has " b { "no bound" } ", since members have trained on true labels" },
+                }
+                " (each draw: " (self.label_epsilons.join(", ")) ")."
+            }
+            p.note {
+                "ε bounds what a customer's own label adds to the gradients that members see. It does not hide the model's \
+                 estimate of them. This page comes from true labels, with no noise, and ε does not cover it."
+            }
+        }
+    }
+}
+
+fn summary(figures: &Figures) -> Markup {
+    let at = figures.at_cutoff;
+    let tiles = [
+        (number(figures.auc()), "AUC"),
+        (percent(at.approvals), "approved"),
+        (percent(at.certified()), "certified"),
+        (percent(at.default_rate), "of approvals defaulted"),
+        (percent(at.certified_default_rate), "of certified ones did"),
+    ];
+    html! {
+        div.tiles { @for (figure, name) in tiles { div { b { (figure) } (name) } } }
+        p.note {
+            "At the cut-off of " (at.cutoff) ", on " (figures.customers) " held-out customers, whose labels neither training nor \
+             the refit has seen. " (figures.labelled) " of them have a label, and " (percent(figures.default_rate))
+            " of those defaulted. An answer with an alert counts as not certified."
+        }
+    }
+}
+
+fn ranking(figures: &Figures) -> Result<Markup> {
+    let named =
+        [("served", &figures.served), ("the bench", &figures.bench), ("the bank alone", &figures.bank_alone)];
+    let rankings: Vec<_> =
+        named.iter().filter_map(|(name, ranking)| Some((*name, ranking.as_ref()?))).collect();
+    let bank_is_better =
+        figures.bank_alone.as_ref().zip(figures.auc()).is_some_and(|(bank, auc)| bank.auc >= auc);
+    Ok(html! {
+        h2 { "Ranking" }
+        @if bank_is_better {
+            p.warning {
+                "On these customers the bank alone ranks at least as well as the served risk. What the others add, if anything, \
+                 is spent on bounding every member's influence, the bank's included."
+            }
+        }
+        div.pair {
+            (PreEscaped(plots::ranking(&rankings)?))
+            div {
+                table {
+                    tr { th { "risk" } th { "AUC" } th { "standard error" } th { "Gini" } th { "KS" } }
+                    @for (name, it) in &rankings {
+                        tr { td { (name) } @for figure in [it.auc, it.auc_standard_error, it.gini, it.ks] { td { (number(figure)) } } }
+                    }
+                }
+                p.note { b { "The bench" } " is the split network over all members, unprotected: any one of them can steer it." }
+                p.note {
+                    b { "The bank alone" } " is an estimate: one more head, fitted to the true labels of training customers from \
+                    the bank's sealed embeddings and nobody else's. The towers behind those were trained beside the other \
+                    members', on noisy labels. A model that the bank built from its own columns could do better, so this \
+                    tends to overstate what the consortium adds."
+                }
+            }
+        }
+    })
+}
+
+fn cutoff(figures: &Figures) -> Result<Markup> {
+    Ok(html! {
+        h2 { "Against the cut-off" }
+        div.pair { (PreEscaped(plots::shares(figures)?)) (PreEscaped(plots::defaults(figures)?)) }
+        p.note {
+            "The panels are held as they are. Their leeway depends on the cut-off, so a charter with another would give \
+             somewhat different figures. Choosing a cut-off from these curves lets members' data sway it."
+        }
+    })
+}
+
+fn calibration(figures: &Figures) -> Result<Markup> {
+    Ok(html! {
+        h2 { "Calibration" }
+        div.pair {
+            (PreEscaped(plots::calibration(figures)?))
+            div {
+                p { "The served risk is " b { (percent(figures.calibration_error)) } " from the default rate, on average over these groups. Chance alone puts small groups some way off." }
+                p.note {
+                    "Leeway moves risks so that they rank better, and the bounds hold them back. Check this plot before \
+                     reading a served risk as a probability."
+                }
+            }
+        }
+    })
+}
+
+fn stability(comparison: Option<&Comparison>) -> Result<Markup> {
+    Ok(html! {
+        h2 { "Population stability" }
+        @if let Some(comparison) = comparison {
+            div.pair {
+                (PreEscaped(plots::stability(comparison)?))
+                div {
+                    p {
+                        "The drift from version " (comparison.served_version) ", which was being served, is "
+                        b { (number(comparison.drift)) } "."
+                    }
+                    p.note {
+                        "That is the population stability index of the served risk, over the tenths of the older version. \
+                         By custom, under 0.1 is stable and over 0.25 is a shift. New customers, data and weights all count."
+                    }
+                    table {
+                        tr { th { (comparison.customers) " held out by both" } th { "version " (comparison.served_version) } th { "this one" } }
+                        @if let Some(auc) = comparison.auc {
+                            tr { td { "AUC, by the newer labels" } td { (number(auc.served)) } td { (number(auc.candidate)) } }
+                        }
+                        @if let Some(certified) = comparison.certified {
+                            tr { td { "certified" } td { (percent(certified.served)) } td { (percent(certified.candidate)) } }
+                        }
+                    }
+                }
+            }
+        } @else {
+            p { "There was nothing to compare with: no version was served, or the store has no held-out answers of it." }
+        }
+    })
+}
+
+fn members(figures: &Figures) -> Markup {
+    let most_value = figures.members.iter().filter_map(|member| member.value).fold(0.001, f64::max);
+    let most_flips = figures.members.iter().map(|member| member.could_flip).fold(0.001, f64::max);
+    html! {
+        h2 { "Members" }
+        table {
+            tr { th { "member" } th { "AUC without it" } th { "value" } th { "could flip" } th { "alerts" } }
+            @for member in &figures.members {
+                tr {
+                    td { (member.name) }
+                    td { (number(member.auc_without)) }
+                    td { (number(member.value)) meter value=[member.value] max=(most_value) {} }
+                    td { (percent(member.could_flip)) meter value=(member.could_flip) max=(most_flips) {} }
+                    td { (percent(member.alerted)) }
+                }
+            }
+        }
+        p.note {
+            b { "Value" } " is the AUC that is lost while a member is missing: the served AUC, less that of the degraded risk, which \
+            comes from the panels without it. Nothing is retrained, and a degraded risk also does without the bench, so compare \
+            members with each other. Members that know the same things each show little value, and values do not add up."
+        }
+        p.note {
+            b { "Could flip" } " is the share of answers on which the panels without that member disagree, so that it could \
+            have decided the prediction. It is no accusation."
+        }
+    }
+}
+
+fn number(figure: impl Into<Option<f64>>) -> String {
+    figure.into().map_or("–".into(), |figure| format!("{figure:.3}"))
+}
+
+fn percent(share: impl Into<Option<f64>>) -> String {
+    share.into().map_or("–".into(), |share| format!("{:.1}%", 100.0 * share))
+}

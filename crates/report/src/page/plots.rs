@@ -1,0 +1,125 @@
+use anyhow::Result;
+use plotters::prelude::*;
+
+use crate::{
+    AtCutoff, Comparison, Figures, Ranking,
+    plot::{COLOURS, TEXT, frame, legend, svg},
+};
+
+const SIZE: (u32, u32) = (520, 400);
+
+type Line = (String, Vec<(f64, f64)>);
+
+/// Lines from the origin's corner, with a grey one to read them against.
+struct Plot<'a> {
+    title: &'a str,
+    across: &'a str,
+    up: &'a str,
+    lines: Vec<Line>,
+    guide: Line,
+    legend: SeriesLabelPosition,
+}
+
+pub fn ranking(rankings: &[(&str, &Ranking)]) -> Result<String> {
+    let line = |(name, ranking): &(&str, &Ranking)| {
+        (name.to_string(), ranking.curve.iter().map(|&[across, up]| (across, up)).collect())
+    };
+    Plot {
+        title: "Who is declined, as the cut-off falls",
+        across: "of those who repaid",
+        up: "of those who defaulted",
+        lines: rankings.iter().map(line).collect(),
+        guide: ("chance".into(), vec![(0.0, 0.0), (1.0, 1.0)]),
+        legend: SeriesLabelPosition::LowerRight,
+    }
+    .draw()
+}
+
+pub fn calibration(figures: &Figures) -> Result<String> {
+    let points: Vec<_> = figures.calibration.iter().map(|it| (it.mean_risk, it.default_rate)).collect();
+    let most = points.iter().fold(0.0, |most, &(across, up)| across.max(up).max(most));
+    Plot {
+        title: "Calibration, in tenths by risk",
+        across: "mean served risk",
+        up: "defaulted",
+        lines: vec![("served".into(), points)],
+        guide: ("perfect".into(), vec![(0.0, 0.0), (most, most)]),
+        legend: SeriesLabelPosition::LowerRight,
+    }
+    .draw()
+}
+
+pub fn shares(figures: &Figures) -> Result<String> {
+    let lines = vec![
+        by_cutoff(figures, "approved", |at| Some(at.approvals)),
+        by_cutoff(figures, "certified", |at| Some(at.certified())),
+        by_cutoff(figures, "approved and certified", |at| Some(at.certified_approvals)),
+    ];
+    against_cutoff(figures, "Approved and certified", "of all customers", lines)
+}
+
+pub fn defaults(figures: &Figures) -> Result<String> {
+    let lines = vec![
+        by_cutoff(figures, "of approvals", |at| at.default_rate),
+        by_cutoff(figures, "of certified approvals", |at| at.certified_default_rate),
+    ];
+    against_cutoff(figures, "Default rate", "defaulted", lines)
+}
+
+pub fn stability(comparison: &Comparison) -> Result<String> {
+    let bands = &comparison.bands;
+    svg(SIZE, "Customers in each band of risk", |canvas| {
+        let most =
+            bands.iter().fold(0.0, |most, band| band.shares.served.max(band.shares.candidate).max(most));
+        let mut chart =
+            frame(canvas, 66).build_cartesian_2d(0.4..bands.len() as f64 + 0.6, 0.0..1.3 * most)?;
+        let mut mesh = chart.configure_mesh();
+        mesh.disable_x_mesh().x_labels(bands.len()).x_label_formatter(&|band| format!("{band:.0}"));
+        mesh.y_labels(6).y_label_formatter(&percent).max_light_lines(0).label_style(TEXT);
+        mesh.x_desc("band, from the safest").y_desc("of all customers").draw()?;
+        let served = format!("version {}", comparison.served_version);
+        for (name, side, colour) in [(served, -0.4, COLOURS[1]), ("this one".into(), 0.4, COLOURS[3])] {
+            let bars = (1..).map(f64::from).zip(bands).map(|(at, band)| {
+                let share = if side < 0.0 { band.shares.served } else { band.shares.candidate };
+                Rectangle::new([(at, 0.0), (at + side, share)], colour.filled())
+            });
+            chart.draw_series(bars)?.label(name).legend(move |at| Circle::new(at, 5, colour.filled()));
+        }
+        legend(&mut chart, SeriesLabelPosition::UpperMiddle)
+    })
+}
+
+fn by_cutoff(figures: &Figures, name: &str, of: fn(&AtCutoff) -> Option<f64>) -> Line {
+    (name.into(), figures.cutoffs.iter().filter_map(|at| Some((at.cutoff, of(at)?))).collect())
+}
+
+fn against_cutoff(figures: &Figures, title: &str, up: &str, lines: Vec<Line>) -> Result<String> {
+    let cutoff = figures.at_cutoff.cutoff;
+    let most = lines.iter().flat_map(|(_, points)| points).fold(0.0, |most, &(_, up)| up.max(most));
+    let guide = ("the charter's cut-off".into(), vec![(cutoff, 0.0), (cutoff, most)]);
+    Plot { title, across: "cut-off", up, lines, guide, legend: SeriesLabelPosition::LowerRight }.draw()
+}
+
+impl Plot<'_> {
+    fn draw(self) -> Result<String> {
+        let points = self.lines.iter().chain([&self.guide]).flat_map(|(_, points)| points);
+        let (across, up) = points.fold((0.01, 0.01), |(across, up), &(x, y)| (x.max(across), y.max(up)));
+        svg(SIZE, self.title, |canvas| {
+            let mut chart = frame(canvas, 66).build_cartesian_2d(0.0..1.03 * across, 0.0..1.03 * up)?;
+            let mut mesh = chart.configure_mesh();
+            mesh.x_labels(7).y_labels(7).x_label_formatter(&percent).y_label_formatter(&percent);
+            mesh.max_light_lines(0).label_style(TEXT).x_desc(self.across).y_desc(self.up).draw()?;
+            let styles = COLOURS.iter().rev().map(|colour| colour.stroke_width(2));
+            let guide = (self.guide, BLACK.mix(0.5).stroke_width(1));
+            for ((name, points), style) in self.lines.into_iter().zip(styles).chain([guide]) {
+                let key = move |(x, y)| PathElement::new([(x - 6, y), (x + 8, y)], style);
+                chart.draw_series(LineSeries::new(points, style))?.label(name).legend(key);
+            }
+            legend(&mut chart, self.legend)
+        })
+    }
+}
+
+fn percent(share: &f64) -> String {
+    format!("{}%", (1000.0 * share).round() / 10.0)
+}
