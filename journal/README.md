@@ -44,3 +44,6 @@ early model in PyTorch, whose figures are marked as such.
 - [Failover](failover.md): the storm of TLS handshakes when a gateway dies at peak.
 - [The load generator](load-generator.md): failing over in time without doubling the load.
 - [Serving under faults](serving-faults.md): the bugs found, and what clients see.
+
+## Operation
+- [Metrics, readiness and logs](observability.md): one format, and what timing each request costs.

@@ -7,10 +7,13 @@ use bytes::Bytes;
 use charter::Digest;
 use memmap2::{Mmap, MmapMut};
 
-use crate::store::{
-    Store, StoreError,
-    folder::{Durability, Folder},
-    name_by_digest,
+use crate::{
+    metrics::ERRORS,
+    store::{
+        Store, StoreError,
+        folder::{Durability, Folder},
+        name_by_digest,
+    },
 };
 
 /// When the disk is full or broken, an object up to this size is served from memory.
@@ -89,6 +92,7 @@ impl Cache {
     }
 
     fn disk_error(&self, name: &str, error: &io::Error) -> StoreError {
+        ERRORS.disk.inc();
         StoreError::Disk {
             dir: self.disk.root().to_owned(),
             name: name.to_owned(),

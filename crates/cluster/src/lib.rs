@@ -5,6 +5,7 @@ pub mod config;
 pub mod folders;
 pub mod identity;
 pub mod ledger;
+pub mod metrics;
 pub mod net;
 mod node;
 mod rota;

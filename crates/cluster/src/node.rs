@@ -3,11 +3,16 @@
 use std::{
     path::PathBuf,
     sync::{Arc, Mutex, PoisonError},
+    time::{Duration, Instant},
 };
 
 use axum::{Router, extract::State, http::StatusCode, routing::get};
 use charter::{Charter, Role};
-use prometheus_client::registry::{Metric, Registry};
+use prometheus_client::{
+    encoding::prometheus_text,
+    metrics::{gauge::Gauge, info::Info},
+    registry::{Metric, Registry},
+};
 use tokio::{net::TcpListener, runtime::Handle};
 use tokio_util::sync::CancellationToken;
 
@@ -15,11 +20,14 @@ use crate::{
     cache::Cache,
     config::NodeConfig,
     identity::{Identity, Peer},
+    metrics,
     net::PublicListener,
     store::{Store, StoreConfig},
 };
 
 const MAX_METRICS_CONNECTIONS: usize = 128;
+/// How long a node stays ready after it last heard from what it depends on. It outlasts an election.
+const CONTACT: Duration = Duration::from_secs(10);
 
 pub struct Node {
     pub name: String,
@@ -29,6 +37,7 @@ pub struct Node {
     /// Cancelled when the node should finish what it is doing and exit.
     pub stopping: CancellationToken,
     ready: Mutex<Box<dyn Fn() -> bool + Send>>,
+    ready_gauge: Gauge,
     registry: Mutex<Registry>,
 }
 
@@ -44,6 +53,14 @@ impl Node {
             charter.name(member),
             charter.label_holder,
         );
+        let (mut registry, ready_gauge) = (metrics::registry(), Gauge::default());
+        let who = [
+            ("node", config.name.clone()),
+            ("member", charter.name(member).to_owned()),
+            ("charter", charter.digest().to_string()),
+        ];
+        registry.register("tribunal_node", "Whose node this is, and under which charter", Info::new(who));
+        registry.register("tribunal_ready", "1 while `/readyz` answers 200", ready_gauge.clone());
         Ok(Arc::new(Self {
             name: config.name.clone(),
             charter,
@@ -51,7 +68,8 @@ impl Node {
             data_dir: config.data_dir.clone(),
             stopping: CancellationToken::new(),
             ready: Mutex::new(Box::new(|| false)),
-            registry: Mutex::new(Registry::with_prefix("tribunal")),
+            ready_gauge,
+            registry: Mutex::new(registry),
         }))
     }
 
@@ -69,6 +87,12 @@ impl Node {
         self.ready_while(move || ready);
     }
 
+    /// For a node that is of use only while another answers it: that one just has.
+    pub fn note_contact(&self) {
+        let at = Instant::now();
+        self.ready_while(move || at.elapsed() < CONTACT);
+    }
+
     /// For readiness that runs out by itself, also while the process is paused.
     pub fn ready_while(&self, holds: impl Fn() -> bool + Send + 'static) {
         *self.ready.lock().unwrap_or_else(PoisonError::into_inner) = Box::new(holds);
@@ -80,14 +104,16 @@ impl Node {
         if ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
     }
 
+    /// Exports a metric, with `tribunal_` before its name.
     pub fn register<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
+        let name = format!("tribunal_{name}");
         self.registry.lock().unwrap_or_else(PoisonError::into_inner).register(name, help, metric.clone());
         metric
     }
 
     pub async fn serve_metrics(self: Arc<Self>, socket: TcpListener) {
         let routes = Router::new()
-            .route("/metrics", get(metrics))
+            .route("/metrics", get(scrape))
             .route("/healthz", get(StatusCode::OK))
             .route("/readyz", get(async |State(node): State<Arc<Self>>| node.readiness()));
         let listener = PublicListener {
@@ -101,9 +127,15 @@ impl Node {
     }
 }
 
-async fn metrics(State(node): State<Arc<Node>>) -> impl axum::response::IntoResponse {
-    let mut text = String::new();
-    let registry = node.registry.lock().unwrap_or_else(PoisonError::into_inner);
-    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any write");
-    ([("content-type", "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+/// In the classic text format, which every scraper reads. `promtool` does not read OpenMetrics.
+async fn scrape(State(node): State<Arc<Node>>) -> impl axum::response::IntoResponse {
+    node.ready_gauge.set(node.readiness().is_success().into());
+    // Counting a gateway's thousands of sockets must not hold up its scoring.
+    let text = crate::blocking(move || {
+        let (mut text, registry) =
+            (String::new(), node.registry.lock().unwrap_or_else(PoisonError::into_inner));
+        prometheus_text::encode(&mut text, &registry).expect("a string takes any write");
+        text
+    });
+    ([("content-type", "text/plain; version=0.0.4; charset=utf-8")], text.await)
 }

@@ -50,6 +50,11 @@ impl LocalNode {
         fs::read_to_string(self.config.with_extension("log")).unwrap_or_default()
     }
 
+    /// The lines of the log that are JSON, which is all but a panic or a failure to start.
+    pub fn events(&self) -> Vec<serde_json::Value> {
+        self.log().lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+    }
+
     pub async fn is_ready(&self) -> bool {
         self.fetch("/readyz").await.is_some()
     }

@@ -20,7 +20,7 @@ use cluster::{
 use commit::Link;
 use data::SHARD_ROWS;
 use model::seal::Pages;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{
     net::TcpListener,
     sync::watch,
@@ -55,6 +55,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         seals: Mutex::default(),
         on_disk: Mutex::default(),
         rows_served: node.register("embedder_rows", "Embeddings looked up", Counter::default()),
+        seals_loaded: node.register("embedder_seals", "Seals that it can answer from", Gauge::default()),
         node: node.clone(),
     };
     let drained = CancellationToken::new();
@@ -95,6 +96,7 @@ struct Embedder {
     /// The runs that the disk was last cleared for.
     on_disk: Mutex<BTreeSet<RunId>>,
     rows_served: Counter,
+    seals_loaded: Gauge,
 }
 
 struct Wanted {
@@ -136,7 +138,8 @@ impl embedder_server::Embedder for Embedder {
             self.node.set_ready(asked.first().is_none_or(is_loaded));
         }
         let loaded = seals.iter().filter(|(_, wanted)| wanted.is_loaded());
-        let ready = loaded.map(|(&index, _)| wire::bytes(index)).collect();
+        let ready: Vec<_> = loaded.map(|(&index, _)| wire::bytes(index)).collect();
+        self.seals_loaded.set(ready.len() as i64);
         let (draining, head_json) = (self.node.stopping.is_cancelled(), wire::json(&*self.head.borrow()));
         Ok(Response::new(PrepareReply { ready, draining, head_json }))
     }
@@ -176,7 +179,7 @@ impl Embedder {
             loop {
                 match load(&cache, run, index).await {
                     Ok(seal) => break drop(slot.set(seal)),
-                    Err(error) => tracing::warn!(%run, %error, "cannot load a seal yet"),
+                    Err(error) => tracing::warn!(run = run.0, %error, "cannot load a seal yet"),
                 }
                 sleep(RELOAD).await;
             }
@@ -198,6 +201,6 @@ impl Embedder {
 async fn load(cache: &Cache, run: RunId, index: Digest) -> Result<Loaded, Setback> {
     let SealIndex { embedding_bytes, shards, .. } = SealIndex::load(cache, run, index).await?;
     let shards = load_shards(cache, &SealIndex::folder(run), shards).await?;
-    tracing::info!(%run, "loaded a seal");
+    tracing::info!(run = run.0, "loaded a seal");
     Ok(Loaded { pages: Pages { embedding_bytes }, shards })
 }

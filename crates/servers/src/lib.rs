@@ -1,4 +1,5 @@
-//! Real etcd and S3 clusters on loopback, for tests, set up as `docs/etcd-and-s3.md` describes.
+//! Real etcd and S3 clusters on loopback, for tests, set up as `docs/etcd-and-s3.md` describes,
+//! and Prometheus's `promtool`.
 //!
 //! The programs are fetched on first use. Every call blocks. Dropping a cluster ends its servers,
 //! and so does the death of the test.
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 pub use etcd::Etcd;
+pub use fetch::promtool;
 pub use s3::S3;
 
 /// The size of each cluster. Its servers are numbered from 0.

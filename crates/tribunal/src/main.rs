@@ -7,6 +7,7 @@ mod check;
 mod decisions;
 mod demo;
 mod evaluate;
+mod logs;
 mod node;
 mod runs;
 mod scoring;

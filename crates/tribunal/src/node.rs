@@ -14,7 +14,6 @@ use cluster::{
 };
 use local::PidFile;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
 
 /// Training gives way to any scoring on the same machine.
 const LEARNING_NICENESS: i32 = 10;
@@ -31,13 +30,6 @@ pub struct Run {
 
 impl Run {
     pub fn run(self) -> anyhow::Result<()> {
-        let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
-        tracing_subscriber::fmt()
-            .with_env_filter(filter)
-            .with_ansi(false)
-            .log_internal_errors(false)
-            .with_writer(io::stderr)
-            .init();
         let file = absolute(&self.config)?;
         let config: NodeConfig = config::read(&file)?;
         std::env::set_current_dir(file.parent().unwrap_or(&file))?;
@@ -65,6 +57,7 @@ impl Run {
 
 async fn serve(config: NodeConfig) -> anyhow::Result<()> {
     let (node, interruption) = (Node::new(&config)?, crate::interruption()?);
+    crate::logs::start(&node);
     let data_dir = &config.data_dir;
     std::fs::create_dir_all(data_dir).with_context(|| format!("cannot make {}", data_dir.display()))?;
     let listener = net::listen(config.listen)?;
@@ -75,15 +68,16 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
         stopping.cancel();
     });
 
-    tracing::info!(name = config.name, address = %config.listen, "starting");
+    tracing::info!(release = env!("CARGO_PKG_VERSION"), address = %config.listen, "starting");
     match config.role {
         RoleConfig::Trainer(config) => member::trainer::run(node, config, listener).await,
         RoleConfig::Embedder(config) => member::embedder::run(node, config, listener).await,
         RoleConfig::Coordinator(config) => hub::coordinator::run(node, config, listener).await,
         RoleConfig::Gateway(config) => hub::gateway::run(node, config, listener).await,
         RoleConfig::Ledger { file } => {
-            node.set_ready(true);
-            Ok(ledger::serve_embedded(listener, &node.identity, &file, node.stopping.clone()).await?)
+            let own = node.clone();
+            let on_use = move |worked| own.set_ready(worked);
+            Ok(ledger::serve_embedded(listener, &node.identity, &file, on_use, node.stopping.clone()).await?)
         }
     }
 }

@@ -18,17 +18,21 @@ use super::{
 use crate::{
     blocking,
     identity::{Identity, Peer},
+    metrics::ERRORS,
     net,
 };
 
 /// Serves the ledger in `file`, which is made if absent, to the label holder's hub and operator.
+/// After each use of the file, `on_use` hears whether that worked.
 pub async fn serve_embedded(
     listener: TcpListener,
     identity: &Identity,
     file: &Path,
+    on_use: impl Fn(bool) + Send + Sync + 'static,
     shutdown: CancellationToken,
 ) -> Result<(), LedgerError> {
-    let ledger = Arc::new(Embedded { file: file.to_owned(), records: Mutex::default() });
+    let ledger =
+        Arc::new(Embedded { file: file.to_owned(), records: Mutex::default(), on_use: Box::new(on_use) });
     ledger.with_records(|_| Ok(())).await?;
     let bank = identity.charter().bank();
     let admit = move |peer: Peer| {
@@ -42,6 +46,7 @@ struct Embedded {
     /// After a disk error, redb refuses everything until the file is opened again. So an error
     /// closes it, and the ledger comes back by itself when the disk does.
     records: Mutex<Option<Arc<Records>>>,
+    on_use: Box<dyn Fn(bool) + Send + Sync>,
 }
 
 impl Embedded {
@@ -58,7 +63,10 @@ impl Embedded {
             };
             work(&records).inspect_err(|_| *slot() = None)
         });
-        done.await.map_err(|error| LedgerError::File { file: self.file.clone(), reason: error.to_string() })
+        let done = done.await;
+        (self.on_use)(done.is_ok());
+        ERRORS.disk.inc_by(done.is_err().into());
+        done.map_err(|error| LedgerError::File { file: self.file.clone(), reason: error.to_string() })
     }
 }
 

@@ -20,7 +20,7 @@ pub use records::Records;
 use serde::{Deserialize, Serialize};
 use tonic::{Response, Status, transport::Channel};
 
-use crate::{explain, identity::Identity, net::NetError, rota::Rota};
+use crate::{explain, identity::Identity, metrics::ERRORS, net::NetError, rota::Rota};
 
 /// How long one server gets to answer one call.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -174,6 +174,7 @@ impl Ledger {
                 Err(_) => failures.push(format!("{url}: silent for {CALL_TIMEOUT:?}")),
             }
         }
+        ERRORS.ledger.inc();
         Err(LedgerError::Unanswered(failures.join("; ")))
     }
 

@@ -20,7 +20,7 @@ use charter::Digest;
 use folder::{Durability, Folder};
 use serde::{Deserialize, Serialize};
 
-use crate::blocking;
+use crate::{blocking, metrics::ERRORS};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -161,12 +161,16 @@ impl Store {
         let (store, name) = (self.url.to_string(), name_by_digest(folder, expected)?);
         match self.get(&name).await? {
             Some(bytes) if digest(bytes.clone()).await == expected => Ok(bytes),
-            Some(_) => Err(StoreError::Corrupt { store, name }),
+            Some(_) => {
+                ERRORS.store.inc();
+                Err(StoreError::Corrupt { store, name })
+            }
             None => Err(StoreError::Absent { store, name }),
         }
     }
 
     fn unreachable(&self, verb: &'static str, name: &str, reason: &Failure) -> StoreError {
+        ERRORS.store.inc();
         let (store, name) = (self.url.to_string(), name.to_owned());
         StoreError::Unreachable { store, verb, name, reason: reason.to_string() }
     }

@@ -96,7 +96,7 @@ async fn append(ledger: &Ledger, key: &str, byte: u8) -> Result<bool, LedgerErro
 fn embedded(consortium: &Consortium, listener: TcpListener, file: &Path) -> Node {
     let (identity, file) = (consortium.identity(Peer { member: BANK, role: Role::Ledger }), file.to_owned());
     Node::spawn(listener, |listener, shutdown| async move {
-        serve_embedded(listener, &identity, &file, shutdown).await.unwrap();
+        serve_embedded(listener, &identity, &file, drop, shutdown).await.unwrap();
     })
 }
 

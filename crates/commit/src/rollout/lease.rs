@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use charter::{Digest, Version};
 
 use super::LEASE;
@@ -21,6 +23,10 @@ impl Lease {
     /// Whether a request that arrived at this moment may be answered from [`Self::version`].
     pub fn covers(&self, arrived: Moment) -> bool {
         Some(arrived) < self.until
+    }
+
+    pub fn remaining(&self, now: Moment) -> Duration {
+        self.until.unwrap_or_default().since(now)
     }
 
     pub fn version(&self) -> Option<Version> {

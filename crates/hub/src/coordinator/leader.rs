@@ -36,7 +36,7 @@ pub async fn stand(hub: Arc<Hub>) -> Infallible {
         tracing::info!("leading");
         hub.metrics.leading.set(1);
         lead(&hub, seat).await;
-        hub.metrics.leading.set(0);
+        hub.metrics.stand_down();
         tracing::warn!("deposed");
     }
 }
@@ -65,7 +65,7 @@ struct Watch {
 impl Watch {
     async fn try_for_seat(&mut self, hub: &Hub) -> Result<Option<Revision>, LedgerError> {
         let (leader, pulse) = tokio::try_join!(hub.ledger.get(LEADER), hub.ledger.get(PULSE))?;
-        hub.node.set_ready(true);
+        hub.node.note_contact();
         // A coordinator that finds its own name there has restarted, and need not wait for itself.
         let vacant = leader.as_ref().is_none_or(|leader| leader.value == hub.node.name.as_bytes());
         let its_reach = pulse.as_ref().and_then(|pulse| wire::document::<Pulse>(&pulse.value).ok()?.reach);
@@ -245,14 +245,17 @@ impl Leader {
         loop {
             let written = self.written.lock().await;
             let pulse = self.progress.pulse(written.0.last_run(), *self.hub.reach.borrow());
+            self.hub.metrics.show(&written.0, &pulse);
             let put = self
                 .hub
                 .ledger
                 .put(PULSE, wire::json(&pulse), &[(LEADER, self.seat), (RECORD, written.1)])
                 .await;
             drop(written);
-            if matches!(put, Ok(None)) {
-                self.deposed.cancel();
+            match put {
+                Ok(Some(_)) => self.hub.node.note_contact(),
+                Ok(None) => self.deposed.cancel(),
+                Err(_) => {}
             }
             sleep(BEAT).await;
         }

@@ -4,6 +4,7 @@
 mod examine;
 mod labels;
 mod leader;
+mod metrics;
 mod progress;
 mod reach;
 mod rollout;
@@ -25,10 +26,10 @@ use cluster::{
     store::Store,
     wire::directory_server::DirectoryServer,
 };
-use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{net::TcpListener, sync::watch};
 use tonic::service::Routes;
 
+use self::metrics::Metrics;
 use crate::{directory::Directory, keys::Reach};
 
 pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {
@@ -72,29 +73,5 @@ impl Hub {
 
     fn store(&self) -> &Store {
         self.cache.store()
-    }
-}
-
-struct Metrics {
-    leading: Gauge,
-    terms: Counter,
-    step: Gauge,
-    committed_step: Gauge,
-    batches_in_flight: Gauge,
-}
-
-impl Metrics {
-    fn new(node: &Node) -> Self {
-        let gauge = |name, help| node.register(name, help, Gauge::default());
-        Self {
-            leading: gauge("coordinator_leading", "1 while this coordinator leads"),
-            terms: node.register("coordinator_terms", "Terms begun", Counter::default()),
-            step: gauge("coordinator_step", "The step of the heads in memory"),
-            committed_step: gauge("coordinator_committed_step", "The last step that it committed"),
-            batches_in_flight: gauge(
-                "coordinator_batches_in_flight",
-                "Batches received and not yet answered",
-            ),
-        }
     }
 }

@@ -51,7 +51,7 @@ impl Gateways {
                         record.activate(keep_versions);
                     };
                     leader.update(activate).await;
-                    tracing::info!(version = %next.publication.version, "serving");
+                    tracing::info!(version = next.publication.version.0, "serving");
                 }
                 Ok(Decision::Wait(gateways)) if clock::now().since(began) > USUAL => {
                     let (members, cause) = match lacking_everywhere(leader).await {

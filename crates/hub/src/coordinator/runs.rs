@@ -74,7 +74,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
     // A cancellation may have come just too late.
     let record = leader.settled().await;
     if record.active_run().is_some() && !record.is_switching() {
-        tracing::warn!(%run, ?outcome, "the run has ended");
+        tracing::warn!(run = run.0, ?outcome, "the run has ended");
         let end = |record: &mut Record| {
             record.run_mut().reach(Stage::Ended, clock::unix_ms());
             record.end(outcome);
@@ -104,7 +104,12 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), String> {
         match setback {
             Setback::Final(reason) => return Err(reason),
             Setback::Passing(reason) => {
-                tracing::warn!(reason, "the term has ended");
+                tracing::warn!(
+                    run = before.last_run().0,
+                    term = leader.record().term.0,
+                    reason,
+                    "the term has ended"
+                );
                 member.inspect(|&member| seating.pass_over(member));
                 let late = MemberSet::only(member.unwrap_or(charter.bank()));
                 pause.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);

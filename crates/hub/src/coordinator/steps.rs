@@ -46,7 +46,8 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     let commits = attempt.pinned(|run| run.commits.clone());
     let held = survey(attempt, &commits, &checkpoints).await?;
     let from = resume_point(&commits, &held);
-    tracing::info!(step = from.map_or(0, |commit| commit.step.0), "resuming");
+    let step = from.map_or(0, |commit| commit.step.0);
+    tracing::info!(run = attempt.run.0, term = attempt.term.0, step, "resuming");
     let top = HubTop {
         learner: learner(from).await?,
         schedule: Schedule::new(plan, charter.seed),

@@ -37,7 +37,7 @@ pub async fn work(leader: &Arc<Leader>, seating: &mut Seating) -> Result<(), Stu
     let seats = seating.seat(leader).await;
     let term = leader.update(|record| record.term = record.term.next()).await.term;
     leader.hub.metrics.terms.inc();
-    tracing::info!(run = %run.id, %term, "beginning a term");
+    tracing::info!(run = run.id.0, term = term.0, "beginning a term");
     let attempt = Attempt { leader, seats, run: run.id, term, layout: Layout::of(leader.hub.charter()) };
     tokio::select! {
         done = attempt.publish(task) => done,

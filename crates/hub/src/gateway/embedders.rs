@@ -202,6 +202,8 @@ impl Embedders {
                         (replica, AbortOnDropHandle::new(probing))
                     });
                 }
+                let up = replicas.values().filter(|(replica, _)| replica.is_up()).count();
+                self.metrics.of(member).embedders_up.set(up as i64);
             }
             sleep(DISCOVER_EVERY).await;
         }

@@ -1,6 +1,9 @@
 //! The scoring API. Only this file, [`request`] and [`super::answer`] know that it is HTTP and JSON.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Extension, Router,
@@ -137,11 +140,10 @@ impl Edge {
     }
 
     async fn score(&self, customers: &[CustomerId], explain: bool) -> Vec<Answer> {
+        let began = Instant::now();
         let answers = self.batcher.score(customers, explain).await;
         self.log.note(&answers).await;
-        for answer in &answers {
-            self.metrics.count(answer);
-        }
+        self.metrics.note_request(&answers, began.elapsed());
         answers
     }
 }

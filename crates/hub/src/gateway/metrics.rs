@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use charter::MemberId;
 use cluster::Node;
 use prometheus_client::metrics::{
@@ -7,18 +9,28 @@ use prometheus_client::metrics::{
     histogram::{Histogram, exponential_buckets},
 };
 
-use super::answer::{Answer, Status};
+use super::answer::{Answer, Refusal, Status};
 use crate::tally::Mark;
+
+/// One of them is the promised 150 ms, so that the share of late requests is exact.
+const LATENCY_BUCKETS_S: [f64; 13] =
+    [0.001, 0.0025, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 1.0, 5.0];
+/// In the order of [`Metrics::refusals`].
+const REASONS: [&str; 5] = ["unknown_customer", "overload", "too_few_members", "no_version", "catching_up"];
 
 pub struct Metrics {
     pub version: Gauge,
     pub batch_rows: Histogram,
     pub batch_seconds: Histogram,
+    request_seconds: Histogram,
+    batch_request_seconds: Histogram,
     answers: Vec<Counter>,
+    refusals: [Counter; REASONS.len()],
     members: Vec<MemberMetrics>,
 }
 
 pub struct MemberMetrics {
+    pub embedders_up: Gauge,
     pub hedges: Counter,
     pub missing: Counter,
     pub seal_mismatches: Counter,
@@ -32,6 +44,9 @@ impl Metrics {
             move |value: &str| family.get_or_create_owned(&[(label, value.to_owned())])
         };
         let answers = labelled("answers", "Applications answered", "status");
+        let refusals = labelled("refusals", "Applications refused", "reason");
+        let up = Family::<[(&str, String); 1], Gauge>::default();
+        let up = node.register("embedders_up", "A member's embedders that answer this gateway", up);
         let hedges = labelled("hedges", "Lookups repeated at another embedder", "member");
         let missing = labelled("missing", "Applications that a member did not contribute to", "member");
         let seal_mismatches = labelled("seal_mismatches", "Replies that failed their seal", "member");
@@ -41,6 +56,7 @@ impl Metrics {
             tally: Mark::ALL.map(|mark| {
                 tally.get_or_create_owned(&[("member", name.into()), ("mark", mark.name().into())])
             }),
+            embedders_up: up.get_or_create_owned(&[("member", name.into())]),
             hedges: hedges(name),
             missing: missing(name),
             seal_mismatches: seal_mismatches(name),
@@ -48,6 +64,7 @@ impl Metrics {
         let histogram = |name, help, least| {
             node.register(name, help, Histogram::new(exponential_buckets(least, 2.0, 13)))
         };
+        let latency = |name, help| node.register(name, help, Histogram::new(LATENCY_BUCKETS_S));
         Self {
             version: node.register("version", "The version being served", Gauge::default()),
             batch_rows: histogram("batch_rows", "Applications in a batch", 1.0),
@@ -56,20 +73,43 @@ impl Metrics {
                 "From a batch's first arrival to its answers",
                 0.000_25,
             ),
+            request_seconds: latency("request_seconds", "From reading one application to its answer"),
+            batch_request_seconds: latency("batch_request_seconds", "The same, for a request with several"),
+            refusals: REASONS.map(refusals),
             answers: Status::ALL.iter().map(|status| answers(status.name())).collect(),
             members: node.charter.members.iter().map(|m| member(&m.name)).collect(),
         }
     }
 
-    pub fn count(&self, answer: &Answer) {
+    pub fn note_request(&self, answers: &[Answer], took: Duration) {
+        let latency = if answers.len() == 1 { &self.request_seconds } else { &self.batch_request_seconds };
+        latency.observe(took.as_secs_f64());
+        answers.iter().for_each(|answer| self.count(answer));
+    }
+
+    fn count(&self, answer: &Answer) {
         let status = answer.status();
         self.answers[status as usize].inc();
+        if let Err(refusal) = answer.verdict {
+            self.refusals(refusal).inc();
+        }
         if status != Status::Certified {
             for mark in Mark::ALL {
                 for member in mark.on(answer).iter() {
                     self.of(member).tally[mark as usize].inc();
                 }
             }
+        }
+    }
+
+    fn refusals(&self, refusal: Refusal) -> &Counter {
+        let [unknown_customer, overload, too_few_members, no_version, catching_up] = &self.refusals;
+        match refusal {
+            Refusal::UnknownCustomer => unknown_customer,
+            Refusal::Overload => overload,
+            Refusal::TooFewMembers => too_few_members,
+            Refusal::NoVersion => no_version,
+            Refusal::CatchingUp => catching_up,
         }
     }
 

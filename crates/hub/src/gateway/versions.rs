@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use charter::{MemberSet, Publication, Version};
-use cluster::{Node, cache::Cache, ledger::Ledger, wire};
+use cluster::{Node, cache::Cache, ledger::Ledger, metrics::Reading, wire};
 use commit::{
     Moment, Record,
     rollout::{LEASE, Lease, Presence, RENEWAL},
@@ -128,6 +128,9 @@ impl Versions {
     pub async fn keep(self: &Arc<Self>) -> Infallible {
         let known = self.known.subscribe();
         self.node.ready_while(move || known.borrow().is_ready(clock::now()));
+        let known = self.known.subscribe();
+        let lease = Reading::new(move || known.borrow().lease.remaining(clock::now()).as_secs_f64());
+        self.node.register("lease_remaining_seconds", "How long it could serve without the ledger", lease);
         tokio::join!(self.keep_reading(), self.keep_writing()).0
     }
 
@@ -240,7 +243,7 @@ impl Versions {
         let loaded = loop {
             match Loaded::load(&self.cache, &self.node.charter, publication.clone()).await {
                 Ok(loaded) => break Arc::new(loaded),
-                Err(error) => tracing::warn!(%version, "cannot load a version yet: {error:#}"),
+                Err(error) => tracing::warn!(version = version.0, "cannot load a version yet: {error:#}"),
             }
             sleep(5 * RETRY).await;
         };
@@ -255,6 +258,6 @@ impl Versions {
         reach(Readiness::EveryMemberHas).await;
         timeout(STRAGGLERS, reach(Readiness::EveryEmbedderHas)).await.ok();
         self.known.send_modify(|known| known.ready = known.ready.max(Some(version)));
-        tracing::info!(%version, "ready");
+        tracing::info!(version = version.0, "ready");
     }
 }

@@ -50,7 +50,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let admit = move |peer| peer == coordinator;
     let serve = net::serve(listener, &node.identity, admit, Routes::new(service), node.stopping.clone());
     let enlist = async {
-        enlistment.keep(&node, || node.set_ready(true)).await;
+        enlistment.keep(&node, || node.note_contact()).await;
         Ok(())
     };
     tokio::try_join!(serve, enlist)?;
@@ -90,6 +90,7 @@ impl Trainer {
         if let Some(later) = current.as_ref().filter(|current| current.term > term) {
             return Err(Status::aborted(format!("term {} has already begun", later.term)));
         }
+        tracing::info!(run = run.0, term = term.0, "beginning a term");
         let session = Arc::new(Session::new(self.home.clone(), run, term));
         if let Some(earlier) = current.replace(session.clone()) {
             earlier.ended.cancel();

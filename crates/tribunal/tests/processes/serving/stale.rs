@@ -123,7 +123,9 @@ async fn gateways_whose_clocks_are_a_year_out_roll_out_like_any_other() {
     }
     scene.start("gateway");
     scene.settle(BOTH).await;
-    let year = |node: &local::LocalNode| node.log().lines().last().unwrap()[..4].parse::<u32>().unwrap();
+    let year = |node: &local::LocalNode| {
+        node.events().last().unwrap()["time"].as_str().unwrap()[..4].parse::<u32>().unwrap()
+    };
     let years: Vec<_> = scene.nodes("gateway").iter().map(year).collect();
     assert!(years[1] >= years[0] + 2, "the clocks are not wrong: {years:?}");
 

@@ -97,8 +97,7 @@ async fn clocks_that_jump_change_nothing() {
     trial.crash(&[&trial.leader().await.name, &trial.sprung().await.name]).await;
     trial.finish(train).await;
 
-    let logs: Vec<_> = trial.nodes("").iter().map(|node| node.log()).collect();
-    let months: BTreeSet<_> =
-        logs.iter().flat_map(|log| log.lines()).filter_map(|line| line.get(..7)).collect();
+    let events: Vec<_> = trial.nodes("").iter().flat_map(|node| node.events()).collect();
+    let months: BTreeSet<_> = events.iter().map(|event| &event["time"].as_str().unwrap()[..7]).collect();
     assert!(months.len() >= 3, "the clocks did not jump");
 }

@@ -274,11 +274,9 @@ impl Trial {
 
     /// The step that the latest term resumed from.
     pub fn resumed_from(&self) -> u64 {
-        let logs: Vec<_> = self.nodes("coordinator").iter().map(LocalNode::log).collect();
-        // Each line begins with its time.
-        let lines =
-            logs.iter().flat_map(|log| log.lines()).filter_map(|line| line.split_once("resuming step="));
-        lines.max().unwrap().1.parse().unwrap()
+        let events: Vec<_> = self.nodes("coordinator").iter().flat_map(LocalNode::events).collect();
+        let resumptions = events.iter().filter(|event| event["message"] == "resuming");
+        resumptions.max_by_key(|event| event["time"].as_str()).unwrap()["fields"]["step"].as_u64().unwrap()
     }
 }
 

@@ -1,0 +1,179 @@
+# `promtool test rules alerts.test.yml`. Each story is calm for four minutes, with nothing even pending
+# at their end, and then goes wrong. Its alert must be firing at the twenty-fifth.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tribunal", role="gateway", instance="a"}', values: 1x40}
+      - {series: 'tribunal_ready{job="tribunal", role="gateway", instance="a"}', values: 1x4 0x35}
+      - {series: 'up{job="tribunal", role="gateway", instance="b"}', values: 0x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="NoGatewayReady"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="NoGatewayReady"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_embedders_up{member="telecom", instance="a"}', values: 2x4 0x35}
+      - {series: 'tribunal_embedders_up{member="telecom", instance="b"}', values: 0x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="MemberUnreachable"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="MemberUnreachable"})
+        exp_samples: [{labels: '{alertstate="firing", member="telecom"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_request_seconds_bucket{le="0.15"}', values: 0+1000x4 4980+980x35}
+      - {series: 'tribunal_request_seconds_count', values: 0+1000x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="AnswersLate"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="AnswersLate"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_refusals_total{reason="overload"}', values: 0x4 50+50x35}
+      - {series: 'tribunal_refusals_total{reason="unknown_customer"}', values: 0+100x40}
+      - {series: 'tribunal_answers_total', values: 0+1000x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="AnswersRefused"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="AnswersRefused"})
+        exp_samples: [{labels: '{alertstate="firing", reason="overload"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_missing_total{member="payroll"}', values: 0x4 50+50x35}
+      - {series: 'tribunal_missing_total{member="bank"}', values: 0+1x40}
+      - {series: 'tribunal_answers_total', values: 0+1000x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="MemberOftenMissing"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="MemberOftenMissing"})
+        exp_samples: [{labels: '{alertstate="firing", member="payroll"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_seal_mismatches_total{member="retailer"}', values: 0x4 1x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="SealBroken"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="SealBroken"})
+        exp_samples: [{labels: '{alertstate="firing", member="retailer"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_decisions_dropped_total', values: 0x4 100x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="DecisionsDropped"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="DecisionsDropped"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tribunal", role="coordinator"}', values: 1x40}
+      - {series: 'tribunal_coordinator_leading{job="tribunal", role="coordinator"}', values: 1x4 0x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="NoLeader"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="NoLeader"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_coordinator_waiting_for{member="telecom"}', values: 0x4 1x35}
+      - {series: 'tribunal_coordinator_waiting_for{member="bank"}', values: 0x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="TrainingPaused"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="TrainingPaused"})
+        exp_samples: [{labels: '{alertstate="firing", member="telecom"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_coordinator_halted', values: 0x4 1x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="TrainingHalted"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="TrainingHalted"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_coordinator_stale_ledger', values: 0x4 1x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="LedgerStale"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="LedgerStale"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tribunal"}', values: 1x4 0x35}
+      - {series: 'up{job="another"}', values: 0x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="NodeDown"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="NodeDown"})
+        exp_samples: [{labels: '{alertstate="firing", job="tribunal"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_ready', values: 1x4 0x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="NodeNotReady"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="NodeNotReady"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="tribunal"}', values: 1x3 2+1x36}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="NodeRestarting"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="NodeRestarting"})
+        exp_samples: [{labels: '{alertstate="firing", job="tribunal"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_ledger_errors_total', values: 0 1x3 2+5x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="LedgerFailing"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="LedgerFailing"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_store_errors_total', values: 0 1x3 2+5x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="StoreFailing"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="StoreFailing"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_disk_errors_total', values: 0x4 1x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="DiskFailing"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="DiskFailing"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_node_info{instance="a", charter="1"}', values: 1x40}
+      - {series: 'tribunal_node_info{instance="b", charter="1"}', values: 1x4 stale}
+      - {series: 'tribunal_node_info{instance="b", charter="2"}', values: _x5 1x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="ChartersDiffer"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="ChartersDiffer"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]

@@ -1,0 +1,151 @@
+# The bank loads all of these. Another member can too: those about the bank's roles never fire there.
+groups:
+  - name: tribunal-serving
+    rules:
+      - alert: NoGatewayReady
+        expr: sum(tribunal_ready{role="gateway"} or up{job="tribunal", role="gateway"} * 0) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway can answer."
+          runbook: docs/observability.md#nogatewayready
+
+      - alert: MemberUnreachable
+        expr: max by (member) (tribunal_embedders_up) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway reaches {{ $labels.member }}, so no answer is certified."
+          runbook: docs/observability.md#memberunreachable
+
+      - alert: AnswersLate
+        expr: >-
+          1 - sum(rate(tribunal_request_seconds_bucket{le="0.15"}[5m]))
+            / sum(rate(tribunal_request_seconds_count[5m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "More than 1% of requests take over 150 ms."
+          runbook: docs/observability.md#answerslate
+
+      - alert: AnswersRefused
+        expr: >-
+          sum by (reason) (rate(tribunal_refusals_total{reason!="unknown_customer"}[5m]))
+            / scalar(sum(rate(tribunal_answers_total[5m]))) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "More than 1% of applications are refused ({{ $labels.reason }})."
+          runbook: docs/observability.md#answersrefused
+
+      - alert: MemberOftenMissing
+        expr: >-
+          sum by (member) (rate(tribunal_missing_total[5m]))
+            / scalar(sum(rate(tribunal_answers_total[5m]))) > 0.01
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.member }} is missing from more than 1% of answers."
+          runbook: docs/observability.md#memberoftenmissing
+
+      - alert: SealBroken
+        expr: sum by (member) (increase(tribunal_seal_mismatches_total[1h])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.member }} sent an embedding that it had not sealed."
+          runbook: docs/observability.md#sealbroken
+
+      - alert: DecisionsDropped
+        expr: increase(tribunal_decisions_dropped_total[30m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} gave answers that will never be in the decision log."
+          runbook: docs/observability.md#decisionsdropped
+
+  - name: tribunal-training
+    rules:
+      - alert: NoLeader
+        expr: sum(tribunal_coordinator_leading or up{job="tribunal", role="coordinator"} * 0) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "No coordinator leads, so nothing trains or rolls out."
+          runbook: docs/observability.md#noleader
+
+      - alert: TrainingPaused
+        expr: max by (member) (tribunal_coordinator_waiting_for) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Training is waiting for {{ $labels.member }}."
+          runbook: docs/observability.md#trainingpaused
+
+      - alert: TrainingHalted
+        expr: max(tribunal_coordinator_halted) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "The latest run halted. The old version is still served."
+          runbook: docs/observability.md#traininghalted
+
+      - alert: LedgerStale
+        expr: max(tribunal_coordinator_stale_ledger) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The ledger is behind the copy in the bank's store."
+          runbook: docs/observability.md#ledgerstale
+
+  - name: tribunal-nodes
+    rules:
+      - alert: NodeDown
+        expr: up{job="tribunal"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.role }} at {{ $labels.instance }} does not answer."
+          runbook: docs/observability.md#nodedown
+
+      - alert: NodeNotReady
+        expr: tribunal_ready == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.role }} at {{ $labels.instance }} is up, but not ready."
+          runbook: docs/observability.md#nodenotready
+
+      - alert: NodeRestarting
+        expr: changes(process_start_time_seconds{job="tribunal"}[30m]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.role }} at {{ $labels.instance }} keeps restarting."
+          runbook: docs/observability.md#noderestarting
+
+      - alert: LedgerFailing
+        expr: rate(tribunal_ledger_errors_total[1m]) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The ledger does not answer {{ $labels.instance }}."
+          runbook: docs/observability.md#ledgerfailing
+
+      - alert: StoreFailing
+        expr: rate(tribunal_store_errors_total[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The store is failing {{ $labels.instance }}."
+          runbook: docs/observability.md#storefailing
+
+      - alert: DiskFailing
+        expr: increase(tribunal_disk_errors_total[30m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or broken."
+          runbook: docs/observability.md#diskfailing
+
+      - alert: ChartersDiffer
+        expr: count(count by (charter) (tribunal_node_info)) > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The nodes run under different charters."
+          runbook: docs/observability.md#chartersdiffer
