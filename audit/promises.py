@@ -9,6 +9,7 @@ from world import MEMBERS
 
 CUTOFF = 0.12
 FULL = ("certified", "flagged")
+EXPLANATION = ("panels", "base_risk", "drivers")
 
 
 def answers(record, *statuses):
@@ -68,7 +69,7 @@ def answers_are_for_the_customers_asked(record):
 def full_answers_equal_the_fault_free_ones(record):
     for reply, answer in answers(record, *FULL):
         expected = (fault_free(record, answer) or {}) | {"version": answer["version"]}
-        if answer != {key: value for key, value in expected.items() if key != "panels" or reply["explain"]}:
+        if answer != {key: value for key, value in expected.items() if key not in EXPLANATION or reply["explain"]}:
             yield answer, expected
 
 

@@ -5,12 +5,13 @@
 
 use std::ops::Range;
 
-use charter::{Epsilon, Step};
+use charter::{Epsilon, MemberId, Step};
 use rayon::prelude::*;
 
 use crate::{
     Layout, Plan, Schedule,
     dice::Dice,
+    drivers::{self, Drivers},
     embeddings::{Embeddings, Replies},
     layout::seed_name,
     learner::{Learner, TASK_WEIGHTS, shard_rows},
@@ -50,6 +51,21 @@ impl Heads {
         let mut risks = Vec::with_capacity(rows * panels);
         scores.chunks_exact(heads).for_each(|row| risks.extend(row[..panels].iter().copied().map(sigmoid)));
         risks
+    }
+
+    /// Which members drove one customer's served `risk`. At most one may be missing.
+    pub fn drivers(&self, embeddings: &[Option<&[u8]>], risk: f64) -> Drivers {
+        let mut scores = self.scores(embeddings, 1);
+        if let Some(reporting) = self.layout.reporting() {
+            reporting.upright().adjust([&mut scores[..]].into_iter(), self.base_log_odds);
+        }
+        let (everyone, is_heard) =
+            (self.layout.members(), |member: &MemberId| embeddings[member.index()].is_some());
+        let mut panels: Vec<_> = self.layout.panels().iter().copied().zip(scores).collect();
+        panels.retain(|&(panel, _)| panel != everyone && panel.iter().all(|member| is_heard(&member)));
+        let log_odds =
+            drivers::share(everyone.iter().filter(is_heard).collect(), &panels, self.base_log_odds, risk);
+        Drivers { base_risk: sigmoid(self.base_log_odds).into(), log_odds }
     }
 
     /// Each head's own log-odds, row by row, before any blend or lean.

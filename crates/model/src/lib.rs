@@ -6,6 +6,7 @@
 mod agreement;
 pub mod alerts;
 mod dice;
+mod drivers;
 mod embeddings;
 mod encoding;
 mod heads;
@@ -25,6 +26,7 @@ mod tensors;
 mod towers;
 pub mod verdict;
 
+pub use drivers::Drivers;
 pub use encoding::{decode_embedding, decode_gradient, encode_gradient};
 pub use heads::{HeadTraining, Heads};
 pub use layout::Layout;

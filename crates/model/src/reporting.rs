@@ -29,6 +29,11 @@ impl Reporting {
         }
     }
 
+    /// A lean parts floor from ceiling, and says nothing about a panel's members.
+    pub fn upright(&self) -> Self {
+        Self { leeway: 0.0, ..self.clone() }
+    }
+
     /// With three members, the panels are solos already.
     pub fn needs_solos(&self) -> bool {
         self.agreement > 0.0 && self.panels.iter().any(|(panel, _)| panel.len() > 1)

@@ -253,6 +253,10 @@ impl Contributions {
         reply.chunks(reply.len() / self.sources.len()).nth(at)
     }
 
+    pub fn embedding(&self, at: usize) -> Option<&[u8]> {
+        self.embeddings.chunks(self.embeddings.len() / self.sources.len()).nth(at).filter(|_| self.has(at))
+    }
+
     /// Whether any reply failed its seal, as opposed to not coming.
     pub fn mismatched(&self) -> bool {
         self.mismatched

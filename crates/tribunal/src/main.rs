@@ -7,6 +7,7 @@ mod check;
 mod decisions;
 mod demo;
 mod evaluate;
+mod explain;
 mod logs;
 mod node;
 mod runs;
@@ -77,6 +78,8 @@ enum Command {
     Customers(scoring::Customers),
     /// Score customers, and print one answer a line
     Score(scoring::Score),
+    /// Score one customer, and show which members drove the decision
+    Explain(explain::Explain),
     /// Look up or export the answers that gateways have given
     Decisions(decisions::Decisions),
     /// Recompute answers from their receipts, with no cluster, and reject any that are forged
@@ -157,6 +160,7 @@ impl Command {
             Self::Status(target) => runs::status(&target).await,
             Self::Customers(customers) => customers.run().await,
             Self::Score(score) => score.run().await,
+            Self::Explain(explain) => explain.run().await,
             Self::Decisions(decisions) => decisions.run().await,
             Self::Verify(verify) => verify.run(),
             Self::Heads(heads) => heads.run().await,

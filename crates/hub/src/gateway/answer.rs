@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use charter::{Charter, CustomerId, MemberSet, Row, Version};
 use decisions::Decision;
 use model::{
-    Layout,
+    Drivers, Layout,
     alerts::Alerts,
     seal::Contributions,
     verdict::{Prediction, Standing, Verdict, widen},
@@ -25,7 +25,8 @@ pub struct Answer {
     pub alerts: Alerts,
     /// Each panel's risk, if the client asked.
     pub risks: Option<Vec<f32>>,
-    /// Comes with the risks.
+    /// Comes with the risks, as does the evidence.
+    pub drivers: Option<Box<Drivers>>,
     pub evidence: Option<Evidence>,
     pub receipt: Option<Box<Receipt>>,
 }
@@ -95,6 +96,7 @@ impl Answer {
             mismatched: nobody,
             alerts: Alerts::default(),
             risks: None,
+            drivers: None,
             evidence: None,
             receipt: None,
         }
@@ -163,6 +165,10 @@ impl Answer {
                 .map(|(&panel, &risk)| PanelJson { members: names(panel).collect(), risk: widen(risk) })
                 .collect()
         });
+        let drivers = terms.zip(self.drivers.as_ref()).map(|(terms, drivers)| {
+            let driver = |&(member, log_odds)| DriverJson { member: terms.charter.name(member), log_odds };
+            drivers.log_odds.iter().map(driver).collect()
+        });
         AnswerJson {
             customer_id: self.customer.0.to_string(),
             version: terms.map(|terms| terms.version.0),
@@ -181,6 +187,8 @@ impl Answer {
                 .collect(),
             reason: self.verdict.err().map(Refusal::reason),
             panels,
+            base_risk: self.drivers.as_ref().map(|drivers| drivers.base_risk),
+            drivers,
             receipt: self.receipt.as_deref(),
         }
     }
@@ -214,6 +222,10 @@ struct AnswerJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     panels: Option<Vec<PanelJson<'a>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    base_risk: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    drivers: Option<Vec<DriverJson<'a>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     receipt: Option<&'a Receipt>,
 }
 
@@ -227,4 +239,10 @@ struct AlertJson<'a> {
 struct PanelJson<'a> {
     members: Vec<&'a str>,
     risk: f64,
+}
+
+#[derive(Serialize)]
+struct DriverJson<'a> {
+    member: &'a str,
+    log_odds: f64,
 }

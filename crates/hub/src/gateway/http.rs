@@ -34,9 +34,9 @@ use super::{
 
 const MAX_SINGLE_BYTES: usize = 2 << 10;
 const MAX_BATCH_BYTES: usize = 512 << 10;
-/// Room for one answer in JSON, and for its panels.
+/// Room for one answer in JSON, and for its panels and drivers.
 const ANSWER_BYTES: usize = 320;
-const PANELS_BYTES: usize = 1024;
+const PANELS_BYTES: usize = 1344;
 /// How much of a body that is too large is read and thrown away.
 const MAX_DISCARDED_BYTES: usize = 128 << 20;
 const BODY_PATIENCE: Duration = Duration::from_secs(5);

@@ -119,7 +119,22 @@ impl Hearing {
         let verdict = rule.judge(missing, alerts, risks).ok_or(Refusal::TooFewMembers);
         let explain = explain && verdict.is_ok();
         let risks = explain.then(|| risks.to_vec());
+        let drivers = verdict.ok().filter(|_| explain).map(|verdict| {
+            let embeddings: Vec<_> = self.contributions.iter().map(|said| said.embedding(place)).collect();
+            Box::new(self.version.heads.drivers(&embeddings, verdict.risk))
+        });
         let evidence = explain.then(|| Evidence { row, batch: self.contributions.clone(), place });
-        Answer { customer, version, verdict, missing, mismatched, alerts, risks, evidence, receipt: None }
+        Answer {
+            customer,
+            version,
+            verdict,
+            missing,
+            mismatched,
+            alerts,
+            risks,
+            drivers,
+            evidence,
+            receipt: None,
+        }
     }
 }

@@ -112,8 +112,10 @@ impl Auditor {
 
         let risks = self.heads.risks(&embeddings, 1);
         let verdict = Rule::new(everyone, self.charter.cutoff).judge(missing, alerts, &risks);
+        let verdict = verdict.ok_or(Forgery::Contributions)?;
         Ok(Answer {
-            verdict: Ok(verdict.ok_or(Forgery::Contributions)?),
+            verdict: Ok(verdict),
+            drivers: Some(Box::new(self.heads.drivers(&embeddings, verdict.risk))),
             missing,
             alerts,
             risks: Some(risks),

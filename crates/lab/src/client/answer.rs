@@ -24,6 +24,16 @@ pub struct Answer {
     pub reason: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub panels: Option<Vec<PanelRisk>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub base_risk: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub drivers: Option<Vec<Driver>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Driver {
+    pub member: String,
+    pub log_odds: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use http::{Method, StatusCode};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-pub use answer::{Action, Alert, AlertKind, Answer, PanelRisk, Prediction, Status};
+pub use answer::{Action, Alert, AlertKind, Answer, Driver, PanelRisk, Prediction, Status};
 use endpoint::Endpoint;
 use pool::Pool;
 
