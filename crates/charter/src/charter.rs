@@ -40,13 +40,32 @@ pub struct Charter {
     pub members: Vec<Member>,
 }
 
+/// A member's card: all that it publishes about itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     pub name: String,
     pub public_key: PublicKey,
-    /// The certificate, in PEM, of the authority that vouches for this member's nodes.
+    /// The certificate, in PEM, of the authority that vouches for this member's nodes. There are two
+    /// while it is being rotated.
     pub authority: String,
+}
+
+impl Member {
+    /// Short enough to read out over the telephone, and long enough that none can be forged.
+    pub fn fingerprint(&self) -> String {
+        format!("{:.32}", Digest::of_json(self))
+    }
+
+    pub fn validate(&self) -> Result<(), CharterError> {
+        let name = &self.name;
+        let plain = name.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-' || c == b'_');
+        require(
+            plain && (1..=40).contains(&name.len()),
+            "members.name",
+            format!("must be 1 to 40 letters, digits, `-` or `_`, not {name:?}"),
+        )
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -105,6 +124,8 @@ pub enum CharterError {
     Syntax(#[from] toml::de::Error),
     #[error("`{field}` {rule}")]
     Field { field: &'static str, rule: String },
+    #[error("`{0}` is not `field = value`; put text in double quotes")]
+    Amendment(String),
 }
 
 impl Charter {
@@ -170,12 +191,7 @@ impl Charter {
         )?;
         for (index, member) in self.members.iter().enumerate() {
             let name = &member.name;
-            let plain = name.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-' || c == b'_');
-            require(
-                plain && (1..=40).contains(&name.len()),
-                "members.name",
-                format!("must be 1 to 40 letters, digits, `-` or `_`, not {name:?}"),
-            )?;
+            member.validate()?;
             let shared = |other: &Member| {
                 other.name == *name
                     || other.authority == member.authority

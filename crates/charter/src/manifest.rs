@@ -1,7 +1,6 @@
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, Digest, RunId, Secret, Version};
+use crate::{Charter, Digest, PublicKey, RunId, Secret, Signature, Version};
 
 /// Everything that a version's embeddings were computed from. Every sealed leaf binds its digest.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -52,14 +51,11 @@ pub struct Seal {
 
 impl Manifest {
     pub fn sign(&self, version: Version, secret: &Secret) -> Signature {
-        Signature(signing_key(secret).sign(&self.statement(version).0).to_bytes())
+        Signature::on(self.statement(version), secret)
     }
 
     pub fn is_signed(&self, version: Version, key: &PublicKey, signature: &Signature) -> bool {
-        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        VerifyingKey::from_bytes(&key.0)
-            .and_then(|key| key.verify_strict(&self.statement(version).0, &signature))
-            .is_ok()
+        key.has_signed(self.statement(version), signature)
     }
 
     fn statement(&self, version: Version) -> Digest {
@@ -95,21 +91,4 @@ impl Publication {
         let extra = Unsigned::Extra { version: self.version };
         if self.signatures.len() == charter.members.len() { Ok(()) } else { Err(extra) }
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
-
-/// The Ed25519 key that checks a member's signatures.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PublicKey(#[serde(with = "hex")] [u8; 32]);
-
-impl PublicKey {
-    pub fn of(secret: &Secret) -> Self {
-        Self(signing_key(secret).verifying_key().to_bytes())
-    }
-}
-
-fn signing_key(secret: &Secret) -> SigningKey {
-    SigningKey::from_bytes(secret.derive("signing").expose())
 }

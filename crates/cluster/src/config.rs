@@ -1,7 +1,6 @@
 //! A node's configuration file. Relative paths start from the folder that holds it.
 
 use std::{
-    fs,
     net::SocketAddr,
     num::NonZeroU32,
     path::{Path, PathBuf},
@@ -13,7 +12,8 @@ use charter::{Charter, Role, Secret};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    identity::{Credentials, Identity},
+    files,
+    identity::{CharterFile, Credentials, Identity, Key},
     ledger::LedgerConfig,
     store::StoreConfig,
 };
@@ -38,7 +38,9 @@ pub struct NodeConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct IdentityConfig {
+    /// Its signatures lie beside it. Changes to it take effect at the next start.
     pub charter: PathBuf,
+    /// Changes to this and the key take effect within a second.
     pub certificate: PathBuf,
     pub key: PathBuf,
 }
@@ -163,6 +165,30 @@ pub struct OperatorConfig {
     pub identity: IdentityConfig,
     pub store: StoreConfig,
     pub ledger: LedgerConfig,
+    /// For the commands that score.
+    pub gateways: Option<GatewaysConfig>,
+    /// The nodes whose metrics the operator can read, for `doctor` and `tally`.
+    #[serde(default)]
+    pub nodes: Vec<WatchedNode>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WatchedNode {
+    pub name: String,
+    pub role: Role,
+    /// As `http://host:port/metrics`.
+    pub metrics: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewaysConfig {
+    pub urls: Vec<String>,
+    /// A file of [`Tokens`], of which the first is used.
+    pub tokens: PathBuf,
+    /// A PEM file that vouches for the gateways, besides the system's authorities.
+    pub authority: Option<PathBuf>,
 }
 
 /// One member's secret, as a file.
@@ -182,31 +208,127 @@ impl RoleConfig {
             Self::Ledger { .. } => Role::Ledger,
         }
     }
+
+    pub fn data(&self) -> Option<&Path> {
+        match self {
+            Self::Trainer(TrainerConfig { data, .. }) | Self::Coordinator(CoordinatorConfig { data, .. }) => {
+                Some(data)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn secret(&self) -> Option<&Path> {
+        match self {
+            Self::Trainer(TrainerConfig { secret, .. })
+            | Self::Coordinator(CoordinatorConfig { secret, .. }) => Some(secret),
+            _ => None,
+        }
+    }
+
+    pub fn store(&self) -> Option<&StoreConfig> {
+        match self {
+            Self::Trainer(TrainerConfig { store, .. })
+            | Self::Embedder(EmbedderConfig { store, .. })
+            | Self::Coordinator(CoordinatorConfig { store, .. })
+            | Self::Gateway(GatewayConfig { store, .. }) => Some(store),
+            Self::Ledger { .. } => None,
+        }
+    }
+
+    pub fn ledger(&self) -> Option<&LedgerConfig> {
+        match self {
+            Self::Coordinator(CoordinatorConfig { ledger, .. })
+            | Self::Gateway(GatewayConfig { ledger, .. }) => Some(ledger),
+            _ => None,
+        }
+    }
+
+    pub fn enlist(&self) -> Option<&EnlistConfig> {
+        match self {
+            Self::Trainer(TrainerConfig { enlist, .. }) | Self::Embedder(EmbedderConfig { enlist, .. }) => {
+                Some(enlist)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn https(&self) -> Option<&HttpsConfig> {
+        if let Self::Gateway(gateway) = self { gateway.tls.as_ref() } else { None }
+    }
 }
 
 impl IdentityConfig {
     pub fn load(&self) -> anyhow::Result<(Arc<Charter>, Identity)> {
-        let charter = Charter::from_toml(&text(&self.charter)?)
-            .with_context(|| format!("{} is not a valid charter", self.charter.display()))?;
-        let charter = Arc::new(charter);
-        let credentials =
-            Credentials { certificate_pem: text(&self.certificate)?, key_pem: text(&self.key)? };
-        let identity = Identity::new(charter.clone(), &credentials)
+        let charter = Arc::new(CharterFile::read(&self.charter)?.signed()?);
+        let identity = Identity::new(charter.clone(), &self.credentials()?)
+            .and_then(|identity| identity.check_signer().map(|()| identity))
             .with_context(|| format!("cannot use {}", self.certificate.display()))?;
         Ok((charter, identity))
+    }
+
+    pub(crate) fn credentials(&self) -> anyhow::Result<Credentials> {
+        credentials(&self.certificate, &self.key)
+    }
+}
+
+impl Tokens {
+    pub fn read(file: &Path) -> anyhow::Result<Vec<Token>> {
+        let Self { tokens } = read_private(file)?;
+        let long_enough = tokens.iter().all(|entry| entry.token.len() >= 16);
+        anyhow::ensure!(long_enough, "every token in {} must have at least 16 characters", file.display());
+        Ok(tokens)
+    }
+}
+
+impl HttpsConfig {
+    pub fn load(&self) -> anyhow::Result<Key> {
+        Key::new(&self.credentials()?).with_context(|| {
+            format!("cannot serve {} with {}", self.certificate.display(), self.key.display())
+        })
+    }
+
+    pub(crate) fn credentials(&self) -> anyhow::Result<Credentials> {
+        credentials(&self.certificate, &self.key)
+    }
+}
+
+fn credentials(certificate: &Path, key: &Path) -> anyhow::Result<Credentials> {
+    Ok(Credentials { certificate_pem: files::read(certificate)?, key_pem: files::read(key)? })
+}
+
+impl OperatorConfig {
+    /// Reads `operator.toml` in `dir`.
+    pub fn in_folder(dir: &Path) -> anyhow::Result<Self> {
+        let file = dir.join("operator.toml");
+        anyhow::ensure!(
+            file.exists(),
+            "there is no {}; give --dir the operator's folder, or one that `tribunal up` made",
+            file.display()
+        );
+        let mut config: Self = read(&file)?;
+        let Self { identity, store, ledger, gateways, .. } = &mut config;
+        let paths = [&mut identity.charter, &mut identity.certificate, &mut identity.key]
+            .into_iter()
+            .chain(store.credentials.iter_mut().chain(&mut store.authority))
+            .chain(
+                ledger
+                    .tls
+                    .iter_mut()
+                    .flat_map(|tls| [&mut tls.authority, &mut tls.certificate, &mut tls.key]),
+            )
+            .chain(gateways.iter_mut().flat_map(|to| to.authority.iter_mut().chain([&mut to.tokens])));
+        paths.for_each(|path| *path = dir.join(&path));
+        Ok(config)
     }
 }
 
 pub fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    toml::from_str(&text(path)?).with_context(|| format!("{} is not valid", path.display()))
+    toml::from_str(&files::read(path)?).with_context(|| format!("{} is not valid", path.display()))
 }
 
 /// Like [`read`], but its errors do not quote the file.
 pub fn read_private<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    toml::from_str(&text(path)?)
+    toml::from_str(&files::read(path)?)
         .map_err(|error| anyhow::anyhow!("{} is not valid: {}", path.display(), error.message()))
-}
-
-fn text(path: &Path) -> anyhow::Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }

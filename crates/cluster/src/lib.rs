@@ -2,6 +2,7 @@
 
 pub mod cache;
 pub mod config;
+pub mod files;
 pub mod folders;
 pub mod identity;
 pub mod ledger;

@@ -18,8 +18,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     cache::Cache,
-    config::NodeConfig,
-    identity::{Identity, Peer},
+    config::{HttpsConfig, NodeConfig},
+    identity::{Identity, Key, Peer},
     metrics,
     net::PublicListener,
     store::{Store, StoreConfig},
@@ -33,11 +33,14 @@ pub struct Node {
     pub name: String,
     pub charter: Arc<Charter>,
     pub identity: Identity,
+    /// What a gateway shows its clients.
+    pub https: Option<Key>,
     pub data_dir: PathBuf,
     /// Cancelled when the node should finish what it is doing and exit.
     pub stopping: CancellationToken,
     ready: Mutex<Box<dyn Fn() -> bool + Send>>,
     ready_gauge: Gauge,
+    certificate_expiry: Gauge,
     registry: Mutex<Registry>,
 }
 
@@ -61,16 +64,31 @@ impl Node {
         ];
         registry.register("tribunal_node", "Whose node this is, and under which charter", Info::new(who));
         registry.register("tribunal_ready", "1 while `/readyz` answers 200", ready_gauge.clone());
-        Ok(Arc::new(Self {
+        let certificate_expiry = Gauge::default();
+        registry.register(
+            "tribunal_certificate_expiry_timestamp_seconds",
+            "When the first of the certificates that the node is using expires",
+            certificate_expiry.clone(),
+        );
+        let node = Self {
             name: config.name.clone(),
             charter,
             identity,
+            https: config.role.https().map(HttpsConfig::load).transpose()?,
             data_dir: config.data_dir.clone(),
             stopping: CancellationToken::new(),
             ready: Mutex::new(Box::new(|| false)),
             ready_gauge,
+            certificate_expiry,
             registry: Mutex::new(registry),
-        }))
+        };
+        node.report_expiry();
+        Ok(Arc::new(node))
+    }
+
+    pub(crate) fn report_expiry(&self) {
+        let first = self.https.iter().map(Key::expiry).fold(self.identity.expiry(), Ord::min);
+        self.certificate_expiry.set(first.unix_seconds);
     }
 
     /// The label holder's nodes of one role.

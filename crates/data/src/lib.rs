@@ -22,6 +22,6 @@ pub use ingest::ingest;
 pub use labelled::Labelled;
 pub use preprocessing::Preprocessing;
 pub use roster::Roster;
-pub use source::{Source, members_in};
+pub use source::{Source, Survey, members_in};
 pub use table::{SHARD_ROWS, Table};
 pub use tensor::Tensor;

@@ -38,7 +38,7 @@ impl Directory {
         format!("{NODES}{role}/{}/", self.charter.name(member))
     }
 
-    async fn note(&self, peer: Peer, address: &str, leaving: bool) -> Result<(), LedgerError> {
+    pub async fn note(&self, peer: Peer, address: &str, leaving: bool) -> Result<(), LedgerError> {
         let prefix = self.prefix(peer);
         let key = format!("{prefix}{address}");
         if leaving {

@@ -2,6 +2,7 @@
 //! only code that sees labels, the [`gateway`] answers clients, and an [`operator`] gives orders.
 //! They speak to each other only through the ledger.
 
+pub mod census;
 mod clock;
 pub mod coordinator;
 mod directory;

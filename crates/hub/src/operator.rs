@@ -108,6 +108,10 @@ impl Operator {
         Ok(self.look().await?.0)
     }
 
+    pub async fn is_ledger_stale(&self) -> Result<bool, ReadError> {
+        Ok(self.newest_record().await?.1)
+    }
+
     /// The customers of the served version.
     pub async fn roster(&self) -> anyhow::Result<Roster> {
         let served = self.record().await?.serving.active.context(NO_VERSION)?;

@@ -6,10 +6,10 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use charter::{Charter, Digest, Member, PublicKey, Role, Secret};
+use charter::{Charter, Digest, Member, Role, Secret};
 use cluster::{
     config::{self, *},
-    identity::{Authority, Credentials},
+    identity::{CharterFile, Credentials, Keys, LONGEST_LIFE_DAYS},
     ledger::LedgerConfig,
     store::StoreConfig,
 };
@@ -81,40 +81,40 @@ struct Founding<'a> {
     dir: PathBuf,
     data: PathBuf,
     charter: Charter,
-    authorities: Vec<Authority>,
+    keys: Vec<Keys>,
 }
 
 impl<'a> Founding<'a> {
     fn new(settings: &'a Settings, machines: Option<&'a Machines>, dir: PathBuf) -> anyhow::Result<Self> {
         let data = absolute(&settings.data)?;
         let names = data::members_in(&data)?;
-        let (mut members, mut authorities) = (Vec::new(), Vec::new());
-        for name in &names {
-            let (secret, authority) = keys(&dir.join("keys").join(name), name, settings.seed)?;
-            members.push(Member {
-                name: name.clone(),
-                public_key: PublicKey::of(&secret),
-                authority: authority.certificate_pem(),
-            });
-            authorities.push(authority);
-        }
         let file = dir.join("charter.toml");
+        let foreign =
+            || format!("{} belongs to other members or another seed; choose a new folder", dir.display());
+        let keys = names.iter().map(|name| match dir.join("keys").join(name) {
+            folder if file.exists() => Keys::open(&folder).with_context(foreign),
+            folder => new_keys(&folder, name, settings.seed),
+        });
+        let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        let members: Vec<_> = keys.iter().map(|keys| keys.card().clone()).collect();
         let charter = if file.exists() {
             let former: Charter = config::read(&file)?;
             ensure!(
                 former.members == members && settings.seed.is_none_or(|seed| seed == former.seed),
-                "{} belongs to other members or another seed; choose a new folder",
-                dir.display()
+                foreign()
             );
             former
         } else {
             let seed = settings.seed.map_or_else(|| random().map(u64::from_le_bytes), Ok)?;
             Charter::new(members, &label_holder(&data, &names)?, seed)
         };
-        let charter = amend(&charter, &settings.amendments)
+        let charter = charter
+            .amended(&settings.amendments)
             .with_context(|| format!("cannot make a charter for the files in {}", data.display()))?;
         write(&file, &charter.to_toml())?;
-        Ok(Self { settings, machines, dir, data, charter, authorities })
+        let mut draft = CharterFile::read(&file)?;
+        keys.iter().try_for_each(|keys| draft.sign(keys))?;
+        Ok(Self { settings, machines, dir, data, charter, keys })
     }
 
     fn write(&self, posts: &[Post], former: Option<LocalCluster>) -> anyhow::Result<LocalCluster> {
@@ -124,11 +124,6 @@ impl<'a> Founding<'a> {
             self.settings.ledger.clone().or(addresses(Role::Ledger).next().map(LedgerConfig::embedded));
         let ledger = ledger.context("give one machine the role `ledger`, or use etcd")?;
         let coordinators: Vec<_> = addresses(Role::Coordinator).collect();
-        let identity = self.identity(bank, "operator", Role::Operator)?;
-        write_toml(
-            &self.dir.join("operator.toml"),
-            &OperatorConfig { identity, store: self.store(bank), ledger: ledger.clone() },
-        )?;
         let token = former.map_or_else(|| random::<24>().map(hex::encode), |former| Ok(former.token))?;
         write_toml(
             &self.dir.join("tokens.toml"),
@@ -140,19 +135,32 @@ impl<'a> Founding<'a> {
             dir: self.dir.clone(),
             gateways: addresses(Role::Gateway).map(|at| format!("{scheme}://{at}")).collect(),
             token,
-            authority: self.tls().then(|| self.keys(bank).join("authority.crt")),
+            authority: self.tls().then(|| self.folder(bank).join("authority.crt")),
             nodes: posts
                 .iter()
                 .map(|post| self.node(post, &ledger, &coordinators))
                 .collect::<Result<_, _>>()?,
             children: Vec::new(),
         };
+        let watched = |node: &LocalNode| WatchedNode {
+            name: node.name.clone(),
+            role: node.role,
+            metrics: node.metrics.clone(),
+        };
+        let operator = OperatorConfig {
+            identity: self.identity(bank, "operator", Role::Operator)?,
+            store: self.store(bank),
+            ledger,
+            gateways: None,
+            nodes: cluster.nodes.iter().map(watched).collect(),
+        };
+        write_toml(&self.dir.join("operator.toml"), &operator)?;
         cluster.save().map(|()| cluster)
     }
 
     fn node(&self, post: &Post, ledger: &LedgerConfig, coordinators: &[String]) -> anyhow::Result<LocalNode> {
         let (data, store, ledger) = (self.data.clone(), self.store(&post.member), ledger.clone());
-        let secret = self.keys(&post.member).join("secret.toml");
+        let secret = self.folder(&post.member).join("secret.toml");
         let enlist = EnlistConfig { advertise: post.address(), coordinators: coordinators.to_vec() };
         // On one machine, the nodes share its cores.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -202,31 +210,32 @@ impl<'a> Founding<'a> {
     }
 
     fn identity(&self, member: &str, name: &str, role: Role) -> anyhow::Result<IdentityConfig> {
-        let [certificate, key] = self.keep(member, name, &self.authority(member)?.issue(name, role)?)?;
+        let [certificate, key] =
+            self.keep(member, name, &self.keys(member)?.issue(name, role, LONGEST_LIFE_DAYS)?)?;
         Ok(IdentityConfig { charter: self.dir.join("charter.toml"), certificate, key })
     }
 
     fn https(&self, Post { name, member, host, .. }: &Post) -> anyhow::Result<HttpsConfig> {
-        let credentials = self.authority(member)?.issue_for_host(name, host)?;
+        let credentials = self.keys(member)?.issue_https(name, vec![host.clone()], LONGEST_LIFE_DAYS)?;
         let [certificate, key] = self.keep(member, &format!("{name}-https"), &credentials)?;
         Ok(HttpsConfig { certificate, key })
     }
 
     /// Writes a certificate and its key, and returns where.
     fn keep(&self, member: &str, name: &str, credentials: &Credentials) -> anyhow::Result<[PathBuf; 2]> {
-        let files = ["crt", "key"].map(|kind| self.keys(member).join(format!("{name}.{kind}")));
+        let files = ["crt", "key"].map(|kind| self.folder(member).join(format!("{name}.{kind}")));
         write(&files[0], &credentials.certificate_pem)?;
         write(&files[1], &credentials.key_pem)?;
         Ok(files)
     }
 
-    fn authority(&self, member: &str) -> anyhow::Result<&Authority> {
+    fn keys(&self, member: &str) -> anyhow::Result<&Keys> {
         let member =
             self.charter.member(member).with_context(|| format!("{member} has no file among the data"))?;
-        Ok(&self.authorities[member.index()])
+        Ok(&self.keys[member.index()])
     }
 
-    fn keys(&self, member: &str) -> PathBuf {
+    fn folder(&self, member: &str) -> PathBuf {
         self.dir.join("keys").join(member)
     }
 
@@ -245,20 +254,11 @@ impl<'a> Founding<'a> {
     }
 }
 
-/// One member's secret and authority, made if they are not in `folder` yet.
-fn keys(folder: &Path, member: &str, seed: Option<u64>) -> anyhow::Result<(Secret, Authority)> {
-    let [secret, certificate, key] =
-        ["secret.toml", "authority.crt", "authority.key"].map(|name| folder.join(name));
-    // Without a charter beside them, they are only what a failed `up` left.
-    if !folder.ancestors().nth(2).is_some_and(|dir| dir.join("charter.toml").exists()) || !secret.exists() {
-        let root = seed.map_or_else(random, |seed| Ok(Digest::of(&seed.to_le_bytes()).0))?;
-        let authority = Authority::generate(member)?;
-        write(&certificate, &authority.certificate_pem())?;
-        write(&key, &authority.key_pem())?;
-        write_toml(&secret, &SecretFile { secret: Secret::new(root).derive(member) })?;
-    }
-    let authority = Authority::from_pem(&fs::read_to_string(certificate)?, &fs::read_to_string(key)?)?;
-    Ok((read_private::<SecretFile>(&secret)?.secret, authority))
+fn new_keys(folder: &Path, member: &str, seed: Option<u64>) -> anyhow::Result<Keys> {
+    // With no charter beside them, any keys here are only what a failed `up` left.
+    fs::remove_dir_all(folder).ok();
+    let root = seed.map_or_else(random, |seed| Ok(Digest::of(&seed.to_le_bytes()).0))?;
+    Keys::create(folder, member, Secret::new(root).derive(member))
 }
 
 /// The one member whose file has labels, or else the bank. `train` says what is wrong with a file.
@@ -274,31 +274,7 @@ fn label_holder(data: &Path, members: &[String]) -> anyhow::Result<String> {
     }
 }
 
-fn amend(charter: &Charter, amendments: &[String]) -> anyhow::Result<Charter> {
-    fn merge(terms: &mut toml::Table, changes: toml::Table) {
-        for (key, change) in changes {
-            match (terms.get_mut(&key), change) {
-                (Some(toml::Value::Table(terms)), toml::Value::Table(changes)) => merge(terms, changes),
-                (_, change) => drop(terms.insert(key, change)),
-            }
-        }
-    }
-    // A TOML value holds only 63 bits of the seed.
-    let mut terms: toml::Table = Charter { seed: 0, ..charter.clone() }.to_toml().parse()?;
-    for amendment in amendments {
-        merge(
-            &mut terms,
-            amendment.parse().with_context(|| format!("`{amendment}` is not `field = value`"))?,
-        );
-    }
-    let amended: Charter = terms.try_into()?;
-    ensure!(amended.seed == 0, "`seed` cannot be amended; give it as --seed");
-    let amended = Charter { seed: charter.seed, ..amended };
-    amended.validate()?;
-    Ok(amended)
-}
-
-fn random<const BYTES: usize>() -> anyhow::Result<[u8; BYTES]> {
+pub fn random<const BYTES: usize>() -> anyhow::Result<[u8; BYTES]> {
     let mut bytes = [0; BYTES];
     getrandom::fill(&mut bytes).map_err(|error| anyhow!("no randomness: {error}"))?;
     Ok(bytes)

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! DIR/cluster.json   the gateways, the token and the nodes
-//!     charter.toml, operator.toml, tokens.toml
+//!     charter.toml, charter.signatures, operator.toml, tokens.toml
 //!     nodes/         each node's configuration, log and process ID
 //!     keys/          by member
 //!     stores/        by member, and the embedded ledger's file
@@ -22,10 +22,13 @@ use std::{
 
 use anyhow::Context;
 use charter::Role;
-use cluster::config::{self, OperatorConfig};
+use cluster::{
+    config::OperatorConfig,
+    files::{self, Readers},
+};
 use serde::{Deserialize, Serialize};
 
-pub use found::Settings;
+pub use found::{Settings, random};
 pub use pid_file::PidFile;
 pub use posts::{Machine, Machines};
 pub use processes::Lifetime;
@@ -71,8 +74,13 @@ impl LocalCluster {
         Ok(Self { dir: std::path::absolute(dir)?, ..cluster })
     }
 
+    /// The cluster in `dir`, unless that is the folder of a real deployment's operator.
+    pub fn find(dir: &Path) -> anyhow::Result<Option<Self>> {
+        dir.join("cluster.json").exists().then(|| Self::open(dir)).transpose()
+    }
+
     pub fn operator_config(&self) -> anyhow::Result<OperatorConfig> {
-        config::read(&self.dir.join("operator.toml"))
+        OperatorConfig::in_folder(&self.dir)
     }
 
     pub fn node(&self, name: &str) -> anyhow::Result<&LocalNode> {
@@ -84,20 +92,6 @@ impl LocalCluster {
     }
 }
 
-/// Writes a file whole or not at all, for its owner's eyes only.
 fn write(path: &Path, text: &str) -> anyhow::Result<()> {
-    use std::{io::Write, os::unix::fs::OpenOptionsExt};
-    let draft = path.with_extension("draft");
-    let attempt = || {
-        fs::create_dir_all(path.parent().unwrap_or(path))?;
-        fs::File::options()
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(0o600)
-            .open(&draft)?
-            .write_all(text.as_bytes())?;
-        fs::rename(&draft, path)
-    };
-    attempt().with_context(|| format!("cannot write {}", path.display()))
+    files::replace(path, text, Readers::Owner)
 }

@@ -10,11 +10,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use charter::Role;
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    time::{sleep, timeout},
-};
+use tokio::time::sleep;
 
 use crate::{LocalCluster, LocalNode, PidFile};
 
@@ -69,14 +65,7 @@ impl LocalNode {
 
     /// A page from the node's metrics port, if it answers 200.
     pub async fn fetch(&self, path: &str) -> Option<String> {
-        let address = self.metrics.strip_prefix("http://")?.strip_suffix("/metrics")?;
-        let fetch = async {
-            let (mut stream, mut reply) = (TcpStream::connect(address).await.ok()?, String::new());
-            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
-            stream.read_to_string(&mut reply).await.ok()?;
-            (reply.split(' ').nth(1) == Some("200")).then_some(reply)
-        };
-        timeout(Duration::from_secs(2), fetch).await.ok()?
+        cluster::net::metrics_page(&self.metrics, path).await.ok()?
     }
 }
 

@@ -6,7 +6,6 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use cluster::config;
 use lab::check::{Archive, check};
-use local::LocalCluster;
 
 use crate::Reporting;
 
@@ -32,8 +31,7 @@ impl Check {
             let (member, file) = store.split_once('=').context("write --store as MEMBER=FILE")?;
             stores.insert(member.to_owned(), config::read(file.as_ref())?);
         }
-        let archive =
-            Archive::open(&LocalCluster::open(&self.target.cluster.dir)?.operator_config()?, &stores)?;
+        let archive = Archive::open(&config::OperatorConfig::in_folder(&self.target.cluster.dir)?, &stores)?;
         let report = check(&archive, &self.histories, Duration::from_millis(self.clock_skew_ms)).await?;
         self.target.print(&report, &report)?;
         ensure!(report.violations.is_empty(), "a promise was broken");

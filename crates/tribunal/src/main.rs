@@ -3,11 +3,14 @@
 mod attack;
 mod auditing;
 mod campaign;
+mod charters;
 mod check;
 mod decisions;
 mod demo;
+mod doctor;
 mod evaluate;
 mod explain;
+mod keys;
 mod logs;
 mod node;
 mod runs;
@@ -20,6 +23,7 @@ use std::{io::Write, path::PathBuf, process::ExitCode};
 
 use charter::Version;
 use clap::{Args, Parser, Subcommand};
+use cluster::config::OperatorConfig;
 use commit::Job;
 use hub::operator::Operator;
 use lab::client::Gateways;
@@ -44,6 +48,12 @@ enum Command {
     Synth(synth::Synth),
     /// Start a whole consortium on this machine
     Up(up::Up),
+    /// Make and use one member's own keys
+    #[command(subcommand)]
+    Keys(keys::Command),
+    /// Draft, review and sign the charter
+    #[command(subcommand)]
+    Charter(charters::Command),
     /// Start this machine's nodes that are down
     Start {
         #[command(flatten)]
@@ -98,6 +108,15 @@ enum Command {
     Attack(attack::Attack),
     /// Start a consortium, strike it with random faults under load, and check every promise
     Campaign(campaign::Campaign),
+    /// Check data, certificates, the charter, stores, the ledger and every node, and say what to fix
+    Doctor(doctor::Doctor),
+    /// Strike a trainer or an embedder that is gone for good off the bank's list
+    Forget {
+        #[command(flatten)]
+        target: Target,
+        /// The address that it advertised
+        address: String,
+    },
     /// Bring a lost or old ledger up to the copy in the bank's store
     RestoreLedger(Target),
     /// Stop a consortium that `up` started
@@ -108,7 +127,7 @@ enum Command {
 
 #[derive(Args)]
 struct Target {
-    /// The cluster's folder
+    /// The folder that `up` made, or the one that holds the operator's operator.toml
     #[arg(long)]
     dir: PathBuf,
 }
@@ -124,12 +143,11 @@ struct Reporting {
 
 impl Target {
     fn operator(&self) -> anyhow::Result<Operator> {
-        Operator::new(&LocalCluster::open(&self.dir)?.operator_config()?)
+        Operator::new(&OperatorConfig::in_folder(&self.dir)?)
     }
 
     fn gateways(&self) -> anyhow::Result<Gateways> {
-        let LocalCluster { gateways: urls, token, authority, .. } = LocalCluster::open(&self.dir)?;
-        Ok(Gateways { urls, token, authority_pem: authority.map(std::fs::read_to_string).transpose()? })
+        Gateways::in_folder(&self.dir)
     }
 }
 
@@ -150,6 +168,8 @@ impl Command {
             Self::Demo(demo) => demo.run().await,
             Self::Synth(synth) => synth.run(),
             Self::Up(up) => up.run().await,
+            Self::Keys(command) => command.run(),
+            Self::Charter(command) => command.run(),
             Self::Start { target, host } => {
                 LocalCluster::open(&target.dir)?.start_all(&host, Lifetime::Detached).await
             }
@@ -170,6 +190,8 @@ impl Command {
             Self::Check(check) => check.run().await,
             Self::Attack(attack) => attack.run().await,
             Self::Campaign(campaign) => campaign.run().await,
+            Self::Doctor(doctor) => doctor.run().await,
+            Self::Forget { target, address } => doctor::forget(&target, &address).await,
             Self::RestoreLedger(target) => runs::restore_ledger(&target).await,
             Self::Down(target) => LocalCluster::open(&target.dir)?.down(),
             Self::Node(_) => unreachable!("a node makes its own runtime"),

@@ -1,6 +1,10 @@
 //! The commands that order, follow and end runs.
 
-use std::{cell::RefCell, convert::Infallible, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    convert::Infallible,
+    time::{Duration, Instant},
+};
 
 use anyhow::Context;
 use charter::Version;
@@ -10,6 +14,11 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::time::sleep;
 
 use crate::{Reporting, Target};
+
+/// A pause that outlasts this is more than a standby taking over.
+const ADVISE_AFTER: Duration = Duration::from_secs(6);
+const ADVICE: &str = "This waits until the fault is mended. `tribunal doctor`, with the same --dir, says what is \
+    down and how to fix it. Ctrl-C stops the waiting, but not a run that has been ordered.";
 
 pub async fn publish(target: &Reporting, job: Job) -> anyhow::Result<()> {
     let published = follow(&target.cluster.operator()?, job).await?;
@@ -87,13 +96,20 @@ pub async fn follow(operator: &Operator, job: Job) -> anyhow::Result<Published> 
             bar.suspend(|| eprintln!("warning: {warning}"));
         }
     };
+    let advise_at = Cell::new(Some(Instant::now() + ADVISE_AFTER));
     let published = operator.run(job, |training| {
+        if training.is_ok_and(|training| training.state != State::Paused) {
+            advise_at.set(Some(Instant::now() + ADVISE_AFTER));
+        } else if advise_at.get().is_some_and(|at| at < Instant::now()) {
+            advise_at.set(None);
+            bar.suspend(|| eprintln!("{ADVICE}"));
+        }
         if let Ok(training) = training {
             warn(&training.warning);
             bar.set_length(training.steps.max(1));
             bar.set_position(training.step.0);
         }
-        let message = training.map_or_else(|error| format!("paused: {error}"), describe);
+        let message = training.map_or_else(|error| format!("waiting for the ledger: {error}"), describe);
         if bar.is_hidden() && said.replace(message.clone()) != message {
             eprintln!("{message}");
         }

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, fmt};
 
 use anyhow::ensure;
 use charter::Role;
+use cluster::{config::OperatorConfig, net::metrics_page};
 use hub::tally::Mark;
-use local::LocalCluster;
 use serde::Serialize;
 
 use crate::Reporting;
@@ -23,10 +23,11 @@ struct Tally {
 }
 
 pub async fn run(target: &Reporting) -> anyhow::Result<()> {
-    let (cluster, charter) = (LocalCluster::open(&target.cluster.dir)?, target.cluster.operator()?.charter);
+    let (config, charter) =
+        (OperatorConfig::in_folder(&target.cluster.dir)?, target.cluster.operator()?.charter);
     let mut tally = Tally::default();
-    for gateway in cluster.nodes.iter().filter(|node| node.role == Role::Gateway) {
-        let Some(metrics) = gateway.fetch("/metrics").await else {
+    for gateway in config.nodes.iter().filter(|node| node.role == Role::Gateway) {
+        let Ok(Some(metrics)) = metrics_page(&gateway.metrics, "/metrics").await else {
             tally.unreachable.push(gateway.name.clone());
             continue;
         };
@@ -46,7 +47,10 @@ pub async fn run(target: &Reporting) -> anyhow::Result<()> {
             *tally.failed_replies.entry(member).or_default() += failed;
         }
     }
-    ensure!(tally.gateways > 0, "no gateway is up, and the tally lives in their memory");
+    ensure!(
+        tally.gateways > 0,
+        "no gateway among the `nodes` of operator.toml is up, and the tally lives in their memory"
+    );
     target.print(&tally, &tally)
 }
 

@@ -11,7 +11,7 @@ use super::{IdentityError, role_name};
 
 /// A node whose clock is far behind must still be able to talk.
 const BACKDATING: Duration = Duration::days(400);
-const LIFETIME: Duration = Duration::days(3650);
+pub const LONGEST_LIFE_DAYS: u32 = 3650;
 
 /// One member's certificate authority. Its certificate is in the charter; its key stays at home.
 pub struct Authority {
@@ -28,7 +28,7 @@ pub struct Credentials {
 
 impl Authority {
     pub fn generate(member: &str) -> Result<Self, IdentityError> {
-        let mut params = params(&format!("Tribunal authority of {member}"), Vec::new())?;
+        let mut params = params(&format!("Tribunal authority of {member}"), Vec::new(), LONGEST_LIFE_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key = KeyPair::generate()?;
@@ -54,7 +54,18 @@ impl Authority {
 
     /// Credentials for a DNS name or an IP address, as etcd and S3 servers need.
     pub fn issue_for_host(&self, name: &str, host: &str) -> Result<Credentials, IdentityError> {
-        let mut params = params(name, vec![host.to_owned()])?;
+        self.certify(name, vec![host.to_owned()], LONGEST_LIFE_DAYS)
+    }
+
+    pub(super) fn certify(
+        &self,
+        name: &str,
+        hosts: Vec<String>,
+        days: u32,
+    ) -> Result<Credentials, IdentityError> {
+        let mut params = params(name, hosts, days)?;
+        // Strict clients, such as Python's, require it.
+        params.use_authority_key_identifier_extension = true;
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
@@ -65,12 +76,12 @@ impl Authority {
     }
 }
 
-fn params(name: &str, hosts: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
+fn params(name: &str, hosts: Vec<String>, days: u32) -> Result<CertificateParams, rcgen::Error> {
     let mut params = CertificateParams::new(hosts)?;
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
     let now = OffsetDateTime::now_utc();
-    (params.not_before, params.not_after) = (now - BACKDATING, now + LIFETIME);
+    (params.not_before, params.not_after) = (now - BACKDATING, now + Duration::days(days.into()));
     Ok(params)
 }
 

@@ -2,18 +2,28 @@
 //! member's authority signed it, so no member can mint another's identity.
 
 mod authority;
+mod charter_file;
+mod expiry;
+mod keys;
+mod renewal;
 pub(crate) mod tls;
 
 use std::sync::Arc;
 
-pub use authority::{Authority, Credentials};
-use charter::{Charter, MemberId, Role};
+pub use authority::{Authority, Credentials, LONGEST_LIFE_DAYS};
+use charter::{Charter, MemberId, PublicKey, Role};
+pub use charter_file::CharterFile;
+pub use expiry::Expiry;
+pub use keys::Keys;
 use rustls::{
     ClientConfig, ServerConfig,
     pki_types::{CertificateDer, ServerName, TrustAnchor, UnixTime},
 };
-pub use tls::provider;
+pub use tls::{Key, provider};
 use webpki::{EndEntityCert, KeyUsage};
+
+/// For one member: the authority in use, and during a rotation its predecessor.
+const MAX_AUTHORITIES: usize = 2;
 
 /// What a certificate proves about its holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,6 +52,13 @@ pub enum IdentityError {
     Stranger(webpki::Error),
     #[error("the certificate must name exactly one role, such as `gateway.tribunal`")]
     NoRole,
+    #[error("the certificate expired on {0}; issue another with `tribunal keys issue`")]
+    Expired(Expiry),
+    #[error(
+        "the charter gives {0} a signing key other than the one that {0}'s own certificate names; \
+         the charter is forged, or the certificate did not come from `tribunal keys issue`"
+    )]
+    OtherSigner(String),
 }
 
 impl IdentityError {
@@ -56,14 +73,26 @@ pub struct Identity {
     peer: Peer,
     charter: Arc<Charter>,
     authorities: Arc<Authorities>,
-    key: tls::Key,
+    key: Key,
 }
 
 impl Identity {
     pub fn new(charter: Arc<Charter>, credentials: &Credentials) -> Result<Self, IdentityError> {
         let authorities = Arc::new(Authorities::of(&charter)?);
-        let key = tls::Key::new(credentials)?;
-        Ok(Self { peer: authorities.recognise(key.chain())?, charter, authorities, key })
+        let key = Key::new(credentials)?;
+        if key.expiry().has_passed() {
+            return Err(IdentityError::Expired(key.expiry()));
+        }
+        Ok(Self { peer: authorities.recognise(key.current().chain())?, charter, authorities, key })
+    }
+
+    /// Checks that the charter gives our own member its true signing key.
+    pub(crate) fn check_signer(&self) -> Result<(), IdentityError> {
+        self.key.current().check_signer(&self.charter.members[self.peer.member.index()])
+    }
+
+    pub fn expiry(&self) -> Expiry {
+        self.key.expiry()
     }
 
     /// Who we are, by our own certificate.
@@ -86,13 +115,12 @@ impl Identity {
 
     /// TLS that completes only with a certificate from `member`'s authority.
     pub(crate) fn client_tls(&self, member: MemberId) -> Result<ClientConfig, IdentityError> {
-        let authority = self.authorities.0.get(member.index()).cloned();
-        self.key.client(authority.into_iter().collect())
+        self.key.client(self.authorities.anchors(|owner| owner == member))
     }
 
     /// TLS that completes only with a certificate from some member's authority.
     pub(crate) fn server_tls(&self) -> Result<ServerConfig, IdentityError> {
-        self.key.server(self.authorities.0.clone())
+        self.key.server(self.authorities.anchors(|_| true))
     }
 }
 
@@ -101,29 +129,49 @@ pub(crate) fn role_name(role: Role) -> String {
     format!("{role}.tribunal")
 }
 
-/// Each member's authority, in the charter's order.
-struct Authorities(Vec<TrustAnchor<'static>>);
+/// The DNS name by which a certificate states its own member's signing key.
+fn signer_name(key: &PublicKey) -> String {
+    format!("{:.48}.signer.tribunal", key.digest())
+}
+
+fn bears(leaf: &EndEntityCert<'_>, name: String) -> bool {
+    ServerName::try_from(name).is_ok_and(|name| leaf.verify_is_valid_for_subject_name(&name).is_ok())
+}
+
+/// Every authority in the charter, and whose it is.
+struct Authorities(Vec<(MemberId, TrustAnchor<'static>)>);
 
 impl Authorities {
     /// Names must differ, so that a certificate's issuer points to one member only. Otherwise a
     /// member could list a look-alike of another's authority, and have their nodes taken for its own.
     fn of(charter: &Charter) -> Result<Self, IdentityError> {
-        let mut anchors: Vec<TrustAnchor> = Vec::new();
-        for member in &charter.members {
+        let mut all: Vec<(MemberId, TrustAnchor)> = Vec::new();
+        for (owner, member) in charter.everyone().iter().zip(&charter.members) {
             let what = format!("authority of {} in the charter", member.name);
-            let [anchor] = <[_; 1]>::try_from(tls::anchors(&what, &member.authority)?)
-                .map_err(|_| IdentityError::unusable(what, "it must be exactly one certificate"))?;
-            let alike = |other: &TrustAnchor| {
-                other.subject == anchor.subject
-                    || other.subject_public_key_info == anchor.subject_public_key_info
-            };
-            if let Some(earlier) = anchors.iter().position(alike) {
-                let earlier = charter.members[earlier].name.clone();
-                return Err(IdentityError::SharedAuthority(earlier, member.name.clone()));
+            let anchors = tls::anchors(&what, &member.authority)?;
+            if anchors.len() > MAX_AUTHORITIES {
+                return Err(IdentityError::unusable(
+                    what,
+                    "it must be one certificate, or two in a rotation",
+                ));
             }
-            anchors.push(anchor);
+            for anchor in anchors {
+                let alike = |(_, other): &&(_, TrustAnchor)| {
+                    other.subject == anchor.subject
+                        || other.subject_public_key_info == anchor.subject_public_key_info
+                };
+                if let Some(&(earlier, _)) = all.iter().find(alike) {
+                    let earlier = charter.name(earlier).to_owned();
+                    return Err(IdentityError::SharedAuthority(earlier, member.name.clone()));
+                }
+                all.push((owner, anchor));
+            }
         }
-        Ok(Self(anchors))
+        Ok(Self(all))
+    }
+
+    fn anchors(&self, chosen: impl Fn(MemberId) -> bool) -> Vec<TrustAnchor<'static>> {
+        self.0.iter().filter(|(owner, _)| chosen(*owner)).map(|(_, anchor)| anchor.clone()).collect()
     }
 
     /// Intermediates are ignored: only a direct signature counts, so no chain leads from one
@@ -132,10 +180,10 @@ impl Authorities {
         let stranger = IdentityError::Stranger;
         let leaf = chain.first().ok_or(stranger(webpki::Error::UnknownIssuer))?;
         let leaf = EndEntityCert::try_from(leaf).map_err(stranger)?;
-        let issuer = self.0.iter().position(|anchor| anchor.subject.as_ref() == leaf.issuer());
-        let index = issuer.ok_or(stranger(webpki::Error::UnknownIssuer))?;
+        let issuer = self.0.iter().find(|(_, anchor)| anchor.subject.as_ref() == leaf.issuer());
+        let (member, anchor) = issuer.ok_or(stranger(webpki::Error::UnknownIssuer))?;
         let algorithms = tls::provider().signature_verification_algorithms.all;
-        let authority = &self.0[index..=index];
+        let authority = std::slice::from_ref(anchor);
         leaf.verify_for_usage(
             algorithms,
             authority,
@@ -147,12 +195,9 @@ impl Authorities {
         )
         .map_err(stranger)?;
 
-        let mut roles = Role::ALL.into_iter().filter(|&role| {
-            ServerName::try_from(role_name(role))
-                .is_ok_and(|name| leaf.verify_is_valid_for_subject_name(&name).is_ok())
-        });
+        let mut roles = Role::ALL.into_iter().filter(|&role| bears(&leaf, role_name(role)));
         match (roles.next(), roles.next()) {
-            (Some(role), None) => Ok(Peer { member: MemberId(index as u8), role }),
+            (Some(role), None) => Ok(Peer { member: *member, role }),
             _ => Err(IdentityError::NoRole),
         }
     }

@@ -1,48 +1,90 @@
 //! From PEM to rustls: mutual TLS that carries HTTP/2.
 
-use std::sync::Arc;
-
-use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
-    crypto::CryptoProvider,
-    pki_types::{CertificateDer, PrivateKeyDer, TrustAnchor, pem::PemObject},
-    server::WebPkiClientVerifier,
-    sign::{CertifiedKey, SingleCertAndKey},
+use std::{
+    fmt,
+    sync::{Arc, PoisonError, RwLock},
 };
 
-use super::{Credentials, IdentityError};
+use charter::Member;
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig, SignatureScheme,
+    client::{ResolvesClientCert, Resumption},
+    crypto::CryptoProvider,
+    pki_types::{CertificateDer, PrivateKeyDer, TrustAnchor, pem::PemObject},
+    server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier},
+    sign::CertifiedKey,
+};
+use webpki::EndEntityCert;
+
+use super::{Credentials, Expiry, IdentityError, bears, signer_name};
 
 const HTTP2: &[u8] = b"h2";
 
 /// A certificate with the private key that matches it.
 #[derive(Clone)]
-pub struct Key(Arc<CertifiedKey>);
+pub(super) struct Certified {
+    key: Arc<CertifiedKey>,
+    pub expiry: Expiry,
+}
 
-impl Key {
+impl Certified {
     pub fn new(credentials: &Credentials) -> Result<Self, IdentityError> {
         let chain = certificates("certificate", &credentials.certificate_pem)?;
+        let expiry = Expiry::of(&chain[0])?;
         let key = PrivateKeyDer::from_pem_slice(credentials.key_pem.as_bytes())
-            .map_err(|error| IdentityError::unusable("private key", error))?;
+            .map_err(|_| IdentityError::unusable("private key", "it holds no key in PEM"))?;
         let certified = CertifiedKey::from_der(chain, key, &provider())
             .map_err(|error| IdentityError::unusable("pair of certificate and private key", error))?;
-        Ok(Self(Arc::new(certified)))
+        Ok(Self { key: Arc::new(certified), expiry })
     }
 
     pub fn chain(&self) -> &[CertificateDer<'static>] {
-        &self.0.cert
+        &self.key.cert
     }
 
-    pub fn client(&self, roots: Vec<TrustAnchor<'static>>) -> Result<ClientConfig, IdentityError> {
+    /// A charter lists the keys that check its own signatures, so a forger could list his own. Our
+    /// certificate names our member's true key, and that key has signed for the rest.
+    pub fn check_signer(&self, member: &Member) -> Result<(), IdentityError> {
+        let leaf = EndEntityCert::try_from(&self.chain()[0]).map_err(IdentityError::Stranger)?;
+        let agrees = bears(&leaf, signer_name(&member.public_key));
+        if agrees { Ok(()) } else { Err(IdentityError::OtherSigner(member.name.clone())) }
+    }
+}
+
+/// What a node shows in its handshakes. All clones follow a renewal.
+#[derive(Clone)]
+pub struct Key(Arc<RwLock<Certified>>);
+
+impl Key {
+    pub fn new(credentials: &Credentials) -> Result<Self, IdentityError> {
+        Ok(Self(Arc::new(RwLock::new(Certified::new(credentials)?))))
+    }
+
+    pub fn expiry(&self) -> Expiry {
+        self.current().expiry
+    }
+
+    pub(super) fn current(&self) -> Certified {
+        self.0.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub(super) fn replace(&self, renewed: Certified) {
+        *self.0.write().unwrap_or_else(PoisonError::into_inner) = renewed;
+    }
+
+    pub(crate) fn client(&self, roots: Vec<TrustAnchor<'static>>) -> Result<ClientConfig, IdentityError> {
         let mut config = ClientConfig::builder_with_provider(provider().into())
             .with_safe_default_protocol_versions()
             .map_err(unusable_settings)?
             .with_root_certificates(RootCertStore { roots })
-            .with_client_cert_resolver(self.resolver());
+            .with_client_cert_resolver(Arc::new(self.clone()));
         config.alpn_protocols = vec![HTTP2.into()];
+        // A resumed session would stand on the certificate that began it, even once that has expired.
+        config.resumption = Resumption::disabled();
         Ok(config)
     }
 
-    pub fn server(&self, roots: Vec<TrustAnchor<'static>>) -> Result<ServerConfig, IdentityError> {
+    pub(crate) fn server(&self, roots: Vec<TrustAnchor<'static>>) -> Result<ServerConfig, IdentityError> {
         let provider = Arc::new(provider());
         let roots = Arc::new(RootCertStore { roots });
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build();
@@ -50,13 +92,31 @@ impl Key {
             .with_safe_default_protocol_versions()
             .map_err(unusable_settings)?
             .with_client_cert_verifier(verifier.map_err(unusable_settings)?)
-            .with_cert_resolver(self.resolver());
+            .with_cert_resolver(Arc::new(self.clone()));
         config.alpn_protocols = vec![HTTP2.into()];
         Ok(config)
     }
+}
 
-    fn resolver(&self) -> Arc<SingleCertAndKey> {
-        Arc::new(self.0.clone().into())
+impl ResolvesServerCert for Key {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.current().key)
+    }
+}
+
+impl ResolvesClientCert for Key {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.current().key)
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Key(..)")
     }
 }
 
@@ -75,7 +135,8 @@ pub fn anchors(what: &str, pem: &str) -> Result<Vec<TrustAnchor<'static>>, Ident
     certificates(what, pem)?.iter().map(anchor).collect()
 }
 
-fn certificates(what: &str, pem: &str) -> Result<Vec<CertificateDer<'static>>, IdentityError> {
+/// At least one.
+pub(super) fn certificates(what: &str, pem: &str) -> Result<Vec<CertificateDer<'static>>, IdentityError> {
     match CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>() {
         Ok(none) if none.is_empty() => Err(IdentityError::unusable(what, "it holds no certificate in PEM")),
         read => read.map_err(|error| IdentityError::unusable(what, error)),

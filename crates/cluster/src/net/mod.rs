@@ -2,6 +2,8 @@
 
 pub(crate) mod client;
 mod crowd;
+mod knock;
+mod page;
 mod public;
 mod server;
 
@@ -9,6 +11,8 @@ use std::{net::IpAddr, time::Duration};
 
 pub use client::channel;
 pub use crowd::Caller;
+pub use knock::{Knocked, knock};
+pub use page::metrics_page;
 pub use public::{PublicListener, Site, Tls};
 pub use server::{listen, serve};
 

@@ -3,7 +3,7 @@ use std::{collections::VecDeque, error::Error, io, net::SocketAddr, pin::pin, sy
 use hyper::{body::Incoming, server::conn::http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::{
-    io::AsyncBufReadExt,
+    io::{AsyncBufReadExt, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream},
     task::{AbortHandle, JoinSet},
     time::{sleep, timeout},
@@ -42,7 +42,9 @@ pub async fn serve(
     routes: Routes,
     shutdown: CancellationToken,
 ) -> Result<(), NetError> {
-    let acceptor = TlsAcceptor::from(Arc::new(identity.server_tls()?));
+    let mut tls = identity.server_tls()?;
+    tls.alpn_protocols.extend(knock::protocols(identity.charter()));
+    let acceptor = TlsAcceptor::from(Arc::new(tls));
     let door = Arc::new(Door { acceptor, identity: identity.clone(), admit: Box::new(admit) });
     let routes = routes.prepare();
     let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
@@ -94,19 +96,22 @@ struct Door {
 impl Door {
     async fn greet(self: Arc<Self>, socket: TcpStream, from: SocketAddr) -> Option<Admitted> {
         let checked = timeout(CONNECT_TIMEOUT, self.check(socket)).await.ok()?;
-        checked.inspect_err(|error| tracing::warn!("turned away {from}: {error}")).ok()
+        checked.inspect_err(|error| tracing::warn!("turned away {from}: {error}")).ok()?
     }
 
-    async fn check(&self, socket: TcpStream) -> Result<Admitted, Box<dyn Error + Send + Sync>> {
+    async fn check(&self, socket: TcpStream) -> Result<Option<Admitted>, Box<dyn Error + Send + Sync>> {
         socket.set_nodelay(true)?;
         let mut stream = self.acceptor.accept(socket).await?;
         let peer = self.identity.recognise(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
+        if knock::is_knock(stream.get_ref().1.alpn_protocol()) {
+            return Ok(stream.shutdown().await.map(|()| None)?);
+        }
         if !(self.admit)(peer) {
             return Err(format!("{} may not call this node", self.identity.describe(peer)).into());
         }
         // Pings begin only once the client has spoken, so until then the handshake's timeout applies.
         stream.fill_buf().await?;
-        Ok((stream, peer))
+        Ok(Some((stream, peer)))
     }
 }
 

@@ -4,6 +4,7 @@ mod cells;
 mod csv;
 mod parquet;
 mod snapshot;
+mod survey;
 mod world;
 
 use std::{
@@ -16,6 +17,7 @@ use charter::{CustomerId, Row};
 use rayon::prelude::*;
 
 pub(crate) use self::cells::{Category, Cells, Misfit};
+pub use self::survey::Survey;
 use self::{csv::CsvReader, parquet::Footer, snapshot::Snapshot, world::Recipe};
 use crate::{DataError, Problem, Roster};
 

@@ -15,6 +15,7 @@ use tokio::{
 
 use super::leader::Leader;
 use crate::{
+    census::lacking_everywhere,
     clock,
     keys::{GATEWAYS, Report},
 };
@@ -54,7 +55,7 @@ impl Gateways {
                     tracing::info!(version = next.publication.version.0, "serving");
                 }
                 Ok(Decision::Wait(gateways)) if clock::now().since(began) > USUAL => {
-                    let (members, cause) = match lacking_everywhere(leader).await {
+                    let (members, cause) = match lacking_everywhere(&leader.hub.ledger).await {
                         Some(members) => (members, "one of their embedders to load it".into()),
                         None => (
                             bank,
@@ -90,11 +91,4 @@ impl Gateways {
         }
         Ok(rollout)
     }
-}
-
-/// The members that no gateway can get the version from. If only some cannot, the fault may be the bank's.
-async fn lacking_everywhere(leader: &Leader) -> Option<MemberSet> {
-    let entries = leader.hub.ledger.list(GATEWAYS).await.ok()?;
-    let lacking = entries.iter().map(|entry| Report::of(entry).lacking.bits());
-    lacking.reduce(|all, one| all & one).map(MemberSet::from_bits).filter(|members| !members.is_empty())
 }

@@ -2,23 +2,17 @@
 
 use std::{io, sync::Arc, thread};
 
-use anyhow::Context;
 use cluster::{
-    config::HttpsConfig,
+    identity::Key,
     net::{PublicListener, Tls},
 };
 use rustix::process::{Resource, getrlimit};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Handle},
 };
 
-pub fn open(
-    socket: TcpListener,
-    tls: Option<&HttpsConfig>,
-    max_connections: usize,
-) -> anyhow::Result<PublicListener> {
+pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> anyhow::Result<PublicListener> {
     let address = socket.local_addr()?;
     anyhow::ensure!(
         tls.is_some() || address.ip().is_loopback(),
@@ -45,17 +39,11 @@ fn client_thread(name: &str) -> io::Result<Handle> {
     Ok(handle)
 }
 
-fn https(config: &HttpsConfig) -> anyhow::Result<Tls> {
-    let HttpsConfig { certificate, key } = config;
-    let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
-    let chain = chain.with_context(|| format!("cannot read certificates from {}", certificate.display()))?;
-    let private = PrivateKeyDer::from_pem_file(key)
-        .with_context(|| format!("cannot read a key from {}", key.display()))?;
+fn https(key: Key) -> anyhow::Result<Tls> {
     let mut tls = rustls::ServerConfig::builder_with_provider(cluster::identity::provider().into())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(chain, private)
-        .with_context(|| format!("cannot serve {} with {}", certificate.display(), key.display()))?;
+        .with_cert_resolver(Arc::new(key));
     tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     Ok(Tls { acceptor: Arc::new(tls).into(), runtime: client_thread("handshakes")? })
 }

@@ -38,7 +38,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         "the gateway's `deadline_ms`, `max_in_flight`, `max_connections` and `log_every_ms` must be at least 1"
     );
     let deadline = Duration::from_millis(limits.deadline_ms);
-    let listener = listener::open(socket, config.tls.as_ref(), limits.max_connections)?;
+    let listener = listener::open(socket, node.https.clone(), limits.max_connections)?;
     let tokens = Arc::new(Tokens::read(config.tokens)?);
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
     let cache = node.cache(&config.store)?;

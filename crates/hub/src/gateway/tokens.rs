@@ -43,10 +43,7 @@ impl Tokens {
 }
 
 fn parse(file: &Path) -> anyhow::Result<Vec<(blake3::Hash, Permissions)>> {
-    let tokens = config::read_private::<config::Tokens>(file)?.tokens;
-    let long_enough = tokens.iter().all(|entry| entry.token.len() >= 16);
-    anyhow::ensure!(long_enough, "every token in {} must have at least 16 characters", file.display());
-    Ok(tokens
+    Ok(config::Tokens::read(file)?
         .iter()
         .map(|entry| (blake3::hash(entry.token.as_bytes()), Permissions { explain: entry.explain }))
         .collect())

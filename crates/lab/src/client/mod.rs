@@ -5,6 +5,7 @@ pub(crate) mod endpoint;
 pub(crate) mod pool;
 
 use std::{
+    path::Path,
     sync::atomic::{AtomicUsize, Ordering},
     time::Duration,
 };
@@ -12,7 +13,9 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use charter::CustomerId;
+use cluster::config::{OperatorConfig, Tokens};
 use http::{Method, StatusCode};
+use local::LocalCluster;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
@@ -33,6 +36,24 @@ pub struct Gateways {
     pub token: String,
     /// A certificate authority to trust besides the machine's own.
     pub authority_pem: Option<String>,
+}
+
+impl Gateways {
+    /// Those of the cluster that `up` made in `dir`, or else those in its `operator.toml`.
+    pub fn in_folder(dir: &Path) -> Result<Self> {
+        let (urls, token, authority) = match LocalCluster::find(dir)? {
+            Some(LocalCluster { gateways, token, authority, .. }) => (gateways, token, authority),
+            None => {
+                let gateways = OperatorConfig::in_folder(dir)?.gateways;
+                let gateways =
+                    gateways.context("operator.toml needs `[gateways]`, with `urls` and `tokens`")?;
+                let first = Tokens::read(&gateways.tokens)?.into_iter().next();
+                let first = first.with_context(|| format!("{} lists no token", gateways.tokens.display()))?;
+                (gateways.urls, first.token, gateways.authority)
+            }
+        };
+        Ok(Self { urls, token, authority_pem: authority.as_deref().map(cluster::files::read).transpose()? })
+    }
 }
 
 /// Stays with one gateway until it fails or answers 5xx, and then moves to the next.

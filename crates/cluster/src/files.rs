@@ -1,0 +1,53 @@
+//! Keys, certificates and configuration on disk. Each is written whole or not at all.
+
+use std::{
+    fs::{self, Permissions},
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Path, absolute},
+};
+
+use anyhow::{Context, anyhow};
+use tempfile::NamedTempFile;
+
+/// Who may read a file.
+#[derive(Clone, Copy)]
+pub enum Readers {
+    Owner = 0o600,
+    Anyone = 0o644,
+}
+
+pub fn read(path: &Path) -> anyhow::Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Fails if the file exists.
+pub fn create(path: &Path, text: &str, readers: Readers) -> anyhow::Result<()> {
+    write(path, text, readers, |draft| Ok(draft.persist_noclobber(path).map(drop)?))
+}
+
+pub fn replace(path: &Path, text: &str, readers: Readers) -> anyhow::Result<()> {
+    write(path, text, readers, |draft| Ok(draft.persist(path).map(drop)?))
+}
+
+fn write(
+    path: &Path,
+    text: &str,
+    readers: Readers,
+    place: impl FnOnce(NamedTempFile) -> io::Result<()>,
+) -> anyhow::Result<()> {
+    let attempt = || {
+        let folder = absolute(path)?.with_file_name("");
+        fs::create_dir_all(&folder)?;
+        let mut draft = NamedTempFile::new_in(&folder)?;
+        draft.as_file().set_permissions(Permissions::from_mode(readers as u32))?;
+        draft.write_all(text.as_bytes())?;
+        place(draft)
+    };
+    attempt().map_err(|error| match error.kind() {
+        io::ErrorKind::AlreadyExists if path.exists() => {
+            anyhow!("{} exists, and is never overwritten; choose another place", path.display())
+        }
+        _ => anyhow!("cannot write {}: {error}", path.display()),
+    })
+}

@@ -1,0 +1,58 @@
+//! A node reads its certificates again each second, so they rotate without a restart. Open
+//! connections carry on, and new ones show the new certificate.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use anyhow::ensure;
+
+use super::{Key, tls::Certified};
+use crate::{Node, blocking, config::NodeConfig};
+
+const EVERY: Duration = Duration::from_secs(1);
+
+impl Node {
+    pub async fn renew_certificates(self: Arc<Self>, config: NodeConfig) -> Infallible {
+        let (config, mut complaint) = (Arc::new(config), None);
+        loop {
+            tokio::time::sleep(EVERY).await;
+            let (node, config) = (self.clone(), config.clone());
+            let failure = blocking(move || node.renew(&config)).await.err().map(|error| format!("{error:#}"));
+            if let Some(error) = failure.as_ref().filter(|_| failure != complaint) {
+                tracing::warn!(error, "keeping the old certificate");
+            }
+            complaint = failure;
+        }
+    }
+
+    fn renew(&self, config: &NodeConfig) -> anyhow::Result<()> {
+        let own = config.identity.credentials().and_then(|credentials| {
+            self.adopt(&self.identity.key, Certified::new(&credentials)?, |renewed| {
+                let peer = self.identity.recognise(renewed.chain())?;
+                ensure!(peer == self.identity.peer, "the new one is for {}", self.identity.describe(peer));
+                Ok(renewed.check_signer(&self.charter.members[peer.member.index()])?)
+            })
+        });
+        if let (Some(key), Some(files)) = (&self.https, config.role.https()) {
+            self.adopt(key, Certified::new(&files.credentials()?)?, |renewed| {
+                ensure!(!renewed.expiry.has_passed(), "the new one for HTTPS has expired");
+                Ok(())
+            })?;
+        }
+        own
+    }
+
+    fn adopt(
+        &self,
+        key: &Key,
+        found: Certified,
+        check: impl FnOnce(&Certified) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        if found.chain() != key.current().chain() {
+            check(&found)?;
+            tracing::info!(expires = %found.expiry, "took up a new certificate");
+            key.replace(found);
+            self.report_expiry();
+        }
+        Ok(())
+    }
+}

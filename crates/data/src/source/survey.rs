@@ -1,0 +1,48 @@
+use std::time::Instant;
+
+use charter::CustomerId;
+use rayon::prelude::*;
+
+use super::{LABEL_COLUMN, Misfit, Source};
+use crate::{DataError, Problem};
+
+/// What reading a file showed, short of training on it.
+pub struct Survey {
+    /// In rising order.
+    pub customers: Vec<CustomerId>,
+    pub features: usize,
+    /// For the label holder's file.
+    pub labelled: Option<usize>,
+    /// Whether there was time to read to the end.
+    pub is_whole: bool,
+}
+
+impl Source {
+    /// Decodes every column until the end or the `deadline`, and checks the IDs and the labels.
+    pub fn survey(&self, is_label_holder: bool, deadline: Instant) -> Result<Survey, DataError> {
+        if is_label_holder && !self.has_labels() {
+            return Err(self.error(Problem::NoLabels));
+        }
+        let mut names = self.features(is_label_holder);
+        let (features, mut labelled, mut rows) = (names.len(), 0, Vec::new());
+        names.extend(is_label_holder.then_some(LABEL_COLUMN));
+        let scanned = self.scan(&names, |batch| {
+            if let Some(labels) = batch.columns.get(features) {
+                let bad = |Misfit(at)| self.error(Problem::BadLabel { row: batch.row_number(at) });
+                labelled += labels.labels().map_err(bad)?.iter().flatten().count();
+            }
+            rows.extend(batch.customers.iter().copied().zip(batch.row_number(0)..));
+            if Instant::now() < deadline { Ok(()) } else { Err(DataError::Cancelled) }
+        });
+        let is_whole = match scanned {
+            Err(DataError::Cancelled) => false,
+            scanned => scanned.map(|()| true)?,
+        };
+        rows.par_sort_unstable();
+        if let Some(&[_, (customer, row)]) = rows.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            return Err(self.error(Problem::DuplicateId { row, customer }));
+        }
+        let customers = rows.into_iter().map(|(customer, _)| customer).collect();
+        Ok(Survey { customers, features, labelled: is_label_holder.then_some(labelled), is_whole })
+    }
+}

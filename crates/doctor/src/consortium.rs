@@ -1,0 +1,143 @@
+//! The whole consortium, as its operator sees it. In a cluster that `up` made, that includes every
+//! member's files and store. Elsewhere those are the member's own to check.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::{Path, PathBuf},
+};
+
+use charter::{MemberId, Role};
+use cluster::{
+    config::OperatorConfig,
+    identity::{Identity, Peer},
+    ledger::Ledger,
+    store::StoreConfig,
+};
+use futures::future::join_all;
+use hub::{census::Census, operator::Operator};
+use lab::client::{Client, Gateways};
+use local::{LocalCluster, LocalNode};
+
+use crate::{
+    Check, Finding, Report, Severity, data_files, identity, ledger, node, reach,
+    stores::{self, Need},
+};
+
+pub async fn consortium(dir: &Path) -> Report {
+    let mut findings = Vec::new();
+    if let Some(view) = View::open(dir, &mut findings) {
+        let charter = view.identity.charter();
+        let works = view
+            .stores
+            .iter()
+            .map(|(&member, store)| stores::works(charter.name(member), store, Need::Write));
+        let (data, stores, ledger, watched, gateways) = tokio::join!(
+            data_files::check(charter, view.data.clone()),
+            join_all(works),
+            view.through_the_ledger(),
+            join_all(view.config.nodes.iter().map(|node| reach::watched(node, charter))),
+            gateways(dir),
+        );
+        findings.extend([data, stores, ledger, watched, gateways].concat());
+    }
+    Report::new(findings)
+}
+
+/// What is in the operator's sight.
+struct View {
+    config: OperatorConfig,
+    identity: Identity,
+    /// Whether `up` made the cluster, in which case `config` lists every node.
+    is_local: bool,
+    data: BTreeSet<(String, PathBuf)>,
+    stores: BTreeMap<MemberId, StoreConfig>,
+}
+
+impl View {
+    fn open(dir: &Path, findings: &mut Vec<Finding>) -> Option<Self> {
+        let opened = OperatorConfig::in_folder(dir).and_then(|config| Ok((config, LocalCluster::find(dir)?)));
+        let subject = Check::Configuration.of(dir.display());
+        let fix = "correct --dir, or the file, after deploy/operator.toml";
+        let (config, cluster) = opened.inspect_err(|error| findings.push(subject.failed(error, fix))).ok()?;
+        let identity = identity::load("the operator", &config.identity, findings)?;
+        let stores = [(identity.charter().bank(), config.store.clone())].into();
+        let mut view = Self { config, identity, is_local: cluster.is_some(), data: BTreeSet::new(), stores };
+        let is_here = |node: &&LocalNode| node.address.starts_with("127.") || node.running().is_some();
+        for node in cluster.iter().flat_map(|cluster| &cluster.nodes).filter(is_here) {
+            if let Some((config, identity)) = node::on_disk(&node.config, findings) {
+                view.data.extend(config.role.data().map(|folder| (node.member.clone(), folder.to_owned())));
+                view.stores.extend(config.role.store().map(|store| (identity.peer().member, store.clone())));
+            }
+        }
+        Some(view)
+    }
+
+    async fn through_the_ledger(&self) -> Vec<Finding> {
+        let (config, charter) = (&self.config, self.identity.charter());
+        let mut findings = ledger::servers(&config.ledger, &self.identity).await;
+        // Where either of these fails, a check of the store or of the ledger has said why.
+        let (Ok(operator), Ok(ledger)) =
+            (Operator::new(config), Ledger::connect(&config.ledger, &self.identity))
+        else {
+            return findings;
+        };
+        if findings.iter().all(|server| server.severity == Severity::Failed) {
+            return findings;
+        }
+        let census = Census::new(ledger, charter.clone());
+        let version = async {
+            let Some(served) = operator.record().await.ok().and_then(|record| record.serving.active) else {
+                return Vec::new();
+            };
+            let held =
+                self.stores.iter().map(|(&member, store)| stores::holds(charter, member, store, &served));
+            let (held, served) = tokio::join!(join_all(held), ledger::served(charter, &served, &census));
+            [held, served].concat()
+        };
+        let (record, leader, run, version, enlisted) = tokio::join!(
+            ledger::record(&operator),
+            ledger::leader(&census),
+            ledger::last_run(&operator),
+            version,
+            self.enlisted(&census),
+        );
+        findings.extend([vec![record, leader], Vec::from_iter(run), version, enlisted].concat());
+        findings
+    }
+
+    /// The members' nodes, which the operator of a real deployment knows only from the ledger.
+    async fn enlisted(&self, census: &Census) -> Vec<Finding> {
+        let (identity, charter) = (&self.identity, self.identity.charter());
+        if self.is_local {
+            return Vec::new();
+        }
+        let enlisted = census.enlisted().await.unwrap_or_default();
+        let knock = async |(peer, address): &(Peer, String)| {
+            let name = format!("{} at {address}", identity.describe(*peer));
+            let mut finding = reach::knock(identity, &name, address, *peer).await;
+            if let (Check::Reachability, Some(fix)) = (finding.check, &mut finding.fix) {
+                *fix += &format!(". If it is gone for good, run `tribunal forget {address}`");
+            }
+            finding
+        };
+        let mut findings = join_all(enlisted.iter().map(knock)).await;
+        for member in charter.everyone().iter() {
+            let posts = [Role::Trainer, Role::Embedder].map(|role| Peer { member, role });
+            for vacant in posts.into_iter().filter(|post| enlisted.iter().all(|(peer, _)| peer != post)) {
+                let fix = "that member starts one, and runs `tribunal doctor --config` on it";
+                findings
+                    .push(Check::Reachability.of(identity.describe(vacant)).failed("none has enlisted", fix));
+            }
+        }
+        findings
+    }
+}
+
+async fn gateways(dir: &Path) -> Vec<Finding> {
+    match Gateways::in_folder(dir).and_then(|gateways| Ok((gateways.urls.clone(), Client::new(gateways)?))) {
+        Ok((urls, client)) => {
+            join_all(urls.iter().enumerate().map(|(index, url)| reach::gateway(&client, index, url))).await
+        }
+        Err(error) => vec![Check::Configuration.of("gateways").failed(error, "see deploy/operator.toml")],
+    }
+}

@@ -1,0 +1,97 @@
+//! The ledger's servers, and what the ledger says of the work.
+
+use charter::{Charter, Publication};
+use cluster::{
+    identity::Identity,
+    ledger::{Ledger, LedgerConfig},
+};
+use futures::future::join_all;
+use hub::{
+    census::Census,
+    operator::{Operator, State},
+};
+
+use crate::{Check, Finding, with_grace};
+
+/// Asks each server alone, since the others would cover for one that is down.
+pub async fn servers(config: &LedgerConfig, identity: &Identity) -> Vec<Finding> {
+    if let Err(error) = Ledger::connect(config, identity) {
+        return vec![Check::Configuration.of("ledger").failed(error, "correct the `ledger` settings")];
+    }
+    let server = async |url: &String| {
+        let (subject, alone) =
+            (Check::Ledger.of(url), LedgerConfig { urls: vec![url.clone()], ..config.clone() });
+        let ask = async || Ledger::connect(&alone, identity)?.get("doctor").await;
+        let fix = "start or resume this server. If its disk is lost or in doubt, follow docs/runbook.md";
+        with_grace(async || {
+            ask().await.map_or_else(|error| subject.failed(error, fix), |_| subject.ok("it answers"))
+        })
+        .await
+    };
+    join_all(config.urls.iter().map(server)).await
+}
+
+pub async fn leader(census: &Census) -> Finding {
+    let subject = Check::Training.of("the coordinators");
+    let fix = "start a coordinator. If one is running, its log says why it cannot write to the ledger";
+    with_grace(async || match census.is_led().await {
+        Ok(true) => subject.ok("one is leading"),
+        Ok(false) => subject.failed("none is leading, so no run can proceed", fix),
+        Err(error) => subject.failed(error, fix),
+    })
+    .await
+}
+
+pub async fn record(operator: &Operator) -> Finding {
+    let subject = Check::Ledger.of("the record");
+    with_grace(async || match operator.is_ledger_stale().await {
+        Ok(false) => subject.ok("it is not behind the bank's store"),
+        Ok(true) => subject.failed(
+            "it is behind the copy in the bank's store, or has forked from it",
+            "run `tribunal restore-ledger`",
+        ),
+        Err(error) => subject.failed(error, "bring back the ledger, and run one release on every node"),
+    })
+    .await
+}
+
+/// A paused or halted run is only a warning. Its cause may be gone, and if not, another check fails.
+pub async fn last_run(operator: &Operator) -> Option<Finding> {
+    let training = operator.status().await.ok()?.training;
+    let (subject, reason) =
+        (Check::Training.of(format!("run {}", training.run?)), training.reason.unwrap_or_default());
+    Some(match training.state {
+        State::Halted => {
+            subject.warning(format!("halted: {reason}"), "mend the cause, and run `tribunal train`")
+        }
+        State::Paused => subject.warning(
+            format!("paused for {}: {reason}", training.waiting_for.join(", ")),
+            "mend the cause, and it goes on by itself",
+        ),
+        State::Running => subject.ok("under way"),
+        State::Idle => subject.ok("ended"),
+    })
+}
+
+pub async fn served(charter: &Charter, served: &Publication, census: &Census) -> Vec<Finding> {
+    let name = format!("version {}", served.version);
+    let (terms, reach) = (Check::Charter.of(&name), Check::Reachability.of(&name));
+    let terms = match served.verify(charter) {
+        Err(error) => terms.failed(error, "go back to a charter with the members and keys that signed it"),
+        Ok(()) if served.manifest.contents.charter == charter.digest() => terms.ok("made under this charter"),
+        Ok(()) => terms.warning(
+            "it was made under another charter, whose terms it keeps",
+            "once every node has this charter, run `tribunal refresh` or `tribunal train`",
+        ),
+    };
+    let reach = with_grace(async || {
+        match census.lacking_everywhere().await {
+        None => reach.ok("no member is missing from it"),
+        Some(members) => reach.failed(
+            format!("no gateway can get it from {}", charter.names(members).join(" or ")),
+            "that member runs `tribunal doctor --config` on its embedders, and checks their logs and its store",
+        ),
+    }
+    });
+    vec![terms, reach.await]
+}

@@ -1,0 +1,103 @@
+//! One node, on its own machine, whether or not it is running.
+
+use std::{net::TcpListener, path::Path};
+
+use charter::Role;
+use cluster::{
+    Node,
+    config::{self, NodeConfig, RoleConfig, WatchedNode},
+    identity::{Identity, Peer},
+};
+use futures::future::{OptionFuture, join_all};
+
+use crate::{
+    Check, Finding, Report, Severity, data_files, identity, ledger, reach,
+    stores::{self, Need},
+};
+
+/// Relative paths in `file` are taken from the current folder, which must be the one that holds it.
+pub async fn node(file: &Path) -> Report {
+    let mut findings = Vec::new();
+    let Some((config, identity)) = on_disk(file, &mut findings) else { return Report::new(findings) };
+    let (charter, role) = (identity.charter(), &config.role);
+    let member = charter.name(identity.peer().member);
+    let need = if role.role() == Role::Embedder { Need::Read } else { Need::Write };
+    let (data, store, ledger, coordinators, itself) = tokio::join!(
+        data_files::check(charter, role.data().map(|folder| (member.to_owned(), folder.to_owned()))),
+        OptionFuture::from(role.store().map(|store| stores::works(member, store, need))),
+        OptionFuture::from(role.ledger().map(|config| ledger::servers(config, &identity))),
+        coordinators(role, &identity),
+        itself(&config, &identity),
+    );
+    findings.extend([data, Vec::from_iter(store), ledger.unwrap_or_default(), coordinators, itself].concat());
+    Report::new(findings)
+}
+
+/// Checks the small files that a node reads when it starts. Returns them if they let it know who it is.
+pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeConfig, Identity)> {
+    let subject = Check::Configuration.of(file.display());
+    let config = config::read::<NodeConfig>(file);
+    let fix = "correct it, after the samples in deploy/";
+    let config = config.inspect_err(|error| findings.push(subject.failed(error, fix))).ok()?;
+    let identity = identity::load(&config.name, &config.identity, findings)?;
+    let member = &identity.charter().members[identity.peer().member.index()];
+    findings.extend(config.role.secret().map(|file| identity::secret(file, member)));
+    findings.extend(config.role.https().map(|https| identity::https(&config.name, https)));
+    let startable = || {
+        Node::new(&config)?;
+        match &config.role {
+            RoleConfig::Gateway(gateway) => {
+                anyhow::ensure!(
+                    gateway.tls.is_some() || config.listen.ip().is_loopback(),
+                    "beyond loopback, a gateway needs `tls`"
+                );
+                config::Tokens::read(&gateway.tokens)?;
+            }
+            RoleConfig::Ledger { file } => stores::can_write(&file.with_file_name("."))?,
+            _ => {}
+        }
+        stores::can_write(&config.data_dir)
+    };
+    findings
+        .push(startable().map_or_else(|error| subject.failed(error, fix), |()| subject.ok("it is valid")));
+    Some((config, identity))
+}
+
+/// One coordinator is enough for a trainer or an embedder.
+async fn coordinators(role: &RoleConfig, identity: &Identity) -> Vec<Finding> {
+    let Some(enlist) = role.enlist() else { return Vec::new() };
+    if enlist.coordinators.is_empty() {
+        return vec![Check::Configuration.of("enlist.coordinators").failed("it is empty", "list the bank's")];
+    }
+    let peer = Peer { member: identity.charter().bank(), role: Role::Coordinator };
+    let knock =
+        async |at: &String| reach::knock(identity, &format!("the coordinator at {at}"), at, peer).await;
+    let mut findings = join_all(enlist.coordinators.iter().map(knock)).await;
+    if findings.iter().any(|finding| finding.severity != Severity::Failed) {
+        findings.iter_mut().for_each(|finding| finding.severity = finding.severity.min(Severity::Warning));
+    }
+    findings
+}
+
+async fn itself(config: &NodeConfig, identity: &Identity) -> Vec<Finding> {
+    let (name, metrics) = (config.name.clone(), format!("http://{}/metrics", config.metrics));
+    let subject = Check::Reachability.of(&name);
+    let unbindable =
+        [config.listen, config.metrics].map(|at| TcpListener::bind(at).err().map(|error| (at, error)));
+    match unbindable {
+        [None, None] => return vec![subject.warning("it is not running", "start it. Its ports are free")],
+        [Some(_), Some(_)] if TcpListener::bind((config.listen.ip(), 0)).is_ok() => {}
+        [Some((at, error)), _] | [_, Some((at, error))] => {
+            let fix = "stop whatever holds that port, or choose another address of this machine";
+            return vec![subject.failed(format!("it cannot listen on {at}: {error}"), fix)];
+        }
+    }
+    let node = WatchedNode { name, role: identity.peer().role, metrics };
+    let advertised = config.role.enlist().map(|enlist| async {
+        let name = format!("{} at its advertised address", node.name);
+        reach::knock(identity, &name, &enlist.advertise, identity.peer()).await
+    });
+    let (watched, advertised) =
+        tokio::join!(reach::watched(&node, identity.charter()), OptionFuture::from(advertised));
+    [watched].into_iter().chain(advertised).collect()
+}

@@ -1,0 +1,85 @@
+//! Whether nodes answer, and hold the charter that we do.
+
+use std::io::{self, ErrorKind};
+
+use charter::Charter;
+use cluster::{
+    config::WatchedNode,
+    identity::{Expiry, Identity, Peer},
+    net::{self, Knocked, metrics_page},
+};
+use lab::client::Client;
+
+use crate::{Check, Finding, identity, report::Subject, with_grace};
+
+/// Through its metrics port, which only its own member may be able to reach.
+pub async fn watched(node: &WatchedNode, charter: &Charter) -> Finding {
+    let (name, subject) = (&node.name, Check::Reachability.of(&node.name));
+    let look = async || {
+        let metrics = metrics_page(&node.metrics, "/metrics").await?.unwrap_or_default();
+        let expiry = metrics.lines().find_map(|line| {
+            line.strip_prefix("tribunal_certificate_expiry_timestamp_seconds ")?.parse().ok()
+        });
+        let expiry =
+            Expiry { unix_seconds: expiry.ok_or(io::Error::other("it is not a node of this release"))? };
+        if metrics_page(&node.metrics, "/readyz").await?.is_none() {
+            let fix = "mend any other failure first. It may also be loading a version: see its log";
+            return Ok(subject.failed("it is running, but is not ready", fix));
+        }
+        Ok(answered(name, Knocked { same_charter: metrics.contains(&charter.digest().to_string()), expiry }))
+    };
+    with_grace(async || look().await.unwrap_or_else(|error| silent(&subject, &node.metrics, &error))).await
+}
+
+/// At the address where other members reach it.
+pub async fn knock(identity: &Identity, name: &str, address: &str, peer: Peer) -> Finding {
+    with_grace(async || match net::knock(identity, address, peer).await {
+        Ok(knocked) => answered(name, knocked),
+        Err(error) => silent(&Check::Reachability.of(name), address, &error),
+    })
+    .await
+}
+
+/// As a client would. An empty batch proves the certificate and the token, and scores nobody.
+pub async fn gateway(client: &Client, index: usize, url: &str) -> Finding {
+    let subject = Check::Reachability.of(url);
+    with_grace(async || match client.post(index, "/v1/score/batch", r#"{"customer_ids": []}"#.into()).await {
+        Ok((status, _)) if status.is_success() => subject.ok("it takes our token"),
+        Ok((status, _)) => subject.failed(format!("it answers {status}"), "add our token to its `tokens` file"),
+        Err(error) => subject.failed(
+            error,
+            "start or resume the gateway, and check that its HTTPS certificate names this host and has an authority that we trust",
+        ),
+    })
+    .await
+}
+
+fn answered(name: &str, Knocked { same_charter, expiry }: Knocked) -> Finding {
+    let certificate = identity::expiry(&Check::Certificate.of(name), expiry, identity::REISSUE);
+    if !same_charter {
+        let fix = "give it and us the same signed charter, and restart whichever had the old one";
+        Check::Charter.of(name).failed("it is running under another charter than ours", fix)
+    } else if certificate.fix.is_some() {
+        certificate
+    } else {
+        Check::Reachability.of(name).ok("it answers, under our charter")
+    }
+}
+
+fn silent(subject: &Subject, address: &str, error: &io::Error) -> Finding {
+    match error.kind() {
+        ErrorKind::ConnectionRefused => subject.failed(
+            format!("it is down: nothing listens at {address}"),
+            "start it. If it will not start, run `tribunal doctor --config` on its machine",
+        ),
+        ErrorKind::TimedOut => subject.failed(
+            format!("it is paused, overloaded or cut off: {address} is silent"),
+            "resume or restart it, and check its machine and the firewalls on the way",
+        ),
+        ErrorKind::InvalidData => subject.failed(
+            format!("TLS with {address} fails: {error}"),
+            "check that the address is right, that no certificate has expired, and that both ends' charters list both authorities",
+        ),
+        _ => subject.failed(format!("cannot ask {address}: {error}"), "check the address, and the network to it"),
+    }
+}

@@ -1,0 +1,152 @@
+//! `tribunal charter`: drafting, reviewing and signing. Only public files pass between members.
+
+use std::{
+    fmt::Write,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use charter::{Charter, Member};
+use clap::{Args, Subcommand};
+use cluster::{
+    config,
+    files::{self, Readers},
+    identity::{CharterFile, Keys},
+};
+
+use crate::keys::Folder;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Draft a charter from the members' cards
+    Draft {
+        /// Each member's card.toml
+        #[arg(required = true, value_name = "CARD")]
+        cards: Vec<PathBuf>,
+        /// The member that holds the labels and runs the hub
+        #[arg(long, value_name = "MEMBER")]
+        label_holder: String,
+        /// Seeds the first weights and the order of rows [default: random]
+        #[arg(long)]
+        seed: Option<u64>,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Draft a successor to a charter, which every member must sign afresh
+    Amend {
+        charter: PathBuf,
+        /// A member's new card. May be repeated
+        #[arg(long)]
+        card: Vec<PathBuf>,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Show a charter's terms, its members' fingerprints, and who has signed
+    Review {
+        charter: PathBuf,
+        /// Show only what differs from this charter
+        #[arg(long, value_name = "FILE")]
+        against: Option<PathBuf>,
+    },
+    /// Add this member's signature to the .signatures file beside a charter
+    Sign {
+        charter: PathBuf,
+        #[command(flatten)]
+        folder: Folder,
+    },
+}
+
+#[derive(Args)]
+pub struct Draft {
+    /// Set a term, as in --set cutoff=0.1. May be repeated
+    #[arg(long, value_name = "FIELD=VALUE")]
+    set: Vec<String>,
+    /// Where to write the draft
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Draft { cards, label_holder, seed, draft } => {
+                let mut members = read_cards(&cards)?;
+                members.sort_by(|a, b| a.name.cmp(&b.name));
+                let seed = seed.map_or_else(|| local::random().map(u32::from_le_bytes).map(u64::from), Ok)?;
+                draft.write(&Charter::new(members, &label_holder, seed))
+            }
+            Self::Amend { charter, card, draft } => {
+                let mut charter = CharterFile::read(&charter)?.draft;
+                for card in read_cards(&card)? {
+                    let member = charter.member(&card.name);
+                    let member = member.with_context(|| format!("{} is not in the charter", card.name))?;
+                    charter.members[member.index()] = card;
+                }
+                draft.write(&charter)
+            }
+            Self::Review { charter, against } => review(&charter, against.as_deref()),
+            Self::Sign { charter, folder } => {
+                let mut file = CharterFile::read(&charter)?;
+                file.sign(&Keys::open(&folder.keys)?)?;
+                println!("{}", standing(&file));
+                Ok(())
+            }
+        }
+    }
+}
+
+impl Draft {
+    fn write(&self, charter: &Charter) -> anyhow::Result<()> {
+        files::create(&self.out, &charter.amended(&self.set)?.to_toml(), Readers::Anyone)?;
+        println!("{}", standing(&CharterFile::read(&self.out)?));
+        Ok(())
+    }
+}
+
+fn read_cards(files: &[PathBuf]) -> anyhow::Result<Vec<Member>> {
+    // A secret that is given here by mistake must not be quoted back.
+    files.iter().map(|file| config::read_private(file)).collect()
+}
+
+fn review(charter: &Path, against: Option<&Path>) -> anyhow::Result<()> {
+    let file = CharterFile::read(charter)?;
+    let (terms, mut text) = (terms(&file.draft), String::new());
+    match against {
+        None => terms.iter().try_for_each(|term| writeln!(text, "{term}"))?,
+        Some(former) => {
+            let former = self::terms(&CharterFile::read(former)?.draft);
+            for (mark, these, others) in [('-', &former, &terms), ('+', &terms, &former)] {
+                let mut changed = these.iter().filter(|term| !others.contains(term));
+                changed.try_for_each(|term| writeln!(text, "{mark} {term}"))?;
+            }
+        }
+    }
+    crate::print(false, &(), format!("{text}\n{}", standing(&file)))
+}
+
+/// Every term in force, defaults included, one a line. A card is shown by its fingerprint.
+fn terms(charter: &Charter) -> Vec<String> {
+    fn flatten(path: &str, value: &serde_json::Value, terms: &mut Vec<String>) {
+        match value.as_object() {
+            Some(table) => {
+                table.iter().for_each(|(key, value)| flatten(&format!("{path}.{key}"), value, terms))
+            }
+            None if value.is_null() || path == ".members" => {}
+            None => terms.push(format!("{} = {value}", &path[1..])),
+        }
+    }
+    let mut terms = Vec::new();
+    flatten("", &serde_json::json!(charter), &mut terms);
+    for (place, member) in (1..).zip(&charter.members) {
+        terms.push(format!("member {place}: {} with the card {}", member.name, member.fingerprint()));
+    }
+    terms
+}
+
+fn standing(file: &CharterFile) -> String {
+    let (digest, unsigned) = (file.draft.digest(), file.draft.names(file.unsigned_by()));
+    match &unsigned[..] {
+        [] => format!("Charter {digest:.32} is signed by every member."),
+        _ => format!("Charter {digest:.32} awaits the signature of {}.", unsigned.join(", ")),
+    }
+}

@@ -1,0 +1,49 @@
+//! `tribunal doctor` and `tribunal forget`.
+
+use std::path::{PathBuf, absolute};
+
+use anyhow::ensure;
+use clap::Args;
+use cluster::{config::OperatorConfig, ledger::Ledger};
+use hub::census::Census;
+
+use crate::Target;
+
+#[derive(Args)]
+pub struct Doctor {
+    /// Check a whole consortium, from the folder that `up` made or the operator's
+    #[arg(long, required_unless_present = "config")]
+    dir: Option<PathBuf>,
+    /// Check one node on this machine, before or after it starts
+    #[arg(long, value_name = "FILE", conflicts_with = "dir")]
+    config: Option<PathBuf>,
+    /// Print one JSON object, with every finding
+    #[arg(long)]
+    json: bool,
+}
+
+impl Doctor {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let report = match self.config {
+            Some(file) => {
+                let file = absolute(file)?;
+                // If the folder is not there, nor is the file, and the report says so.
+                std::env::set_current_dir(file.with_file_name("")).ok();
+                doctor::node(&file).await
+            }
+            None => doctor::consortium(&self.dir.unwrap_or_default()).await,
+        };
+        crate::print(self.json, &report, &report)?;
+        ensure!(report.healthy, "some checks failed");
+        Ok(())
+    }
+}
+
+pub async fn forget(target: &Target, address: &str) -> anyhow::Result<()> {
+    let config = OperatorConfig::in_folder(&target.dir)?;
+    let (charter, identity) = config.identity.load()?;
+    let census = Census::new(Ledger::connect(&config.ledger, &identity)?, charter);
+    ensure!(census.forget(address).await?, "no node has enlisted at {address}; `tribunal doctor` lists them");
+    println!("Forgot {address}. If a node is still running there, it will enlist again.");
+    Ok(())
+}
