@@ -8,6 +8,11 @@ use tonic::Status;
 
 include!(concat!(env!("OUT_DIR"), "/tribunal.rs"));
 
+/// What a gateway's clients send. None of it crosses between organisations.
+pub mod inference {
+    include!(concat!(env!("OUT_DIR"), "/inference.rs"));
+}
+
 /// Fits the largest batch that a charter allows.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const CHUNK_BYTES: usize = 1 << 20;

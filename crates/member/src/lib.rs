@@ -4,7 +4,10 @@
 pub mod embedder;
 mod enlist;
 mod index;
+mod signed;
 pub mod trainer;
+mod weights;
 mod witness;
 
 pub use index::SealIndex;
+pub use weights::Weights;

@@ -9,6 +9,7 @@ mod etcd;
 mod fetch;
 mod port;
 mod process;
+mod python;
 mod s3;
 
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 pub use etcd::Etcd;
 pub use fetch::promtool;
+pub use python::Python;
 pub use s3::S3;
 
 /// The size of each cluster. Its servers are numbered from 0.

@@ -17,6 +17,7 @@ mod runs;
 mod scoring;
 mod synth;
 mod tally;
+mod towers;
 mod up;
 
 use std::{io::Write, path::PathBuf, process::ExitCode};
@@ -96,6 +97,8 @@ enum Command {
     Verify(auditing::Verify),
     /// Write a version's heads to a file, for an auditor
     Heads(auditing::Heads),
+    /// Write a member's towers and preprocessing to a folder, from its own store
+    Towers(towers::Towers),
     /// Show each member's alerts, silence and part in referrals
     Tally(Reporting),
     /// Measure the served version on outcomes that training never saw
@@ -184,6 +187,7 @@ impl Command {
             Self::Decisions(decisions) => decisions.run().await,
             Self::Verify(verify) => verify.run(),
             Self::Heads(heads) => heads.run().await,
+            Self::Towers(towers) => towers.run().await,
             Self::Tally(target) => tally::run(&target).await,
             Self::Evaluate(evaluate) => evaluate.run().await,
             Self::Load(load) => load.run().await,

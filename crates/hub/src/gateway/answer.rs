@@ -74,7 +74,7 @@ impl Status {
 }
 
 impl Refusal {
-    fn reason(self) -> &'static str {
+    pub fn reason(self) -> &'static str {
         match self {
             Self::UnknownCustomer => "unknown customer",
             Self::Overload => "overload",
@@ -111,14 +111,14 @@ impl Answer {
         }
     }
 
-    fn prediction(&self) -> Option<&'static str> {
+    pub fn prediction(&self) -> Option<&'static str> {
         self.verdict.ok().map(|verdict| match verdict.prediction {
             Prediction::Approve => "approve",
             Prediction::Decline => "decline",
         })
     }
 
-    fn action(&self) -> &'static str {
+    pub fn action(&self) -> &'static str {
         self.prediction().filter(|_| self.status() == Status::Certified).unwrap_or("refer")
     }
 

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use charter::CustomerId;
+use charter::{CustomerId, Version};
 use commit::Moment;
 use tokio::{
     runtime::Handle,
@@ -21,7 +21,7 @@ use crate::clock;
 /// A batch takes no more calls once it has this many applications.
 pub const FULL_BATCH_ROWS: usize = 1024;
 /// A call with more applications would hold up the others in its batch.
-const SMALL_CALL_ROWS: usize = 64;
+pub const SMALL_CALL_ROWS: usize = 64;
 /// The rest after a batch grows with its size. A quiet gateway then adds next to no wait, and a busy one
 /// sends each member hundreds of messages a second instead of tens of thousands.
 const REST_PER_ROW: Duration = Duration::from_micros(500);
@@ -72,6 +72,11 @@ impl Batcher {
         };
         let refuse = |refusal| customers.iter().map(|&customer| Answer::refused(customer, refusal)).collect();
         answers.unwrap_or_else(refuse)
+    }
+
+    /// The version that an application would get now.
+    pub async fn version(&self) -> Result<Version, Refusal> {
+        Ok(self.scorer.versions.pin(self.scorer.deadline).await?.publication.version)
     }
 
     async fn join_batch(&self, customers: &[CustomerId], explain: bool) -> Result<Vec<Answer>, Refusal> {

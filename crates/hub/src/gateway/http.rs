@@ -1,4 +1,4 @@
-//! The scoring API. Only this file, [`request`] and [`super::answer`] know that it is HTTP and JSON.
+//! The scoring API. Only this file, [`request`], [`super::answer`] and [`inference`] know of wire formats.
 
 use std::{
     sync::Arc,
@@ -26,6 +26,7 @@ use super::{
     answer::{Answer, Refusal},
     batcher::Batcher,
     buffers::{Buffers, Share},
+    inference,
     log::Log,
     metrics::Metrics,
     request::{self, Application, Rejection},
@@ -33,7 +34,7 @@ use super::{
 };
 
 const MAX_SINGLE_BYTES: usize = 2 << 10;
-const MAX_BATCH_BYTES: usize = 512 << 10;
+pub const MAX_BATCH_BYTES: usize = 512 << 10;
 /// Room for one answer in JSON, and for its panels and drivers.
 const ANSWER_BYTES: usize = 320;
 const PANELS_BYTES: usize = 1344;
@@ -80,6 +81,9 @@ fn routes() -> Router<Arc<Edge>> {
         .route("/v1/score/batch", post(score_batch))
         .route("/healthz", get(StatusCode::OK))
         .route("/readyz", get(async |State(edge): State<Arc<Edge>>| edge.node.readiness()))
+        .route("/openapi.json", get(async || json(StatusCode::OK, include_str!("openapi.json"))))
+        .merge(inference::rest::routes())
+        .merge(inference::grpc::routes())
         .method_not_allowed_fallback(async || Rejection::WrongMethod)
         .fallback(async || Rejection::NoSuchPath)
 }
@@ -91,7 +95,7 @@ struct Answers {
 
 async fn score(edge: &Edge, request: Request, caller: &Caller) -> Result<Response, Rejection> {
     if request.method() != Method::POST {
-        return Err(Rejection::WrongMethod);
+        return Ok(([(header::ALLOW, "POST")], Rejection::WrongMethod).into_response());
     }
     let (permissions, body) = edge.admit(request, caller)?;
     let Application { customer, explain, receipt } =
@@ -101,14 +105,7 @@ async fn score(edge: &Edge, request: Request, caller: &Caller) -> Result<Respons
         let issued = cluster::blocking(move || answers[0].add_receipt().map(|()| answers));
         answers = issued.await.map_err(|_| Rejection::Unwritable)?;
     }
-    let status = match answers[0].verdict {
-        Ok(_) => StatusCode::OK,
-        Err(Refusal::UnknownCustomer) => StatusCode::NOT_FOUND,
-        Err(Refusal::Overload) => StatusCode::TOO_MANY_REQUESTS,
-        Err(Refusal::TooFewMembers | Refusal::NoVersion | Refusal::CatchingUp) => {
-            StatusCode::SERVICE_UNAVAILABLE
-        }
-    };
+    let status = answers[0].verdict.map_or_else(Refusal::status, |_| StatusCode::OK);
     Ok(json(status, encode(&answers[0], ANSWER_BYTES)?))
 }
 
@@ -130,7 +127,7 @@ async fn score_batch(
 
 impl Edge {
     /// Checks the token, before any of the body is read.
-    fn admit(&self, request: Request, caller: &Caller) -> Result<(Permissions, Body), Rejection> {
+    pub fn admit(&self, request: Request, caller: &Caller) -> Result<(Permissions, Body), Rejection> {
         let token =
             request.headers().get(header::AUTHORIZATION).and_then(|value| request::token(value.as_bytes()));
         let permissions =
@@ -139,7 +136,7 @@ impl Edge {
         Ok((permissions, request.into_body()))
     }
 
-    async fn score(&self, customers: &[CustomerId], explain: bool) -> Vec<Answer> {
+    pub async fn score(&self, customers: &[CustomerId], explain: bool) -> Vec<Answer> {
         let began = Instant::now();
         let answers = self.batcher.score(customers, explain).await;
         self.log.note(&answers).await;
@@ -150,7 +147,11 @@ impl Edge {
 
 /// Reads on past the limit without keeping anything: a client that is cut off while it is still
 /// sending sees a broken pipe instead of the reason.
-async fn read(mut body: Body, max_bytes: usize, mut share: Option<&mut Share>) -> Result<Vec<u8>, Rejection> {
+pub async fn read(
+    mut body: Body,
+    max_bytes: usize,
+    mut share: Option<&mut Share>,
+) -> Result<Vec<u8>, Rejection> {
     let (mut kept, mut seen) = (Ok(Vec::new()), 0);
     let reading = async {
         while seen < MAX_DISCARDED_BYTES
@@ -182,14 +183,32 @@ fn encode(reply: &impl Serialize, expected_bytes: usize) -> Result<Vec<u8>, Reje
     Ok(bytes)
 }
 
-fn json(status: StatusCode, body: impl Into<Body>) -> Response {
+pub fn json(status: StatusCode, body: impl Into<Body>) -> Response {
     (status, [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body.into())
         .into_response()
 }
 
-impl IntoResponse for Rejection {
-    fn into_response(self) -> Response {
-        let status = match self {
+pub fn error(status: StatusCode, error: &impl ToString) -> Response {
+    let mut response = json(status, serde_json::json!({ "error": error.to_string() }).to_string());
+    if status == StatusCode::UNAUTHORIZED {
+        response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
+    response
+}
+
+impl Refusal {
+    pub fn status(self) -> StatusCode {
+        match self {
+            Self::UnknownCustomer => StatusCode::NOT_FOUND,
+            Self::Overload => StatusCode::TOO_MANY_REQUESTS,
+            Self::TooFewMembers | Self::NoVersion | Self::CatchingUp => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+impl Rejection {
+    pub fn status(&self) -> StatusCode {
+        match self {
             Self::BadToken => StatusCode::UNAUTHORIZED,
             Self::MayNotExplain => StatusCode::FORBIDDEN,
             Self::NoSuchPath => StatusCode::NOT_FOUND,
@@ -198,11 +217,12 @@ impl IntoResponse for Rejection {
             Self::Busy => StatusCode::TOO_MANY_REQUESTS,
             Self::Unwritable => StatusCode::INTERNAL_SERVER_ERROR,
             _ => StatusCode::BAD_REQUEST,
-        };
-        let mut response = json(status, serde_json::json!({ "error": self.to_string() }).to_string());
-        if status == StatusCode::UNAUTHORIZED {
-            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
-        response
+    }
+}
+
+impl IntoResponse for Rejection {
+    fn into_response(self) -> Response {
+        error(self.status(), &self)
     }
 }

@@ -8,6 +8,7 @@ mod buffers;
 mod door;
 mod embedders;
 mod http;
+mod inference;
 mod listener;
 mod log;
 mod metrics;

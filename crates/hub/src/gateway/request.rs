@@ -6,7 +6,7 @@ use serde_json::Value;
 
 pub use super::tokens::Permissions;
 
-const MAX_BATCH_CUSTOMERS: usize = 10_000;
+pub const MAX_BATCH_CUSTOMERS: usize = 10_000;
 
 // The fields are read loosely and checked by hand, so that every error can name its field.
 #[derive(Deserialize)]
@@ -58,7 +58,7 @@ pub fn batch(body: &[u8], permissions: Permissions) -> Result<(Vec<CustomerId>, 
     Ok((customers, flag("explain", &batch.explain, permissions)?))
 }
 
-fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Rejection> {
+pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Rejection> {
     // Serde would also take a list of the fields' values.
     if !body.trim_ascii_start().starts_with(b"{") {
         return Err(Rejection::NotAnObject);
@@ -67,7 +67,11 @@ fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Rejection> {
 }
 
 fn customer(id: &Value) -> Option<CustomerId> {
-    id.as_str().filter(|id| !id.starts_with('+'))?.parse().ok()
+    self::id(id.as_str()?)
+}
+
+pub fn id(digits: &str) -> Option<CustomerId> {
+    digits.parse().ok().filter(|_| !digits.starts_with('+'))
 }
 
 /// Panels and receipts both show what lies behind an answer, so they take the same permission.
@@ -99,7 +103,7 @@ pub enum Rejection {
     Unwritable,
     #[error("the body may have at most {max_bytes} bytes")]
     TooLarge { max_bytes: usize },
-    #[error("`customer_ids` may list at most {MAX_BATCH_CUSTOMERS} customers; split the call")]
+    #[error("a call may list at most {MAX_BATCH_CUSTOMERS} `customer_ids`; split it")]
     TooManyCustomers,
     #[error("the body must be a JSON object, such as {{\"customer_id\": \"42\"}}")]
     NotAnObject,

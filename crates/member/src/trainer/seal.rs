@@ -4,7 +4,6 @@ use bytes::Bytes;
 use charter::{Contents, Digest, Manifest, Row, Signature, Version};
 use cluster::{
     Setback, blocking,
-    folders::number_at,
     store::{Store, StoreError},
     wire,
 };
@@ -13,10 +12,10 @@ use futures::{Stream, StreamExt, stream};
 use model::seal::{Pages, Sealing};
 
 use super::session::Session;
-use crate::index::{PARALLEL_SHARDS, SealIndex};
-
-/// Holds `<version>/<the manifest's digest>` for each signature.
-const SIGNED: &str = "signed";
+use crate::{
+    index::{PARALLEL_SHARDS, SealIndex},
+    signed,
+};
 
 impl Session {
     /// Returns the digest of the seal's index, and its crown.
@@ -103,15 +102,14 @@ impl Session {
     }
 
     pub async fn highest_signed(&self) -> Result<Version, Setback> {
-        let names = self.store().list(SIGNED).await?;
-        Ok(Version(names.iter().filter_map(|name| number_at(name, 1)).max().unwrap_or(0)))
+        Ok(signed::highest(self.store()).await?)
     }
 }
 
 /// Records that this member signs `manifest` as `version`, unless it has a rival. The bank could ask
 /// two of the member's trainers at once, so each writes before it looks, and one at least sees the other.
 async fn claim(store: &Store, version: Version, manifest: &Manifest) -> Result<bool, StoreError> {
-    let (folder, statement) = (format!("{SIGNED}/{version}"), wire::json(manifest));
+    let (folder, statement) = (signed::folder(version), wire::json(manifest));
     let own = format!("{folder}/{}", Digest::of(&statement));
     let unrivalled = async || Ok(store.list(&folder).await?.iter().all(|name| *name == own));
     if !unrivalled().await? {

@@ -6,6 +6,7 @@ mod bad_input;
 mod defences;
 mod edge;
 mod explanations;
+mod interfaces;
 mod observability;
 mod serving;
 mod support;

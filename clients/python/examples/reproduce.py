@@ -1,0 +1,126 @@
+"""The whole model in NumPy: from the members' Parquet files and exported weights to the served risks.
+
+    python reproduce.py CHARTER DATA WEIGHTS CUSTOMER...
+
+WEIGHTS holds `heads.safetensors`, and for each member a folder from `tribunal towers`. In a real
+consortium nobody has all of that: each member runs `embed`, and the bank runs `judge`.
+"""
+
+import json
+import sys
+import tomllib
+from itertools import combinations
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+from safetensors.numpy import load_file
+from xxhash import xxh3_64_intdigest
+
+MISSING, OTHER, FIRST_FREQUENT = 0, 1, 2
+
+
+def binned(cells, bins):
+    """One column's cells, as one small integer each."""
+    if bins == "nothing":
+        return np.full(len(cells), MISSING)
+    if "numbers" in bins:
+        if cells.dtype.kind == "M":
+            cells = (pd.to_datetime(cells, utc=True) - pd.Timestamp(0, tz="UTC")).dt.total_seconds()
+        numbers = cells.to_numpy("float64", na_value=np.nan)
+        highest, steps = map(np.array, zip(*bins["numbers"]))
+        return np.where(np.isnan(numbers), MISSING, steps[np.searchsorted(highest[:-1], numbers)])
+    frequent = {
+        name_hash: byte for byte, name_hash in enumerate(bins["categories"]["frequent"], FIRST_FREQUENT)
+    }
+    names = cells.astype("string").fillna("")
+    return np.array(
+        [frequent.get(xxh3_64_intdigest(name.encode()), OTHER) if name else MISSING for name in names]
+    )
+
+
+def preprocess(rows, preprocessing):
+    """The towers' inputs: the scores, then the one-hot groups, then the missing marks."""
+    scores, one_hots, marks, absent = [], [], [], True
+    for column in preprocessing["columns"]:
+        bins = column["bins"]
+        cells = binned(rows[column["name"]], bins)
+        if "numbers" in bins and len(bins["numbers"]) > 1:
+            scores.append(cells / 32)
+        if "categories" in bins:
+            first = OTHER if bins["categories"]["other_is_common"] else FIRST_FREQUENT
+            hot = range(first, FIRST_FREQUENT + len(bins["categories"]["frequent"]))
+            one_hots += [cells == byte for byte in hot if len(hot) > 1]
+        if column["marks_missing"]:
+            marks.append(cells == MISSING)
+        absent &= cells == MISSING
+    return np.column_stack(scores + one_hots + marks + [absent] * preprocessing["marks_absent"])
+
+
+def network(tensors, prefix, inputs):
+    """A stack of two-layer perceptrons. Returns (rows, stack, outputs)."""
+    hidden = (
+        np.einsum("ri,ish->rsh", inputs, tensors[f"{prefix}.hidden.weight"])
+        + tensors[f"{prefix}.hidden.bias"]
+    )
+    outputs = np.einsum("rsh,sho->rso", np.maximum(hidden, 0), tensors[f"{prefix}.output.weight"])
+    return outputs + tensors[f"{prefix}.output.bias"]
+
+
+def embed(file, weights, customers):
+    """What one member seals: (customers, towers, width), in signed bytes."""
+    rows = pd.read_parquet(file).set_index("customer_id").reindex(pd.Index(customers, dtype="uint64"))
+    inputs = preprocess(rows, json.loads((weights / "preprocessing.json").read_text()))
+    outputs = network(load_file(weights / "towers.safetensors"), "towers", inputs.astype("float64"))
+    return np.round(127 * outputs / np.sqrt(1 + outputs**2)).astype("int8")
+
+
+def lean(scores, panel, members, charter, base_log_odds):
+    """The `leeway`: away from the cut-off, half of the panels lean high and half lean low."""
+    if members < 4:
+        return scores
+    first, second = (member for member in range(members) if member not in panel)
+    direction = 1 if min(second - first, members - second + first) % 2 else -1
+    cutoff = np.log(charter["cutoff"] / (1 - charter["cutoff"]))
+    beyond = scores - np.clip(scores, min(cutoff, base_log_odds), max(cutoff, base_log_odds + 0.7))
+    slope = np.where(beyond * direction > 0, 3.0, 0.9)
+    return scores + direction * np.minimum(slope * np.abs(beyond), charter["leeway"])
+
+
+def judge(embeddings, heads, charter):
+    """The served risks, and each panel's, with the bench last. `embeddings` is in the charter's order."""
+    everyone = tuple(range(len(embeddings)))
+    panels = list(combinations(everyone, len(everyone) - 2))
+    solos = [(member,) for member in everyone if charter["agreement"] > 0 and len(everyone) > 3]
+    trained = [*panels, everyone, *solos]
+
+    scores = {}
+    for number, panel in enumerate(trained):
+        # A member has one tower for each panel that seats it, in the panels' order.
+        towers = [
+            embeddings[member][:, sum(member in earlier for earlier in trained[:number])] for member in panel
+        ]
+        scores[panel] = network(heads, f"head.{number:02}", np.hstack(towers) / 127).ravel()
+    for panel in panels:
+        if solos:
+            median = np.median([scores[(member,)] for member in panel], axis=0)
+            scores[panel] = scores[panel] + charter["agreement"] * (median - scores[panel])
+        scores[panel] = lean(scores[panel], panel, len(everyone), charter, heads["base_log_odds"])
+
+    risks = {panel: 1 / (1 + np.exp(-scores[panel])) for panel in [*panels, everyone]}
+    without = np.array([[risks[panel] for panel in panels if member not in panel] for member in everyone])
+    floor, ceiling = without.min(axis=1).max(axis=0), without.max(axis=1).min(axis=0)
+    return np.clip(risks[everyone], floor, ceiling), np.column_stack(list(risks.values()))
+
+
+def reproduce(charter_file, data, weights, customers):
+    charter = tomllib.loads(charter_file.read_text())
+    names = [member["name"] for member in charter["members"]]
+    embeddings = [embed(data / f"{name}.parquet", weights / name, customers) for name in names]
+    return judge(embeddings, load_file(weights / "heads.safetensors"), charter)
+
+
+if __name__ == "__main__":
+    customers = [int(customer) for customer in sys.argv[4:]]
+    for customer, risk in zip(customers, reproduce(*map(Path, sys.argv[1:4]), customers)[0]):
+        print(customer, risk)

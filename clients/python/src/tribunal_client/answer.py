@@ -1,0 +1,68 @@
+"""What a gateway says about one customer."""
+
+from dataclasses import dataclass
+from typing import Any, Literal, Self
+
+
+@dataclass(frozen=True, slots=True)
+class Alert:
+    member: str
+    kind: Literal["seal_mismatch", "replay", "anomaly"]
+
+
+@dataclass(frozen=True, slots=True)
+class Panel:
+    members: tuple[str, ...]
+    risk: float
+
+
+@dataclass(frozen=True, slots=True)
+class Driver:
+    member: str
+    log_odds: float
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    """Act on `action`, which is the prediction only if that is certified."""
+
+    customer_id: int
+    version: int | None
+    status: Literal["certified", "flagged", "degraded", "refused"]
+    prediction: Literal["approve", "decline"] | None
+    action: Literal["approve", "decline", "refer"]
+    risk: float | None
+    risk_bounds: tuple[float, float] | None
+    could_flip: tuple[str, ...]
+    missing: tuple[str, ...]
+    alerts: tuple[Alert, ...]
+    reason: str | None
+    """Only in a refusal."""
+    panels: tuple[Panel, ...]
+    """Only with `explain`, as are the rest."""
+    base_risk: float | None
+    drivers: tuple[Driver, ...]
+
+    @classmethod
+    def from_json(cls, answer: dict[str, Any]) -> Self:
+        return cls(
+            customer_id=int(answer["customer_id"]),
+            version=answer["version"],
+            status=answer["status"],
+            prediction=answer["prediction"],
+            action=answer["action"],
+            risk=answer["risk"],
+            risk_bounds=answer["risk_bounds"] and tuple(answer["risk_bounds"]),
+            could_flip=tuple(answer["could_flip"]),
+            missing=tuple(answer["missing"]),
+            alerts=tuple(Alert(alert["member"], alert["kind"]) for alert in answer["alerts"]),
+            reason=answer.get("reason"),
+            panels=tuple(Panel(tuple(panel["members"]), panel["risk"]) for panel in answer.get("panels", ())),
+            base_risk=answer.get("base_risk"),
+            drivers=tuple(Driver(each["member"], each["log_odds"]) for each in answer.get("drivers", ())),
+        )
+
+    @property
+    def is_final(self) -> bool:
+        """False for a refusal that another gateway, or a later try, might not give."""
+        return self.reason in (None, "unknown customer")

@@ -1,0 +1,158 @@
+"""Asking the gateways, until one answers."""
+
+from __future__ import annotations
+
+import json
+import math
+import operator
+import random
+import time
+from collections.abc import Iterable, Sequence
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self, SupportsIndex, TypedDict, Unpack
+
+import urllib3
+
+from .answer import Answer
+from .errors import Rejected, Unavailable
+from .gateways import Gateway, Rota
+
+if TYPE_CHECKING:
+    import pandas
+
+CustomerId = SupportsIndex | str
+
+# Customers in one request.
+CHUNK = 1000
+# The longest wait before each round of all the gateways.
+BACKOFFS_S = (0.0, 0.1, 0.4)
+
+
+class Options(TypedDict, total=False):
+    connections: int
+    timeout_s: float
+    batch_timeout_s: float
+
+
+class Client:
+    """One client serves any number of threads. Make one, and keep it.
+
+    `authority` is a PEM file, trusted instead of the system's authorities. `connections` is the most
+    that are open to each gateway. A gateway that is silent for `timeout_s`, or `batch_timeout_s` in
+    a call for many customers, is passed over for the next.
+    """
+
+    def __init__(
+        self,
+        gateways: Sequence[str],
+        token: str,
+        *,
+        authority: str | PathLike[str] | None = None,
+        connections: int = 8,
+        timeout_s: float = 0.5,
+        batch_timeout_s: float = 5.0,
+    ) -> None:
+        if connections < 1:
+            raise ValueError("`connections` must be at least 1")
+        self._rota = Rota([Gateway(url, authority, connections) for url in gateways])
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._timeout_s = timeout_s
+        self._batch_timeout_s = batch_timeout_s
+
+    @classmethod
+    def from_cluster(cls, file: str | PathLike[str], **options: Unpack[Options]) -> Self:
+        """From the `cluster.json` that `tribunal up` wrote."""
+        cluster = json.loads(Path(file).read_text())
+        return cls(cluster["gateways"], cluster["token"], authority=cluster.get("authority"), **options)
+
+    def score(self, customer: CustomerId, *, explain: bool = False) -> Answer:
+        return self._ask(
+            "/v1/score", {"customer_id": _digits(customer), "explain": explain}, self._timeout_s
+        )[0]
+
+    def score_many(self, customers: Iterable[CustomerId], *, explain: bool = False) -> list[Answer]:
+        """One answer for each, in order. A roll-out during a long call raises `version` part of the way."""
+        if isinstance(customers, (str, bytes)):
+            raise TypeError("give `score_many` a list of IDs, or give this one to `score`")
+        ids = [_digits(customer) for customer in customers]
+        answers: list[Answer] = []
+        for start in range(0, len(ids), CHUNK):
+            request = {"customer_ids": ids[start : start + CHUNK], "explain": explain}
+            answers += self._ask("/v1/score/batch", request, self._batch_timeout_s)
+        return answers
+
+    def score_frame(self, frame: pandas.DataFrame, column: str = "customer_id") -> pandas.DataFrame:
+        """Scores the IDs in a column, or in an index of that name. Keeps the frame's index and order."""
+        from .frames import tabulate
+
+        ids = frame[column] if column in frame.columns else frame.index.get_level_values(column)
+        return tabulate(self.score_many(ids.tolist()), frame.index)
+
+    def close(self) -> None:
+        self._rota.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _ask(self, path: str, request: dict[str, Any], timeout_s: float) -> list[Answer]:
+        """Scoring changes nothing, so it is safe to repeat. If none does better, a refusal stands."""
+        body = json.dumps(request).encode()
+        refused: list[Answer] = []
+        failures: dict[str, Exception] = {}
+        for backoff_s in BACKOFFS_S:
+            if backoff_s:
+                time.sleep(random.uniform(backoff_s / 2, backoff_s))
+            for gateway in self._rota.order():
+                try:
+                    answers = self._post(gateway, path, body, timeout_s)
+                except (urllib3.exceptions.HTTPError, Unavailable) as failure:
+                    failures[gateway.url] = failure
+                    self._rota.note(gateway, well=False)
+                    continue
+                # To shun an overloaded gateway would only overload the others.
+                self._rota.note(
+                    gateway, well=all(each.is_final or each.reason == "overload" for each in answers)
+                )
+                if all(answer.is_final for answer in answers):
+                    return answers
+                refused = answers
+        if refused:
+            return refused
+        raise Unavailable("; ".join(f"{url}: {failure}" for url, failure in failures.items()))
+
+    def _post(self, gateway: Gateway, path: str, body: bytes, timeout_s: float) -> list[Answer]:
+        response = gateway.pool.urlopen(
+            "POST",
+            gateway.prefix + path,
+            body,
+            self._headers,
+            timeout=timeout_s,
+            pool_timeout=math.ceil(timeout_s),
+        )
+        try:
+            reply = json.loads(response.data)
+        except ValueError:
+            reply = None
+        match reply:
+            case {"answers": answers}:
+                return [Answer.from_json(answer) for answer in answers]
+            case {"customer_id": _}:
+                return [Answer.from_json(reply)]
+            case {"error": message} if response.status != 429 and response.status < 500:
+                raise Rejected(response.status, message)
+        raise Unavailable(f"HTTP {response.status}: {response.data[:200].decode(errors='replace')}")
+
+
+def _digits(customer: CustomerId) -> str:
+    """A float is refused, because it may already have lost digits, and so name someone else."""
+    if isinstance(customer, str) and customer.isascii() and customer.isdigit():
+        customer = int(customer)
+    if isinstance(customer, bool) or not hasattr(customer, "__index__"):
+        raise TypeError(f"a customer's ID must be an integer or a string of digits, not {customer!r}")
+    if not 0 <= (number := operator.index(customer)) < 1 << 64:
+        raise ValueError(f"a customer's ID must be an unsigned 64-bit integer, not {number}")
+    return str(number)

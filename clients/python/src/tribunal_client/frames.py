@@ -1,0 +1,33 @@
+"""Answers as a DataFrame. Only this module needs pandas."""
+
+from collections.abc import Sequence
+
+import pandas
+
+from .answer import Answer
+
+
+def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame:
+    def column(field: str, dtype: str) -> pandas.Series:
+        return pandas.Series([getattr(answer, field) for answer in answers], dtype=dtype)
+
+    def bound(side: int) -> pandas.Series:
+        return pandas.Series(
+            [answer.risk_bounds and answer.risk_bounds[side] for answer in answers], dtype="float64"
+        )
+
+    columns = {
+        "customer_id": column("customer_id", "uint64"),
+        "version": column("version", "UInt64"),
+        "status": column("status", "string"),
+        "prediction": column("prediction", "string"),
+        "action": column("action", "string"),
+        "risk": column("risk", "float64"),
+        "risk_low": bound(0),
+        "risk_high": bound(1),
+        "could_flip": column("could_flip", "object"),
+        "missing": column("missing", "object"),
+        "alerts": column("alerts", "object"),
+        "reason": column("reason", "string"),
+    }
+    return pandas.DataFrame(columns).set_axis(index)

@@ -1,0 +1,141 @@
+"""The Python client, as pip installed it, against real gateways over TLS."""
+
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from importlib.resources import files
+
+import numpy as np
+import pandas as pd
+import pytest
+import urllib3
+from trial import PATIENCE_S, UNKNOWN
+from tribunal_client import Answer, Client, Rejected, Unavailable, gateways
+
+
+def expected(cluster, customers, **flags):
+    return [Answer.from_json(answer) for answer in cluster.answers(customers, **flags)]
+
+
+def patient(cluster, **options):
+    return Client.from_cluster(cluster.file, timeout_s=PATIENCE_S, batch_timeout_s=PATIENCE_S, **options)
+
+
+@pytest.fixture
+def connections(monkeypatch):
+    """The port of each connection that is opened."""
+    ports, connect = [], urllib3.connection.HTTPSConnection.connect
+    monkeypatch.setattr(
+        urllib3.connection.HTTPSConnection, "connect", lambda self: ports.append(self.port) or connect(self)
+    )
+    return ports
+
+
+def test_the_package_says_that_it_is_typed():
+    assert files("tribunal_client").joinpath("py.typed").is_file()
+
+
+def test_an_answer_has_what_the_gateway_said(cluster):
+    customer = max(cluster.customers)
+    said = cluster.answers([customer], explain=True)[0]
+    with patient(cluster) as client:
+        answer = client.score(np.uint64(customer), explain=True)
+        assert (answer.customer_id, answer.risk, answer.action) == (customer, said["risk"], said["action"])
+        assert [panel.risk for panel in answer.panels] == [panel["risk"] for panel in said["panels"]]
+        assert [asdict(driver) for driver in answer.drivers] == said["drivers"]
+        assert client.score(str(UNKNOWN)).reason == "unknown customer"
+        for bad, error in [
+            (42.0, TypeError),
+            (True, TypeError),
+            ("4e2", TypeError),
+            (-1, ValueError),
+            (2**64, ValueError),
+        ]:
+            with pytest.raises(error):
+                client.score(bad)
+
+
+def test_a_frame_keeps_its_ids_order_and_index(cluster):
+    customers = [*cluster.customers, UNKNOWN, *cluster.customers[::-1]]
+    index = pd.Index([f"application {row // 2}" for row in range(len(customers))])
+    frame = pd.DataFrame({"amount": 1.5, "customer_id": np.array(customers, dtype="uint64")}, index=index)
+    risks = {
+        int(answer["customer_id"]): answer["risk"]
+        for answer in cluster.answers([*cluster.customers, UNKNOWN])
+    }
+    with patient(cluster) as client:
+        scored = client.score_frame(frame)
+        pd.testing.assert_series_equal(scored["customer_id"], frame["customer_id"])
+        np.testing.assert_array_equal(
+            scored["risk"], np.array([risks[customer] for customer in customers], dtype=float)
+        )
+        few = frame.head(20)
+        for same in [
+            few.astype({"customer_id": str}),
+            few.astype({"customer_id": "UInt64"}),
+            few.set_index("customer_id"),
+        ]:
+            assert client.score_frame(same)["customer_id"].tolist() == customers[:20]
+        assert client.score_frame(frame.head(0)).dtypes.equals(scored.dtypes)
+        with pytest.raises(TypeError):
+            client.score_frame(few.astype({"customer_id": float}))
+
+
+def test_tokens_and_authorities(cluster):
+    with pytest.raises(Rejected, match="401"):
+        Client(cluster.urls, "wrong", authority=cluster.authority, timeout_s=PATIENCE_S).score(1)
+    with pytest.raises(Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
+        Client(cluster.urls, cluster.token, timeout_s=PATIENCE_S).score(1)
+    with pytest.raises(ValueError, match="https"):
+        Client(["http://gateway.example"], cluster.token)
+    # Python is this strict by default since 3.13.
+    strict = ssl.create_default_context(cafile=cluster.authority)
+    strict.verify_flags |= ssl.VERIFY_X509_STRICT
+    assert urllib3.PoolManager(ssl_context=strict).request("GET", f"{cluster.urls[0]}/healthz").status == 200
+
+
+def test_a_gateway_is_killed_under_many_threads(cluster, connections):
+    customers = cluster.customers[:600]
+    answers = expected(cluster, customers)
+    connections.clear()
+
+    def score(row):
+        if row == 200:
+            cluster.gateways[0].kill()
+        return client.score(customers[row])
+
+    with patient(cluster, connections=3) as client, ThreadPoolExecutor(32) as threads:
+        assert list(threads.map(score, range(len(customers)))) == answers
+        assert 1 <= connections.count(urllib3.util.parse_url(cluster.urls[1]).port) <= 3
+        cluster.gateways[1].kill()
+        with pytest.raises(Unavailable, match="refused"):
+            client.score(1)
+
+
+def test_a_paused_gateway_is_passed_over_until_it_has_rested(cluster, connections, monkeypatch):
+    customers, paused = cluster.customers[:20], urllib3.util.parse_url(cluster.urls[0]).port
+    answers, now = expected(cluster, customers), [0.0]
+    monkeypatch.setattr(gateways, "monotonic", lambda: now[0])
+    with Client.from_cluster(cluster.file, timeout_s=2) as client:
+        assert [client.score(customer) for customer in customers] == answers
+        cluster.gateways[0].pause()
+        assert [client.score(customer) for customer in customers] == answers
+        assert connections.count(paused) == 1
+
+        cluster.gateways[0].resume()
+        now[0] += gateways.REST_S + 1
+        assert [client.score(customer) for customer in customers] == answers
+        assert connections.count(paused) == 2
+
+
+@pytest.mark.parametrize("trouble, reason", [({"rating": 1}, "overload"), ({"ledger": False}, "no version")])
+def test_a_refusal_stands_only_if_no_gateway_does_better(cluster, trouble, reason):
+    customers = cluster.customers[:64]
+    answers = expected(cluster, customers)
+    cluster.alter_first_gateway(**trouble)
+    # A new client begins with the first gateway.
+    for _ in range(2):
+        assert patient(cluster).score_many(customers) == answers
+    assert patient(cluster).score(customers[0]) == answers[0]
+    alone = Client(cluster.urls[:1], cluster.token, authority=cluster.authority, timeout_s=PATIENCE_S)
+    assert alone.score(customers[0]).reason.startswith(reason)

@@ -1,0 +1,110 @@
+"""The gateway does what `/openapi.json` says: for what schemathesis makes up, and in each kind of trouble."""
+
+import subprocess
+import sys
+
+import requests
+import schemathesis
+import tomli_w
+from trial import PLAIN_TOKEN, UNKNOWN
+
+INFER = "/v2/models/{name}/infer"
+
+
+def test_schemathesis_finds_nothing(cluster, tmp_path):
+    url = f"http://{cluster.alter_first_gateway(tls=False)}"
+    # No schema can say that a tensor's data must fit its shape and datatype.
+    lenient = {"positive_data_acceptance": {"expected-statuses": [200, 400, 404]}}
+    rejections = {"negative_data_rejection": {"expected-statuses": [400, 401, 404, 405, 413]}}
+    config = {"checks": rejections, "operations": [{"include-path-regex": "/infer$", "checks": lenient}]}
+    (tmp_path / "schemathesis.toml").write_text(tomli_w.dumps(config))
+    command = [sys.executable, "-S", "-m", "schemathesis.cli", "run", f"{url}/openapi.json", "--checks=all"]
+    command += ["--header", f"Authorization: Bearer {cluster.token}", "--phases=examples,coverage,fuzzing"]
+    command += ["--max-examples=20", "--generation-deterministic", "--suppress-health-check=too_slow"]
+    run = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    print(run.stdout, run.stderr)
+    assert run.returncode == 0 and "passed" in run.stdout
+
+
+class Documented:
+    """Sends requests to an altered gateway, and holds each reply to the document."""
+
+    def __init__(self, cluster, **alterations):
+        self.url, self.token = (
+            f"http://{cluster.alter_first_gateway(tls=False, **alterations)}",
+            cluster.token,
+        )
+        self.schema = schemathesis.openapi.from_url(f"{self.url}/openapi.json")
+
+    def __call__(self, path, body=None, token=None):
+        method = "POST" if body else "GET"
+        url = self.url + path.format(name="tribunal", version=2)
+        reply = requests.request(
+            method, url, json=body, headers={"authorization": f"Bearer {token or self.token}"}
+        )
+        assert str(reply.status_code) in self.schema.raw_schema["paths"][path][method.lower()]["responses"]
+        self.schema[path][method].validate_response(reply)
+        return reply.status_code
+
+
+def one(customer, **flags):
+    return {"customer_id": str(customer), **flags}
+
+
+def many(customers, **flags):
+    return {"customer_ids": [str(customer) for customer in customers], **flags}
+
+
+def tensor(customers):
+    return {
+        "inputs": [
+            {"name": "customer_id", "datatype": "UINT64", "shape": [len(customers)], "data": customers}
+        ]
+    }
+
+
+def test_real_answers_and_rejections(cluster):
+    send, known = Documented(cluster), cluster.customers[0]
+    assert send("/v1/score", one(known, receipt=True)) == 200
+    assert send("/v1/score/batch", many([*cluster.customers[:500], UNKNOWN], explain=True)) == 200
+    assert send(INFER, tensor([known, UNKNOWN])) == 200
+    assert send("/v1/score", one(UNKNOWN)) == 404
+    assert send("/v2/models/{name}/versions/{version}/infer", tensor([known])) == 404
+    for path, body in [
+        ("/v1/score", one(known, explain=True)),
+        ("/v1/score/batch", many([known], explain=True)),
+    ]:
+        assert [send(path, body, token="wrong"), send(path, body, token=PLAIN_TOKEN)] == [401, 403]
+    assert send("/v1/score", one("0" * 3000)) == 413
+    assert send("/v1/score/batch", many([1] * 10_001)) == 413
+    assert send(INFER, tensor([1] * 10_001)) == 413
+    assert send(INFER, tensor([UNKNOWN] * 30_000)) == 413
+
+
+def test_overload(cluster):
+    send = Documented(cluster, rating=1)
+    assert send(INFER, tensor(cluster.customers[:64])) == 200
+    assert [send("/v1/score", one(1)), send(INFER, tensor([1])), send("/v1/score/batch", many([1]))] == [
+        429,
+        429,
+        200,
+    ]
+
+
+def test_no_version(cluster):
+    send = Documented(cluster, ledger=False)
+    assert [send("/v1/score", one(1)), send(INFER, tensor([1])), send("/v1/score/batch", many([1]))] == [
+        503,
+        503,
+        200,
+    ]
+    for path in ["/readyz", "/v2/health/ready", "/v2/models/{name}", "/v2/models/{name}/ready"]:
+        assert send(path) == 503
+
+
+def test_missing_members(cluster):
+    send, known = Documented(cluster), cluster.customers[0]
+    for member, status in [("telecom", 200), ("insurer", 503)]:
+        for node in cluster.named(f"{member}-embedder"):
+            node.kill()
+        assert [send("/v1/score", one(known, explain=True)), send(INFER, tensor([known]))] == [status, 200]

@@ -1,0 +1,134 @@
+"""The cluster under test, whose nodes a test may kill, pause or configure otherwise."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+import tomllib
+from functools import cached_property
+from pathlib import Path
+
+import pandas as pd
+import requests
+import tomli_w
+
+# Only there to turn a hang into a failure.
+PATIENCE_S = 120
+UNKNOWN = 2**64 - 1
+PLAIN_TOKEN = "a token that may not explain"
+
+
+def eventually(holds):
+    deadline = time.monotonic() + PATIENCE_S
+    while not holds():
+        assert time.monotonic() < deadline, "gave up waiting"
+        time.sleep(0.01)
+
+
+class Node:
+    def __init__(self, listed):
+        self.name, self.pid, self.address = listed["name"], listed["pid"], listed["address"]
+        self.program, self.config = listed["command"][0], Path(listed["config"])
+        self.readiness = listed["metrics"].replace("/metrics", "/readyz")
+        self.disturbed = False
+        self.process = None
+
+    def states(self):
+        try:
+            stats = [thread.read_text() for thread in Path(f"/proc/{self.pid}/task").glob("*/stat")]
+        except (FileNotFoundError, ProcessLookupError):
+            return self.states()
+        return {stat.rpartition(") ")[2][0] for stat in stats}
+
+    def send(self, number, until):
+        self.disturbed = True
+        if self.states() - {"Z"}:
+            os.kill(self.pid, number)
+        eventually(lambda: self.states() <= {until})
+
+    def kill(self):
+        self.send(signal.SIGKILL, until="Z")
+
+    def pause(self):
+        self.send(signal.SIGSTOP, until="T")
+
+    def resume(self):
+        os.kill(self.pid, signal.SIGCONT)
+
+    def stop(self):
+        """Ends the process, if it was started here."""
+        if self.process:
+            self.process.kill()
+            self.process.communicate()
+
+    def restart(self, config, *, ready=True):
+        self.kill()
+        self.stop()
+        with self.config.with_suffix(".log").open("a") as log:
+            command = [self.program, "node", "--config", config, "--tethered"]
+            self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log)
+        self.pid = self.process.pid
+        eventually(lambda: self.status() == (200 if ready else 503))
+
+    def status(self):
+        assert self.process.poll() is None, f"{self.name} did not start"
+        try:
+            return requests.get(self.readiness, timeout=PATIENCE_S).status_code
+        except requests.ConnectionError:
+            return None
+
+
+class Cluster:
+    def __init__(self, folder):
+        self.folder, self.file, self.data = folder, folder / "cluster.json", folder.parent / "data"
+        listed = json.loads(self.file.read_text())
+        self.urls, self.token, self.authority = listed["gateways"], listed["token"], listed["authority"]
+        self.headers = {"authorization": f"Bearer {self.token}"}
+        self.nodes = [Node(node) for node in listed["nodes"]]
+        self.gateways = self.named("gateway")
+
+    def named(self, part):
+        return [node for node in self.nodes if part in node.name]
+
+    @cached_property
+    def customers(self):
+        customers = pd.read_parquet(self.data / "bank.parquet")["customer_id"].tolist()
+        assert max(customers[:100]) >= 2**63, "these IDs would survive a signed integer"
+        return customers
+
+    def answers(self, customers, *, explain=False):
+        """What `/v1` says at the last gateway, which is what everything else is compared with."""
+        request = {"customer_ids": [str(customer) for customer in customers], "explain": explain}
+        url = f"{self.urls[-1]}/v1/score/batch"
+        return requests.post(url, json=request, headers=self.headers, verify=self.authority).json()["answers"]
+
+    def alter_first_gateway(self, *, tls=True, rating=None, ledger=True):
+        """Returns its address. It also takes `PLAIN_TOKEN`."""
+        node = self.gateways[0]
+        config = tomllib.loads(node.config.read_text())
+        gateway = config["role"]["gateway"]
+        tokens = [{"token": self.token, "explain": True}, {"token": PLAIN_TOKEN}]
+        gateway["tokens"] = str(self.write("altered-tokens.toml", {"tokens": tokens}))
+        if not tls:
+            del gateway["tls"]
+        if rating:
+            gateway["limits"]["max_per_second"] = rating
+        if not ledger:
+            gateway["ledger"]["urls"] = ["embedded://127.0.0.1:1"]
+            gateway["limits"]["deadline_ms"] = 10
+        node.restart(self.write("altered-gateway.toml", config), ready=ledger)
+        return node.address
+
+    def write(self, name, table):
+        file = self.gateways[0].config.with_name(name)
+        file.write_text(tomli_w.dumps(table))
+        return file
+
+    def restore(self):
+        disturbed = [node for node in self.nodes if node.disturbed]
+        # Gateways go last, so that none waits for an embedder.
+        for node in reversed(disturbed):
+            node.restart(node.config)
+            node.disturbed = False
+        eventually(lambda: not self.answers(self.customers[:1])[0]["missing"])

@@ -1,0 +1,65 @@
+//! The standard interfaces, as outside tools see them. The checks are in `clients/python/tests`.
+
+use std::{
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use servers::Python;
+use tokio::time::timeout;
+
+use crate::support::*;
+
+const CLIENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python");
+
+async fn run(command: Command) {
+    let mut command = tokio::process::Command::from(command);
+    let output = timeout(PATIENCE, command.stdin(Stdio::null()).kill_on_drop(true).output()).await;
+    let output = output.expect("Python hangs").unwrap();
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    println!("{stdout}");
+}
+
+/// With the machine's own pip, as a user would.
+async fn install_client(python: &Python, into: &Path) {
+    let mut pip = Command::new("python3");
+    pip.args([
+        "-m",
+        "pip",
+        "install",
+        "--quiet",
+        "--no-index",
+        "--no-deps",
+        "--no-build-isolation",
+        CLIENT,
+        "--target",
+    ]);
+    pip.arg(into).env("PYTHONPATH", &python.packages);
+    run(pip).await;
+}
+
+#[tokio::test]
+async fn the_python_client_is_strictly_typed() {
+    let python = cluster::blocking(Python::fetch).await.unwrap();
+    let mut mypy = python.module("mypy");
+    mypy.current_dir(CLIENT).arg("--cache-dir").arg(python.packages.join(".mypy_cache"));
+    run(mypy).await;
+}
+
+#[tokio::test]
+async fn outside_tools_get_what_the_documents_say() {
+    let (python, scratch) = (cluster::blocking(Python::fetch).await.unwrap(), tempfile::tempdir().unwrap());
+    let consortium = Consortium::up_with(small_world(), |settings| {
+        settings.tls = true;
+        settings.amendments.push("agreement = 0.25".into());
+    })
+    .await;
+    tokio::join!(consortium.train(), install_client(&python, scratch.path()));
+
+    let mut pytest = python.module("pytest");
+    pytest.args(["-p", "no:cacheprovider", "--basetemp=pytest"]).arg(format!("{CLIENT}/tests"));
+    // Python looks for modules in its working directory, and finds the client there.
+    pytest.current_dir(scratch.path()).env("TRIBUNAL_CLUSTER", &consortium.cluster.dir);
+    run(pytest).await;
+}
