@@ -14,6 +14,7 @@ mod pid_file;
 mod ports;
 mod posts;
 mod processes;
+mod signal;
 
 use std::{
     fs,
@@ -32,6 +33,7 @@ pub use found::{Settings, random};
 pub use pid_file::PidFile;
 pub use posts::{Machine, Machines};
 pub use processes::Lifetime;
+pub use signal::signal;
 
 /// What `cluster.json` holds.
 #[derive(Debug, Serialize, Deserialize)]

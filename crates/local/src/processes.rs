@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use charter::Role;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal};
 use tokio::time::sleep;
 
 use crate::{LocalCluster, LocalNode, PidFile};
@@ -32,13 +32,10 @@ impl LocalNode {
         PidFile::holder(&self.config.with_extension("pid"))
     }
 
-    /// Does nothing to a node that is down. After `STOP`, waits up to 8 s until it has stopped: its
-    /// threads run on until one of them is scheduled to take the signal.
+    /// Does nothing to a node that is down.
     pub fn signal(&self, signal: Signal) {
-        let (Some(pid), began) = (self.running(), Instant::now()) else { return };
-        kill_process(pid, signal).ok();
-        while signal == Signal::STOP && has_live_thread(pid) && began.elapsed() < STOP_PATIENCE {
-            std::thread::sleep(Duration::from_millis(1));
+        if let Some(pid) = self.running() {
+            crate::signal(pid, signal).ok();
         }
     }
 
@@ -146,13 +143,6 @@ impl LocalCluster {
         self.children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
         self.children.len()
     }
-}
-
-/// Whether any of a process's threads is running, or could be woken.
-fn has_live_thread(pid: Pid) -> bool {
-    let threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).into_iter().flatten().flatten();
-    let mut stats = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
-    stats.any(|stat| stat.rsplit_once(") ").is_some_and(|(_, state)| state.starts_with(['R', 'S'])))
 }
 
 fn last_lines(log: &str) -> String {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal};
 
 /// Becomes the server, and leaves behind a watcher that kills it when standard input closes. We hold
 /// the other end, and the kernel closes it however we die.
@@ -55,7 +55,7 @@ impl Process {
 
     pub fn signal(&self, signal: Signal) -> Result<()> {
         let child = self.child.as_ref().context("the server is not running")?;
-        Ok(kill_process(Pid::from_child(child), signal)?)
+        Ok(local::signal(Pid::from_child(child), signal)?)
     }
 
     /// The end of the log, for an error message: the folder is deleted when the test ends.
