@@ -25,29 +25,47 @@ const MAX_FEATURES: usize = 8_000;
 /// How the columns are shared among the members, in the catalogue's order.
 const COLUMN_WEIGHTS: [usize; MAX_MEMBERS] = [12, 9, 11, 8, 10, 9, 8, 10];
 
-#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize, clap::Args)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
+    /// How many customers the bank has.
+    #[arg(long, value_name = "N")]
     pub customers: u64,
     /// Columns of all members together.
+    #[arg(long, default_value_t = Settings::default().features)]
     pub features: usize,
+    /// From 3 to 8.
+    #[arg(long, default_value_t = Settings::default().members)]
     pub members: usize,
     /// Of the additive signal's variance, the share that every member sees. The rest is private to one.
+    #[arg(long, default_value_t = Settings::default().shared)]
     pub shared: f64,
     /// Of all the signal's variance, the share that only two members together can see.
+    #[arg(long, default_value_t = Settings::default().interactions)]
     pub interactions: f64,
     /// The variance of the bank's private signal, over another member's. It sees repayments, so it knows more.
+    #[arg(long, default_value_t = Settings::default().bank_weight)]
     pub bank_weight: f64,
     /// How many members, counted from the last, have columns that tell nothing.
+    #[arg(long, default_value_t = Settings::default().useless)]
     pub useless: usize,
     /// The share of cells that are null.
+    #[arg(long, default_value_t = Settings::default().missing)]
     pub missing: f64,
     /// The share of columns that are strings.
+    #[arg(long, default_value_t = Settings::default().categories)]
     pub categories: f64,
     /// The share of customers that each member but the bank lacks.
+    #[arg(long, default_value_t = Settings::default().absent)]
     pub absent: f64,
+    /// The share of customers with a null label.
+    #[arg(long, default_value_t = Settings::default().unlabelled)]
     pub unlabelled: f64,
+    /// The share of customers who default.
+    #[arg(long, default_value_t = Settings::default().default_rate)]
     pub default_rate: f64,
+    /// The same settings and seed give the same files.
+    #[arg(long, default_value_t = Settings::default().seed)]
     pub seed: u64,
 }
 
