@@ -1,9 +1,11 @@
 //! Serves sealed embeddings to the gateways. It decides nothing: it holds whichever seals the
 //! gateways ask for, by digest, so an old or empty disk only makes it slower to start.
 
+mod shelf;
+
 use std::{
-    collections::{BTreeSet, HashMap},
-    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
+    collections::BTreeSet,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant},
 };
 
@@ -29,15 +31,13 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Request, Response, Status, service::Routes};
 
+use self::shelf::Shelf;
 use crate::{
     enlist::Enlistment,
     index::{SealIndex, load_shards},
     witness,
 };
 
-/// Longer than a lease, so that no gateway can still be serving a seal that is dropped.
-const UNWANTED: Duration = Duration::from_secs(20);
-const MAX_SEALS: usize = 64;
 const MAX_LOOKUP_ROWS: usize = 16_384;
 const RELOAD: Duration = Duration::from_millis(500);
 /// Longer than a gateway takes to read the ledger again, so that it catches up with each head.
@@ -52,7 +52,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let embedder = Embedder {
         cache,
         head,
-        seals: Mutex::default(),
+        shelf: Mutex::new(Shelf::new()),
         on_disk: Mutex::default(),
         rows_served: node.register("embedder_rows", "Embeddings looked up", Counter::default()),
         seals_loaded: node.register("embedder_seals", "Seals that it can answer from", Gauge::default()),
@@ -91,25 +91,11 @@ struct Embedder {
     node: Arc<Node>,
     cache: Cache,
     head: watch::Receiver<Link>,
-    /// By the digest of their index.
-    seals: Mutex<HashMap<Digest, Wanted>>,
+    shelf: Mutex<Shelf<Loaded>>,
     /// The runs that the disk was last cleared for.
     on_disk: Mutex<BTreeSet<RunId>>,
     rows_served: Counter,
     seals_loaded: Gauge,
-}
-
-struct Wanted {
-    run: RunId,
-    last_asked: Instant,
-    loaded: Arc<OnceLock<Loaded>>,
-    _loading: AbortOnDropHandle<()>,
-}
-
-impl Wanted {
-    fn is_loaded(&self) -> bool {
-        self.loaded.get().is_some()
-    }
 }
 
 struct Loaded {
@@ -122,23 +108,14 @@ impl embedder_server::Embedder for Embedder {
     async fn prepare(&self, request: Request<PrepareRequest>) -> Result<Response<PrepareReply>, Status> {
         let asked =
             request.get_ref().seals.iter().map(wire::Earlier::parse).collect::<Result<Vec<_>, _>>()?;
-        let mut seals = self.seals();
-        let now = Instant::now();
-        for &(run, index) in &asked {
-            if !seals.contains_key(&index) && seals.len() < MAX_SEALS {
-                seals.insert(index, self.start_loading(run, index));
-            }
-            seals.entry(index).and_modify(|wanted| wanted.last_asked = now);
+        let (mut shelf, current) = (self.shelf(), request.get_ref().current);
+        shelf
+            .hear(&asked, current, Instant::now(), |run, index| load_at_last(self.cache.clone(), run, index));
+        if current {
+            self.clear_disk(shelf.runs());
+            self.node.set_ready(asked.first().is_none_or(|&(_, index)| shelf.get(index).is_some()));
         }
-        // A gateway that is starting or behind must not cost this embedder the version being served.
-        if request.get_ref().current {
-            seals.retain(|_, wanted| now - wanted.last_asked <= UNWANTED);
-            self.clear_disk(&seals);
-            let is_loaded = |(_, index): &(_, _)| seals.get(index).is_some_and(Wanted::is_loaded);
-            self.node.set_ready(asked.first().is_none_or(is_loaded));
-        }
-        let loaded = seals.iter().filter(|(_, wanted)| wanted.is_loaded());
-        let ready: Vec<_> = loaded.map(|(&index, _)| wire::bytes(index)).collect();
+        let ready: Vec<_> = shelf.loaded().map(wire::bytes).collect();
         self.seals_loaded.set(ready.len() as i64);
         let (draining, head_json) = (self.node.stopping.is_cancelled(), wire::json(&*self.head.borrow()));
         Ok(Response::new(PrepareReply { ready, draining, head_json }))
@@ -149,11 +126,9 @@ impl embedder_server::Embedder for Embedder {
         if rows.len() > MAX_LOOKUP_ROWS {
             return Err(Status::invalid_argument(format!("ask for at most {MAX_LOOKUP_ROWS} rows at once")));
         }
-        let seal = self.seals().get(&wire::digest(&index)?).map(|wanted| wanted.loaded.clone());
-        let Loaded { pages, shards } = seal
-            .as_ref()
-            .and_then(|seal| seal.get())
-            .ok_or_else(|| Status::unavailable("that seal is not loaded"))?;
+        let seal = self.shelf().get(wire::digest(&index)?);
+        let Loaded { pages, shards } =
+            seal.as_deref().ok_or_else(|| Status::unavailable("that seal is not loaded"))?;
 
         let mut openings = Vec::with_capacity(rows.len() * pages.opening_bytes());
         for row in rows.iter().map(|&row| row as usize) {
@@ -168,33 +143,27 @@ impl embedder_server::Embedder for Embedder {
 }
 
 impl Embedder {
-    fn seals(&self) -> MutexGuard<'_, HashMap<Digest, Wanted>> {
-        self.seals.lock().unwrap_or_else(PoisonError::into_inner)
+    fn shelf(&self) -> MutexGuard<'_, Shelf<Loaded>> {
+        self.shelf.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn start_loading(&self, run: RunId, index: Digest) -> Wanted {
-        let (cache, loaded) = (self.cache.clone(), Arc::new(OnceLock::new()));
-        let slot = loaded.clone();
-        let loading = tokio::spawn(async move {
-            loop {
-                match load(&cache, run, index).await {
-                    Ok(seal) => break drop(slot.set(seal)),
-                    Err(error) => tracing::warn!(run = run.0, %error, "cannot load a seal yet"),
-                }
-                sleep(RELOAD).await;
-            }
-        });
-        Wanted { run, last_asked: Instant::now(), loaded, _loading: AbortOnDropHandle::new(loading) }
-    }
-
-    fn clear_disk(&self, seals: &HashMap<Digest, Wanted>) {
-        let runs = seals.values().map(|wanted| wanted.run).collect();
+    fn clear_disk(&self, runs: BTreeSet<RunId>) {
         let mut on_disk = self.on_disk.lock().unwrap_or_else(PoisonError::into_inner);
         if *on_disk == runs {
             return;
         }
         *on_disk = runs;
         self.cache.keep_only(on_disk.iter().copied().map(SealIndex::folder).collect());
+    }
+}
+
+async fn load_at_last(cache: Cache, run: RunId, index: Digest) -> Loaded {
+    loop {
+        match load(&cache, run, index).await {
+            Ok(seal) => return seal,
+            Err(error) => tracing::warn!(run = run.0, %error, "cannot load a seal yet"),
+        }
+        sleep(RELOAD).await;
     }
 }
 
