@@ -17,7 +17,6 @@ use hub::operator::Operator;
 use lab::{
     campaign::{Fault, Ground, Strike},
     check::{Archive, check},
-    client::Status,
     load::{ByStatus, Keys, Line, Load, Report, Traffic},
     relay::Flow,
 };
@@ -135,10 +134,7 @@ fn last_not_full(history: &Path) -> Result<f64> {
     let mut last = 0.0;
     for text in fs::read_to_string(history)?.lines() {
         let line: Line = serde_json::from_str(text)?;
-        if !matches!(
-            line.parsed_answer()?.map(|answer| answer.status),
-            Some(Status::Certified | Status::Flagged)
-        ) {
+        if !line.parsed_answer()?.is_some_and(|answer| answer.status.is_full()) {
             last = line.due.max(last);
         }
     }

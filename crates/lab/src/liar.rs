@@ -9,21 +9,18 @@ use std::{
 
 use bytes::Bytes;
 use charter::{Role, Row};
-use cluster::{
-    net,
-    wire::{
-        LookupReply, LookupRequest, MAX_MESSAGE_BYTES, PrepareReply, PrepareRequest,
-        embedder_client::EmbedderClient,
-        embedder_server::{Embedder, EmbedderServer},
-    },
+use cluster::wire::{
+    LookupReply, LookupRequest, MAX_MESSAGE_BYTES, PrepareReply, PrepareRequest,
+    embedder_client::EmbedderClient,
+    embedder_server::{Embedder, EmbedderServer},
 };
-use local::{Lifetime, LocalCluster};
+use local::LocalCluster;
 use model::seal::SALT_BYTES;
 use tokio::{sync::watch, time::sleep};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::DropGuard;
 use tonic::{Request, Response, Status, service::Routes, transport::Channel};
 
-use crate::proxy::{caller, displace, identity_of};
+use crate::imposter::Imposter;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
@@ -60,22 +57,15 @@ pub struct Liar {
 impl Liar {
     /// Restarts the named embedder behind a liar, which at first tells the truth.
     pub async fn stand_before(cluster: &mut LocalCluster, embedder: &str) -> anyhow::Result<Self> {
-        let node = cluster.node(embedder)?.clone();
-        let (as_embedder, (listener, behind)) = (identity_of(&node)?, displace(&node).await?);
-        let honest = net::channel(&caller(cluster, Role::Gateway)?, &behind, as_embedder.peer())?;
-
+        let imposter = Imposter::displace(cluster.node(embedder)?).await?;
         let ((lie, told), fibs) = (watch::channel(None), watch::Sender::default());
         let service = Service {
-            honest: EmbedderClient::new(honest),
+            honest: EmbedderClient::new(imposter.line_as(cluster, Role::Gateway)?),
             told,
             fibs: fibs.subscribe(),
             last_reply: Mutex::default(),
         };
-        let serving = CancellationToken::new();
-        let (routes, stop) = (Routes::new(EmbedderServer::new(service)), serving.clone());
-        tokio::spawn(async move { net::serve(listener, &as_embedder, |_| true, routes, stop).await });
-        cluster.start(embedder, Lifetime::Tethered)?;
-        Ok(Self { lie, fibs, _serving: serving.drop_guard() })
+        Ok(Self { lie, fibs, _serving: imposter.serve(cluster, Routes::new(EmbedderServer::new(service)))? })
     }
 
     pub fn tell(&self, lie: Option<Lie>) {

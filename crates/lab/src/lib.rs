@@ -5,6 +5,7 @@ pub mod attack;
 pub mod campaign;
 pub mod check;
 pub mod client;
+mod imposter;
 pub mod liar;
 pub mod load;
 pub mod privacy;

@@ -213,3 +213,19 @@ impl Drop for InFlight<'_> {
         self.0.fetch_sub(1, Ordering::Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_good_lookup_clears_a_suspect_and_no_probe_does() {
+        let (replica, client) =
+            (Replica::default(), EmbedderClient::new(Channel::from_static("http://unused").connect_lazy()));
+        replica.suspect();
+        replica.hear(wire::PrepareReply::default(), clock::now(), &client);
+        assert!(replica.is_up() && replica.health().suspected.is_some());
+        replica.acquit();
+        assert!(replica.health().suspected.is_none());
+    }
+}

@@ -37,7 +37,7 @@ pub fn snapshot(disk: &Path) -> io::Result<()> {
     copy(disk, &disk.with_extension("old"))
 }
 
-fn copy(from: &Path, to: &Path) -> io::Result<()> {
+pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir_all(to)?;
     for file in files(from)? {
         let copy = to.join(file.strip_prefix(from).unwrap_or(&file));
@@ -47,7 +47,8 @@ fn copy(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn files(folder: &Path) -> io::Result<Vec<PathBuf>> {
+/// Every file below it.
+pub fn files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let mut found = Vec::new();
     for entry in unless_gone(fs::read_dir(folder))?.into_iter().flatten() {
         let path = entry?.path();

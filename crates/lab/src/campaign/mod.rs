@@ -32,7 +32,7 @@ use tokio::time::sleep;
 
 use crate::{
     check::{self, Archive},
-    client::{Client, Gateways, Status},
+    client::{Client, Gateways},
     load::{self, Keys, Load, Patrol, Traffic},
 };
 
@@ -122,10 +122,8 @@ impl Campaign {
 async fn full_answers(gateways: &Gateways, customer: CustomerId) -> Result<()> {
     for url in &gateways.urls {
         let client = Client::new(Gateways { urls: vec![url.clone()], ..gateways.clone() })?;
-        let is_full = async || {
-            let status = client.score(customer, false).await.map(|answer| answer.status);
-            matches!(status, Ok(Status::Certified | Status::Flagged))
-        };
+        let is_full =
+            async || client.score(customer, false).await.is_ok_and(|answer| answer.status.is_full());
         wait_until(&format!("{url} gives full answers again"), is_full).await?;
     }
     Ok(())

@@ -66,3 +66,10 @@ words!(Status { Certified, Flagged, Degraded, Refused });
 words!(Prediction { Approve, Decline });
 words!(Action { Approve, Decline, Refer });
 words!(AlertKind { SealMismatch, Replay, Anomaly });
+
+impl Status {
+    /// Whether every member contributed.
+    pub fn is_full(self) -> bool {
+        matches!(self, Self::Certified | Self::Flagged)
+    }
+}

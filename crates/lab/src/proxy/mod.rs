@@ -2,6 +2,7 @@
 //! on to it. What happens to each message on the way is up to a closure. This is how the lab
 //! eavesdrops, lies and breaks things with no switch in a production node.
 
+mod ledger;
 mod service;
 mod wiretap;
 
@@ -10,21 +11,18 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
 use charter::Role;
-use cluster::{
-    config::{self, NodeConfig},
-    identity::Identity,
-    net,
-    wire::{self, trainer_client::TrainerClient, trainer_server::TrainerServer},
-};
-use local::{Lifetime, LocalCluster, LocalNode};
-use tokio::{net::TcpListener, time::sleep};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use cluster::wire::{self, trainer_client::TrainerClient, trainer_server::TrainerServer};
+use local::LocalCluster;
+use tokio::time::sleep;
+use tokio_util::sync::DropGuard;
 use tonic::service::Routes;
 
-pub use self::wiretap::Wiretap;
-use crate::relay::move_behind;
+pub use self::{
+    ledger::{AilingLedger, Ailment, Calls},
+    wiretap::Wiretap,
+};
+use crate::imposter::Imposter;
 
 const POLL: Duration = Duration::from_millis(10);
 
@@ -71,9 +69,8 @@ pub struct GoBetween {
 impl GoBetween {
     /// Restarts the named trainer behind a go-between, which at first meddles with nothing.
     pub async fn stand_before(cluster: &mut LocalCluster, trainer: &str) -> anyhow::Result<Self> {
-        let node = cluster.node(trainer)?.clone();
-        let (as_trainer, (listener, back_room)) = (identity_of(&node)?, displace(&node).await?);
-        let channel = net::channel(&caller(cluster, Role::Coordinator)?, &back_room, as_trainer.peer())?;
+        let imposter = Imposter::displace(cluster.node(trainer)?).await?;
+        let channel = imposter.line_as(cluster, Role::Coordinator)?;
         let meddler = Meddler(Arc::new(Mutex::new(Box::new(|message| vec![message]))));
         let service = service::Service {
             trainer: TrainerClient::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES),
@@ -81,12 +78,7 @@ impl GoBetween {
         };
         let routes =
             Routes::new(TrainerServer::new(service).max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
-
-        let serving = CancellationToken::new();
-        let stop = serving.clone();
-        tokio::spawn(async move { net::serve(listener, &as_trainer, |_| true, routes, stop).await });
-        cluster.start(trainer, Lifetime::Tethered)?;
-        Ok(Self { meddler, _serving: serving.drop_guard() })
+        Ok(Self { meddler, _serving: imposter.serve(cluster, routes)? })
     }
 
     /// From now on, `meddle` gets each message and returns what is sent in its place. So it can
@@ -98,23 +90,6 @@ impl GoBetween {
     pub fn stop_meddling(&self) {
         self.meddle(|message| vec![message]);
     }
-}
-
-/// Stops a node, and has it listen elsewhere from its next start. Returns a listener at its
-/// old address, and its new one.
-pub(crate) async fn displace(node: &LocalNode) -> anyhow::Result<(TcpListener, String)> {
-    let config = move_behind(node, config::read(&node.config)?).await?;
-    Ok((net::listen(node.address.parse()?)?, config.listen.to_string()))
-}
-
-pub(crate) fn identity_of(node: &LocalNode) -> anyhow::Result<Identity> {
-    Ok(config::read::<NodeConfig>(&node.config)?.identity.load()?.1)
-}
-
-/// A member's node listens to only one of the bank's roles, so a go-between borrows its keys.
-pub(crate) fn caller(cluster: &LocalCluster, role: Role) -> anyhow::Result<Identity> {
-    let node = cluster.nodes.iter().find(|node| node.role == role);
-    identity_of(node.with_context(|| format!("there is no {role}"))?)
 }
 
 type Meddle = Box<dyn FnMut(Message) -> Vec<Message> + Send>;

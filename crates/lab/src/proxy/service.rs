@@ -24,17 +24,33 @@ impl Service {
         Ok(Response::new(reply))
     }
 
-    /// Offers the meddler each piece of a reply.
-    fn meddle<T: Send + 'static>(
+    /// For a reply that comes in pieces, each of which the meddler is offered.
+    async fn pass_pieces<T: Piece>(
         &self,
-        pieces: Streaming<T>,
+        call: Call,
+        ask: impl Future<Output = Reply<Streaming<T>>>,
         wrap: fn(T) -> Message,
-        unwrap: fn(Message) -> Option<T>,
-    ) -> BoxStream<'static, Result<T, Status>> {
+    ) -> Reply<BoxStream<'static, Result<T, Status>>> {
         let meddler = self.meddler.clone();
         let meddled =
-            move |piece| stream::iter(meddler.offer(wrap(piece)).into_iter().filter_map(unwrap).map(Ok));
-        pieces.map_ok(meddled).try_flatten().boxed()
+            move |piece| stream::iter(meddler.offer(wrap(piece)).into_iter().filter_map(T::of).map(Ok));
+        Ok(self.pass(call, ask).await?.map(|pieces| pieces.map_ok(meddled).try_flatten().boxed()))
+    }
+}
+
+trait Piece: Sized + Send + 'static {
+    fn of(message: Message) -> Option<Self>;
+}
+
+impl Piece for wire::Chunk {
+    fn of(message: Message) -> Option<Self> {
+        if let Message::Frozen(chunk) | Message::Shown(chunk) = message { Some(chunk) } else { None }
+    }
+}
+
+impl Piece for wire::SealReply {
+    fn of(message: Message) -> Option<Self> {
+        if let Message::Sealed(piece) = message { Some(piece) } else { None }
     }
 }
 
@@ -104,33 +120,15 @@ impl Trainer for Service {
     }
 
     async fn embed(&self, request: Request<wire::EmbedRequest>) -> Reply<Self::EmbedStream> {
-        let chunks = self.pass(Call::Embed, self.trainer.clone().embed(request.into_inner())).await?;
-        Ok(chunks.map(|chunks| {
-            self.meddle(chunks, Message::Frozen, |message| match message {
-                Message::Frozen(chunk) => Some(chunk),
-                _ => None,
-            })
-        }))
+        self.pass_pieces(Call::Embed, self.trainer.clone().embed(request.into_inner()), Message::Frozen).await
     }
 
     async fn seal(&self, request: Request<wire::SealRequest>) -> Reply<Self::SealStream> {
-        let pieces = self.pass(Call::Seal, self.trainer.clone().seal(request.into_inner())).await?;
-        Ok(pieces.map(|pieces| {
-            self.meddle(pieces, Message::Sealed, |message| match message {
-                Message::Sealed(piece) => Some(piece),
-                _ => None,
-            })
-        }))
+        self.pass_pieces(Call::Seal, self.trainer.clone().seal(request.into_inner()), Message::Sealed).await
     }
 
     async fn show(&self, request: Request<wire::ShowRequest>) -> Reply<Self::ShowStream> {
-        let chunks = self.pass(Call::Show, self.trainer.clone().show(request.into_inner())).await?;
-        Ok(chunks.map(|chunks| {
-            self.meddle(chunks, Message::Shown, |message| match message {
-                Message::Shown(chunk) => Some(chunk),
-                _ => None,
-            })
-        }))
+        self.pass_pieces(Call::Show, self.trainer.clone().show(request.into_inner()), Message::Shown).await
     }
 
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {

@@ -9,16 +9,16 @@ use std::{
 use anyhow::Result;
 use axum::extract::{Request, State};
 use charter::Role;
-use cluster::{identity::Peer, net};
+use cluster::identity::Peer;
 use http::{HeaderMap, Response, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Frame;
-use local::{Lifetime, LocalCluster};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use local::LocalCluster;
+use tokio_util::sync::DropGuard;
 use tonic::{body::Body, transport::Channel};
 use tower::ServiceExt;
 
-use super::{displace, identity_of};
+use crate::imposter::{Imposter, identity_of};
 
 /// The roles that another organisation calls.
 const CALLED: [Role; 3] = [Role::Trainer, Role::Embedder, Role::Coordinator];
@@ -26,7 +26,7 @@ const CALLED: [Role; 3] = [Role::Trainer, Role::Embedder, Role::Coordinator];
 /// Listens until it is dropped.
 pub struct Wiretap {
     tapes: Tapes,
-    _listening: DropGuard,
+    _listening: Vec<DropGuard>,
 }
 
 /// One for each direction of each call, so that no value is cut in two by another call's.
@@ -43,19 +43,16 @@ struct Line {
 impl Wiretap {
     /// Restarts the nodes behind it.
     pub async fn on(cluster: &mut LocalCluster) -> Result<Self> {
-        let (tapes, listening, nodes) = (Tapes::default(), CancellationToken::new(), cluster.nodes.clone());
+        let (tapes, mut listening, nodes) = (Tapes::default(), Vec::new(), cluster.nodes.clone());
         let callers = nodes.iter().map(identity_of).collect::<Result<Vec<_>>>()?;
         for node in nodes.iter().filter(|node| CALLED.contains(&node.role)) {
-            let (identity, (listener, back_room)) = (identity_of(node)?, displace(node).await?);
-            let channels = callers
-                .iter()
-                .map(|caller| Ok((caller.peer(), net::channel(caller, &back_room, identity.peer())?)));
+            let imposter = Imposter::displace(node).await?;
+            let channels = callers.iter().map(|caller| Ok((caller.peer(), imposter.line_from(caller)?)));
             let line = Line { channels: Arc::new(channels.collect::<Result<_>>()?), tapes: tapes.clone() };
-            let (routes, stop) = (axum::Router::new().fallback(pass).with_state(line), listening.clone());
-            tokio::spawn(async move { net::serve(listener, &identity, |_| true, routes.into(), stop).await });
-            cluster.start(&node.name, Lifetime::Tethered)?;
+            let routes = axum::Router::new().fallback(pass).with_state(line);
+            listening.push(imposter.serve(cluster, routes.into())?);
         }
-        Ok(Self { tapes, _listening: listening.drop_guard() })
+        Ok(Self { tapes, _listening: listening })
     }
 
     pub fn heard(&self) -> Vec<u8> {

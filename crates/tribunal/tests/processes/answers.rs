@@ -229,7 +229,7 @@ async fn one_missing_member_degrades_answers_and_two_refuse_them() {
 
 #[tokio::test]
 async fn the_customers_listed_are_the_first_on_the_served_roster() {
-    let consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let consortium = Consortium::without_standbys().await;
     assert_fails_naming(consortium.command(&["customers"]).await, &["tribunal train"]);
     consortium.train().await;
     let mut roster = consortium.customers();

@@ -13,7 +13,7 @@ use lab::{
     proxy::Wiretap,
 };
 
-use crate::support::{Consortium, PROGRAM, small_world, turn};
+use crate::support::{Consortium, PROGRAM, turn};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn seals_catch_every_late_lie_and_no_sealed_one_gets_a_flip_certified() {
@@ -51,7 +51,7 @@ const FLOAT: f32 = 86_421.57;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_planted_value_shows_in_traffic_logs_errors_or_metrics() {
-    let mut consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let mut consortium = Consortium::without_standbys().await;
     let wiretap = Wiretap::on(&mut consortium.cluster).await.unwrap();
     for member in consortium.world.members() {
         planted(&Records::read(&consortium.file(member)).unwrap()).write(&consortium.file(member)).unwrap();

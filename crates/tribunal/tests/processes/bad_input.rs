@@ -45,7 +45,7 @@ async fn a_bad_file_halts_the_run_by_name_and_leaves_the_version_served() {
 
 #[tokio::test]
 async fn a_bad_request_is_told_which_field_is_wrong() {
-    let consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let consortium = Consortium::without_standbys().await;
     let too_many = format!(r#"{{"customer_ids": {:?}}}"#, vec!["1"; 10_001]);
     let huge = format!(r#"{{"customer_id": "{}"}}"#, "1".repeat(20 << 20));
     let cases = [
@@ -74,7 +74,7 @@ async fn a_bad_request_is_told_which_field_is_wrong() {
 
 #[tokio::test]
 async fn a_node_does_not_start_on_a_charter_with_an_unknown_field() {
-    let consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let consortium = Consortium::without_standbys().await;
     let charter = consortium.cluster.dir.join("charter.toml");
     fs::write(&charter, format!("cut_off = 0.2\n{}", fs::read_to_string(&charter).unwrap())).unwrap();
     consortium.kill("gateway").await;

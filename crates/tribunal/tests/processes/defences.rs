@@ -1,10 +1,10 @@
-//! Seals, alerts, the tally and receipts.
+//! Seals, alerts and the tally.
 
 use std::{fmt::Write, fs};
 
-use charter::{Charter, Digest, Publication, Version};
-use cluster::{cache::Cache, config, store::Store};
-use hub::{operator::Operator, receipt::Auditor, version::Loaded};
+use charter::{Digest, Publication, Version};
+use cluster::{cache::Cache, store::Store};
+use hub::version::Loaded;
 use lab::{
     client::{Alert, AlertKind, Answer, Prediction, Status},
     proxy::{GoBetween, Message},
@@ -13,15 +13,11 @@ use serde_json::{Value, json};
 
 use crate::support::*;
 
-async fn up() -> Consortium {
+pub async fn up() -> Consortium {
     Consortium::up_with(small_world(), |settings| {
         settings.amendments.push("privacy.label_epsilon = 4".into())
     })
     .await
-}
-
-fn operator(consortium: &Consortium) -> Operator {
-    Operator::new(&consortium.cluster.operator_config().unwrap()).unwrap()
 }
 
 /// Gives the telecom a file of three columns, the first a noisy view of the risk. It leaves out a
@@ -86,7 +82,7 @@ async fn a_replay_before_sealing_is_flagged_under_its_member_and_tallied() {
 
 #[tokio::test]
 async fn a_member_cannot_show_one_embedding_and_seal_another() {
-    let mut consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let mut consortium = Consortium::without_standbys().await;
     let liar = GoBetween::stand_before(&mut consortium.cluster, "payroll-trainer-0").await.unwrap();
     liar.meddle(|mut message| {
         if let Message::Shown(chunk) = &mut message {
@@ -102,9 +98,9 @@ async fn a_member_cannot_show_one_embedding_and_seal_another() {
 
 #[tokio::test]
 async fn gateways_load_no_version_that_is_unsigned_or_altered() {
-    let consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let consortium = Consortium::without_standbys().await;
     consortium.train().await;
-    let operator = operator(&consortium);
+    let operator = consortium.operator();
     let signed = operator.record().await.unwrap().serving.active.unwrap();
     let (disk, store) = (tempfile::tempdir().unwrap(), consortium.cluster.operator_config().unwrap().store);
     let cache = Cache::open(disk.path(), Store::open(&store).unwrap()).unwrap();
@@ -125,90 +121,4 @@ async fn gateways_load_no_version_that_is_unsigned_or_altered() {
         let refusal = Loaded::load(&cache, &operator.charter, altered).await.err().unwrap();
         assert!(refusal.to_string().contains("signature"), "{refusal}");
     }
-}
-
-/// Every value that differs from `value` in one leaf, or by one element or field.
-fn forgeries(value: &Value) -> Vec<Value> {
-    let with = |edit: &dyn Fn(&mut Value)| {
-        let mut forged = value.clone();
-        edit(&mut forged);
-        forged
-    };
-    match value {
-        Value::Null => vec![json!(0.5)],
-        Value::Bool(truth) => vec![json!(!truth)],
-        Value::Number(number) if number.is_u64() => vec![json!(number.as_u64().unwrap() ^ 1)],
-        Value::Number(number) => vec![json!(number.as_f64().unwrap().next_up())],
-        Value::String(text) => {
-            let other = |at: usize| if text[at..].starts_with('1') { "2" } else { "1" };
-            let places = [0, text.len() / 2, text.len() - 1];
-            places.map(|at| json!([&text[..at], other(at), &text[at + 1..]].concat())).into()
-        }
-        Value::Array(items) => {
-            let added = items.last().cloned().unwrap_or(json!("telecom"));
-            let mut all = vec![with(&|forged| forged.as_array_mut().unwrap().push(added.clone()))];
-            for (at, item) in items.iter().enumerate() {
-                all.push(with(&|forged| drop(forged.as_array_mut().unwrap().remove(at))));
-                all.extend(forgeries(item).iter().map(|item| with(&|forged| forged[at] = item.clone())));
-            }
-            all
-        }
-        Value::Object(fields) => {
-            let mut all = vec![with(&|forged| forged["note"] = json!("approved"))];
-            for (name, field) in fields {
-                all.push(with(&|forged| drop(forged.as_object_mut().unwrap().remove(name))));
-                all.extend(forgeries(field).iter().map(|field| with(&|forged| forged[name] = field.clone())));
-            }
-            all
-        }
-    }
-}
-
-#[tokio::test]
-async fn receipts_verify_offline_and_no_field_can_be_forged() {
-    let consortium = up().await;
-    consortium.train().await;
-    let answers = consortium.answers().await;
-    let first =
-        |like: fn(&Answer) -> bool| &answers.iter().find(|answer| like(answer)).unwrap().customer_id[..];
-    let certified = first(|answer| answer.status == Status::Certified);
-    let (flagged, alerted) =
-        (first(|answer| !answer.could_flip.is_empty()), first(|answer| !answer.alerts.is_empty()));
-    let mut receipts =
-        success(consortium.command(&["score", "--receipt", certified, flagged, alerted]).await);
-    consortium.kill("telecom-embedder").await;
-    receipts += &success(consortium.command(&["score", "--receipt", certified]).await);
-
-    let [charter, heads, file] =
-        ["charter.toml", "heads", "receipts"].map(|name| consortium.cluster.dir.join(name));
-    success(consortium.command(&["heads", "--out", text(&heads)]).await);
-    success(consortium.command(&["down"]).await);
-    let verify = async |receipts: &str| {
-        fs::write(&file, receipts).unwrap();
-        tribunal(&["verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)]).await
-    };
-    assert_eq!(success(verify(&receipts).await).matches("verified").count(), 4);
-    assert_fails_naming(verify(&receipts.replace("degraded", "certified")).await, &["1 of 4"]);
-
-    let (trusted, mut weights): (Charter, _) = (config::read(&charter).unwrap(), fs::read(&heads).unwrap());
-    let accepts =
-        |auditor: &Auditor, answer: &Value| auditor.verify(answer.as_object().unwrap().clone()).is_ok();
-    let receipts: Vec<Value> = receipts.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-    let auditor = Auditor::new(trusted.clone(), &weights).unwrap();
-    for genuine in &receipts {
-        assert!(accepts(&auditor, genuine));
-        forgeries(genuine).iter().for_each(|forged| assert!(!accepts(&auditor, forged), "{forged}"));
-    }
-    let mut borrowed = receipts[0].clone();
-    borrowed["receipt"]["contributions"][2] = receipts[1]["receipt"]["contributions"][2].clone();
-    assert!(
-        auditor.verify(borrowed.as_object().unwrap().clone()).unwrap_err().to_string().contains("payroll")
-    );
-
-    assert!(!accepts(
-        &Auditor::new(Charter { cutoff: 0.120_001, ..trusted.clone() }, &weights).unwrap(),
-        &receipts[0]
-    ));
-    *weights.last_mut().unwrap() ^= 1;
-    assert!(!accepts(&Auditor::new(trusted, &weights).unwrap(), &receipts[0]));
 }

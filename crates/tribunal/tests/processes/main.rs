@@ -8,6 +8,7 @@ mod edge;
 mod explanations;
 mod interfaces;
 mod observability;
+mod receipts;
 mod serving;
 mod support;
 mod training;

@@ -6,7 +6,7 @@ use charter::CustomerId;
 use local::LocalNode;
 use rustix::process::Signal;
 
-use crate::support::{Consortium, eventually, small_world, text};
+use crate::support::{Consortium, eventually, text};
 
 const PROMETHEUS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/prometheus");
 const GUIDE: &str = include_str!("../../../../docs/observability.md");
@@ -28,7 +28,7 @@ fn the_alert_rules_pass_their_tests_and_each_says_what_to_do() {
 
 #[tokio::test]
 async fn every_node_tells_what_it_is_doing_and_what_is_wrong() {
-    let mut consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let mut consortium = Consortium::without_standbys().await;
     consortium.train().await;
     let [gateway, coordinator] = ["gateway", "coordinator"].map(|role| consortium.nodes(role).remove(0));
     for customer in [consortium.customers()[0], CustomerId(1)] {

@@ -8,7 +8,7 @@ use std::{
 use charter::CustomerId;
 use cluster::config::Limits;
 use data::synth::{self, World};
-use hub::operator::{Published, Status};
+use hub::operator::{Operator, Published, Status};
 use lab::client::{Answer, Client, Gateways};
 use local::{Lifetime, LocalCluster, LocalNode, Settings};
 use rustix::process::Signal;
@@ -50,6 +50,11 @@ impl Consortium {
         Self::up_with(small_world(), |_| ()).await
     }
 
+    /// One node of each role.
+    pub async fn without_standbys() -> Self {
+        Self::up_with(small_world(), |settings| settings.replicas = 1).await
+    }
+
     /// `adjust` may also edit the files in `settings.data`.
     pub async fn up_with(world: synth::Settings, adjust: impl FnOnce(&mut Settings)) -> Self {
         let turn = turn().await;
@@ -87,6 +92,19 @@ impl Consortium {
 
     pub async fn status(&self) -> Status {
         self.json(&["status"]).await
+    }
+
+    pub fn operator(&self) -> Operator {
+        Operator::new(&self.cluster.operator_config().unwrap()).unwrap()
+    }
+
+    /// Compiles a C library, and returns the setting that has a process load it before any other.
+    pub fn preload(&self, name: &str, code: &str) -> String {
+        let [source, library] = ["c", "so"].map(|kind| self.cluster.dir.join(format!("{name}.{kind}")));
+        std::fs::write(&source, code).unwrap();
+        let arguments = ["-shared", "-fPIC", text(&source), "-o", text(&library)];
+        success(std::process::Command::new("cc").args(arguments).output().unwrap());
+        format!("LD_PRELOAD={}", text(&library))
     }
 
     pub fn gateways(&self) -> Gateways {

@@ -54,7 +54,7 @@ async fn large_calls_take_turns_and_get_the_answers_that_single_ones_do() {
     let mut answers = join_all(calls).await;
     let whole = answers.pop().unwrap();
     assert_eq!(whole, answers.concat());
-    assert!(whole.iter().all(|answer| matches!(answer.status, Status::Certified | Status::Flagged)));
+    assert!(whole.iter().all(|answer| answer.status.is_full()));
     for (&customer, answer) in customers.iter().zip(&whole).step_by(199) {
         assert_eq!(&client.score(customer, false).await.unwrap(), answer);
     }

@@ -2,6 +2,7 @@
 
 mod campaign;
 mod checker;
+mod heard;
 mod members;
 mod outages;
 mod replicas;

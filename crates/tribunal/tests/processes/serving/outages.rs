@@ -1,11 +1,15 @@
 //! Scoring needs only gateways and embedders, for as long as a lease lasts.
 
-use lab::{campaign::disk::StoreOutage, client::Status};
+use lab::{
+    campaign::disk::StoreOutage,
+    client::Status,
+    proxy::{AilingLedger, Ailment},
+};
 use rustix::process::Signal;
 use servers::{Etcd, S3};
 
 use super::scene::{BOTH, Scene};
-use crate::support::{assert_fails_naming, eventually, success};
+use crate::support::{Consortium, assert_fails_naming, eventually, success};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn scoring_rides_out_the_loss_of_coordinators_trainers_and_stores() {
@@ -50,6 +54,28 @@ async fn scoring_outlives_the_ledger_by_a_lease_and_returns_with_it() {
     scene.publish(&["refresh"]).await;
     assert_eq!(scene.heard(watch).await.versions(), [1, 2]);
     scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_reads_while_its_writes_hang_but_does_not_write_while_its_reads_fail() {
+    let mut consortium = Consortium::without_standbys().await;
+    let name = consortium.nodes("ledger").remove(0).name;
+    let ledger = AilingLedger::stand_before(&mut consortium.cluster, &name).await.unwrap();
+    eventually("the gateway is back", async || ledger.calls().writes >= 3).await;
+
+    // During a switch every batch waits for a read, which must not wait for the ledger's disk.
+    ledger.suffer(Ailment::WritesHang);
+    let overlap = async || {
+        let calls = ledger.calls();
+        assert!(calls.writes < 20, "its reads take turns with its writes: {calls:?}");
+        calls.most_reads_in_a_row >= 3
+    };
+    eventually("it reads during a write", overlap).await;
+
+    // If it kept renewing a lease that it cannot know to yield, it would hold up a switch for ever.
+    ledger.suffer(Ailment::ReadsFail);
+    eventually("it has tried again and again", async || ledger.calls().reads >= 25).await;
+    assert!(ledger.calls().writes <= 2, "{:?}", ledger.calls());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -12,12 +12,13 @@ use cluster::config::{self, NodeConfig, RoleConfig};
 use hub::operator::{Operator, Published};
 use lab::{
     check::{Archive, check},
-    client::{Answer, Client, Gateways, Status},
+    client::{Client, Gateways},
     load::Patrol,
     relay::Wiring,
 };
 use local::{LocalNode, Settings};
 
+use super::heard::Heard;
 use crate::support::{Consortium, eventually, small_world};
 
 pub const BOTH: &[usize] = &[0, 1];
@@ -31,9 +32,6 @@ pub struct Scene {
     archive: Archive,
     histories: Vec<PathBuf>,
 }
-
-/// For each request, its answer or why there was none.
-pub struct Heard(pub Vec<Result<Answer, String>>);
 
 impl Scene {
     pub async fn up() -> Self {
@@ -89,7 +87,7 @@ impl Scene {
         for &gateway in gateways {
             let (client, customer) = (Client::new(self.only(&[gateway])).unwrap(), self.world.customer(0));
             eventually("answers are full", async || {
-                client.score(customer, false).await.is_ok_and(|it| is_full(&it))
+                client.score(customer, false).await.is_ok_and(|it| it.status.is_full())
             })
             .await;
         }
@@ -172,32 +170,4 @@ impl DerefMut for Scene {
     fn deref_mut(&mut self) -> &mut Consortium {
         &mut self.consortium
     }
-}
-
-impl Heard {
-    #[track_caller]
-    pub fn assert_all(&self, holds: impl Fn(&Answer) -> bool) {
-        let others: Vec<_> = self.0.iter().filter(|heard| !heard.as_ref().is_ok_and(&holds)).collect();
-        assert!(others.is_empty(), "{} of {} are like {:?}", others.len(), self.0.len(), others[0]);
-    }
-
-    #[track_caller]
-    pub fn assert_full(&self) {
-        self.assert_all(is_full);
-    }
-
-    pub fn answers(&self) -> impl Iterator<Item = &Answer> {
-        self.0.iter().flatten()
-    }
-
-    /// The versions that answers named, in order and without repeats.
-    pub fn versions(&self) -> Vec<u64> {
-        let versions: std::collections::BTreeSet<_> =
-            self.answers().filter_map(|answer| answer.version).collect();
-        versions.into_iter().collect()
-    }
-}
-
-pub fn is_full(answer: &Answer) -> bool {
-    matches!(answer.status, Status::Certified | Status::Flagged)
 }

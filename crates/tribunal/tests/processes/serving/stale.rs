@@ -1,7 +1,5 @@
 //! A node that missed a roll-out catches up before it answers or reports ready.
 
-use std::{fs, process::Command};
-
 use lab::{
     campaign::disk::{Damage, StoreOutage, snapshot},
     client::Status,
@@ -10,7 +8,7 @@ use lab::{
 use rustix::process::Signal;
 
 use super::scene::{BOTH, Scene};
-use crate::support::{eventually, text};
+use crate::support::eventually;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn gateways_that_sleep_through_a_roll_out_or_lose_the_ledger_never_serve_the_old_version() {
@@ -113,13 +111,9 @@ async fn gateways_whose_clocks_are_a_year_out_roll_out_like_any_other() {
     let mut scene = Scene::up().await;
     scene.stop("gateway").await;
     for (name, shift_s) in [("bank-gateway-0", -YEAR_S), ("bank-gateway-1", YEAR_S)] {
-        let [source, library] = ["c", "so"].map(|kind| scene.cluster.dir.join(format!("{name}.{kind}")));
-        fs::write(&source, WRONG_CLOCK).unwrap();
-        let arguments =
-            ["-shared", "-fPIC", &format!("-DSHIFT_S={shift_s}"), "-o", text(&library), text(&source)];
-        assert!(Command::new("cc").args(arguments).status().unwrap().success());
+        let preload = scene.preload(name, &format!("#define SHIFT_S {shift_s}{WRONG_CLOCK}"));
         let node = scene.cluster.nodes.iter_mut().find(|node| node.name == name).unwrap();
-        node.command.splice(..0, ["env".into(), format!("LD_PRELOAD={}", text(&library))]);
+        node.command.splice(..0, ["env".into(), preload]);
     }
     scene.start("gateway");
     scene.settle(BOTH).await;

@@ -5,6 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use lab::campaign::disk::{self, Damage};
 use local::LocalNode;
 use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
 use tempfile::TempDir;
@@ -18,26 +19,16 @@ pub fn limit_files(node: &LocalNode, bytes: Option<u64>) {
     prlimit(pid, Resource::Fsize, Rlimit { current: bytes, ..getrlimit(Resource::Fsize) }).unwrap();
 }
 
-/// Every file at or below `path`.
-pub fn files(path: &Path) -> Vec<PathBuf> {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().flat_map(|entry| files(&entry.path())).collect(),
-        Err(_) => path.is_file().then(|| path.to_owned()).into_iter().collect(),
-    }
+pub fn files(folder: &Path) -> Vec<PathBuf> {
+    disk::files(folder).unwrap()
 }
 
 pub fn empty(folder: &Path) {
     fs::remove_dir_all(folder).unwrap();
 }
 
-/// Flips one bit in every file.
 pub fn corrupt(folder: &Path) {
-    for file in files(folder) {
-        let mut bytes = fs::read(&file).unwrap();
-        let middle = bytes.len() / 2;
-        bytes.get_mut(middle).into_iter().for_each(|byte| *byte ^= 1);
-        fs::write(file, bytes).unwrap();
-    }
+    Damage::Corrupt.befall(folder).unwrap();
 }
 
 pub struct Backup {
@@ -48,22 +39,13 @@ pub struct Backup {
 impl Backup {
     pub fn of(folder: &Path) -> Self {
         let backup = Self { folder: folder.to_owned(), copy: tempfile::tempdir().unwrap() };
-        copy(folder, backup.copy.path());
+        disk::copy(folder, backup.copy.path()).unwrap();
         backup
     }
 
     pub fn restore(&self) {
         empty(&self.folder);
-        copy(self.copy.path(), &self.folder);
-    }
-}
-
-fn copy(from: &Path, to: &Path) {
-    for file in files(from) {
-        let target = to.join(file.strip_prefix(from).unwrap());
-        fs::create_dir_all(target.parent().unwrap()).unwrap();
-        // A live store may have deleted it since, as it could under any backup.
-        fs::copy(file, target).ok();
+        disk::copy(self.copy.path(), &self.folder).unwrap();
     }
 }
 
@@ -82,7 +64,7 @@ impl Drop for Jam {
     fn drop(&mut self) {
         fs::remove_file(&self.0).unwrap();
         // A writer that was waiting may have made the folder again already.
-        copy(&self.0.with_extension("aside"), &self.0);
+        disk::copy(&self.0.with_extension("aside"), &self.0).unwrap();
         empty(&self.0.with_extension("aside"));
     }
 }

@@ -1,6 +1,6 @@
 //! Files, noisy labels and clocks that change under a run.
 
-use std::{collections::BTreeSet, fs, process::Command};
+use std::{collections::BTreeSet, fs};
 
 use data::synth::World;
 use local::Lifetime;
@@ -85,13 +85,9 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 #[tokio::test]
 async fn clocks_that_jump_change_nothing() {
     let mut trial = Trial::up().await;
-    let [source, library] = ["clock.c", "clock.so"].map(|name| trial.cluster.dir.join(name));
-    fs::write(&source, JUMPING_CLOCK).unwrap();
-    success(
-        Command::new("cc").args(["-shared", "-fPIC", text(&source), "-o", text(&library)]).output().unwrap(),
-    );
+    let preload = trial.preload("clock", JUMPING_CLOCK);
     for part in TRAINING_NODES {
-        trial.restart_under(part, &["env", &format!("LD_PRELOAD={}", text(&library))]).await;
+        trial.restart_under(part, &["env", &preload]).await;
     }
     let train = trial.order_until(30).await;
     trial.crash(&[&trial.leader().await.name, &trial.sprung().await.name]).await;

@@ -87,7 +87,7 @@ impl Trial {
             go_betweens.push((trainer, go_between));
         }
         consortium.ready("telecom-trainer").await;
-        let operator = Operator::new(&consortium.cluster.operator_config().unwrap()).unwrap();
+        let operator = consortium.operator();
         let oracle = watch(operator.clone());
         Self { operator, fault_free, go_betweens, caught: Arc::default(), oracle, consortium }
     }
@@ -124,7 +124,7 @@ impl Trial {
 
     /// For when the bank has lost every copy of its history, and so cannot keep its promise.
     pub fn forget_history(&mut self) {
-        self.operator = Operator::new(&self.cluster.operator_config().unwrap()).unwrap();
+        self.operator = self.consortium.operator();
         self.oracle = watch(self.operator.clone());
     }
 

@@ -1,0 +1,101 @@
+//! A go-between for the embedded ledger. It can fail the gateways' reads apart from their writes,
+//! which no fault of a line can do.
+
+use std::sync::Arc;
+
+use charter::Role;
+use cluster::{
+    identity::Peer,
+    ledger::etcd::{
+        RangeRequest, RangeResponse, TxnRequest, TxnResponse,
+        kv_client::KvClient,
+        kv_server::{Kv, KvServer},
+    },
+};
+use local::LocalCluster;
+use tokio::sync::watch;
+use tokio_util::sync::DropGuard;
+use tonic::{Request, Response, Status, service::Routes, transport::Channel};
+
+use crate::imposter::Imposter;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Ailment {
+    #[default]
+    None,
+    /// Of the record.
+    ReadsFail,
+    /// Until their sender gives up.
+    WritesHang,
+}
+
+/// What the gateways have asked since the ailment began.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Calls {
+    pub reads: usize,
+    pub writes: usize,
+    /// The most reads that have come between one write and the next.
+    pub most_reads_in_a_row: usize,
+    reads_in_a_row: usize,
+}
+
+/// Serves until it is dropped.
+pub struct AilingLedger {
+    state: Arc<watch::Sender<(Ailment, Calls)>>,
+    _serving: DropGuard,
+}
+
+impl AilingLedger {
+    pub async fn stand_before(cluster: &mut LocalCluster, ledger: &str) -> anyhow::Result<Self> {
+        let (imposter, state) = (Imposter::displace(cluster.node(ledger)?).await?, Arc::default());
+        let ledger = KvClient::new(imposter.line_as(cluster, Role::Gateway)?);
+        let routes = Routes::new(KvServer::new(Service { ledger, state: Arc::clone(&state) }));
+        Ok(Self { state, _serving: imposter.serve(cluster, routes)? })
+    }
+
+    pub fn suffer(&self, ailment: Ailment) {
+        self.state.send_replace((ailment, Calls::default()));
+    }
+
+    pub fn calls(&self) -> Calls {
+        self.state.borrow().1
+    }
+}
+
+struct Service {
+    ledger: KvClient<Channel>,
+    state: Arc<watch::Sender<(Ailment, Calls)>>,
+}
+
+impl Service {
+    fn note(&self, count: impl FnOnce(&mut Calls)) -> Ailment {
+        self.state.send_modify(|(_, calls)| count(calls));
+        self.state.borrow().0
+    }
+}
+
+#[tonic::async_trait]
+impl Kv for Service {
+    async fn range(&self, request: Request<RangeRequest>) -> Result<Response<RangeResponse>, Status> {
+        let read = |calls: &mut Calls| {
+            calls.reads += 1;
+            calls.reads_in_a_row += 1;
+            calls.most_reads_in_a_row = calls.most_reads_in_a_row.max(calls.reads_in_a_row);
+        };
+        if Peer::of(&request)?.role == Role::Gateway
+            && request.get_ref().key.ends_with(b"record")
+            && self.note(read) == Ailment::ReadsFail
+        {
+            return Err(Status::unavailable("no reads today"));
+        }
+        self.ledger.clone().range(request.into_inner()).await
+    }
+
+    async fn txn(&self, request: Request<TxnRequest>) -> Result<Response<TxnResponse>, Status> {
+        let write = |calls: &mut Calls| (calls.writes, calls.reads_in_a_row) = (calls.writes + 1, 0);
+        if Peer::of(&request)?.role == Role::Gateway && self.note(write) == Ailment::WritesHang {
+            std::future::pending::<()>().await;
+        }
+        self.ledger.clone().txn(request.into_inner()).await
+    }
+}
