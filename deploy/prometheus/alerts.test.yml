@@ -177,3 +177,12 @@ tests:
       - eval_time: 25m
         expr: sum without (alertname, severity) (ALERTS{alertname="ChartersDiffer"})
         exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_certificate_expiry_timestamp_seconds', values: 1209900x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="CertificateExpiring"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="CertificateExpiring"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]

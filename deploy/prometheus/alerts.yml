@@ -149,3 +149,10 @@ groups:
         annotations:
           summary: "The nodes run under different charters."
           runbook: docs/observability.md#chartersdiffer
+
+      - alert: CertificateExpiring
+        expr: tribunal_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within two weeks."
+          runbook: docs/observability.md#certificateexpiring
