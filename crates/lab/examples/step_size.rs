@@ -9,7 +9,7 @@ use std::{env, fs, path::PathBuf, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use charter::Role;
-use cluster::{blocking, config};
+use cluster::blocking;
 use commit::{Job, Stage};
 use hub::operator::Operator;
 use lab::relay::{Flow, Wiring};
@@ -37,7 +37,7 @@ async fn main() -> Result<()> {
             ..Settings::default()
         };
         let mut cluster = LocalCluster::up(&settings, Lifetime::Tethered).await?;
-        let operator = Operator::new(&config::read(&settings.dir.join("operator.toml"))?)?;
+        let operator = Operator::new(&cluster.operator_config()?)?;
         let mut wirings = Vec::new();
         for node in cluster.nodes.clone() {
             if node.role == Role::Trainer && node.member != operator.charter.label_holder {

@@ -2,11 +2,7 @@
 
 use anyhow::{Context, Result};
 use charter::Role;
-use cluster::{
-    config::{self, NodeConfig},
-    identity::Identity,
-    net,
-};
+use cluster::{config, identity::Identity, net};
 use local::{Lifetime, LocalCluster, LocalNode};
 use tokio::net::TcpListener;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -25,7 +21,7 @@ pub struct Imposter {
 impl Imposter {
     /// Kills the node, and takes its address.
     pub async fn displace(node: &LocalNode) -> Result<Self> {
-        let identity = identity_of(node)?;
+        let identity = node.identity()?;
         let behind = move_behind(node, config::read(&node.config)?).await?.listen.to_string();
         Ok(Self { name: node.name.clone(), identity, listener: net::listen(node.address.parse()?)?, behind })
     }
@@ -33,7 +29,7 @@ impl Imposter {
     /// A line to the real node. It listens only to some roles, so this borrows the keys of one.
     pub fn line_as(&self, cluster: &LocalCluster, role: Role) -> Result<Channel> {
         let caller = cluster.nodes.iter().find(|node| node.role == role);
-        self.line_from(&identity_of(caller.with_context(|| format!("there is no {role}"))?)?)
+        self.line_from(&caller.with_context(|| format!("there is no {role}"))?.identity()?)
     }
 
     pub fn line_from(&self, caller: &Identity) -> Result<Channel> {
@@ -48,8 +44,4 @@ impl Imposter {
         cluster.start(&name, Lifetime::Tethered)?;
         Ok(serving.drop_guard())
     }
-}
-
-pub fn identity_of(node: &LocalNode) -> Result<Identity> {
-    Ok(config::read::<NodeConfig>(&node.config)?.identity.load()?.1)
 }

@@ -85,6 +85,11 @@ impl LocalCluster {
         OperatorConfig::in_folder(&self.dir)
     }
 
+    /// The folder of a member's store, unless the cluster was given a bucket.
+    pub fn store(&self, member: &str) -> PathBuf {
+        self.dir.join("stores").join(member)
+    }
+
     pub fn node(&self, name: &str) -> anyhow::Result<&LocalNode> {
         self.nodes.iter().find(|node| node.name == name).with_context(|| format!("there is no node {name}"))
     }

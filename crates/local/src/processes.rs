@@ -9,6 +9,10 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use charter::Role;
+use cluster::{
+    config::{self, NodeConfig},
+    identity::Identity,
+};
 use rustix::process::{Pid, Signal};
 use tokio::time::sleep;
 
@@ -37,6 +41,10 @@ impl LocalNode {
         if let Some(pid) = self.running() {
             crate::signal(pid, signal).ok();
         }
+    }
+
+    pub fn identity(&self) -> anyhow::Result<Identity> {
+        Ok(config::read::<NodeConfig>(&self.config)?.identity.load()?.1)
     }
 
     pub fn log(&self) -> String {

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
-    sync::{Mutex, PoisonError},
+    sync::{Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 
@@ -54,8 +54,7 @@ impl Ground {
             let wiring = if is_wired(name) { Some(Wiring::insert(&mut cluster, name).await?) } else { None };
             wirings.insert(name.clone(), wiring.into());
         }
-        let gateways =
-            Gateways { urls: cluster.gateways.clone(), token: cluster.token.clone(), authority_pem: None };
+        let gateways = Gateways::in_folder(&cluster.dir)?;
         let ground = Self { nodes, gateways, customers, cluster: cluster.into(), wirings };
         for node in &ground.nodes {
             wait_until(&format!("{} is ready", node.name), async || node.is_ready().await).await?;
@@ -95,8 +94,8 @@ impl Ground {
                 wired().for_each(Wiring::heal);
             }
             Fault::StoreOutage => {
-                let stores = self.cluster.lock().unwrap_or_else(PoisonError::into_inner).dir.join("stores");
-                let outage = StoreOutage::begin(&stores.join(&nodes[0].member))?;
+                let store = self.cluster().store(&nodes[0].member);
+                let outage = StoreOutage::begin(&store)?;
                 sleep(*lasts).await;
                 outage.end()?;
             }
@@ -114,13 +113,14 @@ impl Ground {
         Ok(())
     }
 
+    fn cluster(&self) -> MutexGuard<'_, LocalCluster> {
+        self.cluster.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     async fn restart(&self, nodes: &[LocalNode], after: Duration) -> Result<()> {
         sleep(after).await;
         for node in nodes {
-            self.cluster
-                .lock()
-                .unwrap_or_else(PoisonError::into_inner)
-                .start(&node.name, Lifetime::Tethered)?;
+            self.cluster().start(&node.name, Lifetime::Tethered)?;
             wait_until(&format!("{} has started", node.name), async || node.running().is_some()).await?;
         }
         Ok(())
@@ -130,7 +130,7 @@ impl Ground {
 impl Drop for Ground {
     fn drop(&mut self) {
         self.nodes.iter().for_each(|node| node.signal(Signal::KILL));
-        self.cluster.get_mut().unwrap_or_else(PoisonError::into_inner).down().ok();
+        self.cluster().down().ok();
     }
 }
 

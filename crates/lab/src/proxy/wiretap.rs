@@ -13,12 +13,12 @@ use cluster::identity::Peer;
 use http::{HeaderMap, Response, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Frame;
-use local::LocalCluster;
+use local::{LocalCluster, LocalNode};
 use tokio_util::sync::DropGuard;
 use tonic::{body::Body, transport::Channel};
 use tower::ServiceExt;
 
-use crate::imposter::{Imposter, identity_of};
+use crate::imposter::Imposter;
 
 /// The roles that another organisation calls.
 const CALLED: [Role; 3] = [Role::Trainer, Role::Embedder, Role::Coordinator];
@@ -44,7 +44,7 @@ impl Wiretap {
     /// Restarts the nodes behind it.
     pub async fn on(cluster: &mut LocalCluster) -> Result<Self> {
         let (tapes, mut listening, nodes) = (Tapes::default(), Vec::new(), cluster.nodes.clone());
-        let callers = nodes.iter().map(identity_of).collect::<Result<Vec<_>>>()?;
+        let callers = nodes.iter().map(LocalNode::identity).collect::<Result<Vec<_>>>()?;
         for node in nodes.iter().filter(|node| CALLED.contains(&node.role)) {
             let imposter = Imposter::displace(node).await?;
             let channels = callers.iter().map(|caller| Ok((caller.peer(), imposter.line_from(caller)?)));

@@ -3,6 +3,7 @@
 mod answers;
 mod attacks;
 mod bad_input;
+mod commands;
 mod defences;
 mod edge;
 mod explanations;

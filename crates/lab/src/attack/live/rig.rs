@@ -68,8 +68,7 @@ impl Rig {
             trainers
                 .push(GoBetween::stand_before(&mut cluster, &format!("{}-trainer-0", member.name)).await?);
         }
-        let (urls, token) = (cluster.gateways.clone(), cluster.token.clone());
-        let client = Client::new(Gateways { urls, token, authority_pem: None })?;
+        let client = Client::new(Gateways::in_folder(&cluster.dir)?)?;
         let operator = Operator::new(&cluster.operator_config()?)?;
         Ok(Self { scene, cluster, client, operator, trainers, folder })
     }

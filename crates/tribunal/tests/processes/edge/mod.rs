@@ -39,7 +39,7 @@ fn address(consortium: &Consortium, node: &str) -> String {
 }
 
 fn identity(consortium: &Consortium, node: &str) -> Identity {
-    config::read::<NodeConfig>(&consortium.nodes(node)[0].config).unwrap().identity.load().unwrap().1
+    consortium.nodes(node)[0].identity().unwrap()
 }
 
 /// A line to one node, with the real keys of another.

@@ -30,7 +30,7 @@ pub async fn check(consortium: &mut Consortium) {
     // An outage of the store, which a crash interrupts, loses nothing that has reached the disk.
     restart(consortium).await;
     consortium.kill("telecom-embedder").await;
-    let outage = StoreOutage::begin(&consortium.cluster.dir.join("stores/bank")).unwrap();
+    let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
     let degraded = consortium.client().score_all(&consortium.customers()[..50], false).await.unwrap();
     assert!(degraded.iter().all(|answer| answer.status == Status::Degraded));
     told.extend(degraded);

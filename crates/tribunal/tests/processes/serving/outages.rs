@@ -24,7 +24,7 @@ async fn scoring_rides_out_the_loss_of_coordinators_trainers_and_stores() {
     scene.in_use("telecom-embedder-0").await;
     scene.stop("telecom-embedder-1").await;
 
-    let store = |node: local::LocalNode| scene.cluster.dir.join("stores").join(node.member);
+    let store = |node: local::LocalNode| scene.cluster.store(&node.member);
     let stores: Vec<_> = scene.nodes("trainer-0").into_iter().map(store).collect();
     let outages: Vec<_> = stores.iter().map(|store| StoreOutage::begin(store).unwrap()).collect();
     scene.heard(watch).await.assert_full();

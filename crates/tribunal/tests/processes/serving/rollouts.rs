@@ -1,8 +1,9 @@
 //! New versions take over under load, whatever interrupts them, and old ones are retired.
 
-use std::{fs, path::Path};
+use std::{path::Path, time::Duration};
 
 use commit::{Record, Stage};
+use lab::{campaign::disk::files, relay::Flow};
 use rustix::process::Signal;
 
 use super::scene::{BOTH, Scene};
@@ -10,11 +11,7 @@ use crate::support::{assert_fails_naming, eventually, success};
 
 /// The runs whose sealed objects are below this folder.
 fn sealed_runs(folder: &Path) -> Vec<u64> {
-    fn holds_a_file(path: &Path) -> bool {
-        path.is_file()
-            || fs::read_dir(path).into_iter().flatten().flatten().any(|entry| holds_a_file(&entry.path()))
-    }
-    (1..10).filter(|run| holds_a_file(&folder.join(format!("sealed/{run}")))).collect()
+    (1..10).filter(|run| !files(&folder.join(format!("sealed/{run}"))).unwrap().is_empty()).collect()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -38,7 +35,7 @@ async fn retrains_refreshes_and_rollbacks_cost_no_answer_and_old_versions_are_re
     // Version 3 is kept, and its contents are those of run 1.
     assert_fails_naming(scene.command(&["rollback", "--to", "2"]).await, &["not kept"]);
     for node in scene.nodes("trainer-0") {
-        let store = scene.cluster.dir.join("stores").join(&node.member);
+        let store = scene.cluster.store(&node.member);
         eventually("the stores retire run 2", async || sealed_runs(&store) == [1, 4]).await;
     }
     for node in scene.nodes("gateway") {
@@ -81,8 +78,8 @@ async fn a_roll_out_finishes_by_itself_after_its_coordinators_die_at_each_stage(
     scene.signal("gateway-1", Signal::CONT);
 
     // One that is slow to hear of the switch holds up the activation.
-    let slow = lab::relay::Flow::Delayed(std::time::Duration::from_millis(300));
-    line.set(slow, lab::relay::Flow::Open);
+    let slow = Flow::Delayed(Duration::from_millis(300));
+    line.set(slow, Flow::Open);
     scene.start("coordinator");
     reaches(|record| record.is_switching() || record.serving.next.is_none()).await;
     scene.kill("coordinator").await;

@@ -76,7 +76,7 @@ async fn an_embedder_is_not_called_ready_on_the_word_of_a_gateway_that_knows_no_
     Damage::Wiped.befall(&embedder.data_dir).unwrap();
 
     // A gateway that starts without the bank's store can find the embedders, but cannot trust the ledger.
-    let copies = StoreOutage::begin(&scene.cluster.dir.join("stores/bank/ledger")).unwrap();
+    let copies = StoreOutage::begin(&scene.cluster.store("bank").join("ledger")).unwrap();
     // It may have said the same in its last life, if it started before the ledger did.
     let gateway = scene.nodes("gateway-0").remove(0);
     let last_life = gateway.log().len();

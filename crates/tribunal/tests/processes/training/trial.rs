@@ -257,7 +257,7 @@ impl Trial {
     }
 
     pub fn store(&self, member: &str) -> PathBuf {
-        self.cluster.dir.join("stores").join(member)
+        self.cluster.store(member)
     }
 
     /// The steps of the first run for which this member's store has `towers` or `heads`, in order.
