@@ -94,7 +94,7 @@ def test_tokens_and_authorities(cluster):
     assert urllib3.PoolManager(ssl_context=strict).request("GET", f"{cluster.urls[0]}/healthz").status == 200
 
 
-def test_a_gateway_is_killed_under_many_threads(cluster, connections):
+def test_a_gateway_is_killed_under_many_threads(alone, cluster, connections):
     customers = cluster.customers[:600]
     answers = expected(cluster, customers)
     connections.clear()

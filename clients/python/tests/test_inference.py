@@ -82,10 +82,10 @@ def test_health_and_metadata(cluster, module):
     client, as_json = triton.client, {"as_json": True} if module is tritonclient.grpc else {}
     assert client.is_server_live() and client.is_server_ready()
     assert client.get_server_metadata(headers=headers, **as_json)["extensions"] == ["binary_tensor_data"]
-    asked = [("tribunal", ""), ("tribunal", "1"), ("tribunal", "2"), ("other", "")]
+    asked = [("tribunal", ""), ("tribunal", "2"), ("tribunal", "1"), ("other", "")]
     assert [client.is_model_ready(*model, headers=headers) for model in asked] == [True, True, False, False]
     model = client.get_model_metadata("tribunal", headers=headers, **as_json)
-    assert (model["versions"], model["inputs"][0]["datatype"]) == (["1"], "UINT64")
+    assert (model["versions"], model["inputs"][0]["datatype"]) == (["2"], "UINT64")
     assert [output["name"] for output in model["outputs"]] == OUTPUTS
     for without_a_token in [client.get_server_metadata, lambda: client.get_model_metadata("tribunal")]:
         with triton.fails(401):
@@ -96,8 +96,9 @@ def test_answers_are_those_of_v1(cluster, module):
     triton, customers = Triton(module, cluster), [UNKNOWN, *cluster.customers]
     answers = cluster.answers(customers)
     assert {answer["status"] for answer in answers} == {"certified", "flagged", "refused"}
+    assert any(answer["alerts"] for answer in answers)
     assert_same(triton.infer(numbers(customers)), answers)
-    assert_same(triton.infer(strings(customers), "BYTES", model_version="1"), answers)
+    assert_same(triton.infer(strings(customers), "BYTES", model_version="2"), answers)
     assert triton.infer(numbers([])).as_numpy("risk").shape == (0,)
 
     outputs = [module.InferRequestedOutput(name) for name in ["risk", "action"]]
@@ -105,11 +106,15 @@ def test_answers_are_those_of_v1(cluster, module):
     assert_same(result, answers[:9], ["risk", "action"])
     assert field(result, "id") == "mine"
 
+
+def test_degraded_answers_too(alone, cluster):
+    tritons = [Triton(module, cluster) for module in (tritonclient.http, tritonclient.grpc)]
     for node in cluster.named("telecom-embedder"):
         node.kill()
-    degraded = cluster.answers(customers[:9])
-    assert degraded[1]["status"] == "degraded"
-    assert_same(triton.infer(numbers(customers[:9])), degraded)
+    degraded = cluster.answers(cluster.customers[:9])
+    assert degraded[0]["status"] == "degraded"
+    for triton in tritons:
+        assert_same(triton.infer(numbers(cluster.customers[:9])), degraded)
 
 
 def test_errors(cluster, module):
@@ -118,7 +123,8 @@ def test_errors(cluster, module):
     for status, arguments in [
         (401, dict(ids=ids, headers={"authorization": "Bearer wrong"})),
         (404, dict(ids=ids, model="other")),
-        (404, dict(ids=ids, model_version="2")),
+        (404, dict(ids=ids, model_version="1")),
+        (404, dict(ids=ids, model_version="3")),
         (404, dict(ids=ids, model_version="latest")),
         (400, dict(ids=ids.astype("float64"), datatype="FP64")),
         (400, dict(ids=ids.reshape(1, 2))),

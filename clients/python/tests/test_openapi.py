@@ -1,27 +1,14 @@
 """The gateway does what `/openapi.json` says: for what schemathesis makes up, and in each kind of trouble."""
 
-import subprocess
-import sys
-
 import requests
 import schemathesis
-import tomli_w
 from trial import PLAIN_TOKEN, UNKNOWN
 
 INFER = "/v2/models/{name}/infer"
 
 
-def test_schemathesis_finds_nothing(cluster, tmp_path):
-    url = f"http://{cluster.alter_first_gateway(tls=False)}"
-    # No schema can say that a tensor's data must fit its shape and datatype.
-    lenient = {"positive_data_acceptance": {"expected-statuses": [200, 400, 404]}}
-    rejections = {"negative_data_rejection": {"expected-statuses": [400, 401, 404, 405, 413]}}
-    config = {"checks": rejections, "operations": [{"include-path-regex": "/infer$", "checks": lenient}]}
-    (tmp_path / "schemathesis.toml").write_text(tomli_w.dumps(config))
-    command = [sys.executable, "-S", "-m", "schemathesis.cli", "run", f"{url}/openapi.json", "--checks=all"]
-    command += ["--header", f"Authorization: Bearer {cluster.token}", "--phases=examples,coverage,fuzzing"]
-    command += ["--max-examples=20", "--generation-deterministic", "--suppress-health-check=too_slow"]
-    run = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+def test_schemathesis_finds_nothing(schemathesis_run, alone):
+    run = schemathesis_run.result()
     print(run.stdout, run.stderr)
     assert run.returncode == 0 and "passed" in run.stdout
 
@@ -30,15 +17,13 @@ class Documented:
     """Sends requests to an altered gateway, and holds each reply to the document."""
 
     def __init__(self, cluster, **alterations):
-        self.url, self.token = (
-            f"http://{cluster.alter_first_gateway(tls=False, **alterations)}",
-            cluster.token,
-        )
+        self.url = f"http://{cluster.alter_first_gateway(tls=False, **alterations)}"
+        self.token = cluster.token
         self.schema = schemathesis.openapi.from_url(f"{self.url}/openapi.json")
 
     def __call__(self, path, body=None, token=None):
         method = "POST" if body else "GET"
-        url = self.url + path.format(name="tribunal", version=2)
+        url = self.url + path.format(name="tribunal", version=1)
         reply = requests.request(
             method, url, json=body, headers={"authorization": f"Bearer {token or self.token}"}
         )
@@ -102,7 +87,7 @@ def test_no_version(cluster):
         assert send(path) == 503
 
 
-def test_missing_members(cluster):
+def test_missing_members(alone, cluster):
     send, known = Documented(cluster), cluster.customers[0]
     for member, status in [("telecom", 200), ("insurer", 503)]:
         for node in cluster.named(f"{member}-embedder"):

@@ -1,22 +1,16 @@
 """Each owner exports its own weights, and NumPy gets from the raw files what the gateways serve."""
 
-import subprocess
-
 import numpy as np
 from reproduce import reproduce
 
 
-def tribunal(cluster, *arguments):
-    return subprocess.run([cluster.nodes[0].program, *arguments], capture_output=True, text=True)
-
-
 def test_numpy_reproduces_the_served_risks(cluster, tmp_path):
-    tribunal(
-        cluster, "heads", "--dir", cluster.folder, "--out", tmp_path / "heads.safetensors"
+    cluster.tribunal(
+        "heads", "--dir", cluster.folder, "--out", tmp_path / "heads.safetensors"
     ).check_returncode()
     for node in cluster.named("-trainer-0"):
         member = node.name.removesuffix("-trainer-0")
-        tribunal(cluster, "towers", "--config", node.config, "--out", tmp_path / member).check_returncode()
+        cluster.tribunal("towers", "--config", node.config, "--out", tmp_path / member).check_returncode()
 
     risks, panels = reproduce(cluster.folder / "charter.toml", cluster.data, tmp_path, cluster.customers)
     answers = cluster.answers(cluster.customers, explain=True)
@@ -32,7 +26,7 @@ def test_numpy_reproduces_the_served_risks(cluster, tmp_path):
 
 def test_what_cannot_be_exported(cluster, tmp_path):
     for node, version, why in [
-        ("telecom-trainer-0", "2", "has not signed version 2"),
+        ("telecom-trainer-0", "3", "has not signed version 3"),
         ("gateway-0", "1", "a trainer's"),
     ]:
         run = tribunal(

@@ -10,6 +10,7 @@ from functools import cached_property
 from pathlib import Path
 
 import pandas as pd
+import pyarrow.parquet
 import requests
 import tomli_w
 
@@ -87,6 +88,17 @@ class Cluster:
         self.headers = {"authorization": f"Bearer {self.token}"}
         self.nodes = [Node(node) for node in listed["nodes"]]
         self.gateways = self.named("gateway")
+
+    def tribunal(self, *arguments):
+        return subprocess.run([self.nodes[0].program, *arguments], capture_output=True, text=True)
+
+    def refresh_with_a_replay(self):
+        """Afterwards version 1 is kept but not served, and some of version 2's answers have alerts."""
+        file = self.data / "telecom.parquet"
+        honest = pyarrow.parquet.read_table(file)
+        replayed = honest.take([0] * 200 + list(range(200, len(honest)))).drop_columns("customer_id")
+        pyarrow.parquet.write_table(replayed.append_column("customer_id", honest["customer_id"]), file)
+        self.tribunal("refresh", "--dir", self.folder).check_returncode()
 
     def named(self, part):
         return [node for node in self.nodes if part in node.name]
