@@ -47,3 +47,4 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Operation
 - [Metrics, readiness and logs](observability.md): one format, and what timing each request costs.
+- [Standard interfaces](interfaces.md): a document written by hand, gRPC inside the gateway's bounds, and the Python client.

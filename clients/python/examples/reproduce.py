@@ -25,7 +25,7 @@ def binned(cells, bins):
     if bins == "nothing":
         return np.full(len(cells), MISSING)
     if "numbers" in bins:
-        if cells.dtype.kind == "M":
+        if pd.api.types.infer_dtype(cells) in ("datetime64", "date"):
             cells = (pd.to_datetime(cells, utc=True) - pd.Timestamp(0, tz="UTC")).dt.total_seconds()
         numbers = cells.to_numpy("float64", na_value=np.nan)
         highest, steps = map(np.array, zip(*bins["numbers"]))

@@ -25,18 +25,7 @@ def test_numpy_reproduces_the_served_risks(cluster, tmp_path):
 
 
 def test_what_cannot_be_exported(cluster, tmp_path):
-    for node, version, why in [
-        ("telecom-trainer-0", "3", "has not signed version 3"),
-        ("gateway-0", "1", "a trainer's"),
-    ]:
-        run = tribunal(
-            cluster,
-            "towers",
-            "--config",
-            cluster.named(node)[0].config,
-            "--version",
-            version,
-            "--out",
-            tmp_path,
-        )
+    for node, why in [("telecom-trainer-0", "has not signed version 3"), ("gateway-0", "a trainer's")]:
+        config = cluster.named(node)[0].config
+        run = cluster.tribunal("towers", "--config", config, "--version=3", "--out", tmp_path)
         assert run.returncode != 0 and why in run.stderr
