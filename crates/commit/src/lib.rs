@@ -2,6 +2,7 @@
 //! The nodes drive them with real ones, and the simulator with faulty ones.
 
 mod chain;
+mod nights;
 mod record;
 pub mod rollout;
 mod run;
@@ -9,6 +10,7 @@ mod stillness;
 pub mod training;
 
 pub use chain::{Chain, ChainError, Link};
-pub use record::{Draw, Next, Record, Serving};
+pub use nights::{Nights, Tonight};
+pub use record::{Draw, Next, Record, Rejection, Serving};
 pub use run::{Commit, Ingested, Inputs, Job, Order, Outcome, Run, Stage};
 pub use stillness::{Moment, Stillness};

@@ -1,7 +1,7 @@
 use charter::{Digest, Manifest, Publication, RunId, Term, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, Commit, Order, Outcome, Run};
+use crate::{Chain, Commit, Nights, Order, Outcome, Run};
 
 /// Enough that a store restored from a recent copy rarely sends training back to step 0.
 const KEPT_COMMITS: usize = 4;
@@ -22,6 +22,17 @@ pub struct Record {
     /// The highest number ever offered for signing. None is offered twice.
     pub numbered: Version,
     pub serving: Serving,
+    pub nights: Nights,
+    /// When the served version was published, by the wall clock.
+    pub published_unix_ms: Option<u64>,
+    /// The last candidate to be rejected, unless a version has been published since.
+    pub rejected: Option<Rejection>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rejection {
+    pub run: RunId,
+    pub reason: String,
 }
 
 /// The noisy labels in force.
@@ -69,6 +80,11 @@ impl Serving {
 impl Record {
     pub fn last_run(&self) -> RunId {
         self.runs.last().map_or(RunId(0), |run| run.id)
+    }
+
+    /// The ε of every draw so far.
+    pub fn label_epsilons(&self) -> Vec<String> {
+        self.draw.as_ref().map_or_else(Vec::new, |draw| draw.epsilons.clone())
     }
 
     pub fn active_run(&self) -> Option<&Run> {
@@ -125,12 +141,17 @@ impl Record {
         if let Some(previous) = self.serving.active.replace(next) {
             push_bounded(&mut self.serving.past, previous, keep_versions);
         }
+        self.published_unix_ms = self.run_mut().reached_unix_ms.values().last().copied();
+        self.rejected = None;
         self.end(Outcome::Served);
     }
 
     pub fn end(&mut self, outcome: Outcome) {
         assert!(!self.is_switching(), "a switch always finishes");
         self.serving.next = None;
+        if let Outcome::Rejected { reason } = &outcome {
+            self.rejected = Some(Rejection { run: self.last_run(), reason: reason.clone() });
+        }
         let run = self.run_mut();
         run.commits.drain(..run.commits.len().saturating_sub(1));
         run.outcome = Some(outcome);
@@ -149,7 +170,7 @@ impl Record {
     }
 }
 
-fn push_bounded<T>(items: &mut Vec<T>, item: T, most: usize) {
+pub(crate) fn push_bounded<T>(items: &mut Vec<T>, item: T, most: usize) {
     items.push(item);
     items.drain(..items.len().saturating_sub(most));
 }

@@ -40,12 +40,18 @@ pub struct Run {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Inputs {
     pub roster: Digest,
-    /// The rows that have a label, which members may know.
+    /// The rows that training learns from, which members may know.
     pub labelled: Digest,
     /// Their labels, which members may not.
     pub labels: Digest,
+    /// The customers that the candidate is measured on, with their labels.
+    pub held_out: Digest,
+    /// The same for some training customers.
+    pub trained: Digest,
     pub customers: u64,
     pub labelled_rows: u64,
+    /// How many of those are held out.
+    pub held_out_rows: u64,
     pub steps: u64,
     pub warning: Option<String>,
 }

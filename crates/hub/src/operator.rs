@@ -4,9 +4,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use charter::{Charter, Digest, MemberSet, RunId, Step, Version};
+use charter::{Charter, Digest, MemberSet, Night, RunId, Step, Version};
 use cluster::{config::OperatorConfig, ledger::Ledger, store::Store, wire};
-use commit::{Job, Order, Outcome, Record, Run, Stage, rollout::LEASE};
+use commit::{Job, Order, Outcome, Record, Rejection, Run, Stage, rollout::LEASE};
 use data::Roster;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -17,7 +17,9 @@ use tokio::{
 use crate::{
     clock,
     keys::{self, GATEWAYS, ORDER, PULSE, Pause, Pulse, RECORD, ReadError, Report},
-    mirror, version,
+    mirror,
+    reports::Reports,
+    version,
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -46,6 +48,10 @@ pub struct Status {
     pub past_versions: Vec<Version>,
     /// The ε of every draw of noisy labels so far. What has been spent is their sum.
     pub label_epsilons: Vec<String>,
+    /// The last candidate that the gates rejected, unless a version has been published since.
+    pub rejected: Option<Rejection>,
+    /// When the schedule's next night begins, by this machine's clock.
+    pub next_night: Option<Night>,
     pub training: Training,
 }
 
@@ -56,7 +62,7 @@ pub struct Training {
     pub committed_step: Step,
     pub waiting_for: Vec<String>,
     pub paused_since_unix_ms: Option<u64>,
-    /// Why the run is paused or has halted, or that it was cancelled.
+    /// Why the run is paused or has halted, or that it was cancelled or its candidate rejected.
     pub reason: Option<String>,
     pub warning: Option<String>,
     pub stage: Option<Stage>,
@@ -83,6 +89,8 @@ pub struct Published {
     pub steps: u64,
     /// The labelled rows if the run trained, and otherwise the rows that it sealed.
     pub rows: u64,
+    /// How many labelled rows were kept from training, to measure the candidate on.
+    pub held_out: u64,
     pub seconds: f64,
     pub model_digest: Digest,
     pub stage_seconds: BTreeMap<Stage, f64>,
@@ -110,6 +118,14 @@ impl Operator {
 
     pub async fn is_ledger_stale(&self) -> Result<bool, ReadError> {
         Ok(self.newest_record().await?.1)
+    }
+
+    pub fn reports(&self) -> Reports {
+        Reports::new(self.store.clone())
+    }
+
+    pub async fn served_version(&self) -> anyhow::Result<Version> {
+        self.record().await?.serving.version().context(NO_VERSION)
     }
 
     /// The customers of the served version.
@@ -264,7 +280,9 @@ impl Operator {
             version: serving.version(),
             model_digest: serving.active.as_ref().map(|active| active.manifest.contents.model_digest()),
             past_versions: serving.past.iter().map(|past| past.version).collect(),
-            label_epsilons: seen.record.draw.as_ref().map_or_else(Vec::new, |draw| draw.epsilons.clone()),
+            label_epsilons: seen.record.label_epsilons(),
+            rejected: seen.record.rejected.clone(),
+            next_night: self.charter.schedule.as_ref().map(|it| it.after(it.night(clock::unix_ms()))),
             training: self.training(&seen, pulse),
         };
         Ok((status, seen))
@@ -290,6 +308,9 @@ impl Operator {
                     (State::Halted, Some(reason))
                 }
                 (_, Some(Outcome::Cancelled), _) => (State::Idle, Some("cancelled".into())),
+                (_, Some(Outcome::Rejected { reason }), _) => {
+                    (State::Idle, Some(format!("rejected: {reason}")))
+                }
                 _ if seen.active().is_none() => (State::Idle, None),
                 (.., Some(pause)) => {
                     training.waiting_for = self.charter.names(pause.members);
@@ -331,6 +352,9 @@ fn published(record: &Record, id: RunId) -> anyhow::Result<Published> {
     let (version, manifest) = match (&run.outcome, &run.sealed) {
         (Some(Outcome::Served), Some(sealed)) => sealed,
         (Some(Outcome::Halted { reason }), _) => bail!("run {id} halted: {reason}"),
+        (Some(Outcome::Rejected { reason }), _) => {
+            bail!("the candidate of run {id} was rejected: {reason}; see `tribunal report --run {id}`")
+        }
         _ => bail!("run {id} was cancelled"),
     };
     let reached = &run.reached_unix_ms;
@@ -343,6 +367,7 @@ fn published(record: &Record, id: RunId) -> anyhow::Result<Published> {
         steps: run.committed_step().0,
         rows: inputs
             .map_or(0, |inputs| if inputs.steps > 0 { inputs.labelled_rows } else { inputs.customers }),
+        held_out: inputs.map_or(0, |inputs| inputs.held_out_rows),
         seconds: (stage_seconds.values().sum::<f64>() * 1000.0).round() / 1000.0,
         model_digest: manifest.contents.model_digest(),
         stage_seconds,

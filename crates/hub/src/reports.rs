@@ -1,14 +1,18 @@
 //! The reports in the bank's store: one for each version, and one for each rejected candidate.
 //! Nothing that trains or serves depends on them.
 
+use std::{fmt, time::Duration};
+
 use charter::{RunId, Version};
 use cluster::{
-    folders::number_at,
+    folders::{delete_where, number_at},
     store::{Store, StoreError},
+    wire,
 };
-use commit::{Outcome, Record};
+use commit::{Job, Outcome, Record};
 use futures::{StreamExt, TryStreamExt, stream};
 pub use report::{Headline, Report};
+use tokio::time::{sleep, timeout};
 
 use crate::mirror;
 
@@ -16,12 +20,24 @@ use crate::mirror;
 const FOLDER: &str = "reports";
 const MAX_LISTED: usize = 100;
 const PARALLEL_READS: usize = 8;
+/// The longest that a run waits for a report to be read or written. Then it goes on without.
+const PATIENCE: Duration = Duration::from_secs(5);
+const RETRY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Which {
     Version(Version),
     /// A rejected candidate has no other name.
     Run(RunId),
+}
+
+impl fmt::Display for Which {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Version(version) => write!(f, "version {version}"),
+            Self::Run(run) => write!(f, "run {run}"),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -51,6 +67,31 @@ impl Reports {
             Some(name) => self.read(name).await,
             None => Ok(None),
         }
+    }
+
+    /// A rollback has the figures of the version that it returns to.
+    pub(crate) async fn for_rollback(&self, run: RunId, to: Version) -> Option<Report> {
+        let report = timeout(PATIENCE, self.get(Which::Version(to))).await.ok()?.ok()??;
+        Some(Report { run, version: None, job: Job::Rollback { to }, checks: Vec::new(), ..report })
+    }
+
+    pub(crate) async fn file(&self, report: &Report) {
+        let version = report.version.map_or("rejected".into(), |version| version.to_string());
+        let name = format!("{FOLDER}/{}/{version}", report.run);
+        let put = async {
+            while self.store.put(&name, wire::json(report)).await.is_err() {
+                sleep(RETRY).await;
+            }
+        };
+        if timeout(PATIENCE, put).await.is_err() {
+            tracing::warn!(name, "cannot write the report, and going on without it");
+        }
+    }
+
+    /// Deletes the reports of runs that ended otherwise, while the record still says how.
+    pub(crate) async fn withdraw_void(&self, record: &Record) -> Result<(), StoreError> {
+        let ended = |name: &str| number_at(name, 1).is_some_and(|run| run <= record.last_run().0);
+        delete_where(&self.store, FOLDER, |name| ended(name) && !stands(record, name)).await
     }
 
     async fn names(&self) -> Result<Vec<String>, StoreError> {

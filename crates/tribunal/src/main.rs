@@ -13,6 +13,7 @@ mod explain;
 mod keys;
 mod logs;
 mod node;
+mod report;
 mod runs;
 mod scoring;
 mod synth;
@@ -103,6 +104,8 @@ enum Command {
     Tally(Reporting),
     /// Measure the served version on outcomes that training never saw
     Evaluate(evaluate::Evaluate),
+    /// Write a version's model report, as one HTML page or as JSON
+    Report(report::Report),
     /// Send open-loop traffic, and report how it was answered
     Load(scoring::Load),
     /// Recompute every answer in histories of load, and hold them to the promises
@@ -190,6 +193,7 @@ impl Command {
             Self::Towers(towers) => towers.run().await,
             Self::Tally(target) => tally::run(&target).await,
             Self::Evaluate(evaluate) => evaluate.run().await,
+            Self::Report(report) => report.run().await,
             Self::Load(load) => load.run().await,
             Self::Check(check) => check.run().await,
             Self::Attack(attack) => attack.run().await,

@@ -75,7 +75,12 @@ pub async fn status(target: &Reporting) -> anyhow::Result<()> {
         0 => String::new(),
         steps => format!("Step {} of {steps} is committed.", training.committed_step),
     };
-    target.print(&status, format!("{served}\n{run} {committed}"))
+    let mut lines = vec![served, format!("{run} {committed}")];
+    let earlier = status.rejected.as_ref().filter(|rejected| Some(rejected.run) != training.run);
+    lines.extend(earlier.map(|it| format!("The candidate of run {} was rejected: {}.", it.run, it.reason)));
+    lines.extend(status.next_night.map(|night| format!("The next scheduled run is due at {night}.")));
+    lines.retain(|line| !line.trim().is_empty());
+    target.print(&status, lines.join("\n"))
 }
 
 pub async fn restore_ledger(target: &Target) -> anyhow::Result<()> {
@@ -121,13 +126,13 @@ pub async fn follow(operator: &Operator, job: Job) -> anyhow::Result<Published> 
 }
 
 pub fn summary(published: &Published) -> String {
-    let Published { version, steps, rows, seconds, model_digest, .. } = published;
+    let Published { version, steps, rows, held_out, seconds, model_digest, .. } = published;
     let stages: Vec<_> =
         published.stage_seconds.iter().map(|(stage, seconds)| format!("{stage} {seconds:.1}")).collect();
     let work = match (steps, rows) {
         (0, 0) => "published again".into(),
         (0, _) => format!("{rows} rows resealed"),
-        _ => format!("{steps} steps over {rows} rows"),
+        _ => format!("{steps} steps over {} rows, with {held_out} more held out,", rows - held_out),
     };
     format!(
         "Serving version {version}, model {model_digest:.12}: {work} in {seconds:.1} s ({}).",

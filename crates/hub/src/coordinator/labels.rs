@@ -10,7 +10,11 @@ use data::{Labelled, Roster, Source, Tensor};
 use model::{Plan, randomised_response};
 use safetensors::Dtype;
 
-use super::{Hub, leader::Leader};
+use super::{
+    Hub,
+    held_out::{Lots, Sample},
+    leader::Leader,
+};
 use crate::clock;
 
 /// Followed by the run that wrote the draw.
@@ -42,6 +46,8 @@ pub struct Pinned {
     pub roster: Roster,
     pub labelled: Labelled,
     pub labels: Labels,
+    pub held_out: Sample,
+    pub trained: Sample,
 }
 
 /// Reads the bank's file in the run's first term. Later terms get the same, whatever it holds by then.
@@ -70,21 +76,30 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, Setback> {
 async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Option<Pinned>, Setback> {
     let folder = folders::scratch(run.id, "labels");
     let load = |digest| hub.cache.load(&folder, digest);
-    let loaded =
-        unless_lost(tokio::try_join!(load(inputs.roster), load(inputs.labelled), load(inputs.labels)))?;
-    let Some((roster, labelled, labels)) = loaded else { return Ok(None) };
+    let loaded = unless_lost(tokio::try_join!(
+        load(inputs.roster),
+        load(inputs.labelled),
+        load(inputs.labels),
+        load(inputs.held_out),
+        load(inputs.trained)
+    ))?;
+    let Some((roster, labelled, labels, held_out, trained)) = loaded else { return Ok(None) };
     let roster = Roster::from_bytes(roster)?;
     let (labelled, labels) = (Labelled::from_bytes(labelled, &roster)?, Labels(LABELS.read::<2>(&labels)?.1));
-    Ok(Some(Pinned { inputs: inputs.clone(), roster, labelled, labels }))
+    let (held_out, trained) = (Sample::from_bytes(&held_out)?, Sample::from_bytes(&trained)?);
+    Ok(Some(Pinned { inputs: inputs.clone(), roster, labelled, labels, held_out, trained }))
 }
 
 async fn read(hub: &Hub, run: &Run, mut draw: Option<Draw>) -> Result<(Inputs, Option<Draw>), Setback> {
     let (charter, data, bank) = (hub.charter(), hub.data.clone(), hub.charter().label_holder.clone());
     let (roster, outcomes) = blocking(move || Source::find(&data, &bank)?.labels()).await?;
+    let (lots, share, everyone) = (Lots::new(&hub.secret), charter.held_out, roster.clone());
+    let split = blocking(move || lots.split(share, &everyone, outcomes)).await;
     let (mut rows, mut labels, mut plan) = (Vec::new(), Vec::new(), None);
     if let Job::Train { epochs } = run.job {
         let mut known = Vec::new();
-        for (row, label) in (0..).map(Row).zip(outcomes).filter_map(|(row, label)| Some((row, label?))) {
+        for (row, label) in (0..).map(Row).zip(split.training).filter_map(|(row, label)| Some((row, label?)))
+        {
             rows.push(row);
             known.push((roster.customer(row), label));
         }
@@ -104,8 +119,11 @@ async fn read(hub: &Hub, run: &Run, mut draw: Option<Draw>) -> Result<(Inputs, O
         roster: hub.cache.save(&folder, roster.to_bytes()).await?,
         labelled: hub.cache.save(&folder, Labelled::new(&rows, &roster)?.to_bytes()).await?,
         labels: hub.cache.save(&folder, LABELS.write(&[rows.len(), 2], &labels)?).await?,
+        held_out: hub.cache.save(&folder, split.held_out.to_bytes()?).await?,
+        trained: hub.cache.save(&folder, split.trained.to_bytes()?).await?,
         customers: roster.len() as u64,
-        labelled_rows: rows.len() as u64,
+        labelled_rows: (rows.len() + split.hidden) as u64,
+        held_out_rows: split.hidden as u64,
         steps: plan.as_ref().map_or(0, |plan| plan.steps),
         warning: plan.and_then(|plan| plan.warning(charter.privacy.label_epsilon)),
     };

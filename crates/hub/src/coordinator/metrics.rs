@@ -17,6 +17,8 @@ pub struct Metrics {
     halted: Gauge,
     stale_ledger: Gauge,
     version: Gauge,
+    published: Gauge,
+    rejected: Gauge,
     /// By member.
     waiting_for: Vec<Gauge>,
 }
@@ -42,6 +44,16 @@ impl Metrics {
             halted: gauge("halted", "1 if the latest run halted"),
             stale_ledger: gauge("stale_ledger", "1 while it refuses a ledger that has gone back in time"),
             version: gauge("version", "The version that the ledger says is active"),
+            published: node.register(
+                "last_publication_timestamp_seconds",
+                "When the served version was published, or 0",
+                Gauge::default(),
+            ),
+            rejected: node.register(
+                "candidate_rejected",
+                "1 if the gates have rejected a candidate since the last publication",
+                Gauge::default(),
+            ),
             waiting_for: node.charter.members.iter().map(|member| of(&member.name)).collect(),
         }
     }
@@ -55,6 +67,8 @@ impl Metrics {
         self.halted.set(run.is_some_and(|run| matches!(run.outcome, Some(Outcome::Halted { .. }))).into());
         self.stale_ledger.set(pulse.refusal.is_some().into());
         self.version.set(record.serving.version().map_or(0, |version| version.0 as i64));
+        self.published.set(record.published_unix_ms.map_or(0, |unix_ms| unix_ms as i64 / 1000));
+        self.rejected.set(record.rejected.is_some().into());
         for (member, waiting) in (0..).map(MemberId).zip(&self.waiting_for) {
             waiting.set(pulse.pause.as_ref().is_some_and(|pause| pause.members.contains(member)).into());
         }

@@ -1,7 +1,9 @@
 //! Carries out the operator's orders, one run at a time. Several coordinators may run. One leads,
 //! and the others take over when its pulse stops.
 
+mod assess;
 mod examine;
+mod held_out;
 mod labels;
 mod leader;
 mod metrics;
@@ -9,6 +11,7 @@ mod progress;
 mod reach;
 mod rollout;
 mod runs;
+mod schedule;
 mod seats;
 mod steps;
 mod term;

@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use charter::{MemberSet, RunId};
+use charter::{MemberSet, Night, RunId};
 use cluster::{
     Setback,
     folders::{Retirement, delete_where, number_at},
@@ -16,10 +16,11 @@ use super::{
     leader::Leader,
     progress::Hold,
     rollout::Gateways,
+    schedule::Scheduler,
     seats::{self, Seating, Stumble},
-    term,
+    term::{self, Ending},
 };
-use crate::{clock, keys};
+use crate::{clock, keys, reports::Reports};
 
 const POLL: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(500);
@@ -27,7 +28,7 @@ const RETRY: Duration = Duration::from_millis(500);
 const RELAPSE: Duration = Duration::from_secs(10);
 
 pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallible {
-    let mut retired = RunId(0);
+    let (mut retired, mut scheduler) = (RunId(0), Scheduler::default());
     loop {
         let record = leader.settled().await;
         if let Some(run) = record.active_run() {
@@ -35,16 +36,32 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
         } else if retired < record.last_run() {
             retired = record.last_run();
             tokio::spawn(retire(leader.hub.clone(), record));
-        } else if let Some(order) = order(leader).await.filter(|order| record.awaits(order)) {
-            let charter = leader.hub.charter();
-            let mut run = Run::new(&order, charter.digest(), charter.members.len());
-            run.reach(Stage::Ingest, clock::unix_ms());
-            leader.progress.reach(run.committed_step());
-            leader.update(|record| record.start(run)).await;
         } else {
+            match keys::read::<Order>(&leader.hub.ledger, keys::ORDER).await {
+                Ok((Some(order), _)) if record.awaits(&order) => {
+                    start(leader, &order, None).await;
+                    continue;
+                }
+                Ok(_) => scheduler.tick(leader, &record).await,
+                // A night claimed during an outage would be long past by the time that its run began.
+                Err(_) => {}
+            }
             sleep(POLL).await;
         }
     }
+}
+
+/// One fenced write starts the run and marks its night as done, so neither can happen without the other.
+pub async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
+    let charter = leader.hub.charter();
+    let mut run = Run::new(order, charter.digest(), charter.members.len());
+    run.reach(Stage::Ingest, clock::unix_ms());
+    leader.progress.reach(run.committed_step());
+    let start = move |record: &mut Record| {
+        record.start(run);
+        night.into_iter().for_each(|night| record.nights.mark(night));
+    };
+    leader.update(start).await;
 }
 
 async fn order(leader: &Leader) -> Option<Order> {
@@ -67,7 +84,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
     let outcome = tokio::select! {
         published = publish => match published {
             Ok(()) => return,
-            Err(reason) => Outcome::Halted { reason },
+            Err(outcome) => outcome,
         },
         () = cancelled => Outcome::Cancelled,
     };
@@ -84,7 +101,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
 }
 
 /// Begins one term after another until the run's version is announced, or says why it never will be.
-async fn announce(leader: &Arc<Leader>) -> Result<(), String> {
+async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
     let charter = leader.hub.charter();
     let mut seating = Seating::new(charter.members.len());
     let mut pause = None;
@@ -97,12 +114,16 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), String> {
             worked = term::work(leader, &mut seating) => worked,
             never = end_on_progress(leader, &before, &mut pause) => match never {},
         };
-        let Err(Stumble { member, setback }) = worked else { continue };
+        let Stumble { member, setback } = match worked {
+            Ok(Ending::Announced) => return Ok(()),
+            Ok(Ending::Rejected(reason)) => return Err(Outcome::Rejected { reason }),
+            Err(stumble) => stumble,
+        };
         leader.progress.set_working(MemberSet::EMPTY);
         let setback =
             member.into_iter().fold(setback, |setback, member| setback.blaming(charter.name(member)));
         match setback {
-            Setback::Final(reason) => return Err(reason),
+            Setback::Final(reason) => return Err(Outcome::Halted { reason }),
             Setback::Passing(reason) => {
                 tracing::warn!(
                     run = before.last_run().0,
@@ -142,12 +163,14 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
     };
     let drawn = record.draw.as_ref().map_or(RunId(0), |draw| draw.run);
     let superseded = |name: &str| number_at(name, 1).is_some_and(|run| run < drawn.0);
-    let (members, own, draws) = tokio::join!(
+    let reports = Reports::new(hub.store().clone());
+    let (members, own, draws, reports) = tokio::join!(
         seats::retire_everywhere(&hub, request),
         retirement.apply(&hub.cache),
         delete_where(hub.store(), labels::DRAWS, superseded),
+        reports.withdraw_void(&record),
     );
-    if let Err(error) = members.and(own.and(draws).map_err(Setback::from)) {
+    if let Err(error) = members.and(own.and(draws).and(reports).map_err(Setback::from)) {
         tracing::warn!(%error, "cannot retire old runs yet");
     }
 }

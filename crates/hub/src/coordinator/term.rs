@@ -21,18 +21,28 @@ use super::{
     seats::{Seating, Seats, Stumble},
     steps,
 };
-use crate::{clock, version};
+use crate::{
+    clock,
+    reports::{Report, Reports},
+    version,
+};
 
-pub async fn work(leader: &Arc<Leader>, seating: &mut Seating) -> Result<(), Stumble> {
+/// How a term ends, if nothing gets in its way.
+pub enum Ending {
+    Announced,
+    Rejected(String),
+}
+
+pub async fn work(leader: &Arc<Leader>, seating: &mut Seating) -> Result<Ending, Stumble> {
     let record = leader.record();
-    let Some(run) = record.active_run() else { return Ok(()) };
+    let run = record.active_run().expect("a term lies within its run");
     if run.charter != leader.hub.charter().digest() {
         return Err(Setback::Final("the charter was changed during the run; start a new one".into()).into());
     }
     let task = match run.job {
         Job::Train { epochs } => Task::Train(labels::pin(leader, run).await?, epochs),
         Job::Refresh => Task::Refresh(labels::pin(leader, run).await?, earlier(&record, None)?.contents),
-        Job::Rollback { to } => Task::Rollback(earlier(&record, Some(to))?),
+        Job::Rollback { to } => Task::Rollback(to, earlier(&record, Some(to))?),
     };
     let seats = seating.seat(leader).await;
     let term = leader.update(|record| record.term = record.term.next()).await.term;
@@ -48,7 +58,12 @@ pub async fn work(leader: &Arc<Leader>, seating: &mut Seating) -> Result<(), Stu
 enum Task {
     Train(Pinned, Option<u32>),
     Refresh(Pinned, Contents),
-    Rollback(Manifest),
+    Rollback(Version, Manifest),
+}
+
+struct Candidate {
+    manifest: Manifest,
+    report: Option<Report>,
 }
 
 /// The manifest of a kept version, or of the served one.
@@ -69,22 +84,37 @@ pub struct Attempt<'a> {
 }
 
 impl Attempt<'_> {
-    async fn publish(&self, task: Task) -> Result<(), Stumble> {
-        let manifest = match task {
+    async fn publish(&self, task: Task) -> Result<Ending, Stumble> {
+        let reports = Reports::new(self.leader.hub.store().clone());
+        let Candidate { manifest, report } = match task {
             Task::Train(pinned, epochs) => self.train(&pinned, epochs).await?,
             Task::Refresh(pinned, served) => self.refresh(&pinned, &served).await?,
-            Task::Rollback(manifest) => self.begin(&[]).await.map(|()| manifest)?,
+            // It is the operator's way out of trouble, so no gate stands in its way.
+            Task::Rollback(to, manifest) => {
+                self.begin(&[]).await?;
+                Candidate { manifest, report: reports.for_rollback(self.run, to).await }
+            }
         };
+        // A rejected candidate spends no number, and no member signs it.
+        if let Some(report) = &report
+            && let Some(reason) = report.rejection()
+        {
+            reports.file(report).await;
+            return Ok(Ending::Rejected(reason));
+        }
         let publication = self.sign(manifest).await?;
+        if let Some(report) = report {
+            reports.file(&Report { version: Some(publication.version), ..report }).await;
+        }
         let announce = |record: &mut Record| {
             record.run_mut().reach(Stage::Rollout, clock::unix_ms());
             record.announce(publication);
         };
         self.leader.update(announce).await;
-        Ok(())
+        Ok(Ending::Announced)
     }
 
-    async fn train(&self, pinned: &Pinned, epochs: Option<u32>) -> Result<Manifest, Stumble> {
+    async fn train(&self, pinned: &Pinned, epochs: Option<u32>) -> Result<Candidate, Stumble> {
         let plan = Plan::new(self.leader.hub.charter(), pinned.labelled.count(), epochs);
         let ingested = self.ingest(pinned, epochs, None).await?;
         self.reach(Stage::Training).await;
@@ -96,7 +126,7 @@ impl Attempt<'_> {
         self.seal(pinned, &ingested, towers, heads.to_bytes().into()).await
     }
 
-    async fn refresh(&self, pinned: &Pinned, served: &Contents) -> Result<Manifest, Stumble> {
+    async fn refresh(&self, pinned: &Pinned, served: &Contents) -> Result<Candidate, Stumble> {
         let heads = self.leader.hub.store().load(&version::folder(served.run), served.heads).await;
         let heads = heads.map_err(Setback::irreplaceable)?;
         Heads::from_bytes(&self.layout, &heads)?;
@@ -201,7 +231,7 @@ impl Attempt<'_> {
         ingested: &[Ingested],
         towers: Vec<Digest>,
         heads: Bytes,
-    ) -> Result<Manifest, Stumble> {
+    ) -> Result<Candidate, Stumble> {
         self.reach(Stage::Sealing).await;
         let (store, folder) = (self.leader.hub.store(), version::folder(self.run));
         let contents = Contents {
@@ -225,12 +255,16 @@ impl Attempt<'_> {
             Ok(Sealed { index: wire::digest(&index)?, crown, blank })
         });
         let (sealed, heads) = (seal.await?, Heads::from_bytes(&self.layout, &heads)?);
-        let alerts = self.examine(&contents, (&pinned.roster, &heads), &sealed).await?;
+        let assessment = self.assessment(pinned).await?;
+        let (alerts, exhibits) =
+            self.examine(&contents, (&pinned.roster, &heads), &sealed, &assessment).await?;
         let mut seals = Vec::new();
         for Sealed { index, crown, .. } in sealed {
             seals.push(Seal { index, root: store.save(&folder, crown).await? });
         }
-        Ok(Manifest { contents, customers: pinned.roster.len() as u32, seals, alerts })
+        let manifest = Manifest { contents, customers: pinned.roster.len() as u32, seals, alerts };
+        let report = self.assess((&manifest, heads), assessment, exhibits).await?;
+        Ok(Candidate { manifest, report: Some(report) })
     }
 
     async fn sign(&self, manifest: Manifest) -> Result<Publication, Stumble> {

@@ -58,6 +58,8 @@ impl Rig {
             amendments: vec![
                 format!("cutoff = {}", scene.charter.cutoff),
                 format!("privacy.label_epsilon = \"{epsilon}\""),
+                // The scene has hidden its applicants' labels, and counts on training meeting all others.
+                "held_out = 0".into(),
             ],
             limits: Limits { deadline_ms: DEADLINE_MS, ..Limits::default() },
             ..Settings::default()

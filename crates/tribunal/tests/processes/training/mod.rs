@@ -4,9 +4,11 @@
 mod crashes;
 mod damage;
 mod disks;
+mod gates;
 mod inputs;
 mod liars;
 mod long_run;
+mod nights;
 mod old_ledger;
 mod orders;
 mod pauses;

@@ -34,7 +34,7 @@ pub struct Shape {
 }
 
 impl Default for Shape {
-    /// 127 steps or so.
+    /// 120 steps or so.
     fn default() -> Self {
         Self { world: small_world(), amendments: &[] }
     }

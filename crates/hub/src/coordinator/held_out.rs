@@ -1,0 +1,143 @@
+//! The customers that training never sees, so that every candidate can be measured on them.
+
+use bytes::Bytes;
+use charter::{CustomerId, Row, Secret};
+use data::{DataError, Roster, Tensor};
+use rayon::prelude::*;
+use safetensors::Dtype;
+
+/// Enough for an AUC to within about .002, in some 40 MB of embeddings.
+const MAX_SAMPLE_ROWS: usize = 1 << 18;
+/// Fewer labels than this would measure nothing, and are better spent on training.
+const MIN_LABELLED: usize = 100;
+
+/// A row for each customer: the four bytes of their row, then their label, or 2 if they have none.
+const SAMPLE: Tensor = Tensor { name: "sample", dtype: Dtype::U8 };
+
+/// Gives each customer a number that never changes, and that no member can work out. Those with the
+/// lowest are held out, so a smaller share always lies within a larger one.
+pub struct Lots(Secret);
+
+/// Some rows in rising order, with their true labels. It has no wire encoding.
+#[derive(Clone, Default)]
+pub struct Sample {
+    pub rows: Vec<Row>,
+    pub labels: Vec<Option<bool>>,
+}
+
+pub struct Split {
+    /// The bank's labels, with null for everyone held out. Members learn no more than who has one here.
+    pub training: Vec<Option<bool>>,
+    /// How many labels that hides.
+    pub hidden: usize,
+    /// The held-out customers, with a label or without, or as many of them as are assessed.
+    pub held_out: Sample,
+    /// Some training customers, from whom to learn what the bank could do alone.
+    pub trained: Sample,
+}
+
+impl Lots {
+    pub fn new(bank_secret: &Secret) -> Self {
+        Self(bank_secret.derive("held out"))
+    }
+
+    pub fn of(&self, customer: CustomerId) -> u64 {
+        let hash = blake3::keyed_hash(self.0.expose(), &customer.0.to_le_bytes());
+        u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+    }
+
+    pub fn split(&self, share: f64, roster: &Roster, mut labels: Vec<Option<bool>>) -> Split {
+        let limit = (share * u64::MAX as f64) as u64;
+        let lots = (0..roster.len() as u32)
+            .into_par_iter()
+            .map(|row| (self.of(roster.customer(Row(row))), Row(row)));
+        let mut held: Vec<_> = lots.filter(|&(lot, _)| lot < limit).collect();
+        let labelled =
+            |held: &[(u64, Row)]| held.iter().filter(|(_, row)| labels[row.0 as usize].is_some()).count();
+        if labelled(&held) < MIN_LABELLED {
+            held.clear();
+        }
+        let hidden = labelled(&held);
+        held.par_sort_unstable();
+        let mut assessed: Vec<_> = held.iter().take(MAX_SAMPLE_ROWS).map(|&(_, row)| row).collect();
+        assessed.sort_unstable();
+        let held_out = Sample::new(assessed, &labels);
+        held.iter().for_each(|(_, row)| labels[row.0 as usize] = None);
+
+        let trained = || (0..).map(Row).zip(&labels).filter_map(|(row, label)| label.map(|_| row));
+        let stride = trained().count().div_ceil(MAX_SAMPLE_ROWS).max(1);
+        let trained = Sample::new(trained().step_by(stride).collect(), &labels);
+        Split { training: labels, hidden, held_out, trained }
+    }
+}
+
+impl Sample {
+    fn new(rows: Vec<Row>, everyone: &[Option<bool>]) -> Self {
+        Self { labels: rows.iter().map(|row| everyone[row.0 as usize]).collect(), rows }
+    }
+
+    #[must_use]
+    pub fn filter(&self, keep: impl Fn(Row) -> bool) -> Self {
+        let (rows, labels) = self.rows.iter().zip(&self.labels).filter(|&(&row, _)| keep(row)).unzip();
+        Self { rows, labels }
+    }
+
+    /// These rows of a table that has `width` bytes for each row of the roster.
+    pub fn pick(&self, table: &[u8], width: usize) -> Vec<u8> {
+        self.rows.iter().flat_map(|row| &table[row.0 as usize * width..][..width]).copied().collect()
+    }
+
+    pub fn to_bytes(&self) -> Result<Bytes, DataError> {
+        let entry = |(row, label): (&Row, &Option<bool>)| {
+            row.0.to_le_bytes().into_iter().chain([label.map_or(2, u8::from)])
+        };
+        let entries: Vec<_> = self.rows.iter().zip(&self.labels).flat_map(entry).collect();
+        SAMPLE.write(&[self.rows.len(), 5], &entries)
+    }
+
+    pub fn from_bytes(file: &Bytes) -> Result<Self, DataError> {
+        let entry =
+            |&[row @ .., label]: &[u8; 5]| (Row(u32::from_le_bytes(row)), (label < 2).then_some(label == 1));
+        let (rows, labels) = SAMPLE.read::<2>(file)?.1.as_chunks().0.iter().map(entry).unzip();
+        Ok(Self { rows, labels })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeSet, ops::Range};
+
+    use super::*;
+
+    /// One customer in four has no label. Returns those who are assessed, too.
+    fn split(secret: u8, share: f64, customers: Range<u64>) -> (Split, BTreeSet<u64>) {
+        let roster = Roster::from_sorted(customers.clone().map(CustomerId)).unwrap();
+        let labels = customers.map(|id| (id % 4 > 0).then_some(id % 4 == 1)).collect();
+        let split = Lots::new(&Secret::new([secret; 32])).split(share, &roster, labels);
+        let assessed = split.held_out.rows.iter().map(|&row| roster.customer(row).0).collect();
+        (split, assessed)
+    }
+
+    #[test]
+    fn the_same_customers_are_held_out_as_the_roster_changes() {
+        let ((tonight, before), (_, after)) = (split(1, 0.05, 0..20_000), split(1, 0.05, 5000..30_000));
+        assert!((900..1100).contains(&before.len()));
+        assert!(before.range(5000..).eq(after.range(..20_000)));
+        assert!(before.is_subset(&split(1, 0.1, 0..20_000).1));
+        assert!(before.intersection(&split(2, 0.05, 0..20_000).1).count() < 100);
+
+        assert!(before.iter().all(|&id| tonight.training[id as usize].is_none()));
+        assert_eq!(tonight.training.iter().flatten().count() + tonight.hidden, 15_000);
+        let read_back = Sample::from_bytes(&tonight.held_out.to_bytes().unwrap()).unwrap();
+        assert!(read_back.labels.into_iter().eq(before.iter().map(|id| (id % 4 > 0).then_some(id % 4 == 1))));
+    }
+
+    #[test]
+    fn a_tiny_roster_holds_nobody_out_and_a_huge_one_assesses_only_some() {
+        let (tiny, assessed) = split(1, 0.05, 0..1000);
+        assert_eq!((tiny.hidden, assessed.len(), tiny.trained.rows.len()), (0, 0, 750));
+        let (huge, assessed) = split(1, 0.4, 0..1_000_000);
+        assert!(huge.hidden > MAX_SAMPLE_ROWS && huge.trained.rows.len() <= MAX_SAMPLE_ROWS);
+        assert_eq!(assessed.len(), MAX_SAMPLE_ROWS);
+    }
+}

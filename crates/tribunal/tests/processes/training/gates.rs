@@ -1,0 +1,110 @@
+//! Held-out customers, the gates and the reports, over the life of one small consortium.
+
+use std::fs;
+
+use charter::{CustomerId, RunId, Version};
+use data::synth;
+use hub::{
+    operator::{Operator, Published, State},
+    reports::Report,
+};
+use lab::{attack::live::Records, client::Status};
+
+use super::damage::{corrupt, empty, files};
+use crate::support::*;
+
+const TERMS: [&str; 3] = [
+    "privacy.label_epsilon = 4",
+    "held_out = 0.2",
+    "gates = { min_auc = 0.6, max_auc_drop = 0.02, max_drift = 0.25 }",
+];
+
+/// Those of the first version, from the end of the file of its answers.
+fn held_out(consortium: &Consortium, count: usize) -> Vec<CustomerId> {
+    let file = fs::read(&files(&consortium.cluster.dir.join("stores/bank/sealed/1/answers"))[0]).unwrap();
+    let entries = file.as_rchunks::<13>().1.iter().rev().take(count);
+    entries.map(|entry| CustomerId(u64::from_le_bytes(*entry.first_chunk().unwrap()))).collect()
+}
+
+async fn gauge_is(consortium: &Consortium, name: &str, holds: fn(f64) -> bool) {
+    let coordinator = &consortium.nodes("coordinator")[0];
+    eventually(name, async || coordinator.metric(name).await.is_some_and(holds)).await;
+}
+
+#[tokio::test]
+async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_passes() {
+    let consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
+        (settings.replicas, settings.amendments) = (1, TERMS.map(Into::into).into());
+    })
+    .await;
+    let (world, stores) = (&consortium.world, consortium.cluster.dir.join("stores"));
+    let reports = Operator::new(&consortium.cluster.operator_config().unwrap()).unwrap().reports();
+    let trained = consortium.train().await;
+    gauge_is(&consortium, "tribunal_last_publication_timestamp_seconds", |seconds| seconds > 1e9).await;
+
+    // The report says what the gateways do.
+    let figures = consortium.json::<Report>(&["report"]).await.figures.unwrap();
+    let held_out = held_out(&consortium, figures.customers);
+    let answers = consortium.client().score_all(&held_out, false).await.unwrap();
+    let label = |customer| {
+        let index = (0..).find(|&index| world.customer(index) == customer)?;
+        world.is_labelled(index).then(|| world.defaults(index))
+    };
+    let scored: Vec<_> =
+        answers.iter().zip(&held_out).filter_map(|(it, &id)| Some((it.risk?, label(id)?))).collect();
+    assert_eq!((figures.auc(), trained.held_out), (Some(lab::auc(&scored)), scored.len() as u64));
+    let certified = answers.iter().filter(|answer| answer.status == Status::Certified).count();
+    assert_eq!((figures.at_cutoff.certified() * answers.len() as f64).round(), certified as f64);
+
+    // Their labels change no bit of the model, but they decide whether it is published.
+    let bank = Records::read(&consortium.file("bank")).unwrap();
+    let flipped = bank.with_labels(|id| Some(label(id)? ^ held_out.contains(&id))).unwrap();
+    flipped.write(&consortium.file("bank")).unwrap();
+    assert_fails_naming(consortium.command(&["train"]).await, &["run 2", "rejected", "gates.min_auc"]);
+    let rejected: Report = consortium.json(&["report", "--run", "2"]).await;
+    assert_eq!((rejected.version, rejected.model_digest), (None, trained.model_digest));
+    bank.write(&consortium.file("bank")).unwrap();
+
+    // A refresh is gated too: here one member's file has lost all but one of its customers.
+    let other = world.members().find(|&member| member != "bank").unwrap();
+    let file = fs::read(consortium.file(other)).unwrap();
+    let borrowed = consortium.customers().into_iter().map(|id| (id, held_out[0]));
+    Records::read(&consortium.file(other))
+        .unwrap()
+        .borrowed(borrowed)
+        .unwrap()
+        .write(&consortium.file(other))
+        .unwrap();
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["run 3", "gates.max_"]);
+    let status = consortium.status().await;
+    assert_eq!((status.version, status.training.state), (Some(Version(1)), State::Idle));
+    assert_eq!(status.rejected.unwrap().run, RunId(3));
+    assert!(success(consortium.command(&["status"]).await).contains("rejected: the "));
+    gauge_is(&consortium, "tribunal_candidate_rejected", |rejected| rejected == 1.0).await;
+    assert_eq!(consortium.client().score_all(&held_out, false).await.unwrap(), answers);
+    for member in world.members() {
+        let left = |folder| !files(&stores.join(member).join(folder)).is_empty();
+        eventually("the candidates are gone", async || {
+            !["scratch", "sealed/2", "sealed/3"].into_iter().any(left)
+        })
+        .await;
+    }
+
+    // Rejections have spent no number, and a rollback meets no gate.
+    assert_eq!(consortium.json::<Published>(&["rollback", "--to", "1"]).await.version, Version(2));
+    assert_eq!(consortium.status().await.rejected, None);
+    let listed: Vec<_> = reports.list().await.unwrap().iter().map(|it| (it.run.0, it.version)).collect();
+    assert_eq!(listed, [(4, Some(Version(2))), (3, None), (2, None), (1, Some(Version(1)))]);
+    let page = stores.with_file_name("report.html");
+    success(consortium.command(&["report", "--run", "3", "--out", text(&page)]).await);
+    let page = fs::read_to_string(page).unwrap();
+    assert!(page.matches("<svg").count() == 5 && page.contains("Not published") && !page.contains("NaN"));
+
+    // Neither lost reports nor lost answers hold up the next version.
+    fs::write(consortium.file(other), file).unwrap();
+    empty(&stores.join("bank/reports"));
+    corrupt(&stores.join("bank/sealed/1/answers"));
+    assert_fails_naming(consortium.command(&["report", "--json"]).await, &["no report on version 2"]);
+    assert_eq!(consortium.train().await.version, Version(3));
+    assert_eq!(consortium.json::<Report>(&["report"]).await.comparison, None);
+}

@@ -1,0 +1,155 @@
+//! The schedule fires once a night, whatever happens to the coordinators, the ledger or the date.
+
+use std::{
+    fs,
+    process::Command,
+    time::{Duration, SystemTime},
+};
+
+use charter::{RunId, Version};
+use commit::{Job, Outcome, Record};
+use data::synth;
+use hub::operator::Operator;
+use local::LocalNode;
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+use super::damage::empty;
+use crate::support::*;
+
+/// The date is ahead by as many days as the link that `DAYS` names says.
+const MOVABLE_CLOCK: &str = r#"
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    char days[16] = {0};
+    int failed = syscall(SYS_clock_gettime, clock, now);
+    if (clock == CLOCK_REALTIME && readlink(getenv("DAYS"), days, 15) > 0) now->tv_sec += atol(days) * 86400;
+    return failed;
+}
+"#;
+
+/// Longer than the scheduler takes to start a run that is due.
+const REST: Duration = Duration::from_millis(1500);
+
+struct Calendar {
+    consortium: Consortium,
+    operator: Operator,
+}
+
+impl Calendar {
+    /// The real time of day is far from the schedule's, so only [`Self::go_to_day`] begins a night.
+    async fn up() -> Self {
+        let hour = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 + 12) % 24;
+        let world = synth::Settings { customers: 1000, features: 6, members: 3, ..Default::default() };
+        let schedule = format!("schedule.at_utc = \"{hour:02}:00\"");
+        let mut consortium = Consortium::up_with(world, |settings| settings.amendments.push(schedule)).await;
+
+        let [source, library, days] =
+            ["clock.c", "clock.so", "days"].map(|it| consortium.cluster.dir.join(it));
+        fs::write(&source, MOVABLE_CLOCK).unwrap();
+        success(
+            Command::new("cc")
+                .args(["-shared", "-fPIC", text(&source), "-o", text(&library)])
+                .output()
+                .unwrap(),
+        );
+        consortium.kill("coordinator").await;
+        for node in consortium.cluster.nodes.iter_mut().filter(|node| node.name.contains("coordinator")) {
+            let setting =
+                ["env".into(), format!("LD_PRELOAD={}", text(&library)), format!("DAYS={}", text(&days))];
+            node.command.splice(..0, setting);
+        }
+        consortium.start("coordinator");
+        Self { operator: Operator::new(&consortium.cluster.operator_config().unwrap()).unwrap(), consortium }
+    }
+
+    fn go_to_day(&self, day: i64) {
+        let [next, days] = ["next", "days"].map(|name| self.consortium.cluster.dir.join(name));
+        std::os::unix::fs::symlink(day.to_string(), &next).unwrap();
+        fs::rename(next, days).unwrap();
+    }
+
+    async fn until(&self, what: &str, holds: impl Fn(&Record) -> bool) -> Record {
+        eventually(what, async || self.operator.record().await.is_ok_and(|record| holds(&record))).await;
+        self.operator.record().await.unwrap()
+    }
+
+    /// Waits for this run to end, and checks that it trained and was the last.
+    async fn has_trained(&self, run: u64) {
+        let ended = |record: &Record| record.last_run() >= RunId(run) && record.active_run().is_none();
+        let last = self.until(&format!("run {run} ends"), ended).await.runs.pop().unwrap();
+        assert_eq!(
+            (last.id.0, last.job, last.outcome),
+            (run, Job::Train { epochs: None }, Some(Outcome::Served))
+        );
+    }
+
+    async fn leader(&self) -> LocalNode {
+        for node in self.consortium.nodes("coordinator") {
+            if node.metric("tribunal_coordinator_leading").await == Some(1.0) {
+                return node;
+            }
+        }
+        panic!("no coordinator leads");
+    }
+}
+
+#[tokio::test]
+async fn each_night_has_one_run_through_failovers_outages_and_jumps_of_the_clock() {
+    let mut calendar = Calendar::up().await;
+    let noted = calendar.until("the schedule begins", |record| !record.nights.done().is_empty()).await;
+    assert_eq!(noted.last_run(), RunId(0));
+
+    // The leader dies, with its disk, just after it has begun the night's run.
+    calendar.consortium.signal("bank-trainer", Signal::STOP);
+    calendar.go_to_day(1);
+    calendar.until("the first night's run begins", |record| record.last_run() == RunId(1)).await;
+    let leader = calendar.leader().await;
+    calendar.consortium.kill(&leader.name).await;
+    empty(&leader.data_dir);
+    calendar.consortium.start(&leader.name);
+    calendar.consortium.signal("bank-trainer", Signal::CONT);
+    calendar.has_trained(1).await;
+    sleep(REST).await;
+
+    // A night begins during a refresh.
+    calendar.consortium.signal("bank-trainer", Signal::STOP);
+    let refresh = tokio::spawn(calendar.consortium.command(&["refresh"]));
+    calendar.until("the refresh begins", |record| record.active_run().is_some()).await;
+    calendar.go_to_day(2);
+    sleep(REST).await;
+    calendar.consortium.signal("bank-trainer", Signal::CONT);
+    success(refresh.await.unwrap());
+    calendar.has_trained(3).await;
+
+    // The ledger is down for one night, and into a later one.
+    calendar.consortium.kill("ledger").await;
+    calendar.go_to_day(3);
+    sleep(REST).await;
+    calendar.go_to_day(5);
+    calendar.consortium.start("ledger");
+    calendar.has_trained(4).await;
+
+    // The clock leaps ahead, and comes back to a night that is done.
+    calendar.go_to_day(300);
+    calendar.has_trained(5).await;
+    calendar.go_to_day(5);
+    sleep(REST).await;
+
+    // The leader freezes as a night begins, and wakes to find it still due in its own memory.
+    let leader = calendar.leader().await;
+    leader.signal(Signal::STOP);
+    calendar.go_to_day(6);
+    calendar.has_trained(6).await;
+    leader.signal(Signal::CONT);
+    sleep(REST).await;
+
+    let record = calendar.operator.record().await.unwrap();
+    let days = record.nights.done().iter().map(|night| (night.0 - noted.nights.done()[0].0) / 86_400);
+    assert_eq!(days.collect::<Vec<_>>(), [0, 1, 2, 5, 300, 6]);
+    assert_eq!((record.last_run(), record.serving.version()), (RunId(6), Some(Version(6))));
+}
