@@ -2,6 +2,7 @@
 //! and the page that shows both. No I/O. Nothing here may be sent to a member, since it comes from true labels.
 
 mod comparison;
+mod evidence;
 mod figures;
 mod gates;
 mod hearings;
@@ -12,7 +13,8 @@ mod ranking;
 use charter::{Digest, RunId, Version};
 use commit::Job;
 pub use comparison::{Answer, Band, Comparison, Pair};
-pub use figures::{Evidence, Figures, MemberFigures};
+pub use evidence::Evidence;
+pub use figures::{Figures, MemberFigures};
 pub use gates::{Check, Finding, Gate, check};
 pub use hearings::{AtCutoff, Group, Hearings};
 pub use ranking::{Ranking, auc};

@@ -1,14 +1,14 @@
 //! Measuring a candidate on the held-out customers, beside the served version and against the gates.
 
 use bytes::Bytes;
-use charter::{Charter, CustomerId, Digest, Epsilon, Learning, Manifest, MemberSet, Version};
+use charter::{CustomerId, Digest, Manifest, Version};
 use cluster::{
     Setback, blocking, folders,
     store::{Store, unless_lost},
 };
 use commit::Job;
 use data::{Roster, Tensor};
-use model::{HeadTraining, Heads, Layout, Plan};
+use model::Heads;
 use report::{Answer, Comparison, Evidence, Report};
 use safetensors::Dtype;
 
@@ -61,13 +61,22 @@ impl Attempt<'_> {
     ) -> Result<Report, Setback> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
         let (answers, figures, comparison) = blocking(move || {
-            let evidence = assessment.evidence(&charter, &heads, exhibits);
-            let answers = evidence.answers(&charter);
-            let compare = |(version, served): (_, Vec<_>)| {
-                Comparison::new((version, &served), &answers, &evidence.defaulted)
+            let Assessment { held_out, trained, roster, served } = assessment;
+            let evidence = Evidence {
+                charter: &charter,
+                heads: &heads,
+                customers: held_out.rows.iter().map(|&row| roster.customer(row)).collect(),
+                defaulted: &held_out.labels,
+                alerts: &exhibits.alerts,
+                embeddings: &exhibits.held_out,
+                trained: (&exhibits.trained, trained.labels.into_iter().flatten().collect()),
             };
-            let comparison = assessment.served.and_then(compare);
-            (answers, evidence.figures(&charter), comparison)
+            let (answers, figures) = evidence.weigh();
+            let compare = |(version, served): (_, Vec<_>)| {
+                Comparison::new((version, &served), &answers, &held_out.labels)
+            };
+            let comparison = served.and_then(compare);
+            (answers, figures, comparison)
         })
         .await;
         hub.store().save(&folder(manifest), write(&answers)?).await?;
@@ -83,30 +92,6 @@ impl Attempt<'_> {
             figures,
             comparison,
         })
-    }
-}
-
-impl Assessment {
-    fn evidence(&self, charter: &Charter, heads: &Heads, exhibits: Exhibits) -> Evidence {
-        let (rows, bank) = (self.held_out.rows.len(), charter.bank());
-        let embeddings: Vec<_> = exhibits.held_out.iter().map(|member| Some(&member[..])).collect();
-        let bank_alone = self.bank_alone(charter, heads.layout().embedding_bytes(bank), &exhibits.trained);
-        Evidence {
-            customers: self.held_out.rows.iter().map(|&row| self.roster.customer(row)).collect(),
-            defaulted: self.held_out.labels.clone(),
-            alerts: exhibits.alerts,
-            risks: heads.risks(&embeddings, rows),
-            bank_alone: bank_alone.risks(&[embeddings[bank.index()]], rows),
-        }
-    }
-
-    /// One head over all of the bank's towers, as if they were one wide tower.
-    fn bank_alone(&self, charter: &Charter, embedding_width: usize, embeddings: &[u8]) -> Heads {
-        let layout =
-            Layout::new(vec![MemberSet::all(1)], &Learning { embedding_width, ..charter.learning.clone() });
-        let labels: Vec<_> = self.trained.labels.iter().flatten().copied().collect();
-        let untrained = HeadTraining::new(&layout, &Plan::new(charter, 1, None), charter.seed, Epsilon::Off);
-        untrained.heads().refit(&[embeddings], &labels, charter.seed)
     }
 }
 

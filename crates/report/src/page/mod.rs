@@ -120,8 +120,8 @@ fn summary(figures: &Figures) -> Markup {
         (number(figures.auc()), "AUC"),
         (percent(at.approvals), "approved"),
         (percent(at.certified()), "certified"),
-        (percent(at.default_rate), "of approvals defaulted"),
-        (percent(at.certified_default_rate), "of certified ones did"),
+        (percent(at.default_rate), "defaults, if approved"),
+        (percent(at.certified_default_rate), "and if also certified"),
     ];
     html! {
         div.tiles { @for (figure, name) in tiles { div { b { (figure) } (name) } } }
@@ -246,9 +246,10 @@ fn members(figures: &Figures) -> Markup {
             }
         }
         p.note {
-            b { "Value" } " is the AUC that is lost while a member is missing: the served AUC, less that of the degraded risk, which \
-            comes from the panels without it. Nothing is retrained, and a degraded risk also does without the bench, so compare \
-            members with each other. Members that know the same things each show little value, and values do not add up."
+            b { "Value" } " is the served AUC, less what it would be if that member told nothing: if it gave every \
+            customer its average embedding. Nothing is retrained, so this is how much the model leans on a member, and \
+            not what a consortium without it would lose. Members that know the same things each show little, and \
+            values do not add up."
         }
         p.note {
             b { "Could flip" } " is the share of answers on which the panels without that member disagree, so that it could \

@@ -63,19 +63,11 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
     assert_fails_naming(consortium.command(&["train"]).await, &["run 2", "rejected", "gates.min_auc"]);
     let rejected: Report = consortium.json(&["report", "--run", "2"]).await;
     assert_eq!((rejected.version, rejected.model_digest), (None, trained.model_digest));
-    bank.write(&consortium.file("bank")).unwrap();
 
-    // A refresh is gated too: here one member's file has lost all but one of its customers.
-    let other = world.members().find(|&member| member != "bank").unwrap();
-    let file = fs::read(consortium.file(other)).unwrap();
-    let borrowed = consortium.customers().into_iter().map(|id| (id, held_out[0]));
-    Records::read(&consortium.file(other))
-        .unwrap()
-        .borrowed(borrowed)
-        .unwrap()
-        .write(&consortium.file(other))
-        .unwrap();
-    assert_fails_naming(consortium.command(&["refresh"]).await, &["run 3", "gates.max_"]);
+    // A refresh is gated too: here the bank's file gives everyone the same columns.
+    let same = bank.borrowed(consortium.customers().into_iter().map(|id| (id, held_out[0]))).unwrap();
+    same.write(&consortium.file("bank")).unwrap();
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["run 3", "gates.max_auc_drop"]);
     let status = consortium.status().await;
     assert_eq!((status.version, status.training.state), (Some(Version(1)), State::Idle));
     assert_eq!(status.rejected.unwrap().run, RunId(3));
@@ -101,7 +93,7 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
     assert!(page.matches("<svg").count() == 5 && page.contains("Not published") && !page.contains("NaN"));
 
     // Neither lost reports nor lost answers hold up the next version.
-    fs::write(consortium.file(other), file).unwrap();
+    bank.write(&consortium.file("bank")).unwrap();
     empty(&stores.join("bank/reports"));
     corrupt(&stores.join("bank/sealed/1/answers"));
     assert_fails_naming(consortium.command(&["report", "--json"]).await, &["no report on version 2"]);

@@ -1,0 +1,119 @@
+//! From the held-out customers' sealed embeddings to a candidate's figures.
+
+use charter::{Charter, CustomerId, Epsilon, Learning, MemberId, MemberSet};
+use model::{
+    HeadTraining, Heads, Layout, Plan,
+    alerts::Alerts,
+    verdict::{Rule, Standing, Verdict},
+};
+
+use crate::{Answer, Figures, Hearings, MemberFigures, Ranking, share};
+
+/// The cut-offs that are tried each approve another such part of the customers.
+const CUTOFFS: u32 = 40;
+
+/// Every list about the held-out customers is in the order of `customers`, which rises.
+pub struct Evidence<'a> {
+    pub charter: &'a Charter,
+    pub heads: &'a Heads,
+    pub customers: Vec<CustomerId>,
+    pub defaulted: &'a [Option<bool>],
+    pub alerts: &'a [Alerts],
+    /// By member.
+    pub embeddings: &'a [Vec<u8>],
+    /// The bank's embeddings of some training customers, and their true labels.
+    pub trained: (&'a [u8], Vec<bool>),
+}
+
+impl Evidence<'_> {
+    /// What gateways will say of these customers, and the figures, if there are any customers.
+    pub fn weigh(&self) -> (Vec<Answer>, Option<Figures>) {
+        let risks = self.risks(None);
+        let verdicts = self.verdicts(&risks);
+        let answer = |((&customer, alerts), verdict): ((_, &Alerts), &Verdict)| {
+            let certified = alerts.is_empty() && matches!(verdict.standing, Standing::Certified(_));
+            // The served risk is always some panel's, so nothing is rounded.
+            Answer { customer, risk: verdict.risk as f32, certified }
+        };
+        let answers = self.customers.iter().zip(self.alerts).zip(&verdicts).map(answer).collect();
+        (answers, (!verdicts.is_empty()).then(|| self.figures(&risks, &verdicts)))
+    }
+
+    fn figures(&self, risks: &[f32], verdicts: &[Verdict]) -> Figures {
+        let everyone = self.charter.everyone();
+        let alerted = self.alerts.iter().map(|alerts| !alerts.is_empty());
+        let hearings = Hearings::new(everyone, risks, alerted.zip(self.defaulted.iter().copied()));
+        let served = hearings.served();
+        let approving = |parts| hearings.at_approvals(f64::from(parts) / f64::from(CUTOFFS));
+        Figures {
+            customers: self.customers.len(),
+            labelled: self.defaulted.iter().flatten().count(),
+            default_rate: share(self.defaulted.iter().flatten().copied()),
+            bench: hearings.bench(),
+            bank_alone: self.bank_alone(),
+            calibration: hearings.calibration(),
+            calibration_error: hearings.calibration_error(),
+            at_cutoff: hearings.at_cutoff(self.charter.cutoff),
+            cutoffs: (1..CUTOFFS).map(approving).collect(),
+            members: everyone.iter().map(|member| self.member(member, verdicts, served.as_ref())).collect(),
+            served,
+        }
+    }
+
+    fn member(&self, member: MemberId, verdicts: &[Verdict], served: Option<&Ranking>) -> MemberFigures {
+        let muted = self.rank(self.verdicts(&self.risks(Some(member))).iter().map(|verdict| verdict.risk));
+        let could_flip = |verdict: &Verdict| match verdict.standing {
+            Standing::Flagged { could_flip } => could_flip.contains(member),
+            _ => false,
+        };
+        let alerted = |alerts: &Alerts| alerts.replay.contains(member) || alerts.anomaly.contains(member);
+        MemberFigures {
+            name: self.charter.name(member).to_owned(),
+            auc_without: muted.as_ref().map(|muted| muted.auc),
+            value: served.zip(muted).map(|(served, muted)| served.auc - muted.auc),
+            could_flip: share(verdicts.iter().map(could_flip)).unwrap_or_default(),
+            alerted: share(self.alerts.iter().map(alerted)).unwrap_or_default(),
+        }
+    }
+
+    /// One more head, over all of the bank's towers as if they were one wide tower.
+    fn bank_alone(&self) -> Option<Ranking> {
+        let (charter, bank, (trained, labels)) = (self.charter, self.charter.bank(), &self.trained);
+        let embedding_width = self.heads.layout().embedding_bytes(bank);
+        let layout =
+            Layout::new(vec![MemberSet::all(1)], &Learning { embedding_width, ..charter.learning.clone() });
+        let untrained = HeadTraining::new(&layout, &Plan::new(charter, 1, None), charter.seed, Epsilon::Off);
+        let head = untrained.heads().refit(&[trained], labels, charter.seed);
+        let risks = head.risks(&[Some(&self.embeddings[bank.index()])], self.customers.len());
+        self.rank(risks.into_iter().map(f64::from))
+    }
+
+    /// A muted member gives every customer its average embedding.
+    fn risks(&self, muted: Option<MemberId>) -> Vec<f32> {
+        let rows = self.customers.len();
+        let mut embeddings: Vec<_> = self.embeddings.iter().map(|member| Some(&member[..])).collect();
+        let average =
+            muted.map(|member| (member, average(&self.embeddings[member.index()], rows).repeat(rows)));
+        if let Some((member, average)) = &average {
+            embeddings[member.index()] = Some(average);
+        }
+        self.heads.risks(&embeddings, rows)
+    }
+
+    fn verdicts(&self, risks: &[f32]) -> Vec<Verdict> {
+        let rule = Rule::new(self.charter.everyone(), self.charter.cutoff);
+        risks.chunks(self.heads.layout().panels().len()).map(|risks| rule.full(risks)).collect()
+    }
+
+    fn rank(&self, risks: impl Iterator<Item = f64>) -> Option<Ranking> {
+        Ranking::of(risks.zip(self.defaulted).filter_map(|(risk, &defaulted)| Some((risk, defaulted?))))
+    }
+}
+
+/// Of embeddings, whose values are signed bytes.
+fn average(embeddings: &[u8], rows: usize) -> Vec<u8> {
+    let width = embeddings.len() / rows;
+    let sum =
+        |at: usize| embeddings[at..].iter().step_by(width).map(|&value| f64::from(value as i8)).sum::<f64>();
+    (0..width).map(|at| (sum(at) / rows as f64).round() as i8 as u8).collect()
+}
