@@ -23,6 +23,10 @@ impl<T> Rota<T> {
         (!servers.is_empty()).then_some(Self { servers, lanes })
     }
 
+    pub fn all(&self) -> &[T] {
+        &self.servers
+    }
+
     /// Each server once, beginning with the lane's current one. Any number names a lane.
     pub fn turns(&self, lane: usize) -> impl Iterator<Item = Turn<'_, T>> {
         let count = self.servers.len();

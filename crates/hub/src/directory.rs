@@ -3,19 +3,16 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use charter::{Charter, Role};
 use cluster::{
     identity::Peer,
-    ledger::{Ledger, LedgerError},
-    wire::{self, directory_server},
+    ledger::{Entry, Ledger, LedgerError},
 };
-use tonic::{Request, Response, Status};
 
 use crate::keys::NODES;
 
 /// For one member and role. Beyond it the oldest entry goes, and comes back if its node is alive.
-const MAX_ENTRIES: usize = 64;
+pub const MAX_ENTRIES: usize = 64;
 
 #[derive(Clone)]
 pub struct Directory {
@@ -23,7 +20,30 @@ pub struct Directory {
     pub charter: Arc<Charter>,
 }
 
+pub struct Listing {
+    pub peer: Peer,
+    pub address: String,
+    /// What the node calls itself. It is for people only.
+    pub name: String,
+}
+
 impl Directory {
+    /// Every trainer and embedder.
+    pub async fn listings(&self) -> Result<Vec<Listing>, LedgerError> {
+        let listing = |entry: Entry| {
+            let mut peers =
+                self.charter.everyone().iter().flat_map(|member| Role::ALL.map(|role| Peer { member, role }));
+            let (peer, address) =
+                peers.find_map(|peer| Some((peer, entry.key.strip_prefix(&self.prefix(peer))?)))?;
+            Some(Listing {
+                peer,
+                address: address.into(),
+                name: String::from_utf8_lossy(&entry.value).into(),
+            })
+        };
+        Ok(self.ledger.list(NODES).await?.into_iter().filter_map(listing).collect())
+    }
+
     /// The addresses of one role, by member.
     pub async fn addresses(&self, role: Role) -> Result<Vec<Vec<String>>, LedgerError> {
         let entries = self.ledger.list(&format!("{NODES}{role}/")).await?;
@@ -38,8 +58,12 @@ impl Directory {
         format!("{NODES}{role}/{}/", self.charter.name(member))
     }
 
-    pub async fn note(&self, peer: Peer, address: &str, leaving: bool) -> Result<(), LedgerError> {
-        let prefix = self.prefix(peer);
+    pub async fn note(
+        &self,
+        Listing { peer, address, name }: &Listing,
+        leaving: bool,
+    ) -> Result<(), LedgerError> {
+        let prefix = self.prefix(*peer);
         let key = format!("{prefix}{address}");
         if leaving {
             return self.ledger.delete(&key, &[]).await.map(drop);
@@ -52,22 +76,6 @@ impl Directory {
         for oldest in entries.iter().skip(MAX_ENTRIES - 1) {
             self.ledger.delete(&oldest.key, &[]).await?;
         }
-        self.ledger.put(&key, Bytes::new(), &[]).await.map(drop)
-    }
-}
-
-#[tonic::async_trait]
-impl directory_server::Directory for Directory {
-    async fn enlist(&self, request: Request<wire::EnlistRequest>) -> Result<Response<wire::Empty>, Status> {
-        let (peer, wire::EnlistRequest { address, leaving }) = (Peer::of(&request)?, request.into_inner());
-        let plain = address.len() <= 255
-            && address.bytes().all(|c| c.is_ascii_alphanumeric() || b".-_:[]".contains(&c));
-        if !plain || address.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err()) {
-            return Err(Status::invalid_argument("`enlist.advertise` must be host:port"));
-        }
-        self.note(peer, &address, leaving)
-            .await
-            .map_err(|_| Status::unavailable("the ledger is unavailable"))?;
-        Ok(Response::new(wire::Empty {}))
+        self.ledger.put(&key, name.clone().into(), &[]).await.map(drop)
     }
 }

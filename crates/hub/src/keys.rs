@@ -15,8 +15,10 @@ pub const RECORD: &str = "record";
 pub const ORDER: &str = "order";
 /// Followed by a gateway process's name: its [`Report`].
 pub const GATEWAYS: &str = "gateways/";
-/// Followed by `<role>/<member>/<address>`: a trainer or an embedder that has enlisted.
+/// Followed by `<role>/<member>/<address>`: the name of a trainer or an embedder that has enlisted.
 pub const NODES: &str = "nodes/";
+/// Followed by `<role>/<name>`: a coordinator's or a gateway's [`crate::heartbeat::Heartbeat`].
+pub const HEARTBEATS: &str = "heartbeats/";
 
 /// The leader's sign of life, with what it is waiting for. No promise rests on its contents.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ mod clock;
 pub mod coordinator;
 mod directory;
 pub mod gateway;
+mod heartbeat;
 mod keys;
 mod mirror;
 pub mod operator;

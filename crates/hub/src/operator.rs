@@ -100,12 +100,11 @@ pub struct Published {
 impl Operator {
     pub fn new(config: &OperatorConfig) -> anyhow::Result<Self> {
         let (charter, identity) = config.identity.load()?;
-        Ok(Self {
-            charter,
-            ledger: Ledger::connect(&config.ledger, &identity)?,
-            store: Store::open(&config.store)?,
-            newest: Arc::default(),
-        })
+        Ok(Self::over(charter, Ledger::connect(&config.ledger, &identity)?, Store::open(&config.store)?))
+    }
+
+    pub(crate) fn over(charter: Arc<Charter>, ledger: Ledger, store: Store) -> Self {
+        Self { charter, ledger, store, newest: Arc::default() }
     }
 
     pub async fn record(&self) -> Result<Record, ReadError> {

@@ -90,6 +90,11 @@ impl LocalCluster {
         self.dir.join("stores").join(member)
     }
 
+    /// The web console of the first gateway.
+    pub fn console(&self) -> String {
+        format!("{}/console/", self.gateways.first().map_or("", String::as_str))
+    }
+
     pub fn node(&self, name: &str) -> anyhow::Result<&LocalNode> {
         self.nodes.iter().find(|node| node.name == name).with_context(|| format!("there is no node {name}"))
     }

@@ -15,10 +15,11 @@ use tonic::transport::Channel;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);
-/// Repeated only so that a ledger that has lost the entry gets it back.
+/// Repeated so that a ledger that has lost the entry gets it back, and as a sign of life.
 const REMINDER: Duration = Duration::from_secs(2);
 
 pub struct Enlistment {
+    name: String,
     address: String,
     coordinators: Vec<DirectoryClient<Channel>>,
 }
@@ -32,7 +33,11 @@ impl Enlistment {
         let connect = |address: &String| net::channel(&node.identity, address, node.bank(Role::Coordinator));
         let coordinators =
             config.coordinators.iter().map(|address| connect(address).map(DirectoryClient::new));
-        Ok(Self { address: config.advertise.clone(), coordinators: coordinators.collect::<Result<_, _>>()? })
+        Ok(Self {
+            name: node.name.clone(),
+            address: config.advertise.clone(),
+            coordinators: coordinators.collect::<Result<_, _>>()?,
+        })
     }
 
     /// Keeps this node in the directory until it is told to stop, and then takes it out.
@@ -61,7 +66,7 @@ impl Enlistment {
 
     async fn tell(&self, leaving: bool) -> Result<(), String> {
         let calls = self.coordinators.iter().cloned().map(|mut coordinator| {
-            let request = EnlistRequest { address: self.address.clone(), leaving };
+            let request = EnlistRequest { address: self.address.clone(), leaving, name: self.name.clone() };
             Box::pin(async move { coordinator.enlist(request).await })
         });
         let first = timeout(PATIENCE, select_ok(calls)).await.map_err(|_| "no answer")?;

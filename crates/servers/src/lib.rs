@@ -1,9 +1,10 @@
 //! Real etcd and S3 clusters on loopback, for tests, set up as `docs/etcd-and-s3.md` describes,
-//! and Prometheus's `promtool`.
+//! Prometheus's `promtool`, and a browser.
 //!
 //! The programs are fetched on first use. Every call blocks. Dropping a cluster ends its servers,
 //! and so does the death of the test.
 
+mod browser;
 mod certificates;
 mod etcd;
 mod fetch;
@@ -15,6 +16,7 @@ mod s3;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+pub use browser::Browser;
 pub use etcd::Etcd;
 pub use fetch::promtool;
 pub use python::Python;

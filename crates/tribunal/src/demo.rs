@@ -1,6 +1,6 @@
 //! `tribunal demo`: the whole story in about a minute.
 
-use std::path::Path;
+use std::{path::Path, pin::pin};
 
 use anyhow::anyhow;
 use charter::CustomerId;
@@ -14,19 +14,23 @@ use lab::{
         live::{Replayed, replay_once},
     },
     client::{Action, Answer, Client, Prediction, Status},
-    load::{Keys, Load, Traffic},
+    load::{Keys, Load, Report, Traffic},
 };
 use local::{Lifetime, LocalCluster, Settings};
 
 use crate::{Target, evaluate::Quality, runs};
 
 const LOAD_SECONDS: f64 = 5.0;
+const STAY_PER_SECOND: f64 = 400.0;
 
 #[derive(Args)]
 pub struct Demo {
     /// The size of the synthetic world
     #[arg(long, value_name = "N", default_value_t = 500_000, value_parser = clap::value_parser!(u64).range(1000..))]
     customers: u64,
+    /// Stay up afterwards, with a little traffic, and print the address of the web console
+    #[arg(long)]
+    stay: bool,
 }
 
 impl Demo {
@@ -34,16 +38,28 @@ impl Demo {
         let interruption = crate::interruption()?;
         let folder = tempfile::Builder::new().prefix("tribunal-demo-").tempdir()?;
         let (data, dir) = (folder.path().join("data"), folder.path().join("cluster"));
+        let mut interruption = pin!(interruption);
         let result = tokio::select! {
             result = self.show(&data, &dir) => result,
-            () = interruption => Err(anyhow!("interrupted")),
+            () = &mut interruption => Err(anyhow!("interrupted")),
+        };
+        let result = match result {
+            Ok(shown) if self.stay => tokio::select! {
+                result = shown.stay() => result,
+                () = interruption => Ok(()),
+            },
+            Ok(_) => {
+                println!("To keep the cluster up and see it in the web console: tribunal demo --stay");
+                Ok(())
+            }
+            Err(error) => Err(error),
         };
         // The nodes are tethered, so they are already leaving. This waits until they have.
         LocalCluster::open(&dir).map_or(Ok(()), |mut cluster| cluster.down())?;
         result
     }
 
-    async fn show(&self, data: &Path, dir: &Path) -> anyhow::Result<()> {
+    async fn show(&self, data: &Path, dir: &Path) -> anyhow::Result<Shown> {
         let world = synth::Settings { customers: self.customers, unlabelled: 0.1, ..Default::default() };
         println!(
             "1. Making {} customers, with {} columns dealt among five members.",
@@ -80,21 +96,14 @@ impl Demo {
         let declined = applicants.iter().zip(&answers).filter(|(_, answer)| answer.action == Action::Decline);
         let declined: Vec<_> = declined.map(|(&customer, _)| customer).collect();
         show_examples(&answers);
+        let flagged = answers.iter().find(|answer| answer.status == Status::Flagged);
+        let example = flagged.map(|answer| answer.customer_id.clone()).unwrap_or_default();
         println!("   {}", Quality::of(&answers, unseen.iter().map(|&index| world.defaults(index))));
 
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let per_second = (1000 * cores).min(30_000) as f64;
         println!("5. Sending {per_second} single applications a second, for {LOAD_SECONDS} s.");
-        let traffic = Traffic::Rate {
-            per_second,
-            seconds: LOAD_SECONDS,
-            keys: Keys::Uneven,
-            customers: applicants,
-            seed: 1,
-        };
-        let load =
-            Load { gateways: target.gateways()?, traffic, history: None, explain: false, threads: None };
-        let report = blocking(|| load.run()).await?;
+        let report = send(&target, per_second, &applicants, 1).await?;
         let (on_time, sent, p50, p99) = (report.on_time, report.sent, report.p50_ms, report.p99_ms);
         println!(
             "   {on_time} of {sent} got a full answer within 150 ms. Latency: p50 {p50:.1} ms, p99 {p99:.1} ms."
@@ -104,8 +113,44 @@ impl Demo {
         let folder = data.to_owned();
         let scene = blocking(move || Scene::of_world(&world, &folder)).await?;
         show_replay(replay_once(scene, &declined, &mut cluster, &client).await?);
+        Ok(Shown { settings, cluster, applicants, example })
+    }
+}
+
+/// What is left when the story has been told.
+struct Shown {
+    settings: Settings,
+    cluster: LocalCluster,
+    applicants: Vec<CustomerId>,
+    example: String,
+}
+
+impl Shown {
+    async fn stay(mut self) -> anyhow::Result<()> {
+        println!("7. Restarting without the liar, and sending {STAY_PER_SECOND} applications a second.");
+        self.cluster.down()?;
+        let cluster = LocalCluster::up(&self.settings, Lifetime::Tethered).await?;
+        println!("   Open {}#token={}&customer={}", cluster.console(), cluster.token, self.example);
+        println!("   Try: tribunal train --dir {}", cluster.dir.display());
+        println!("   Or kill some of the nodes in its cluster.json. Ctrl-C stops them all, and cleans up.");
+        let target = Target { dir: cluster.dir.clone() };
+        for seed in 2.. {
+            send(&target, STAY_PER_SECOND, &self.applicants, seed).await?;
+        }
         Ok(())
     }
+}
+
+async fn send(
+    target: &Target,
+    per_second: f64,
+    applicants: &[CustomerId],
+    seed: u64,
+) -> anyhow::Result<Report> {
+    let customers = applicants.to_vec();
+    let traffic = Traffic::Rate { per_second, seconds: LOAD_SECONDS, keys: Keys::Uneven, customers, seed };
+    let load = Load { gateways: target.gateways()?, traffic, history: None, explain: false, threads: None };
+    blocking(|| load.run()).await
 }
 
 fn show_replay(Replayed { attacker, plain: [before, after], answer }: Replayed) {

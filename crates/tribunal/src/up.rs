@@ -89,6 +89,11 @@ impl Up {
             cluster.nodes.len(),
             cluster.gateways.join(" and ")
         );
+        eprintln!(
+            "The console is at {}, and its token in {}.",
+            cluster.console(),
+            settings.dir.join("cluster.json").display()
+        );
         eprintln!("Next: tribunal train --dir {}", settings.dir.display());
         if self.detach {
             return Ok(());

@@ -119,6 +119,16 @@ impl Ledger {
         Ok(self.write(change, unchanged).await?.is_some())
     }
 
+    /// Each server's URL, and whether it answers a read. One that has lost its quorum does not.
+    pub async fn survey(&self) -> Vec<(String, bool)> {
+        let ask = async |Server { url, client }: &Server| {
+            let request = etcd::RangeRequest { key: self.full_key(""), range_end: Bytes::new() };
+            let reply = tokio::time::timeout(CALL_TIMEOUT, client.clone().range(request)).await;
+            (url.clone(), matches!(reply, Ok(Ok(_))))
+        };
+        futures::future::join_all(self.servers.all().iter().map(ask)).await
+    }
+
     async fn read(&self, key: Bytes, range_end: Bytes) -> Result<Vec<Entry>, LedgerError> {
         let request = etcd::RangeRequest { key, range_end };
         let call = |mut client: KvClient<Channel>| {

@@ -2,6 +2,7 @@
 //! and the others take over when its pulse stops.
 
 mod assess;
+mod desk;
 mod examine;
 mod held_out;
 mod labels;
@@ -32,8 +33,12 @@ use cluster::{
 use tokio::{net::TcpListener, sync::watch};
 use tonic::service::Routes;
 
-use self::metrics::Metrics;
-use crate::{directory::Directory, keys::Reach};
+use self::{desk::Desk, metrics::Metrics};
+use crate::{
+    directory::Directory,
+    heartbeat::{self, News},
+    keys::Reach,
+};
 
 pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
@@ -49,10 +54,12 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         node: node.clone(),
     });
     let admit = |peer: Peer| matches!(peer.role, Role::Trainer | Role::Embedder);
-    let routes = Routes::new(DirectoryServer::new(directory));
+    let desk = Arc::new(Desk::new(directory));
+    let routes = Routes::new(DirectoryServer::from_arc(desk.clone()));
     tokio::select! {
         served = net::serve(listener, &node.identity, admit, routes, node.stopping.clone()) => Ok(served?),
         never = leader::stand(hub.clone()) => match never {},
+        never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(desk.attendance())) => match never {},
         never = reach::keep(&hub) => match never {},
     }
 }

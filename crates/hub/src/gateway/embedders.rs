@@ -160,6 +160,11 @@ impl Embedders {
             .collect()
     }
 
+    pub fn replica(&self, member: MemberId, address: &str) -> Option<Arc<Replica>> {
+        let replicas = self.pools[member.index()].replicas.read().unwrap_or_else(PoisonError::into_inner);
+        replicas.get(address).map(|(replica, _)| replica.clone())
+    }
+
     pub fn readiness(&self, version: &Loaded) -> Readiness {
         self.readiness_by_member(version).min().unwrap_or(Readiness::SomeMemberLacks)
     }

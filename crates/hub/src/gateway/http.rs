@@ -27,6 +27,7 @@ use super::{
     batcher::Batcher,
     buffers::{Buffers, Share},
     inference,
+    console::{self, Console},
     log::Log,
     metrics::Metrics,
     request::{self, Application, Rejection},
@@ -51,6 +52,7 @@ pub struct Edge {
     pub buffers: Buffers,
     pub log: Arc<Log>,
     pub metrics: Arc<Metrics>,
+    pub console: Arc<Console>,
 }
 
 pub struct Api {
@@ -84,6 +86,7 @@ fn routes() -> Router<Arc<Edge>> {
         .route("/openapi.json", get(async || json(StatusCode::OK, include_str!("openapi.json"))))
         .merge(inference::rest::routes())
         .merge(inference::grpc::routes())
+        .merge(console::site::routes())
         .method_not_allowed_fallback(async || Rejection::WrongMethod)
         .fallback(async || Rejection::NoSuchPath)
 }

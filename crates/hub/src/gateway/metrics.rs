@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use charter::MemberId;
+use charter::{Charter, MemberId};
 use cluster::Node;
 use prometheus_client::metrics::{
     counter::Counter,
@@ -9,7 +9,10 @@ use prometheus_client::metrics::{
     histogram::{Histogram, exponential_buckets},
 };
 
-use super::answer::{Answer, Refusal, Status};
+use super::{
+    answer::{Answer, Refusal, Status},
+    traffic::{Latencies, Traffic},
+};
 use crate::tally::Mark;
 
 /// One of them is the promised 150 ms, so that the share of late requests is exact.
@@ -24,6 +27,7 @@ pub struct Metrics {
     pub batch_seconds: Histogram,
     request_seconds: Histogram,
     batch_request_seconds: Histogram,
+    pub latencies: Latencies,
     answers: Vec<Counter>,
     refusals: [Counter; REASONS.len()],
     members: Vec<MemberMetrics>,
@@ -76,6 +80,7 @@ impl Metrics {
             request_seconds: latency("request_seconds", "From reading one application to its answer"),
             batch_request_seconds: latency("batch_request_seconds", "The same, for a request with several"),
             refusals: REASONS.map(refusals),
+            latencies: Latencies::default(),
             answers: Status::ALL.iter().map(|status| answers(status.name())).collect(),
             members: node.charter.members.iter().map(|m| member(&m.name)).collect(),
         }
@@ -110,6 +115,21 @@ impl Metrics {
             Refusal::TooFewMembers => too_few_members,
             Refusal::NoVersion => no_version,
             Refusal::CatchingUp => catching_up,
+}
+}
+
+    pub fn totals(&self, charter: &Charter) -> Traffic {
+        let answers =
+            Status::ALL.map(|status| (status.name().into(), self.answers[status as usize].get() as f64));
+        let marks = charter.members.iter().zip(&self.members).flat_map(|(member, its)| {
+            Mark::ALL.map(|mark| {
+                (format!("{}/{}", member.name, mark.name()), its.tally[mark as usize].get() as f64)
+            })
+        });
+        Traffic {
+            answers: answers.into_iter().collect(),
+            marks: marks.collect(),
+            latencies: self.latencies.counts(),
         }
     }
 

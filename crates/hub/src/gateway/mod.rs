@@ -5,6 +5,7 @@
 pub(crate) mod answer;
 mod batcher;
 mod buffers;
+mod console;
 mod door;
 mod embedders;
 mod http;
@@ -16,6 +17,7 @@ mod replica;
 pub mod request;
 mod scorer;
 mod tokens;
+pub(crate) mod traffic;
 mod versions;
 
 use std::{sync::Arc, time::Duration};
@@ -24,10 +26,14 @@ use cluster::{Node, config::GatewayConfig, ledger::Ledger};
 use tokio::net::TcpListener;
 
 use self::{
-    batcher::Batcher, buffers::Buffers, door::Door, embedders::Embedders, log::Log, metrics::Metrics,
-    scorer::Scorer, tokens::Tokens, versions::Versions,
+    batcher::Batcher, buffers::Buffers, console::Console, door::Door, embedders::Embedders, log::Log,
+    metrics::Metrics, scorer::Scorer, tokens::Tokens, traffic::Meter, versions::Versions,
 };
-use crate::directory::Directory;
+use crate::{
+    directory::Directory,
+    heartbeat::{self, News},
+    operator::Operator,
+};
 
 pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) -> anyhow::Result<()> {
     let limits = config.limits;
@@ -45,6 +51,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let cache = node.cache(&config.store)?;
     let log = Arc::new(Log::open(node.clone(), cache.store().clone()).await?);
     let metrics = Arc::new(Metrics::new(&node));
+    let operator = Operator::over(node.charter.clone(), ledger.clone(), cache.store().clone());
 
     let embedders = Arc::new(Embedders::new(node.clone(), deadline, metrics.clone()));
     let versions =
@@ -57,16 +64,31 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     };
     let (door, clients) = (Arc::new(Door::new(&limits)), listener.runtimes.clone());
     let batcher = Batcher::start(scorer, door.clone(), Duration::from_millis(limits.batch_spacing_ms));
+    let console = Arc::<Console>::default();
     let api = http::Api::new(http::Edge {
         node: node.clone(),
         tokens: tokens.clone(),
         batcher,
         buffers: Buffers::default(),
         log: log.clone(),
-        metrics,
+        metrics: metrics.clone(),
+        console: console.clone(),
     });
 
-    let directory = Directory { ledger, charter: node.charter.clone() };
+    let directory = Directory { ledger: ledger.clone(), charter: node.charter.clone() };
+    let sources = console::Sources {
+        node: node.clone(),
+        directory: directory.clone(),
+        operator,
+        versions: versions.clone(),
+        embedders: embedders.clone(),
+        metrics: metrics.clone(),
+    };
+    let mut meter = Meter::new(metrics.totals(&node.charter));
+    let news = || News::Gateway {
+        ready: node.readiness().is_success(),
+        traffic: meter.rates(metrics.totals(&node.charter)),
+    };
     let logging = tokio::spawn(log.clone().keep(Duration::from_millis(limits.log_every_ms)));
     tokio::select! {
         () = listener.serve(api, node.stopping.clone()) => {}
@@ -74,6 +96,8 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         never = versions.keep() => match never {},
         never = embedders.discover(directory) => match never {},
         never = tokens.watch() => match never {},
+        never = heartbeat::keep(&node, &ledger, news) => match never {},
+        never = console.keep(sources) => match never {},
     }
     tokio::join!(versions.leave(), log.close(logging));
     Ok(())

@@ -41,7 +41,9 @@ impl Scorer {
             Err(refusal) => batch.into_iter().for_each(|call| call.answer(Err(refusal))),
         }
         self.metrics.batch_rows.observe(customers.len() as f64);
-        self.metrics.batch_seconds.observe(clock::now().since(first).as_secs_f64());
+        let took = clock::now().since(first);
+        self.metrics.batch_seconds.observe(took.as_secs_f64());
+        self.metrics.latencies.note(took, customers.len());
     }
 
     /// Scores a large call from one version, a batch at a time, each with a deadline of its own.

@@ -4,6 +4,7 @@ mod answers;
 mod attacks;
 mod bad_input;
 mod commands;
+mod console;
 mod defences;
 mod edge;
 mod explanations;

@@ -97,7 +97,7 @@ async fn damaged_messages_do_not_disturb_scoring() {
         wire::PrepareRequest { seals: vec![wire::Earlier::new(manifest.contents.run, index)], current: true };
     harass(&embedder, "/tribunal.Embedder/Prepare", &[prepare.encode_to_vec()]).await;
 
-    let enlist = wire::EnlistRequest { address: "127.0.0.1:1".into(), leaving: false };
+    let enlist = wire::EnlistRequest { address: "127.0.0.1:1".into(), leaving: false, name: "stray".into() };
     // As a trainer, since nobody dials trainers between runs, wherever their addresses now point.
     let directory = line(&consortium, "telecom-trainer", "coordinator");
     harass(&directory, "/tribunal.Directory/Enlist", &[enlist.encode_to_vec()]).await;

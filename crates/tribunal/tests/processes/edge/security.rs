@@ -133,7 +133,7 @@ async fn a_member_can_reach_only_the_directory_and_speaks_there_only_for_itself(
 
     let mut directory = DirectoryClient::new(line(&consortium, "telecom-embedder", "coordinator"));
     let mut enlist = async |address: &str, leaving| {
-        directory.enlist(wire::EnlistRequest { address: address.into(), leaving }).await
+        directory.enlist(wire::EnlistRequest { address: address.into(), leaving, ..Default::default() }).await
     };
     let listed = async |address: &str| -> Vec<_> {
         let keys = ledger("gateway").list("").await.unwrap().into_iter().map(|entry| entry.key);

@@ -1,0 +1,93 @@
+// Signing in and out, and refreshing the page once a second while it is in view.
+
+import * as api from "./api.js";
+import { byId, html, notice, show } from "./dom.js";
+import { duration, roundPercent } from "./format.js";
+import { showHealth } from "./health.js";
+import { lookUp, startLookUp } from "./lookup.js";
+import { showTraffic } from "./traffic.js";
+import { showTraining } from "./training.js";
+import { showVersions } from "./versions.js";
+
+const REFRESH_MS = 1000;
+
+/** A link may carry `#token=…&customer=…`. Neither should stay in the address bar. */
+function takeFragment() {
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  history.replaceState(null, "", location.pathname);
+  if (fragment.has("token")) api.token.set(fragment.get("token"));
+  return fragment.get("customer");
+}
+
+function askForToken(complaint) {
+  api.token.forget();
+  show("sign-in-error", complaint);
+  byId("sign-in").hidden = false;
+  byId("token").select();
+}
+
+/** Reloading leaves nothing of the data behind. */
+function signOut() {
+  api.token.forget();
+  location.reload();
+}
+
+async function signIn(customer) {
+  let permissions;
+  try {
+    permissions = await api.session();
+  } catch (error) {
+    return askForToken(error instanceof api.BadToken ? "This gateway does not know that token." : error.message);
+  }
+  if (!byId("console").hidden) return;
+  byId("sign-in").reset();
+  byId("sign-in").hidden = true;
+  byId("console").hidden = false;
+  startLookUp(permissions);
+  if (customer) lookUp(customer);
+  keepFresh();
+}
+
+async function keepFresh() {
+  let heard = Date.now();
+  for (;;) {
+    const rest = new Promise((done) => setTimeout(done, REFRESH_MS));
+    const overview = await api.overview().catch((error) => error);
+    if (overview instanceof api.BadToken) return signOut();
+    const failed = overview instanceof Error;
+    byId("console").classList.toggle("stale", failed);
+    if (failed) {
+      const advice = `What you see is ${duration(Date.now() - heard)} old. Still trying; every gateway has a console.`;
+      show("summary", notice("bad", overview.message, advice));
+    } else {
+      heard = Date.now();
+      showOverview(overview);
+    }
+    await rest;
+    // A hidden tab gets no frames, and so asks for nothing.
+    await new Promise(requestAnimationFrame);
+  }
+}
+
+function showOverview(overview) {
+  const { served, gateway } = overview;
+  const serving = served && [html("strong", {}, `Version ${served.version}`), ` · cut-off ${roundPercent(served.cutoff)}`];
+  show("serving", serving);
+  show("source", `Seen from ${gateway}`);
+  showTraffic(overview);
+  showHealth(overview);
+  showTraining(overview);
+  showVersions(overview);
+}
+
+byId("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  api.token.set(byId("token").value.trim());
+  signIn();
+});
+byId("sign-out").addEventListener("click", signOut);
+addEventListener("hashchange", () => location.reload());
+
+const customer = takeFragment();
+if (api.token.get()) signIn(customer);
+else askForToken();

@@ -1,0 +1,88 @@
+// The picture of one answer: who sat on each panel, and where its risk fell against the cut-off.
+
+import { badge, html, svg, table, unseen } from "./dom.js";
+import { NOTHING, percent, plural, roundPercent, roundUp } from "./format.js";
+
+const title = (text, aside) => html("h3", {}, text, " ", html("span", { class: "muted" }, aside));
+const track = (...shapes) => svg("svg", { "aria-hidden": "true" }, shapes);
+const upright = (kind, x) => svg("line", { class: kind, x1: x, x2: x, y1: 0, y2: "100%" });
+const level = (kind, x1, x2) => svg("line", { class: kind, x1, x2, y1: "50%", y2: "50%" });
+const label = (x, text, attributes) => svg("text", { x, y: "70%", "text-anchor": "middle", ...attributes }, text);
+
+/** The bench seats everyone. With an `agreement`, a member's solo score is no panel either. */
+const panelsOf = (answer, members) => answer.panels.filter((panel) => panel.members.length === members.length - 2);
+
+/** From no risk to a round number above every risk, with the cut-off well inside. */
+function scaleFor(risks, cutoff) {
+  const most = Math.min(1, Math.max(1.6 * cutoff, ...risks));
+  const step = roundUp(most / 5);
+  const ticks = Array.from({ length: Math.ceil(most / step) + 1 }, (_, at) => at * step);
+  const x = (risk) => `${(100 * risk) / ticks.at(-1)}%`;
+  const vote = (risk) => (risk > cutoff ? "decline" : "approve");
+  const ground = () => [
+    svg("rect", { class: "beyond", x: x(cutoff), width: x(ticks.at(-1) - cutoff), height: "100%" }),
+    ticks.map((tick) => upright("rule", x(tick))),
+    upright("cutoff", x(cutoff)),
+  ];
+  const mark = (risk) =>
+    svg("svg", { x: x(risk), y: "50%", overflow: "visible" },
+      svg("path", { class: `mark ${vote(risk)}`, d: risk > cutoff ? "M-6 0 0-6 6 0 0 6z" : "M-5 0a5 5 0 1 0 0-.01z" }));
+  return { ticks, x, vote, ground, mark };
+}
+
+export function drawPanels(answer, members, cutoff) {
+  const panels = panelsOf(answer, members).sort((a, b) => a.risk - b.risk);
+  const bench = answer.panels.find((panel) => panel.members.length === members.length);
+  const { ticks, x, vote, ground, mark } = scaleFor(answer.panels.map((panel) => panel.risk), cutoff);
+
+  const row = (kind, seats, risk, under) =>
+    html("tr", { class: kind, "data-risk": risk }, seats,
+      html("td", { class: "track" }, track(ground(), under ?? level(`stem ${vote(risk)}`, x(cutoff), x(risk)), mark(risk)), unseen(vote(risk))),
+      html("td", { class: "number" }, percent(risk, 2)));
+  const seats = (panel) => members.map((member) => {
+    const seated = panel.members.includes(member);
+    return html("td", { class: "seat" }, html("span", { class: seated ? "pip seated" : "pip" }), seated && unseen(member));
+  });
+  const named = (name) => html("th", { scope: "row", colspan: members.length }, name);
+  const bounds = answer.risk_bounds ? level("bounds", ...answer.risk_bounds.map(x)) : false;
+
+  const columns = [
+    ...members.map((member) => [html("span", {}, member), { class: answer.missing.includes(member) ? "seat silent" : "seat" }]),
+    [[track(label(x(cutoff), `cut-off ${roundPercent(cutoff)}`, { class: "cutoff" })), unseen("Vote")], { class: "track" }],
+    ["Risk", { class: "number" }],
+  ];
+  const axis = html("tr", {},
+    html("td", { colspan: members.length }),
+    html("td", { class: "track" }, track(ticks.map((tick) => label(x(tick), roundPercent(tick))))),
+    html("td"));
+  const declines = panels.filter((panel) => panel.risk > cutoff).length;
+  return [
+    title(plural(panels.length, "panel"), [
+      html("span", { class: "approve" }, "● "), `${panels.length - declines} approve  `,
+      html("span", { class: "decline" }, "◆ "), `${declines} decline`,
+    ]),
+    table("panels", columns, [
+      panels.map((panel) => row("panel", seats(panel), panel.risk)),
+      bench && row("bench", named("Bench"), bench.risk),
+      row("served", named(answer.risk_bounds ? "Served, bounds" : "Served"), answer.risk, bounds),
+      axis,
+    ]),
+  ];
+}
+
+export function drawMembers(answer, members) {
+  const panels = panelsOf(answer, members);
+  const row = (member) => {
+    const without = panels.filter((panel) => !panel.members.includes(member)).map((panel) => panel.risk);
+    const standing =
+      answer.missing.includes(member) ? badge("degraded", "missing")
+      : answer.could_flip.includes(member) ? badge("flagged", "could flip")
+      : html("span", { class: "muted" }, answer.missing.length ? NOTHING : "no");
+    return html("tr", { "data-member": member },
+      html("th", { scope: "row" }, member),
+      html("td", { class: "number" }, without.length ? `${percent(Math.min(...without))} – ${percent(Math.max(...without))}` : NOTHING),
+      html("td", { class: "number" }, standing));
+  };
+  const columns = ["Member", ["Panels without it", { class: "number" }], ["Could flip it", { class: "number" }]];
+  return [title("Members"), table("drivers", columns, members.map(row))];
+}

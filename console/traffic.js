@@ -1,0 +1,97 @@
+// Rate, latency and status mix. The gateway reports the last second, and the page remembers the rest.
+
+import { fact, heading, html, show, svg } from "./dom.js";
+import { duration, milliseconds, percent, plural, roundUp, sum, whole } from "./format.js";
+
+const STATUSES = ["certified", "flagged", "degraded", "refused"];
+const [LEAST_SPAN_MS, MOST_SPAN_MS] = [30_000, 300_000];
+/** Shares are taken over this long, so that they can be read. */
+const RECENT_MS = 10_000;
+/** Across a longer gap nothing was seen, and nothing is drawn. */
+const GAP_MS = 5000;
+
+let samples = [];
+
+const rate = (sample) => sum(Object.values(sample.answers));
+
+/** The share of recent answers that `count` counts. */
+function recentShare(count) {
+  const recent = samples.filter((sample) => sample.at > samples.at(-1).at - RECENT_MS);
+  return sum(recent.map((sample) => count(sample) ?? 0)) / sum(recent.map(rate));
+}
+
+export const markShare = (member, mark) => recentShare((sample) => sample.marks[`${member}/${mark}`]);
+
+export function showTraffic({ at_unix_ms: at, traffic, gateway }) {
+  samples = [...samples.filter((sample) => sample.at < at && sample.at >= at - MOST_SPAN_MS), { at, ...traffic }];
+  showRate(traffic, traffic.gateways === null ? `${gateway} only` : `across ${plural(traffic.gateways, "gateway")}`);
+  showLatency(traffic);
+  showMix();
+}
+
+function showRate(traffic, scope) {
+  const peak = Math.max(...samples.map(rate));
+  const top = roundUp(Math.max(10, 1.1 * peak));
+  const height = (sample) => rate(sample) / top;
+  show("rate",
+    heading("Applications", scope),
+    figures(fact("a second", whole(rate(traffic))), fact("peak", whole(peak), { class: "muted" })),
+    chart(`0 to ${whole(top)}`, area("wash busy", () => 0, height), line("busy", height)));
+}
+
+function showLatency(traffic) {
+  const top = roundUp(Math.max(1, ...samples.map((sample) => 1.1 * sample.p99_ms)));
+  const height = (quantile) => (sample) => (sample[quantile] ?? NaN) / top;
+  show("latency",
+    heading("Latency", "inside the gateways"),
+    figures(
+      fact([key("quiet dashed"), "median"], milliseconds(traffic.p50_ms)),
+      fact([key("busy"), "99th percentile"], milliseconds(traffic.p99_ms))),
+    chart(`0 to ${whole(top)} ms`, line("quiet dashed", height("p50_ms")), line("busy", height("p99_ms"))));
+}
+
+function showMix() {
+  const upTo = (end) => (sample) => sum(STATUSES.slice(0, end).map((status) => sample.answers[status] ?? 0)) / rate(sample);
+  const figure = (status) => {
+    const share = recentShare((sample) => sample.answers[status]);
+    return fact([key(status), status], percent(share, share > 0 && share < 0.1 ? 1 : 0), { class: !share && "muted" });
+  };
+  show("mix",
+    heading("Answers", `last ${duration(RECENT_MS)}`),
+    figures(STATUSES.map(figure)),
+    chart("0 to 100%", STATUSES.map((status, at) => area(`band ${status}`, upTo(at), upTo(at + 1)))));
+}
+
+const figures = (...facts) => html("dl", { class: "figures" }, facts);
+const key = (kind) => html("span", { class: `key ${kind}` });
+const spanMs = () => Math.max(LEAST_SPAN_MS, samples.at(-1).at - samples[0].at);
+
+const chart = (range, ...shapes) => [
+  svg("svg", { class: "chart", viewBox: "0 0 1 1", preserveAspectRatio: "none", "aria-hidden": "true" }, shapes),
+  html("p", { class: "axis" }, [`${duration(spanMs())} ago`, range, "now"].map((label) => html("span", {}, label))),
+];
+
+/** The unbroken stretches of samples that have a height. */
+function stretches(height) {
+  const found = [];
+  let last = null;
+  for (const sample of samples) {
+    if (!Number.isFinite(height(sample))) {
+      last = null;
+      continue;
+    }
+    if (!last || sample.at - last.at > GAP_MS) found.push([]);
+    found.at(-1).push((last = sample));
+  }
+  return found;
+}
+
+const points = (stretch, height) =>
+  stretch.map((sample) => `${1 - (samples.at(-1).at - sample.at) / spanMs()},${1 - height(sample)}`);
+
+const line = (kind, height) =>
+  stretches(height).map((stretch) => svg("polyline", { class: `line ${kind}`, points: points(stretch, height).join(" ") }));
+
+const area = (kind, low, high) =>
+  stretches(high).map((stretch) =>
+    svg("polygon", { class: kind, points: [...points(stretch, high), ...points(stretch, low).reverse()].join(" ") }));

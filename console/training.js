@@ -1,0 +1,52 @@
+// The current run: how far it has got, and whom it waits for.
+
+import { badge, code, empty, fact, heading, html, notice, show, svg } from "./dom.js";
+import { NOTHING, duration, list, whole } from "./format.js";
+
+const STAGES = { ingest: "Read data", training: "Train", refit: "Refit", sealing: "Seal", rollout: "Roll out" };
+const TONES = { idle: "quiet", running: "busy", paused: "warn", halted: "bad" };
+
+export function showTraining({ status, history, at_unix_ms: now }) {
+  if (!status) return show("training", heading("Training"), empty("Unknown until the ledger answers."));
+  const { training } = status;
+  if (training.run === null) {
+    return show("training", heading("Training"), empty("Nothing has been trained yet. Run ", code("tribunal train"), "."));
+  }
+  const run = history?.runs.find((run) => run.run === training.run);
+  const took = run?.began_unix_ms && duration((run.outcome ? run.latest_unix_ms : now) - run.began_unix_ms);
+  show("training",
+    heading("Training", badge(TONES[training.state], training.state)),
+    training.stage && stages(training),
+    html("dl", { class: "facts" },
+      fact(training.stage ? "Run" : "Last run", [training.run, run && ` · ${jobOf(run)}`]),
+      training.steps > 0 && fact("Steps committed", `${whole(training.committed_step)} of ${whole(training.steps)}`),
+      fact(training.stage ? "Running for" : "Took", took ?? NOTHING),
+      training.working.length > 0 && fact("Working", list(training.working)),
+      status.label_epsilons.length > 0 && fact("Label privacy", `ε = ${status.label_epsilons.join(" + ")}`)),
+    training.state === "paused" && notice("warn",
+      `Waiting for ${list(training.waiting_for)} (${duration(now - training.paused_since_unix_ms)}):`, training.reason),
+    lastSetback(training, history),
+    training.warning && notice("warn", "Warning:", training.warning));
+}
+
+function jobOf({ job }) {
+  if (job.rollback) return `rollback to version ${job.rollback.to}`;
+  return job.train ? "train" : job;
+}
+
+function stages({ stage, state, step, committed_step: committed, steps }) {
+  const current = Object.keys(STAGES).indexOf(stage);
+  const bar = (share, kind) => svg("rect", { class: kind, width: `${100 * share}%`, height: "100%" });
+  const progress = stage === "training" && steps > 0 ? [bar(step / steps, "uncommitted"), bar(committed / steps)] : bar(1, "uncommitted");
+  const item = (title, at) =>
+    html("li", { class: at === current ? TONES[state] : at < current ? "busy" : "quiet", "aria-current": at === current && "step" },
+      svg("svg", { "aria-hidden": "true" }, at === current ? progress : at < current && bar(1)), title);
+  return html("ol", { class: "stages" }, Object.values(STAGES).map(item));
+}
+
+function lastSetback(training, history) {
+  if (training.state === "halted") return notice("bad", `Run ${training.run} halted:`, training.reason);
+  const { run, outcome } = history?.runs.find((run) => run.outcome && run.outcome !== "served") ?? {};
+  if (outcome?.halted) return notice("quiet", `Earlier, run ${run} halted:`, outcome.halted.reason);
+  return outcome === "cancelled" && notice("quiet", `Run ${run} was cancelled.`);
+}

@@ -1,0 +1,91 @@
+//! `/console/` over HTTP. The page's files are public and hold no data. All data needs a token.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Router,
+    extract::{Path, Request, State},
+    http::header::{self, HeaderName},
+    response::{IntoResponse, Redirect, Response},
+    routing::get,
+};
+use cluster::net::Caller;
+
+use crate::gateway::{http::Edge, request::Rejection};
+
+/// Trusted types with no policy make the browser itself refuse to treat any string as HTML.
+const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
+
+macro_rules! files {
+    ($($name:literal),*) => {
+        &[$(($name, include_str!(concat!(env!("CARGO_MANIFEST_DIR"), "/../../console/", $name)))),*]
+    };
+}
+
+const FILES: &[(&str, &str)] = files![
+    "index.html",
+    "icon.svg",
+    "theme.css",
+    "console.css",
+    "main.js",
+    "api.js",
+    "dom.js",
+    "format.js",
+    "health.js",
+    "traffic.js",
+    "training.js",
+    "versions.js",
+    "lookup.js",
+    "panels.js"
+];
+
+pub fn routes() -> Router<Arc<Edge>> {
+    Router::new()
+        .route("/console", get(async || Redirect::permanent("console/")))
+        .route("/console/", get(async || file("index.html")))
+        .route("/console/{file}", get(async |Path(name): Path<String>| file(&name)))
+        .route("/console/api/session", get(session))
+        .route("/console/api/overview", get(overview))
+}
+
+fn file(name: &str) -> Result<Response, Rejection> {
+    let &(_, text) = FILES.iter().find(|&&(known, _)| known == name).ok_or(Rejection::NoSuchPath)?;
+    let media_type = match name.rsplit_once('.') {
+        Some((_, "js")) => "text/javascript; charset=utf-8",
+        Some((_, "css")) => "text/css; charset=utf-8",
+        Some((_, "svg")) => "image/svg+xml",
+        _ => "text/html; charset=utf-8",
+    };
+    Ok((headers(media_type, PAGE_POLICY), text).into_response())
+}
+
+async fn session(
+    State(edge): State<Arc<Edge>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    request: Request,
+) -> Result<Response, Rejection> {
+    let (permissions, _) = edge.admit(request, &caller)?;
+    let session = serde_json::json!({ "explain": permissions.explain }).to_string();
+    Ok((headers("application/json", PAGE_POLICY), session).into_response())
+}
+
+async fn overview(
+    State(edge): State<Arc<Edge>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    request: Request,
+) -> Result<Response, Rejection> {
+    drop(edge.admit(request, &caller)?);
+    Ok((headers("application/json", PAGE_POLICY), edge.console.overview().await).into_response())
+}
+
+fn headers(media_type: &'static str, policy: &'static str) -> [(HeaderName, &'static str); 5] {
+    [
+        (header::CONTENT_TYPE, media_type),
+        (header::CONTENT_SECURITY_POLICY, policy),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+        (header::CACHE_CONTROL, "no-store"),
+    ]
+}

@@ -1,0 +1,143 @@
+//! A headless Chromium, driven by its DevTools protocol over a pair of pipes. It exits when they close.
+
+use std::{
+    fs::{self, File},
+    io::{BufRead, BufReader, Write},
+    process::{Child, ChildStdout, Command, Stdio},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::{fetch, wait_for};
+
+/// Chromium wants its pipes on descriptors 3 and 4.
+const PLUMBING: &str = r#"exec "$@" 3<&0 4>&1 </dev/null >&2"#;
+const FLAGS: &str = "--headless --remote-debugging-pipe --disable-gpu --disable-dev-shm-usage --disable-quic \
+    --no-first-run --disable-background-networking --disable-component-update --disable-sync --window-size=1440,900";
+
+/// One tab.
+pub struct Browser {
+    child: Child,
+    replies: BufReader<ChildStdout>,
+    calls: u64,
+    session: Option<Value>,
+    events: Vec<Value>,
+    profile: TempDir,
+}
+
+impl Browser {
+    pub fn start() -> Result<Self> {
+        let (chromium, profile) = (fetch::chromium()?, tempfile::tempdir()?);
+        let mut shell = Command::new("sh");
+        shell.args(["-c", PLUMBING, "sh"]).arg(&chromium.program).args(FLAGS.split_whitespace());
+        shell.arg(format!("--user-data-dir={}", profile.path().display()));
+        // It refuses to start as root with its sandbox, and a fetched one has no helper to make one.
+        if rustix::process::geteuid().is_root() || !chromium.environment.is_empty() {
+            shell.arg("--no-sandbox");
+        }
+        shell.envs(chromium.environment).stderr(File::create(profile.path().join("log"))?);
+        let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let replies = BufReader::new(child.stdout.take().context("no pipe from the browser")?);
+        let mut browser = Self { child, replies, calls: 0, session: None, events: Vec::new(), profile };
+
+        let tab = browser.call("Target.createTarget", json!({"url": "about:blank"}))?;
+        let attach = json!({"targetId": tab["targetId"], "flatten": true});
+        browser.session = Some(browser.call("Target.attachToTarget", attach)?["sessionId"].take());
+        for domain in ["Log", "Network", "Runtime"] {
+            browser.call(&format!("{domain}.enable"), json!({}))?;
+        }
+        Ok(browser)
+    }
+
+    pub fn open(&mut self, url: &str) -> Result<()> {
+        self.call("Page.navigate", json!({"url": url})).map(drop)
+    }
+
+    /// The value of an expression in JavaScript.
+    pub fn evaluate(&mut self, expression: &str) -> Result<Value> {
+        let request = json!({"expression": expression, "returnByValue": true, "awaitPromise": true, "userGesture": true});
+        let mut reply = self.call("Runtime.evaluate", request)?;
+        ensure!(reply["exceptionDetails"].is_null(), "{expression}: {}", reply["result"]["description"]);
+        Ok(reply["result"]["value"].take())
+    }
+
+    /// Waits until the first element that fits `selector` is visible, with `text` in it.
+    pub fn sees(&mut self, selector: &str, text: &str) -> Result<()> {
+        let element = format!("document.querySelector({selector:?})");
+        wait_for(&format!("{text:?} in {selector}"), || {
+            let shown = self.evaluate(&format!("{element}?.checkVisibility() && {element}.textContent"))?;
+            if shown.as_str().is_some_and(|shown| shown.contains(text)) {
+                return Ok(());
+            }
+            bail!(
+                "the page says {}, with errors {:?}",
+                self.evaluate("document.body.innerText")?,
+                self.errors()
+            )
+        })
+    }
+
+    /// Types over a field's text, and presses Enter.
+    pub fn submit(&mut self, selector: &str, text: &str) -> Result<()> {
+        self.sees(selector, "")?;
+        let field = format!("document.querySelector({selector:?})");
+        self.evaluate(&format!("{field}.focus(), {field}.select()"))?;
+        self.call("Input.insertText", json!({"text": text}))?;
+        let enter = json!({"type": "keyDown", "key": "Enter", "text": "\r", "windowsVirtualKeyCode": 13});
+        self.call("Input.dispatchKeyEvent", enter).map(drop)
+    }
+
+    /// Every URL that has been asked for.
+    pub fn requests(&self) -> Vec<&str> {
+        self.events("Network.requestWillBeSent").filter_map(|sent| sent["request"]["url"].as_str()).collect()
+    }
+
+    /// All that the developer's console would show as an error.
+    pub fn errors(&self) -> Vec<String> {
+        let logged = self.events("Log.entryAdded").map(|added| &added["entry"]);
+        let printed = self.events("Runtime.consoleAPICalled");
+        let errors =
+            logged.chain(printed).filter(|entry| entry["level"] == "error" || entry["type"] == "error");
+        errors.chain(self.events("Runtime.exceptionThrown")).map(Value::to_string).collect()
+    }
+
+    fn events(&self, method: &'static str) -> impl Iterator<Item = &Value> {
+        self.events.iter().filter(move |event| event["method"] == method).map(|event| &event["params"])
+    }
+
+    fn call(&mut self, method: &str, params: Value) -> Result<Value> {
+        self.calls += 1;
+        let mut request = json!({"id": self.calls, "method": method, "params": params});
+        if let Some(session) = &self.session {
+            request["sessionId"] = session.clone();
+        }
+        // If this fails the browser has gone, and reading says why.
+        self.child
+            .stdin
+            .iter()
+            .try_for_each(|mut pipe| pipe.write_all(format!("{request}\0").as_bytes()))
+            .ok();
+        loop {
+            let mut message = Vec::new();
+            self.replies.read_until(0, &mut message)?;
+            if message.pop() != Some(0) {
+                bail!("the browser has gone: {}", fs::read_to_string(self.profile.path().join("log"))?);
+            }
+            let mut message: Value = serde_json::from_slice(&message)?;
+            if message["id"] == self.calls {
+                ensure!(message["error"].is_null(), "{method}: {}", message["error"]);
+                return Ok(message["result"].take());
+            }
+            self.events.push(message);
+        }
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        // Waiting closes its pipe first.
+        self.child.wait().ok();
+    }
+}
