@@ -64,7 +64,7 @@ export function drawPanels(answer, members, cutoff) {
     table("panels", columns, [
       panels.map((panel) => row("panel", seats(panel), panel.risk)),
       bench && row("bench", named("Bench"), bench.risk),
-      row("served", named(answer.risk_bounds ? "Served, bounds" : "Served"), answer.risk, bounds),
+      row("served", named("Served"), answer.risk, bounds),
       axis,
     ]),
   ];
