@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { byId, code, empty, fact, html, notice, show } from "./dom.js";
-import { NOTHING, list, percent } from "./format.js";
+import { NOTHING, list, percent, range } from "./format.js";
 import { drawMembers, drawPanels } from "./panels.js";
 
 const MAX_CUSTOMER = 2n ** 64n - 1n;
@@ -58,7 +58,7 @@ async function answerFor(customer) {
       fact("Action", action, { id: "action", class: action }),
       fact("Status", status, { id: "status", class: status }),
       fact("Risk of default", percent(risk ?? NaN, 2), { id: "risk" }),
-      fact("Bounds", bounds ? `${percent(bounds[0])} – ${percent(bounds[1])}` : NOTHING, { id: "bounds" }),
+      fact("Bounds", bounds ? range(...bounds) : NOTHING, { id: "bounds" }),
       fact("Version", answer.version ?? NOTHING)),
     meaning(answer),
     answer.alerts.map(({ member, kind }) => notice("bad", "Alert:", `${member} ${ALERTS[kind]}.`)),

@@ -1,7 +1,7 @@
 // The picture of one answer: who sat on each panel, and where its risk fell against the cut-off.
 
 import { badge, html, svg, table, unseen } from "./dom.js";
-import { NOTHING, percent, plural, roundPercent, roundUp } from "./format.js";
+import { NOTHING, percent, plural, range, roundPercent, roundUp } from "./format.js";
 
 const title = (text, aside) => html("h3", {}, text, " ", html("span", { class: "muted" }, aside));
 const track = (...shapes) => svg("svg", { "aria-hidden": "true" }, shapes);
@@ -72,17 +72,33 @@ export function drawPanels(answer, members, cutoff) {
 
 export function drawMembers(answer, members) {
   const panels = panelsOf(answer, members);
-  const row = (member) => {
+  const greatest = Math.max(1, ...answer.drivers.map((driver) => Math.abs(driver.log_odds)));
+  const push = (logOdds) => {
+    const width = (50 * Math.abs(logOdds)) / greatest;
+    const [tone, x] = logOdds > 0 ? ["decline", 50] : ["approve", 50 - width];
+    return svg("rect", { class: `mark ${tone}`, x: `${x}%`, width: `${width}%`, y: "28%", height: "44%" });
+  };
+  const row = ({ member, log_odds: logOdds }) => {
     const without = panels.filter((panel) => !panel.members.includes(member)).map((panel) => panel.risk);
+    const heard = logOdds !== undefined;
     const standing =
-      answer.missing.includes(member) ? badge("degraded", "missing")
-      : answer.could_flip.includes(member) ? badge("flagged", "could flip")
+      !heard ? badge("degraded", "missing")
+      : answer.could_flip.includes(member) ? badge("flagged", "yes")
       : html("span", { class: "muted" }, answer.missing.length ? NOTHING : "no");
-    return html("tr", { "data-member": member },
+    return html("tr", {},
       html("th", { scope: "row" }, member),
-      html("td", { class: "number" }, without.length ? `${percent(Math.min(...without))} – ${percent(Math.max(...without))}` : NOTHING),
+      html("td", { class: "track" }, track(heard && push(logOdds), upright("rule", "50%"))),
+      html("td", { class: "number" }, heard ? `× ${Math.exp(logOdds).toFixed(2)}` : NOTHING),
+      html("td", { class: "number" }, without.length ? range(Math.min(...without), Math.max(...without)) : NOTHING),
       html("td", { class: "number" }, standing));
   };
-  const columns = ["Member", ["Panels without it", { class: "number" }], ["Could flip it", { class: "number" }]];
-  return [title("Members"), table("drivers", columns, members.map(row))];
+  const ends = track(
+    label("50%", "← safer", { "text-anchor": "end", dx: -6 }),
+    label("50%", "riskier →", { "text-anchor": "start", dx: 6 }));
+  const number = (name) => [name, { class: "number" }];
+  const columns = ["Member", [[ends, unseen("Effect")], { class: "track" }], ...["Odds", "Panels without it", "Could flip it"].map(number)];
+  return [
+    title("Who drove it", `from a base rate of ${percent(answer.base_risk)}`),
+    table("drivers", columns, [...answer.drivers, ...answer.missing.map((member) => ({ member }))].map(row)),
+  ];
 }

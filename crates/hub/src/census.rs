@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use charter::{Charter, MemberSet, Role};
+use charter::{Charter, MemberSet};
 use cluster::{
     identity::Peer,
     ledger::{Ledger, LedgerError},
@@ -26,13 +26,7 @@ impl Census {
 
     /// Every trainer and embedder that has enlisted and not taken its leave, with its address.
     pub async fn enlisted(&self) -> Result<Vec<(Peer, String)>, LedgerError> {
-        let mut enlisted = Vec::new();
-        for role in [Role::Trainer, Role::Embedder] {
-            for (member, addresses) in self.0.charter.everyone().iter().zip(self.0.addresses(role).await?) {
-                enlisted.extend(addresses.into_iter().map(|address| (Peer { member, role }, address)));
-            }
-        }
-        Ok(enlisted)
+        Ok(self.0.listings().await?.into_iter().map(|listing| (listing.peer, listing.address)).collect())
     }
 
     /// Strikes off a node that died for good, and says whether it was listed. A live one enlists again.
@@ -40,7 +34,7 @@ impl Census {
         let mut listed = self.enlisted().await?;
         listed.retain(|(_, its)| its == address);
         for &(peer, _) in &listed {
-            self.0.note(peer, address, true).await?;
+            self.0.strike_off(peer, address).await?;
         }
         Ok(!listed.is_empty())
     }

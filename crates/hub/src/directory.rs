@@ -58,16 +58,13 @@ impl Directory {
         format!("{NODES}{role}/{}/", self.charter.name(member))
     }
 
-    pub async fn note(
-        &self,
-        Listing { peer, address, name }: &Listing,
-        leaving: bool,
-    ) -> Result<(), LedgerError> {
-        let prefix = self.prefix(*peer);
+    pub async fn strike_off(&self, peer: Peer, address: &str) -> Result<(), LedgerError> {
+        self.ledger.delete(&format!("{}{address}", self.prefix(peer)), &[]).await.map(drop)
+    }
+
+    pub async fn enter(&self, Listing { peer, address, name }: Listing) -> Result<(), LedgerError> {
+        let prefix = self.prefix(peer);
         let key = format!("{prefix}{address}");
-        if leaving {
-            return self.ledger.delete(&key, &[]).await.map(drop);
-        }
         let mut entries = self.ledger.list(&prefix).await?;
         if entries.iter().any(|entry| entry.key == key) {
             return Ok(());
@@ -76,6 +73,6 @@ impl Directory {
         for oldest in entries.iter().skip(MAX_ENTRIES - 1) {
             self.ledger.delete(&oldest.key, &[]).await?;
         }
-        self.ledger.put(&key, name.clone().into(), &[]).await.map(drop)
+        self.ledger.put(&key, name.into(), &[]).await.map(drop)
     }
 }

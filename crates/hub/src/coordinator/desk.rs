@@ -70,7 +70,11 @@ impl directory_server::Directory for Desk {
             self.hear(peer.member, &address);
         }
         let name = name.chars().take(MAX_NAME_CHARS).collect();
-        let noted = self.directory.note(&Listing { peer, address, name }, leaving).await;
+        let noted = if leaving {
+            self.directory.strike_off(peer, &address).await
+        } else {
+            self.directory.enter(Listing { peer, address, name }).await
+        };
         noted.map_err(|_| Status::unavailable("the ledger is unavailable"))?;
         Ok(Response::new(wire::Empty {}))
     }

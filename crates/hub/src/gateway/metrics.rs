@@ -115,8 +115,8 @@ impl Metrics {
             Refusal::TooFewMembers => too_few_members,
             Refusal::NoVersion => no_version,
             Refusal::CatchingUp => catching_up,
-}
-}
+        }
+    }
 
     pub fn totals(&self, charter: &Charter) -> Traffic {
         let answers =

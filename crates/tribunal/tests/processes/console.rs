@@ -89,8 +89,7 @@ fn assert_draws(browser: &mut Browser, answer: &Answer) -> anyhow::Result<()> {
     assert_eq!(drawn, json!(expected.collect::<Vec<_>>()));
     assert_eq!(panels.len(), if answer.status == Status::Degraded { 4 } else { 10 });
 
-    let flippers =
-        "[...document.querySelectorAll('.drivers tr:has(.flagged) th')].map((name) => name.textContent)";
+    let flippers = "[...document.querySelectorAll('.drivers tr:has(.flagged) th')].map((name) => name.textContent).sort()";
     assert_eq!(browser.evaluate(flippers)?, json!(answer.could_flip));
     browser.sees("#risk", &percent(answer.risk.unwrap()))
 }

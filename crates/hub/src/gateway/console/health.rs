@@ -44,7 +44,7 @@ pub struct NodeHealth {
 
 /// What the ledger last said about who is there.
 #[derive(Default)]
-pub struct Census {
+pub struct Roll {
     /// When the ledger last answered.
     taken: Option<Moment>,
     leader: Option<String>,
@@ -81,7 +81,7 @@ impl Heart {
     }
 }
 
-impl Census {
+impl Roll {
     pub async fn take(&mut self, directory: &Directory) -> Result<(), LedgerError> {
         let ledger = &directory.ledger;
         let (leader, listings, entries) =

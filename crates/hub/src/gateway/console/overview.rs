@@ -8,7 +8,7 @@ use commit::{Job, Outcome, Record};
 use serde::Serialize;
 use tokio::time::timeout;
 
-use super::health::{Census, Condition, NodeHealth};
+use super::health::{Condition, NodeHealth, Roll};
 use crate::{
     clock,
     directory::Directory,
@@ -92,7 +92,7 @@ struct PastRun {
 /// Makes one overview after another.
 pub struct Observer {
     sources: Sources,
-    census: Census,
+    roll: Roll,
     meter: Meter,
 }
 
@@ -100,7 +100,7 @@ impl Observer {
     pub fn new(sources: Sources) -> Self {
         Self {
             meter: Meter::new(sources.metrics.totals(&sources.node.charter)),
-            census: Census::default(),
+            roll: Roll::default(),
             sources,
         }
     }
@@ -108,14 +108,14 @@ impl Observer {
     pub async fn look(&mut self) -> Overview {
         let Sources { node, directory, operator, versions, embedders, metrics } = &self.sources;
         let (_, servers, status, record, served) = tokio::join!(
-            promptly(self.census.take(directory)),
+            promptly(self.roll.take(directory)),
             directory.ledger.survey(),
             promptly(operator.status()),
             promptly(operator.record()),
             versions.pin(PATIENCE / 10),
         );
         let (charter, served) = (&node.charter, served.ok());
-        let mut nodes = self.census.nodes(charter, embedders, served.as_deref());
+        let mut nodes = self.roll.nodes(charter, embedders, served.as_deref());
         nodes.extend(servers.into_iter().map(|(url, answered)| NodeHealth {
             name: url,
             member: charter.label_holder.clone(),
@@ -131,7 +131,7 @@ impl Observer {
             members: charter.names(charter.everyone()),
             served: served.map(|it| Served { version: it.publication.version, cutoff: it.charter.cutoff }),
             nodes,
-            traffic: Rates::of(self.census.traffic().collect(), own),
+            traffic: Rates::of(self.roll.traffic().collect(), own),
             status,
             history: record.map(History::of),
         }
