@@ -30,7 +30,7 @@ pub enum Command {
         #[arg(long)]
         seed: Option<u64>,
         #[command(flatten)]
-        draft: Draft,
+        draft: Drafting,
     },
     /// Draft a successor to a charter, which every member must sign afresh
     Amend {
@@ -39,7 +39,7 @@ pub enum Command {
         #[arg(long)]
         card: Vec<PathBuf>,
         #[command(flatten)]
-        draft: Draft,
+        draft: Drafting,
     },
     /// Show a charter's terms, its members' fingerprints, and who has signed
     Review {
@@ -57,7 +57,7 @@ pub enum Command {
 }
 
 #[derive(Args)]
-pub struct Draft {
+pub struct Drafting {
     /// Set a term, as in --set cutoff=0.1. May be repeated
     #[arg(long, value_name = "FIELD=VALUE")]
     set: Vec<String>,
@@ -95,7 +95,7 @@ impl Command {
     }
 }
 
-impl Draft {
+impl Drafting {
     fn write(&self, charter: &Charter) -> anyhow::Result<()> {
         files::create(&self.out, &charter.amended(&self.set)?.to_toml(), Readers::Anyone)?;
         println!("{}", standing(&CharterFile::read(&self.out)?));

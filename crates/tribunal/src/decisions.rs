@@ -5,9 +5,8 @@ use std::{io, path::PathBuf};
 use anyhow::Context;
 use charter::CustomerId;
 use clap::Args;
-use cluster::store::Store;
+use cluster::{config::OperatorConfig, store::Store};
 use decisions::{Day, Search};
-use local::LocalCluster;
 use tempfile::NamedTempFile;
 
 use crate::Target;
@@ -29,7 +28,7 @@ pub struct Decisions {
 
 impl Decisions {
     pub async fn run(self) -> anyhow::Result<()> {
-        let store = Store::open(&LocalCluster::open(&self.cluster.dir)?.operator_config()?.store)?;
+        let store = Store::open(&OperatorConfig::in_folder(&self.cluster.dir)?.store)?;
         let search = Search { day: self.day, customer: self.customer };
         let Some(out) = self.out else { return search.print(&store, io::stdout()).await };
 

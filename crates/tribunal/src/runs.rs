@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::{Reporting, Target};
 
 /// A pause that outlasts this is more than a standby taking over.
-const ADVISE_AFTER: Duration = Duration::from_secs(6);
+const ADVISE_AFTER: Duration = Duration::from_secs(5);
 const ADVICE: &str = "This waits until the fault is mended. `tribunal doctor`, with the same --dir, says what is \
     down and how to fix it. Ctrl-C stops the waiting, but not a run that has been ordered.";
 

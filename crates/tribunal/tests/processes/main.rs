@@ -10,6 +10,7 @@ mod edge;
 mod explanations;
 mod interfaces;
 mod observability;
+mod onboarding;
 mod receipts;
 mod serving;
 mod support;

@@ -7,5 +7,5 @@ mod members;
 mod outages;
 mod replicas;
 mod rollouts;
-mod scene;
+pub mod scene;
 mod stale;

@@ -1,0 +1,133 @@
+//! `doctor` finds each thing that is broken, by name.
+
+use std::{fs, os::unix::fs::PermissionsExt, process::Stdio};
+
+use charter::Role;
+use cluster::identity::Keys;
+use doctor::{Check, Report, Severity};
+use rustix::process::Signal;
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use super::rotation::{amend, install};
+use crate::support::*;
+
+const RAW_VALUE: &str = "a-raw-value";
+
+async fn doctor(command: impl Future<Output = std::process::Output>) -> Report {
+    let output = command.await;
+    assert!(!format!("{output:?}").contains(RAW_VALUE), "{output:?}");
+    let report: Report = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.success(), report.healthy);
+    report
+}
+
+#[track_caller]
+fn assert_finds(report: &Report, severity: Severity, expected: &[(Check, &str, &str)]) {
+    for &(check, subject, words) in expected {
+        let found = report.findings.iter().any(|it| {
+            (it.severity, it.check) == (severity, check)
+                && it.subject.contains(subject)
+                && it.detail.contains(words)
+                && it.fix.is_some()
+        });
+        assert!(found, "expected {check} of {subject} to say {words:?}:\n{report}");
+    }
+    assert!(!report.healthy || severity != Severity::Failed);
+}
+
+#[tokio::test]
+async fn doctor_passes_a_healthy_cluster_and_names_all_that_is_broken_in_it() {
+    let mut consortium = Consortium::up().await;
+    let dir = consortium.cluster.dir.clone();
+    let whole = || doctor(tribunal(&["doctor", "--json", "--dir", text(&dir)]));
+    let one = |node: &str| {
+        doctor(tribunal(&["doctor", "--json", "--config", text(&dir.join(format!("nodes/{node}.toml")))]))
+    };
+    let report = whole().await;
+    assert!(report.findings.iter().all(|it| it.severity == Severity::Ok), "{report}");
+    let empty_ledger = fs::read(dir.join("stores/ledger.redb")).unwrap();
+    consortium.train().await;
+    for report in <[_; 3]>::from(tokio::join!(whole(), one("telecom-trainer-0"), one("bank-gateway-0"))) {
+        assert!(report.findings.iter().all(|it| it.severity == Severity::Ok), "{report}");
+    }
+
+    consortium.kill("insurer-embedder-1").await;
+    consortium.signal("retailer-trainer-0", Signal::STOP);
+    let csv = |member, rows: &str| {
+        fs::remove_file(consortium.file(member)).unwrap();
+        fs::write(consortium.file(member).with_extension("csv"), rows).unwrap();
+    };
+    csv("payroll", &format!("customer_id,pay\n1,{RAW_VALUE}\n1,2\n"));
+    csv("retailer", &format!("customer_id,basket\n1,{RAW_VALUE}\n"));
+    csv("insurer", &format!("{RAW_VALUE},{RAW_VALUE}\n1,2\n"));
+    fs::remove_dir_all(dir.join("stores/telecom/sealed")).unwrap();
+    fs::remove_dir_all(dir.join("stores/payroll")).unwrap();
+    fs::write(dir.join("stores/payroll"), "").unwrap();
+    let keys = Keys::open(&dir.join("keys/telecom")).unwrap();
+    for (node, role, days) in [("trainer-0", Role::Trainer, 0), ("embedder-0", Role::Embedder, 5)] {
+        install(
+            &dir.join(format!("keys/telecom/telecom-{node}.crt")),
+            &keys.issue(node, role, days).unwrap(),
+        );
+    }
+    fs::set_permissions(dir.join("keys/bank/secret.toml"), fs::Permissions::from_mode(0o644)).unwrap();
+    fs::write(dir.join("nodes/retailer-embedder-1.toml"), "nmae = 1").unwrap();
+    amend(&consortium, &["--set", "cutoff=0.2"]).await;
+    fs::copy(dir.join("keys/payroll/secret.toml"), dir.join("keys/insurer/secret.toml")).unwrap();
+
+    let (report, stopped) = tokio::join!(whole(), one("insurer-embedder-1"));
+    let failures = [
+        (Check::Reachability, "insurer-embedder-1", "down"),
+        (Check::Reachability, "retailer-trainer-0", "paused"),
+        (Check::Data, "payroll", "duplicate ID"),
+        (Check::Data, "retailer", "none of the roster"),
+        (Check::Data, "insurer", "no `customer_id`"),
+        (Check::Store, "telecom", "version 1 cannot be loaded"),
+        (Check::Store, "payroll", "cannot open"),
+        (Check::Certificate, "telecom-trainer-0", "expired"),
+        (Check::Secret, "insurer", "not the secret"),
+        (Check::Configuration, "retailer-embedder-1", "nmae"),
+        (Check::Charter, "bank-gateway-0", "another charter"),
+    ];
+    assert_finds(&report, Severity::Failed, &failures);
+    let warnings = [
+        (Check::Certificate, "telecom-embedder-0", "expires"),
+        (Check::Secret, "bank/secret.toml", "every user"),
+        (Check::Charter, "version 1", "another charter"),
+    ];
+    assert_finds(&report, Severity::Warning, &warnings);
+    assert_finds(&stopped, Severity::Warning, &[(Check::Reachability, "insurer-embedder-1", "not running")]);
+    assert_finds(&stopped, Severity::Failed, &[(Check::Charter, "the coordinator", "another charter")]);
+
+    consortium.kill("").await;
+    let (report, ()) = tokio::join!(whole(), train_points_to_doctor(&consortium));
+    assert_finds(&report, Severity::Failed, &[(Check::Ledger, "embedded://", "did not answer")]);
+
+    fs::write(dir.join("stores/ledger.redb"), empty_ledger).unwrap();
+    consortium.start("ledger");
+    consortium.ready("ledger").await;
+    let failures =
+        [(Check::Ledger, "record", "behind"), (Check::Training, "coordinators", "none is leading")];
+    assert_finds(&whole().await, Severity::Failed, &failures);
+
+    fs::write(dir.join("charter.signatures"), "").unwrap();
+    assert_finds(
+        &whole().await,
+        Severity::Failed,
+        &[(Check::Charter, "charter.toml", "lacks a valid signature")],
+    );
+    let started = tribunal(&["node", "--config", text(&consortium.nodes("gateway")[0].config)]).await;
+    assert_fails_naming(started, &["lacks a valid signature from bank, insurer", "charter sign"]);
+}
+
+async fn train_points_to_doctor(consortium: &Consortium) {
+    let mut train = tokio::process::Command::new(PROGRAM);
+    train.args(["train", "--dir", text(&consortium.cluster.dir)]).stderr(Stdio::piped()).kill_on_drop(true);
+    let mut train = train.spawn().unwrap();
+    let mut lines = BufReader::new(train.stderr.take().unwrap()).lines();
+    for words in ["waiting for the ledger", "tribunal doctor"] {
+        let line = tokio::time::timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
+        assert!(line.contains(words), "{line}");
+    }
+    assert!(train.try_wait().unwrap().is_none(), "it gave up");
+}

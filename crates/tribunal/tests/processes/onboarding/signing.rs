@@ -1,0 +1,100 @@
+//! Nothing runs on a charter that every member has not signed.
+
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    process::{Command, Output},
+};
+
+use cluster::config::IdentityConfig;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+struct Desk(TempDir);
+
+impl Desk {
+    /// Three members' keys, a draft `charter.toml`, and a certificate of the telecom's.
+    fn new() -> Self {
+        let desk = Self(tempfile::tempdir().unwrap());
+        for member in ["bank", "insurer", "telecom"] {
+            desk.ok(&format!("keys new --member {member} --keys {member}"));
+        }
+        desk.ok("charter draft bank/card.toml insurer/card.toml telecom/card.toml --label-holder bank --out charter.toml");
+        desk.ok("keys issue --keys telecom --role embedder --out node");
+        desk
+    }
+
+    fn run(&self, line: &str) -> Output {
+        Command::new(PROGRAM).args(line.split(' ')).current_dir(&self.0).output().unwrap()
+    }
+
+    fn ok(&self, line: &str) -> String {
+        success(self.run(line))
+    }
+
+    fn sign(&self, charter: &str, members: &[&str]) {
+        members.iter().for_each(|member| drop(self.ok(&format!("charter sign {charter} --keys {member}"))));
+    }
+
+    fn read(&self, file: &str) -> String {
+        fs::read_to_string(self.0.path().join(file)).unwrap()
+    }
+
+    fn write(&self, file: &str, text: String) {
+        fs::write(self.0.path().join(file), text).unwrap();
+    }
+
+    /// Why the telecom's node would not start on this charter.
+    fn refusal(&self, charter: &str) -> Option<String> {
+        let [charter, certificate, key] =
+            [charter, "node.crt", "node.key"].map(|file| self.0.path().join(file));
+        IdentityConfig { charter, certificate, key }.load().err().map(|error| format!("{error:#}"))
+    }
+}
+
+#[test]
+fn a_charter_needs_every_signature_on_its_very_text() {
+    let desk = Desk::new();
+    desk.sign("charter.toml", &["telecom"]);
+    assert!(desk.refusal("charter.toml").unwrap().contains("lacks a valid signature from bank, insurer:"));
+    desk.sign("charter.toml", &["bank", "insurer"]);
+    assert_eq!(desk.refusal("charter.toml"), None);
+
+    desk.ok("charter amend charter.toml --set cutoff=0.2 --out next.toml");
+    let review = desk.ok("charter review next.toml --against charter.toml");
+    assert!(review.starts_with("- cutoff = 0.12\n+ cutoff = 0.2\n\n"), "{review}");
+    desk.write("next.signatures", desk.read("charter.signatures"));
+    desk.sign("next.toml", &["bank", "insurer"]);
+    assert!(desk.refusal("next.toml").unwrap().contains("lacks a valid signature from telecom:"));
+}
+
+#[test]
+fn a_drafter_cannot_sign_for_a_member_by_listing_another_key_for_it() {
+    let desk = Desk::new();
+    desk.ok("keys new --member telecom --keys forger");
+    let key = |folder| desk.read(&format!("{folder}/card.toml")).lines().nth(1).unwrap().to_owned();
+    desk.write("forger/card.toml", desk.read("telecom/card.toml").replace(&key("telecom"), &key("forger")));
+    desk.ok("charter amend charter.toml --card forger/card.toml --out forged.toml");
+    desk.sign("forged.toml", &["bank", "insurer", "forger"]);
+    assert!(desk.refusal("forged.toml").unwrap().contains("gives telecom a signing key other than"));
+    assert_fails_naming(desk.run("charter sign forged.toml --keys telecom"), &["telecom's card"]);
+}
+
+#[test]
+fn private_files_are_for_their_owner_and_never_overwritten() {
+    let desk = Desk::new();
+    let private = ["telecom/secret.toml", "telecom/authority.key", "node.key"];
+    let before = private.map(|file| desk.read(file));
+    assert_fails_naming(desk.run("keys new --member telecom --keys telecom"), &["never overwritten"]);
+    fs::remove_file(desk.0.path().join("node.crt")).unwrap();
+    assert_fails_naming(
+        desk.run("keys issue --keys telecom --role trainer --out node"),
+        &["never overwritten"],
+    );
+    desk.ok("keys new-authority --keys telecom");
+    assert_eq!(private.map(|file| desk.read(file)), before);
+    for file in private.into_iter().chain(["telecom/authority-2.key"]) {
+        assert_eq!(fs::metadata(desk.0.path().join(file)).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+}

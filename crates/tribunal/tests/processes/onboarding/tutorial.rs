@@ -1,0 +1,143 @@
+//! Runs the commands in `docs/tutorial.md` on the samples in `deploy/`. Each organisation's machine
+//! is a folder and a loopback address.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
+
+use cluster::{config::NodeConfig, net::metrics_page};
+use data::synth::World;
+use doctor::{Check, Report, Severity};
+use lab::client::{Answer, Status};
+use tokio::process::{Child, Command};
+
+use crate::support::*;
+
+const TUTORIAL: &str = include_str!("../../../../../docs/tutorial.md");
+const MEMBERS: [&str; 5] = ["bank", "insurer", "payroll", "retailer", "telecom"];
+
+struct Machine {
+    member: &'static str,
+    host: String,
+    root: PathBuf,
+    nodes: Vec<Child>,
+}
+
+impl Machine {
+    /// What the tutorial's first step leaves.
+    fn install(folder: &Path, member: &'static str, host: String) -> Self {
+        let machine = Self { member, host, root: folder.join(member), nodes: Vec::new() };
+        for made in ["etc/tribunal", "srv/tribunal", "deploy"] {
+            fs::create_dir_all(machine.root.join(made)).unwrap();
+        }
+        let file = format!("{member}.parquet");
+        fs::rename(folder.join(&file), machine.root.join("srv/tribunal").join(&file)).unwrap();
+        for sample in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy")).unwrap().flatten() {
+            if let Ok(text) = fs::read_to_string(sample.path()) {
+                fs::write(machine.root.join("deploy").join(sample.file_name()), machine.localise(&text))
+                    .unwrap();
+            }
+        }
+        machine
+    }
+
+    fn localise(&self, text: &str) -> String {
+        let text = text.replace("127.0.0.1:", "0.0.0.0:").replace("0.0.0.0", &self.host);
+        let folders = ["/etc/tribunal", "/srv/tribunal", "/var/lib/tribunal", "/var/cache/tribunal"];
+        folders
+            .iter()
+            .fold(text, |text, folder| text.replace(folder, &format!("{}{folder}", self.root.display())))
+    }
+
+    /// Returns what the block printed. A line for systemd always comes last.
+    async fn run(&mut self, block: &str, bank: &str, post: &Path) -> String {
+        let (script, units) = block.split_once("sudo systemctl enable --now").unwrap_or((block, ""));
+        let path =
+            format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), std::env::var("PATH").unwrap());
+        let mut shell = Command::new("bash");
+        shell.args(["-euc", &self.localise(script)]).current_dir(&self.root);
+        shell.envs([("HOME", text(&self.root)), ("PATH", &path), ("POST", text(post))]);
+        shell.envs([("ME", self.member), ("HOST", &self.host), ("BANK", bank)]).kill_on_drop(true);
+        let output = tokio::time::timeout(PATIENCE, shell.output()).await.expect("a step hangs").unwrap();
+        assert!(output.status.success(), "{} cannot take this step:\n{block}\n{output:?}", self.member);
+        for unit in units.split_whitespace() {
+            self.start(unit.strip_prefix("tribunal@").unwrap()).await;
+        }
+        success(output)
+    }
+
+    /// Runs the unit's own command.
+    async fn start(&mut self, instance: &str) {
+        let unit = include_str!("../../../../../deploy/systemd/tribunal@.service");
+        let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/tribunal "));
+        let command = self.localise(&command.unwrap().replace("%i", instance));
+        let mut node = Command::new(PROGRAM);
+        node.args(command.split(' ')).arg("--tethered").stdin(Stdio::piped()).env("RUST_LOG", "error");
+        let mut node = node.kill_on_drop(true).spawn().unwrap();
+        let config: NodeConfig = cluster::config::read(command.rsplit(' ').next().unwrap().as_ref()).unwrap();
+        eventually(&format!("{} is ready", config.name), async || {
+            assert!(node.try_wait().unwrap().is_none(), "{} exited", config.name);
+            matches!(
+                metrics_page(&format!("http://{}/metrics", config.metrics), "/readyz").await,
+                Ok(Some(_))
+            )
+        })
+        .await;
+        self.nodes.push(node);
+    }
+}
+
+#[tokio::test]
+async fn five_organisations_follow_the_tutorial_to_a_first_answer() {
+    let (_turn, folder) = (turn().await, tempfile::tempdir().unwrap());
+    let (post, [a, b]) = (folder.path().join("post"), local::random().unwrap());
+    fs::create_dir(&post).unwrap();
+    World::new(small_world()).unwrap().write(folder.path(), |_| ()).unwrap();
+    let install = |(member, n)| Machine::install(folder.path(), member, format!("127.{}.{b}.{n}", a | 128));
+    let mut machines: Vec<_> = MEMBERS.into_iter().zip(1..).map(install).collect();
+
+    let (bank, mut printed) = (machines[0].host.clone(), String::new());
+    for block in TUTORIAL.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0) {
+        let takers = match block.lines().next().unwrap() {
+            "# The bank" => &mut machines[..1],
+            "# Every member" => &mut machines[..],
+            other => panic!("{other:?} does not say who takes the step"),
+        };
+        for machine in takers {
+            printed = machine.run(block, &bank, &post).await;
+        }
+    }
+    let answer: Answer = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    assert!(answer.version == Some(1) && answer.status != Status::Refused, "{answer:?}");
+
+    let posted: String =
+        fs::read_dir(&post).unwrap().map(|file| fs::read_to_string(file.unwrap().path()).unwrap()).collect();
+    for machine in &machines {
+        let secret = fs::read_to_string(machine.root.join("keys/secret.toml")).unwrap();
+        assert!(!posted.contains(secret.split('"').nth(1).unwrap()) && !posted.contains("PRIVATE"));
+    }
+
+    // The bank sees nothing of another member's machine, and still finds what is wrong there.
+    let dir = machines[0].root.join("etc/tribunal");
+    let operator = |command: &[&str]| tribunal(&[command, &["--dir", text(&dir)]].concat());
+    for command in ["status", "tally"] {
+        success(operator(&[command]).await);
+    }
+    machines[1].nodes[0].kill().await.unwrap();
+    success(operator(&["forget", &format!("{}:7001", machines[1].host)]).await);
+    machines[2].nodes[1].kill().await.unwrap();
+    let report: Report = serde_json::from_slice(&operator(&["doctor", "--json"]).await.stdout).unwrap();
+    let failed = |subject: &str, words: &str| {
+        report.findings.iter().any(|it| {
+            (it.severity, it.check) == (Severity::Failed, Check::Reachability)
+                && it.subject.starts_with(subject)
+                && it.detail.contains(words)
+        })
+    };
+    assert!(
+        failed("insurer's trainer", "none has enlisted") && failed("payroll's embedder", "down"),
+        "{report}"
+    );
+}
