@@ -23,7 +23,7 @@ pub enum Command {
     /// Issue a certificate for a node or the operator
     Issue {
         #[command(flatten)]
-        issue: Issue,
+        issue: Issuing,
         /// trainer, embedder, coordinator, gateway, ledger or operator
         #[arg(long, value_parser = role)]
         role: Role,
@@ -31,7 +31,7 @@ pub enum Command {
     /// Issue a certificate for a gateway's HTTPS
     IssueHttps {
         #[command(flatten)]
-        issue: Issue,
+        issue: Issuing,
         /// A DNS name or an IP address by which clients reach the gateway. May be repeated
         #[arg(long, required = true)]
         host: Vec<String>,
@@ -50,7 +50,7 @@ pub struct Folder {
 }
 
 #[derive(Args)]
-pub struct Issue {
+pub struct Issuing {
     #[command(flatten)]
     folder: Folder,
     /// Writes PATH.crt and PATH.key, and names the certificate after the last part
@@ -87,7 +87,7 @@ impl Command {
     }
 }
 
-impl Issue {
+impl Issuing {
     fn write(&self, issue: impl FnOnce(&Keys, &str) -> anyhow::Result<Credentials>) -> anyhow::Result<()> {
         let name = self.out.file_name().ok_or(anyhow!("--out must end in a name, as in certs/trainer-0"))?;
         let [certificate, key] = ["crt", "key"].map(|kind| self.out.with_added_extension(kind));

@@ -240,3 +240,8 @@ fn main() -> ExitCode {
         }
     }
 }
+
+#[test]
+fn no_command_has_arguments_that_clash() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
+}

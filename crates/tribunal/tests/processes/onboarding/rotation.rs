@@ -86,6 +86,7 @@ async fn certificates_an_authority_and_the_cutoff_change_with_no_answer_lost() {
         answers.iter().all(|it| (it.prediction == Some(Prediction::Decline)) == (it.risk.unwrap() > cutoff))
     };
     assert!(declines_above(&scene, 0.12).await && !declines_above(&scene, 0.3).await);
+    scene.reconnect();
     scene.publish(&["refresh"]).await;
     scene.settle(BOTH).await;
     assert!(declines_above(&scene, 0.3).await);

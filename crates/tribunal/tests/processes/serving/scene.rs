@@ -53,6 +53,13 @@ impl Scene {
         scene
     }
 
+    /// Takes up the charter and the operator's certificate as they are now.
+    pub fn reconnect(&mut self) {
+        let config = self.cluster.operator_config().unwrap();
+        self.operator = Operator::new(&config).unwrap();
+        self.archive = Archive::open(&config, &BTreeMap::new()).unwrap();
+    }
+
     pub async fn publish(&mut self, command: &[&str]) -> Published {
         let published = self.json(command).await;
         self.archive.preserve().await.unwrap();
