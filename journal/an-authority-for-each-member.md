@@ -16,5 +16,5 @@
 - Strangers hold sockets open. A cap on handshakes alone would let them fill it. So the 257th evicts the oldest, and each has 2 s.
 
 **Costs.** There is no revocation: to shut out a stolen key, its member puts a new authority in the charter. Certificates are valid from
-400 days back to ten years on, so that a wrong clock does not cut a node off. ring has no post-quantum key exchange, and rustls has
+400 days back to a year on (ten under `up`), so that a wrong clock does not cut a node off. ring has no post-quantum key exchange, and rustls has
 deprecated it for that; we keep it because it needs only a C compiler.

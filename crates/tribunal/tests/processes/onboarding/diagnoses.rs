@@ -45,7 +45,6 @@ async fn doctor_passes_a_healthy_cluster_and_names_all_that_is_broken_in_it() {
     };
     let report = whole().await;
     assert!(report.findings.iter().all(|it| it.severity == Severity::Ok), "{report}");
-    let empty_ledger = fs::read(dir.join("stores/ledger.redb")).unwrap();
     consortium.train().await;
     for report in <[_; 3]>::from(tokio::join!(whole(), one("telecom-trainer-0"), one("bank-gateway-0"))) {
         assert!(report.findings.iter().all(|it| it.severity == Severity::Ok), "{report}");
@@ -103,7 +102,7 @@ async fn doctor_passes_a_healthy_cluster_and_names_all_that_is_broken_in_it() {
     let (report, ()) = tokio::join!(whole(), train_points_to_doctor(&consortium));
     assert_finds(&report, Severity::Failed, &[(Check::Ledger, "embedded://", "did not answer")]);
 
-    fs::write(dir.join("stores/ledger.redb"), empty_ledger).unwrap();
+    fs::remove_file(dir.join("stores/ledger.redb")).unwrap();
     consortium.start("ledger");
     consortium.ready("ledger").await;
     let failures =
