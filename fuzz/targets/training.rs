@@ -58,7 +58,7 @@ impl Top for Heads {
 
 impl Bottom for Towers {
     fn forward(&mut self, _: Step) -> (Vec<Rows>, Bytes) {
-        (rows(), self.0.forward(2, |_, inputs| inputs.fill(0.5)).into())
+        (rows(), self.0.forward(2, |_, inputs| inputs.fill(charter::Input::ONE)).into())
     }
 
     fn backward(&mut self, gradients: &[u8]) {

@@ -57,12 +57,18 @@ def preprocess(rows, preprocessing):
     return np.column_stack(scores + one_hots + marks + [absent] * preprocessing["marks_absent"])
 
 
+def rounded(weight):
+    """A tower's first layer as it is used: in 16 bits, with a scale for each hidden unit."""
+    levels = np.float32(min(32767, (2**31 - 1) // (128 * max(len(weight), 1))))
+    scale = levels / np.abs(weight).max(axis=0, initial=1e-20)
+    return np.rint(weight * scale) / scale
+
+
 def network(tensors, prefix, inputs):
     """A stack of two-layer perceptrons. Returns (rows, stack, outputs)."""
-    hidden = (
-        np.einsum("ri,ish->rsh", inputs, tensors[f"{prefix}.hidden.weight"])
-        + tensors[f"{prefix}.hidden.bias"]
-    )
+    weight = tensors[f"{prefix}.hidden.weight"]
+    weight = rounded(weight) if prefix == "towers" else weight
+    hidden = np.einsum("ri,ish->rsh", inputs, weight) + tensors[f"{prefix}.hidden.bias"]
     outputs = np.einsum("rsh,sho->rso", np.maximum(hidden, 0), tensors[f"{prefix}.output.weight"])
     return outputs + tensors[f"{prefix}.output.bias"]
 

@@ -44,7 +44,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     timed("look up", SAMPLES, || black_box(customers.iter().filter_map(|&id| roster.row(id)).count()));
 
     let table = Table::new(preprocessing, shards)?;
-    let mut inputs = vec![0.0; 128 * table.inputs()];
+    let mut inputs = vec![charter::Input::ZERO; 128 * table.inputs()];
     for (stage, span) in [("decode, any row", table.rows()), ("decode, 4,096 rows", table.rows().min(4_096))]
     {
         let picks: Vec<Row> = scattered(span).collect();

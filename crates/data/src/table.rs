@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use charter::Row;
+use charter::{Input, Row};
 use safetensors::Dtype;
 
 use crate::{
@@ -52,11 +52,11 @@ impl Table {
         self.layout.inputs()
     }
 
-    /// Overwrites `out` with the rows' inputs, row after row. They are all within ±4.
+    /// Overwrites `out` with the rows' inputs, row after row.
     ///
     /// # Panics
     /// If a row is not in the table, or `out` does not hold exactly `rows.len() * inputs()` values.
-    pub fn decode(&self, rows: &[Row], out: &mut [f32]) {
+    pub fn decode(&self, rows: &[Row], out: &mut [Input]) {
         assert_eq!(out.len(), rows.len() * self.inputs(), "the output must fit the rows exactly");
         for (index, inputs) in out.chunks_exact_mut(self.inputs().max(1)).enumerate() {
             if index % PAGE_WALK_ROWS == 0 {
@@ -72,7 +72,7 @@ impl Table {
     }
 
     /// The inputs of a customer whom the member does not know.
-    pub fn decode_blank(&self, out: &mut [f32]) {
+    pub fn decode_blank(&self, out: &mut [Input]) {
         self.layout.decode(&vec![MISSING; self.columns], out);
     }
 

@@ -4,7 +4,7 @@
 
 use std::{hint::black_box, ops::Range, time::Instant};
 
-use charter::{Charter, Epsilon, Member, MemberId, PublicKey, Secret};
+use charter::{Charter, Epsilon, Input, Member, MemberId, PublicKey, Secret};
 use model::{HeadTraining, Layout, Plan, TowerTraining};
 
 const INPUTS: usize = 400;
@@ -17,11 +17,9 @@ fn main() {
     let (layout, plan) = (Layout::of(&charter), Plan::new(&charter, 40_000_000, None));
     let rows = plan.step_rows;
 
-    let table: Vec<_> = (0..rows * INPUTS).map(|at| (at * 7919 % 251) as u8).collect();
-    let fill = |range: Range<usize>, out: &mut [f32]| {
-        for (out, &byte) in out.iter_mut().zip(&table[range.start * INPUTS..]) {
-            *out = f32::from(byte) / 72.0 - 1.7;
-        }
+    let table: Vec<_> = (0..rows * INPUTS).map(|at| Input((at * 7919 % 251) as i8 / 2)).collect();
+    let fill = |range: Range<usize>, out: &mut [Input]| {
+        out.copy_from_slice(&table[range.start * INPUTS..range.end * INPUTS]);
     };
     let labels: Vec<_> = (0..rows).map(|row| row % 3 == 0).collect();
     let mut towers = TowerTraining::new(&layout, MemberId(0), INPUTS, &plan, 1);

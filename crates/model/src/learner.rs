@@ -20,11 +20,10 @@ pub const TASK_WEIGHTS: usize = 4096;
 
 /// A step's rows are summed in at most this many shards, which bounds both threads and memory.
 const MAX_SHARDS: usize = 16;
-const MIN_SHARD_BLOCKS: usize = 2;
 
 /// The rows in each shard of a step. The order of additions follows from this, and not from the threads.
 pub fn shard_rows(rows: usize) -> usize {
-    rows.div_ceil(MAX_SHARDS * BLOCK_ROWS).max(MIN_SHARD_BLOCKS) * BLOCK_ROWS
+    rows.div_ceil(MAX_SHARDS * BLOCK_ROWS).max(1) * BLOCK_ROWS
 }
 
 pub struct Learner {

@@ -86,7 +86,11 @@ pub fn view_mut(values: &mut [f32], rows: usize, columns: usize) -> ViewMut<'_> 
     Matrix::dense(values, rows, columns)
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
+    pub fn row(self, row: usize) -> &'a [f32] {
+        &self.values[row * self.stride..][..self.columns]
+    }
+
     pub fn narrow(self, columns: Range<usize>) -> Self {
         Self { values: &self.values[columns.start..], columns: columns.len(), ..self }
     }
@@ -102,6 +106,10 @@ impl View<'_> {
 }
 
 impl ViewMut<'_> {
+    pub fn row(&mut self, row: usize) -> &mut [f32] {
+        &mut self.values[row * self.stride..][..self.columns]
+    }
+
     pub fn narrow(self, columns: Range<usize>) -> Self {
         Self { values: &mut self.values[columns.start..], columns: columns.len(), ..self }
     }

@@ -8,11 +8,11 @@ use std::ops::Range;
 use crate::{
     dice::Dice,
     kernel::{add_product, add_transposed_product},
-    matrix::{Floats, view, view_mut},
+    matrix::{Floats, View, ViewMut, view, view_mut},
 };
 
 /// Rows that go through a network together: few enough to stay in cache, and whole kernel tiles.
-pub const BLOCK_ROWS: usize = 96;
+pub const BLOCK_ROWS: usize = 192;
 
 #[derive(Clone, Copy)]
 pub struct Shape {
@@ -87,9 +87,9 @@ pub struct Network {
 
 /// One block of rows on its way through a network, and back. Everything is row-major.
 #[derive(Clone, Default)]
-pub struct Block {
+pub struct Block<Inputs = Floats> {
     rows: usize,
-    inputs: Floats,
+    pub inputs: Inputs,
     hidden: Floats,
     /// The outputs after `forward`. The caller turns them into the loss's gradient for `backward`.
     pub outputs: Floats,
@@ -109,18 +109,24 @@ impl Network {
         Self { shape, weights }
     }
 
+    pub fn hidden_weight(&self) -> View<'_> {
+        view(&self.weights[self.shape.ranges().hidden_weight], self.shape.inputs, self.shape.all_hidden())
+    }
+
     /// Computes `block.outputs` from the inputs that `fill` writes. A row's bits depend on no other row.
     pub fn forward(&self, block: &mut Block, rows: usize, fill: impl FnOnce(&mut [f32])) {
+        fill(block.inputs.reuse(rows * self.shape.inputs));
+        self.forward_with(block, rows, |hidden, inputs| {
+            add_product(hidden, view(inputs, rows, self.shape.inputs), self.hidden_weight());
+        });
+    }
+
+    /// For inputs of any kind. `first_layer(hidden, inputs)` must add `inputs · hidden_weight` to `hidden`.
+    pub fn forward_with<I>(&self, block: &mut Block<I>, rows: usize, first_layer: impl FnOnce(ViewMut, &I)) {
         let (shape, at) = (self.shape, self.shape.ranges());
         block.rows = rows;
-        fill(block.inputs.reuse(rows * shape.inputs));
-
         let hidden = repeat(&mut block.hidden, rows, &self.weights[at.hidden_bias]);
-        add_product(
-            view_mut(hidden, rows, shape.all_hidden()),
-            view(&block.inputs, rows, shape.inputs),
-            view(&self.weights[at.hidden_weight], shape.inputs, shape.all_hidden()),
-        );
+        first_layer(view_mut(hidden, rows, shape.all_hidden()), &block.inputs);
         hidden.iter_mut().for_each(|unit| *unit = if *unit > 0.0 { *unit } else { 0.0 });
 
         let outputs = repeat(&mut block.outputs, rows, &self.weights[at.output_bias]);
@@ -135,6 +141,18 @@ impl Network {
 
     /// Adds the block's share to the weights' gradient.
     pub fn backward(&self, block: &Block, gradient: &mut Gradient) {
+        self.backward_with(block, gradient, |at_weight, at_hidden| {
+            add_transposed_product(at_weight, view(&block.inputs, block.rows, self.shape.inputs), at_hidden);
+        });
+    }
+
+    /// For inputs of any kind. `first_layer(at_weight, at_hidden)` must add `inputsᵀ · at_hidden` to `at_weight`.
+    pub fn backward_with<I>(
+        &self,
+        block: &Block<I>,
+        gradient: &mut Gradient,
+        first_layer: impl FnOnce(ViewMut, View),
+    ) {
         let (shape, at, rows) = (self.shape, self.shape.ranges(), block.rows);
         let at_outputs = view(&block.outputs, rows, shape.all_outputs());
         let at_hidden = gradient.at_hidden.reuse(rows * shape.all_hidden());
@@ -156,9 +174,8 @@ impl Network {
             *slope = if unit > 0.0 { *slope } else { 0.0 };
         }
         let at_hidden = view(at_hidden, rows, shape.all_hidden());
-        add_transposed_product(
+        first_layer(
             view_mut(&mut gradient.at_weights[at.hidden_weight], shape.inputs, shape.all_hidden()),
-            view(&block.inputs, rows, shape.inputs),
             at_hidden,
         );
         for (bias, slopes) in [(at.hidden_bias, at_hidden), (at.output_bias, at_outputs)] {
@@ -171,7 +188,7 @@ impl Network {
     pub fn input_gradient(&self, gradient: &Gradient) -> Vec<f32> {
         let (inputs, hidden) = (self.shape.inputs, self.shape.all_hidden());
         let rows = gradient.at_hidden.len() / hidden;
-        let transposed = view(&self.weights[self.shape.ranges().hidden_weight], inputs, hidden).transposed();
+        let transposed = self.hidden_weight().transposed();
         let mut at_inputs = vec![0.0; rows * inputs];
         add_product(
             view_mut(&mut at_inputs, rows, inputs),

@@ -8,6 +8,15 @@
 //! z = einsum("rsh,sho->rso", h, output.weight) + output.bias
 //! ```
 //!
+//! A tower's `x` is in whole 32nds, and its first product is taken exactly, with weights rounded to
+//! 16 bits. Without this rounding, a few bytes in a thousand come out different by one:
+//!
+//! ```text
+//! scale = min(32767, (2**31 - 1) // (128 * inputs)) / maximum(abs(hidden.weight).max(0), 1e-20)
+//! sums = einsum("ri,ish->rsh", int32(32 * x), int32(rint(hidden.weight * scale)))
+//! h = maximum(float32(sums) * (1 / 32 / scale) + hidden.bias, 0)
+//! ```
+//!
 //! Tower `s` sends `round(127 * z / sqrt(1 + z * z))`. A head's `x` is its members' embeddings side
 //! by side, over 127, and its `z` is log-odds, which `reporting.rs` adjusts with the help of
 //! `base_log_odds`. A checkpoint adds the optimiser's tensors.

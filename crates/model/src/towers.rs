@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use charter::MemberId;
+use charter::{Input, MemberId};
 use rayon::prelude::*;
 
 use crate::{
     Layout, Plan,
     dice::Dice,
     encoding::{GRADIENT_BYTES, decode_gradient, encode_embedding, squash, squash_slope},
+    kernel::{Rounded, add_input_product, add_transposed_input_product},
     layout::seed_name,
     learner::{Learner, shard_rows},
     network::{BLOCK_ROWS, Block, Gradient, Network},
@@ -21,7 +22,7 @@ const PREFIX: &str = "towers";
 /// One member's towers.
 ///
 /// Their inputs come from a closure, `fill(range, out)`, that writes those rows of the call into
-/// `out`, row by row. Inputs should be finite and roughly standardised.
+/// `out`, row by row. Inputs should be roughly standardised.
 #[derive(Clone)]
 pub struct Towers(Network);
 
@@ -30,13 +31,12 @@ impl Towers {
         self.0.shape.inputs
     }
 
-    pub fn embed(&self, rows: usize, fill: impl Fn(Range<usize>, &mut [f32]) + Sync) -> Vec<u8> {
+    pub fn embed(&self, rows: usize, fill: impl Fn(Range<usize>, &mut [Input]) + Sync) -> Vec<u8> {
         let width = self.0.shape.all_outputs();
         let mut embeddings = vec![0; rows * width];
+        let embedding = Embedding::by(&self.0);
         let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).enumerate();
-        blocks.for_each_init(Block::default, |block, (index, out)| {
-            embed_block(&self.0, block, index, &fill, out)
-        });
+        blocks.for_each_init(Block::default, |block, (index, out)| embedding.block(block, index, &fill, out));
         embeddings
     }
 
@@ -58,7 +58,7 @@ pub struct TowerTraining {
     learner: Learner,
     /// The rows of the last `forward`, until their gradients come.
     pending_rows: Option<usize>,
-    blocks: Vec<Block>,
+    blocks: Vec<Block<Vec<Input>>>,
     shards: Vec<Gradient>,
 }
 
@@ -72,14 +72,14 @@ impl TowerTraining {
     }
 
     /// Embeds all the rows of a step, exactly as [`Towers::embed`] would.
-    pub fn forward(&mut self, rows: usize, fill: impl Fn(Range<usize>, &mut [f32]) + Sync) -> Vec<u8> {
-        let network = &self.learner.network;
-        let width = network.shape.all_outputs();
+    pub fn forward(&mut self, rows: usize, fill: impl Fn(Range<usize>, &mut [Input]) + Sync) -> Vec<u8> {
+        let embedding = Embedding::by(&self.learner.network);
+        let width = embedding.network.shape.all_outputs();
         let mut embeddings = vec![0; rows * width];
         self.pending_rows = Some(rows);
         self.blocks.resize_with(rows.div_ceil(BLOCK_ROWS), Block::default);
         let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).zip(&mut self.blocks).enumerate();
-        blocks.for_each(|(index, (out, block))| embed_block(network, block, index, &fill, out));
+        blocks.for_each(|(index, (out, block))| embedding.block(block, index, &fill, out));
         embeddings
     }
 
@@ -106,7 +106,9 @@ impl TowerTraining {
                 for (output, &bytes) in block.outputs.iter_mut().zip(received) {
                     *output = decode_gradient(bytes) * squash_slope(*output);
                 }
-                network.backward(block, gradient);
+                network.backward_with(block, gradient, |at_weight, at_hidden| {
+                    add_transposed_input_product(at_weight, &block.inputs, &Rounded::of(at_hidden));
+                });
             }
         });
         self.learner.update(&self.shards.iter().collect::<Vec<_>>(), rows);
@@ -130,16 +132,33 @@ impl TowerTraining {
     }
 }
 
-fn embed_block(
-    network: &Network,
-    block: &mut Block,
-    index: usize,
-    fill: impl Fn(Range<usize>, &mut [f32]),
-    out: &mut [u8],
-) {
-    let (first, rows) = (index * BLOCK_ROWS, out.len() / network.shape.all_outputs());
-    network.forward(block, rows, |inputs| fill(first..first + rows, inputs));
-    for (byte, &output) in out.iter_mut().zip(block.outputs.iter()) {
-        *byte = encode_embedding(squash(output));
+/// Towers whose first layer has been rounded, once for any number of blocks.
+struct Embedding<'a> {
+    network: &'a Network,
+    hidden_weight: Rounded,
+}
+
+impl<'a> Embedding<'a> {
+    fn by(network: &'a Network) -> Self {
+        Self { network, hidden_weight: Rounded::of(network.hidden_weight()) }
+    }
+
+    fn block(
+        &self,
+        block: &mut Block<Vec<Input>>,
+        index: usize,
+        fill: impl Fn(Range<usize>, &mut [Input]),
+        out: &mut [u8],
+    ) {
+        let shape = self.network.shape;
+        let (first, rows) = (index * BLOCK_ROWS, out.len() / shape.all_outputs());
+        block.inputs.resize(rows * shape.inputs, Input::ZERO);
+        fill(first..first + rows, &mut block.inputs);
+        self.network.forward_with(block, rows, |hidden, inputs| {
+            add_input_product(hidden, inputs, &self.hidden_weight)
+        });
+        for (byte, &output) in out.iter_mut().zip(block.outputs.iter()) {
+            *byte = encode_embedding(squash(output));
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use charter::{Charter, CustomerId, Epsilon, Member, MemberId, PublicKey, Secret, Step};
+use charter::{Charter, CustomerId, Epsilon, Input, Member, MemberId, PublicKey, Secret, Step};
 use model::{HeadTraining, Heads, Layout, Plan, Schedule, TowerTraining, Towers, randomised_response};
 
 const SEED: u64 = 11;
@@ -62,10 +62,10 @@ impl World {
         Self { layout: Layout::of(&charter), ..Self::brief(members) }
     }
 
-    fn fill(&self, member: usize, positions: &[u32]) -> impl Fn(Range<usize>, &mut [f32]) + Sync {
+    fn fill(&self, member: usize, positions: &[u32]) -> impl Fn(Range<usize>, &mut [Input]) + Sync {
         move |range, out| {
             let cells = positions[range].iter().flat_map(|&position| &self.tables[member][position as usize]);
-            out.iter_mut().zip(cells).for_each(|(out, cell)| *out = *cell);
+            out.iter_mut().zip(cells).for_each(|(out, cell)| *out = Input::nearest(*cell));
         }
     }
 }

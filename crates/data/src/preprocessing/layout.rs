@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use super::{Bins, MISSING, Preprocessing, numbers::SCORE_STEP};
+use charter::Input;
+
+use super::{Bins, MISSING, Preprocessing};
 
 pub(crate) struct Layout {
     /// This many leading bytes are scores.
@@ -39,15 +41,13 @@ impl Layout {
         self.scores + self.one_hot_inputs + self.marked_missing.len() + usize::from(self.marks_absent)
     }
 
-    pub fn decode(&self, row: &[u8], inputs: &mut [f32]) {
+    pub fn decode(&self, row: &[u8], inputs: &mut [Input]) {
         let (scores, rest) = inputs.split_at_mut(self.scores);
-        // Flags are written as integers, because x86 compiles a choice between two floats to a branch.
-        let rest: &mut [u32] = bytemuck::cast_slice_mut(rest);
         let (one_hots, rest) = rest.split_at_mut(self.one_hot_inputs);
         let (missing, absent) = rest.split_at_mut(self.marked_missing.len());
 
         for (score, &byte) in scores.iter_mut().zip(row) {
-            *score = f32::from(byte as i8) * SCORE_STEP;
+            *score = Input(byte as i8);
         }
         one_hots.fill(flag(false));
         let mut group = 0;
@@ -67,7 +67,6 @@ impl Layout {
     }
 }
 
-/// The bits of 1.0 or 0.0.
-fn flag(set: bool) -> u32 {
-    std::hint::select_unpredictable(set, 1f32.to_bits(), 0)
+fn flag(set: bool) -> Input {
+    std::hint::select_unpredictable(set, Input::ONE, Input::ZERO)
 }

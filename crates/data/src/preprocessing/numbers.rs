@@ -1,14 +1,13 @@
-//! Numbers are binned by rank. A bin's byte *is* its normal score, in fixed point, so decoding needs no
-//! look-up table and vectorises.
+//! Numbers are binned by rank. A bin's byte *is* its normal score, as an [`Input`], so decoding is
+//! a copy, and missing decodes to the mean.
 
 use std::hint::select_unpredictable;
 
+use charter::Input;
 use serde::{Deserialize, Serialize};
 
 use super::MISSING;
 
-/// A byte is a signed count of these. So scores reach almost ±4, and missing decodes to the mean.
-pub(crate) const SCORE_STEP: f32 = 1.0 / 32.0;
 const MAX_STEPS: f64 = i8::MAX as f64;
 
 /// Each bin's highest number and its score in steps, both rising.
@@ -68,7 +67,7 @@ fn scores_in_steps(ties: &[&[f64]], total: f64) -> impl Iterator<Item = i8> {
     let variance: f64 = scores.iter().map(|(share, score)| share * (score - mean) * (score - mean)).sum();
     let furthest = scores.iter().map(|(_, score)| (score - mean).abs()).fold(0.0, f64::max);
     // Beside a spike, unit variance would push the whole tail out of range and into one bin.
-    let step = (variance.sqrt() * f64::from(SCORE_STEP)).max(furthest / MAX_STEPS).max(f64::MIN_POSITIVE);
+    let step = (variance.sqrt() * f64::from(Input::STEP)).max(furthest / MAX_STEPS).max(f64::MIN_POSITIVE);
     scores.into_iter().map(move |(_, score)| {
         let steps = (score - mean) / step;
         steps.abs().round().clamp(1.0, MAX_STEPS).copysign(steps) as i8

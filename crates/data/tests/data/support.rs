@@ -2,7 +2,7 @@ use std::{fs, sync::Arc, sync::atomic::AtomicBool};
 
 use arrow_array::{Array, ArrayRef, RecordBatch, UInt64Array};
 use bytes::Bytes;
-use charter::{CustomerId, Row};
+use charter::{CustomerId, Input, Row};
 use data::{DataError, Preprocessing, Roster, Source, Table, ingest};
 use parquet::{arrow::ArrowWriter, file::properties::WriterProperties};
 use tempfile::TempDir;
@@ -85,11 +85,14 @@ pub fn shards_of(source: &Source, roster: &Roster, fitted: &Preprocessing) -> Re
 }
 
 pub fn decode(table: &Table) -> Vec<Vec<f32>> {
+    const UNWRITTEN: Input = Input(i8::MIN);
     let (rows, width): (Vec<Row>, _) = ((0..table.rows() as u32).map(Row).collect(), table.inputs());
-    let mut inputs = vec![f32::NAN; rows.len() * width];
+    let mut inputs = vec![UNWRITTEN; rows.len() * width];
     table.decode(&rows, &mut inputs);
-    assert!(inputs.iter().all(|input| input.abs() <= 4.0));
-    (0..rows.len()).map(|row| inputs[row * width..][..width].to_vec()).collect()
+    assert!(!inputs.contains(&UNWRITTEN));
+    (0..rows.len())
+        .map(|row| inputs[row * width..][..width].iter().map(|input| input.value()).collect())
+        .collect()
 }
 
 pub fn on_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T {

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use charter::{Charter, Epsilon, Learning, MemberId, MemberSet, Privacy, Row, Step};
+use charter::{Charter, Epsilon, Input, Learning, MemberId, MemberSet, Privacy, Row, Step};
 use model::{Layout, Plan, Schedule, TowerTraining, Towers, decode_embedding, encode_gradient};
 use serde::Serialize;
 
@@ -76,20 +76,20 @@ impl Spied<'_> {
         decoder.towers()
     }
 
-    fn embeddings(&self, rows: &[Row]) -> impl Fn(Range<usize>, &mut [f32]) + Sync {
+    fn embeddings(&self, rows: &[Row]) -> impl Fn(Range<usize>, &mut [Input]) + Sync {
         let sheet = &self.trained.seals[self.member.index()].sheet;
         move |at, out| {
             let bytes = rows[at].iter().flat_map(|&row| sheet.row(row));
-            out.iter_mut().zip(bytes).for_each(|(out, &byte)| *out = INPUT_RANGE * decode_embedding(byte));
+            out.iter_mut().zip(bytes).for_each(|(out, &byte)| *out = Input(byte as i8));
         }
     }
 
     /// On the scale of the decoder's outputs.
     fn inputs(&self, rows: &[Row]) -> Vec<f32> {
         let table = &self.trained.scene.tables[self.member.index()];
-        let mut inputs = vec![0.0; rows.len() * table.inputs()];
+        let mut inputs = vec![Input::ZERO; rows.len() * table.inputs()];
         table.decode(rows, &mut inputs);
-        inputs.into_iter().map(|input| input / INPUT_RANGE).collect()
+        inputs.into_iter().map(|input| input.value() / INPUT_RANGE).collect()
     }
 }
 
