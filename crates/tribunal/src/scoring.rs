@@ -5,7 +5,7 @@ use std::{io::Write, path::PathBuf};
 use charter::CustomerId;
 use clap::Args;
 use lab::{
-    client::Client,
+    client::{Client, Http},
     load::{Keys, Traffic},
 };
 
@@ -88,6 +88,12 @@ pub struct Load {
     /// Sending threads [default: chosen from the rate]
     #[arg(long)]
     threads: Option<usize>,
+    /// The version of HTTP
+    #[arg(long, value_enum, default_value = "1.1")]
+    http: Http,
+    /// Ask only this gateway. May be repeated [default: all of the cluster's]
+    #[arg(long = "gateway", value_name = "URL")]
+    gateways: Vec<String>,
 }
 
 impl Load {
@@ -104,8 +110,12 @@ impl Load {
             },
         };
         let (history, explain, threads) = (self.history, self.explain, self.threads);
-        let load = lab::load::Load { gateways: cluster.gateways()?, traffic, history, explain, threads };
-        let report = cluster::blocking(|| load.run()).await?;
+        let mut gateways = cluster.gateways()?;
+        if !self.gateways.is_empty() {
+            gateways.urls = self.gateways;
+        }
+        let load = lab::load::Load { gateways, traffic, history, explain, threads };
+        let report = cluster::blocking(move || load.run_over(self.http)).await?;
         self.target.print(&report, &report)
     }
 }

@@ -21,6 +21,7 @@ use serde_json::{Value, json};
 
 pub use answer::{Action, Alert, AlertKind, Answer, Driver, PanelRisk, Prediction, Status};
 use endpoint::Endpoint;
+pub use endpoint::Http;
 use pool::Pool;
 
 pub(crate) const SCORE_PATH: &str = "/v1/score";
@@ -64,7 +65,8 @@ pub struct Client {
 
 impl Client {
     pub fn new(gateways: Gateways) -> Result<Self> {
-        let pools = Endpoint::all(&gateways)?.into_iter().map(|to| Pool::new(to, CONNECTIONS_PER_GATEWAY));
+        let pools =
+            Endpoint::all(&gateways, Http::One)?.into_iter().map(|to| Pool::new(to, CONNECTIONS_PER_GATEWAY));
         Ok(Self { pools: pools.collect(), current: AtomicUsize::new(0) })
     }
 

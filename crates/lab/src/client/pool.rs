@@ -1,7 +1,7 @@
-//! A bounded set of keep-alive HTTP/1.1 connections to one gateway.
+//! A bounded set of lanes to one gateway.
 //!
 //! A request that finds none idle takes whichever comes first: one that is given back, or a turn to
-//! open another. If each opened its own, a moment's delay would start thousands of TLS handshakes,
+//! open a connection. If each opened its own, a moment's delay would start thousands of TLS handshakes,
 //! which would cause a longer one.
 
 use std::{
@@ -11,15 +11,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{TryStreamExt, stream};
-use http::{Method, Request, StatusCode, Uri};
+use futures::future::try_join_all;
+use http::{Method, Request, StatusCode, uri::PathAndQuery};
 use http_body_util::{BodyExt, Full, Limited};
 use tokio::{
     sync::{AcquireError, Semaphore, SemaphorePermit},
     time::timeout,
 };
 
-use super::endpoint::{Connection, Endpoint};
+use super::endpoint::{Endpoint, Lane};
 
 const MAX_REPLY_BYTES: usize = 64 << 20;
 const OPENED_AT_ONCE: usize = 4;
@@ -31,29 +31,29 @@ pub(crate) type Reply = (StatusCode, Bytes);
 pub(crate) struct Pool {
     pub endpoint: Endpoint,
     /// The newest is used first, which keeps the set in use small and in the processor's cache.
-    idle: Mutex<Vec<Connection>>,
+    idle: Mutex<Vec<Lane>>,
     /// Counts `idle`, and serves those who wait for one in order.
     available: Semaphore,
     opening: Semaphore,
     /// One is held for each request under way.
     permits: Semaphore,
-    max_connections: usize,
+    max_lanes: usize,
 }
 
 impl Pool {
-    pub fn new(endpoint: Endpoint, max_connections: usize) -> Self {
-        let [available, opening, permits] = [0, OPENED_AT_ONCE, max_connections].map(Semaphore::new);
-        Self { endpoint, idle: Mutex::default(), available, opening, permits, max_connections }
+    pub fn new(endpoint: Endpoint, max_lanes: usize) -> Self {
+        let [available, opening, permits] = [0, OPENED_AT_ONCE, max_lanes].map(Semaphore::new);
+        Self { endpoint, idle: Mutex::default(), available, opening, permits, max_lanes }
     }
 
-    /// Waits for a free connection and then for the reply, for ever: the caller sets the deadline.
+    /// Waits for a free lane and then for the reply, for ever: the caller sets the deadline.
     /// The error is not `anyhow`'s, whose backtrace costs more than a request.
-    pub async fn send(&self, method: Method, path: Uri, body: Bytes) -> io::Result<Reply> {
+    pub async fn send(&self, method: Method, path: PathAndQuery, body: Bytes) -> io::Result<Reply> {
         let _permit = self.permits.acquire().await;
         let request = || self.endpoint.request(method.clone(), path.clone(), body.clone());
         let turn = tokio::select! {
             biased;
-            connection = self.take_idle() => match self.exchange(connection, request()).await {
+            lane = self.take_idle() => match self.exchange(lane, request()).await {
                 Ok(reply) => return Ok(reply),
                 // A gateway may close an idle connection at any moment, so only a new one's failure counts.
                 Err(_) => self.opening.acquire().await,
@@ -65,47 +65,56 @@ impl Pool {
         afresh.await.map_err(|error| io::Error::other(format!("gateway {}: {error}", self.endpoint.url)))
     }
 
-    /// Opens connections until there are `count`.
+    /// Opens connections until there are `count` lanes.
     pub async fn warm(&self, count: usize) -> io::Result<()> {
         let idle = self.available.forget_permits(usize::MAX);
-        let kept: Vec<_> = (0..idle).filter_map(|_| self.idle().pop()).filter(|c| !c.is_closed()).collect();
-        let open = kept.len() + self.max_connections - self.permits.available_permits();
-        kept.into_iter().rev().for_each(|connection| self.give_back(connection));
+        let kept: Vec<_> =
+            (0..idle).filter_map(|_| self.idle().pop()).filter(|lane| !lane.is_closed()).collect();
+        kept.into_iter().rev().for_each(|lane| self.give_back(lane));
 
-        let lacking = stream::iter((open..count.min(self.max_connections)).map(Ok));
-        let open_one = |_| async {
-            self.open(self.opening.acquire().await).await.map(|connection| self.give_back(connection))
+        let open_enough = async || {
+            while self.available.available_permits() + self.under_way() < count.min(self.max_lanes) {
+                self.give_back(self.open(self.opening.acquire().await).await?);
+            }
+            Ok(())
         };
-        lacking.try_for_each_concurrent(OPENED_AT_ONCE, open_one).await
+        try_join_all((0..OPENED_AT_ONCE).map(|_| open_enough())).await.map(drop)
     }
 
-    async fn open(&self, _turn: Result<SemaphorePermit<'_>, AcquireError>) -> io::Result<Connection> {
-        timeout(CONNECT_TIMEOUT, self.endpoint.connect()).await?
+    pub fn under_way(&self) -> usize {
+        self.max_lanes - self.permits.available_permits()
     }
 
-    async fn exchange(&self, mut connection: Connection, request: Request<Full<Bytes>>) -> io::Result<Reply> {
-        connection.ready().await.map_err(io::Error::other)?;
-        let (head, body) = connection.send_request(request).await.map_err(io::Error::other)?.into_parts();
+    /// Returns one lane of a new connection, and leaves any others idle.
+    async fn open(&self, _turn: Result<SemaphorePermit<'_>, AcquireError>) -> io::Result<Lane> {
+        let mut lanes = timeout(CONNECT_TIMEOUT, self.endpoint.connect()).await??;
+        let first = lanes.pop().expect("a connection has a lane");
+        lanes.into_iter().for_each(|lane| self.give_back(lane));
+        Ok(first)
+    }
+
+    async fn exchange(&self, mut lane: Lane, request: Request<Full<Bytes>>) -> io::Result<Reply> {
+        let (head, body) = lane.send(request).await.map_err(io::Error::other)?.into_parts();
         let body = Limited::new(body, MAX_REPLY_BYTES).collect().await.map_err(io::Error::other)?;
-        self.give_back(connection);
+        self.give_back(lane);
         Ok((head.status, body.to_bytes()))
     }
 
-    async fn take_idle(&self) -> Connection {
+    async fn take_idle(&self) -> Lane {
         loop {
             self.available.acquire().await.map(SemaphorePermit::forget).ok();
-            if let Some(connection) = self.idle().pop().filter(|connection| !connection.is_closed()) {
-                return connection;
+            if let Some(lane) = self.idle().pop().filter(|lane| !lane.is_closed()) {
+                return lane;
             }
         }
     }
 
-    fn give_back(&self, connection: Connection) {
-        self.idle().push(connection);
+    fn give_back(&self, lane: Lane) {
+        self.idle().push(lane);
         self.available.add_permits(1);
     }
 
-    fn idle(&self) -> MutexGuard<'_, Vec<Connection>> {
+    fn idle(&self) -> MutexGuard<'_, Vec<Lane>> {
         self.idle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -137,18 +137,14 @@ impl Failover {
         Outcome { request, sent, received, gateway, reply, retries, hedges }
     }
 
-    /// Takes turns among the well gateways not yet tried, or failing those, among the sick.
+    /// The least burdened of the well gateways not yet tried, or failing those, of the sick. Equals take turns.
     fn choose(&self, tried: &[usize], now: Instant) -> Option<usize> {
         if tried.len() == MAX_ATTEMPTS {
             return None;
         }
-        let untried = (0..self.links.len()).filter(|gateway| !tried.contains(gateway));
-        let mut candidates: Vec<_> = untried.clone().filter(|&at| self.links[at].is_well(now)).collect();
-        if candidates.is_empty() {
-            candidates.extend(untried);
-        }
-        let turn = self.turn.fetch_add(usize::from(tried.is_empty()), Relaxed);
-        Some(candidates[turn.checked_rem(candidates.len())?])
+        let (count, turn) = (self.links.len(), self.turn.fetch_add(usize::from(tried.is_empty()), Relaxed));
+        let untried = (turn..turn + count).map(|at| at % count).filter(|gateway| !tried.contains(gateway));
+        untried.min_by_key(|&at| (!self.links[at].is_well(now), self.links[at].burden(now)))
     }
 
     fn hedge(&self, tried: &[usize], due: Instant, now: Instant) -> Option<usize> {

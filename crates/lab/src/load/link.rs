@@ -5,16 +5,17 @@
 //! A heartbeat tells them apart: the second still answers it.
 
 use std::{
+    collections::VecDeque,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use http::{Method, StatusCode, Uri};
+use http::{Method, StatusCode, uri::PathAndQuery};
 use tokio::time::{sleep, timeout};
 
-use super::sender::Connections;
+use super::{DEADLINE, sender::Connections};
 use crate::client::{
     SCORE_PATH,
     endpoint::Endpoint,
@@ -36,6 +37,8 @@ pub struct Link {
     warm_connections: usize,
     /// When the gateway last sent anything, or `None` from a failure until it is ready again.
     heard: Mutex<Option<Instant>>,
+    /// When it lately refused requests for overload, oldest first.
+    refusals: Mutex<VecDeque<Instant>>,
 }
 
 impl Link {
@@ -45,6 +48,7 @@ impl Link {
             heartbeats: Pool::new(endpoint.clone(), 1),
             warm_connections: connections.warm,
             heard: Mutex::new(None),
+            refusals: Mutex::default(),
         }
     }
 
@@ -52,9 +56,20 @@ impl Link {
         self.heard().is_some_and(|heard| now.saturating_duration_since(heard) < SILENCE)
     }
 
+    /// The requests that it has in hand. A refused one counts until its deadline, or a gateway that
+    /// refuses at once would look the quickest.
+    pub fn burden(&self, now: Instant) -> usize {
+        let mut refusals = self.refusals.lock().unwrap_or_else(PoisonError::into_inner);
+        while refusals.pop_front_if(|&mut refused| refused + DEADLINE < now).is_some() {}
+        self.scoring.under_way() + refusals.len()
+    }
+
     pub async fn score(&self, application: Bytes) -> std::io::Result<Reply> {
-        let reply = self.scoring.send(Method::POST, Uri::from_static(SCORE_PATH), application).await;
+        let reply = self.scoring.send(Method::POST, PathAndQuery::from_static(SCORE_PATH), application).await;
         self.note(reply.as_ref().is_ok_and(|(status, _)| !status.is_server_error()));
+        if matches!(reply, Ok((StatusCode::TOO_MANY_REQUESTS, _))) {
+            self.refusals.lock().unwrap_or_else(PoisonError::into_inner).push_back(Instant::now());
+        }
         reply
     }
 
@@ -80,7 +95,7 @@ impl Link {
     }
 
     async fn is_ready(&self) -> Result<bool> {
-        let heartbeat = self.heartbeats.send(Method::GET, Uri::from_static("/readyz"), Bytes::new());
+        let heartbeat = self.heartbeats.send(Method::GET, PathAndQuery::from_static("/readyz"), Bytes::new());
         let silent = || format!("gateway {} is silent", self.heartbeats.endpoint.url);
         let (status, _) = timeout(HEARTBEAT_TIMEOUT, heartbeat).await.with_context(silent)??;
         Ok(status == StatusCode::OK)

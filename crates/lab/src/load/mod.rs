@@ -25,7 +25,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 
-use crate::client::{Gateways, endpoint::Endpoint};
+use crate::client::{Gateways, Http, endpoint::Endpoint};
 use failover::{Outcome, Request};
 pub use history::Line;
 use history::{Clock, History};
@@ -60,7 +60,11 @@ pub struct Load {
 impl Load {
     /// Blocks until every request is answered or given up.
     pub fn run(self) -> Result<Report> {
-        let endpoints = Endpoint::all(&self.gateways)?;
+        self.run_over(Http::One)
+    }
+
+    pub fn run_over(self, http: Http) -> Result<Report> {
+        let endpoints = Endpoint::all(&self.gateways, http)?;
         let schedule = self.traffic.schedule()?;
         let threads = self.threads.unwrap_or_else(|| threads_for(schedule.per_second()));
         ensure!(threads > 0, "the load needs at least one thread");

@@ -2,7 +2,7 @@ use std::{fs, thread, time::Duration};
 
 use charter::CustomerId;
 use lab::{
-    client::Gateways,
+    client::{Gateways, Http},
     load::{ByStatus, Keys, Line, Load, Report, Traffic},
 };
 
@@ -77,6 +77,23 @@ fn killing_a_gateway_loses_nothing() {
         doomed.set(Health::Killed);
     });
     assert_eq!(report.by_status, healthy(4));
+}
+
+#[test]
+fn nor_does_it_when_requests_share_connections() {
+    let [doomed, other] = [Health::Slow(Duration::from_millis(40)); 2].map(Gateway::start);
+    let load = load(gateways(&[&doomed, &other]), 2.0);
+    let running = thread::spawn(|| load.run_over(Http::Two).unwrap());
+    wait_for_requests(&doomed, 20);
+    doomed.set(Health::Killed);
+    assert_eq!(running.join().unwrap().by_status, healthy(4));
+}
+
+#[test]
+fn a_slow_gateway_is_given_less() {
+    let [slow, quick] = [Health::Slow(Duration::from_secs(3)), Health::Well].map(Gateway::start);
+    load(gateways(&[&slow, &quick]), 2.0).run().unwrap();
+    assert!(slow.requests() < 100, "{} of 400", slow.requests());
 }
 
 #[test]
