@@ -8,7 +8,7 @@
 # there for `tribunal check`.
 set -euo pipefail
 [ $# -ge 3 ] || { sed -n '2,8s/^# \?//p' "$0" >&2; exit 2; }
-dir=$1 start=$2 rates=() step_s=22 load_s=12
+dir=$1 start=$2 rates=() step_s=${STEP_SECONDS:-22} load_s=12
 shift 2
 while [ $# -gt 0 ] && [ "$1" != -- ]; do rates+=("$1"); shift; done
 shift || true
@@ -20,8 +20,8 @@ for rate in "${rates[@]}"; do
     python3 -c '
 import json, sys
 r = json.load(sys.stdin)
-print("%s a second: %.2f%% on time, p99 %.0f ms, %d refused, sent %.0f ms late, began after %.1f s" % (
-    sys.argv[1], 100 * r["on_time"] / r["sent"], r["p99_ms"], r["by_status"]["refused"],
+print("%s a second: %.2f%% on time, p50 %.0f ms, p99 %.0f ms, %d refused, sent %.0f ms late, began after %.1f s" % (
+    sys.argv[1], 100 * r["on_time"] / r["sent"], r["p50_ms"], r["p99_ms"], r["by_status"]["refused"],
     r["send_lag_p99_ms"], r["started_unix"] - int(sys.argv[2])), flush=True)' "$rate" "$start"
   start=$((start + step_s))
 done

@@ -70,7 +70,12 @@ impl Failover {
         join_all(admissions).await.into_iter().reduce(Result::or).unwrap_or(Ok(()))
     }
 
-    pub async fn score(self: Arc<Self>, request: Request) -> Outcome {
+    /// Where the next requests should go first. Those that go together can share a packet.
+    pub fn favourite(&self) -> Option<usize> {
+        self.choose(&[], Instant::now())
+    }
+
+    pub async fn score(self: Arc<Self>, request: Request, first: Option<usize>) -> Outcome {
         let Request { customer, due, .. } = request;
         let sent = Instant::now();
         let give_up = sent + PATIENCE;
@@ -84,7 +89,7 @@ impl Failover {
         let (mut tried, mut waiting) = (Vec::new(), FuturesUnordered::new());
         let (mut retries, mut hedges) = (0, 0);
         let mut best = None;
-        let mut next = self.choose(&tried, sent).filter(|_| sent < due + PATIENCE);
+        let mut next = first.filter(|_| sent < due + PATIENCE);
         let mut review = sent;
         loop {
             if let Some(gateway) = next.take() {

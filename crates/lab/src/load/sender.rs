@@ -119,8 +119,9 @@ async fn send_all(
                 }
             }
             Some(round) = queue.recv(), if in_flight.len() < max_in_flight => {
+                let gateway = failover.favourite();
                 for request in round {
-                    in_flight.spawn(failover.clone().score(request));
+                    in_flight.spawn(failover.clone().score(request, gateway));
                 }
                 yield_now().await;
             }
