@@ -11,7 +11,7 @@ utoipa derives a document from types, but ours would mislead it: requests are re
 their field, and `/v1/score` bypasses the router. So `openapi.json` is a file, and the tests keep it true. Its answers allow
 no other properties, so a new field fails them until it is described.
 
-Schemathesis (829 cases) never guesses a customer on the roster, and cannot overload a gateway or silence a member. So other
+Schemathesis (over 800 cases) never guesses a customer on the roster, and cannot overload a gateway or silence a member. So other
 tests provoke 200, 403, 413, 429 and 503, and hold those replies to the same document. Nothing provokes the 500s, or the 429 of a batch
 call that finds the buffers full. On `/infer` it must accept 400 for a valid-looking body: no schema can tie data to a shape.
 
@@ -49,4 +49,5 @@ signed manifest, at the price of 30 lines of NumPy to read the JSON.
 
 With 3, 5 and 8 members, and up to 2,000 columns with dates, booleans and absent customers, the median difference from
 served risks was under 1e-8. One customer in 30,000 was off by more than 1e-5, by 7e-4, as we expect when an embedding's value
-lands on the next byte.
+lands on the next byte. That was before the towers' first layer went to integers. Since then, in the test's 6,000
+customers and over all their panels, the median is 4e-8, four are off by more than 1e-5, and the worst by 8e-4.
