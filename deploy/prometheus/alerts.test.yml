@@ -1,4 +1,4 @@
-# `promtool test rules alerts.test.yml`. Each story is calm for four minutes, with nothing even pending
+# `promtool test rules alerts.test.yml`. Each story is calm for four intervals, with nothing even pending
 # at their end, and then goes wrong. Its alert must be firing at the twenty-fifth.
 rule_files: [alerts.yml]
 evaluation_interval: 1m
@@ -101,6 +101,25 @@ tests:
       - {eval_time: 4m, expr: 'ALERTS{alertname="TrainingHalted"}', exp_samples: []}
       - eval_time: 25m
         expr: sum without (alertname, severity) (ALERTS{alertname="TrainingHalted"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_candidate_rejected', values: 0x4 1x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="CandidateRejected"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="CandidateRejected"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 2h
+    input_series:
+      - {series: 'tribunal_last_publication_timestamp_seconds{instance="leader"}', values: 1x40}
+      - {series: 'tribunal_last_publication_timestamp_seconds{instance="standby"}', values: 0x40}
+    promql_expr_test:
+      - {eval_time: 8h, expr: 'ALERTS{alertname="VersionOld"}', exp_samples: []}
+      - eval_time: 50h
+        expr: sum without (alertname, severity) (ALERTS{alertname="VersionOld"})
         exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
 
   - interval: 1m

@@ -87,6 +87,20 @@ groups:
           summary: "The latest run halted. The old version is still served."
           runbook: docs/observability.md#traininghalted
 
+      - alert: CandidateRejected
+        expr: max(tribunal_candidate_rejected) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "The charter's gates rejected a candidate. The old version is still served."
+          runbook: docs/observability.md#candidaterejected
+
+      - alert: VersionOld
+        expr: time() - max(tribunal_last_publication_timestamp_seconds > 0) > 36 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "Nothing has been published for 36 hours."
+          runbook: docs/observability.md#versionold
+
       - alert: LedgerStale
         expr: max(tribunal_coordinator_stale_ledger) == 1
         labels: {severity: page}

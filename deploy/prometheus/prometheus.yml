@@ -1,4 +1,5 @@
 # Each member scrapes its own nodes, at the `metrics` address of each one's configuration.
+# If that is on loopback, move it to an address that only the member's own network reaches.
 # Only the bank has gateways and coordinators: another member leaves those two out.
 global:
   scrape_interval: 10s
@@ -11,10 +12,10 @@ scrape_configs:
   - job_name: tribunal
     static_configs:
       - labels: {role: gateway}
-        targets: [gateway-0.bank.example:9464, gateway-1.bank.example:9464]
+        targets: [gateway-0.bank.example:9704, gateway-1.bank.example:9704]
       - labels: {role: coordinator}
-        targets: [coordinator-0.bank.example:9464, coordinator-1.bank.example:9464]
+        targets: [coordinator-0.bank.example:9703, coordinator-1.bank.example:9703]
       - labels: {role: trainer}
-        targets: [trainer-0.bank.example:9464, trainer-1.bank.example:9464]
+        targets: [trainer-0.bank.example:9701, trainer-1.bank.example:9701]
       - labels: {role: embedder}
-        targets: [embedder-0.bank.example:9464, embedder-1.bank.example:9464]
+        targets: [embedder-0.bank.example:9702, embedder-1.bank.example:9702]
