@@ -10,6 +10,7 @@ use cluster::{
         RangeRequest, RangeResponse, TxnRequest, TxnResponse,
         kv_client::KvClient,
         kv_server::{Kv, KvServer},
+        request_op,
     },
 };
 use local::LocalCluster;
@@ -19,17 +20,20 @@ use tonic::{Request, Response, Status, service::Routes, transport::Channel};
 
 use crate::imposter::Imposter;
 
+const RECORD: &[u8] = b"/tribunal/record";
+const LEASES: &[u8] = b"/tribunal/gateways/";
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Ailment {
     #[default]
     None,
     /// Of the record.
     ReadsFail,
-    /// Until their sender gives up.
+    /// Those that renew a lease, until their sender gives up.
     WritesHang,
 }
 
-/// What the gateways have asked since the ailment began.
+/// What the gateways have asked since the ailment began: reads of the record, and renewals of a lease.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Calls {
     pub reads: usize,
@@ -83,7 +87,7 @@ impl Kv for Service {
             calls.most_reads_in_a_row = calls.most_reads_in_a_row.max(calls.reads_in_a_row);
         };
         if Peer::of(&request)?.role == Role::Gateway
-            && request.get_ref().key.ends_with(b"record")
+            && request.get_ref().key == RECORD
             && self.note(read) == Ailment::ReadsFail
         {
             return Err(Status::unavailable("no reads today"));
@@ -93,9 +97,16 @@ impl Kv for Service {
 
     async fn txn(&self, request: Request<TxnRequest>) -> Result<Response<TxnResponse>, Status> {
         let write = |calls: &mut Calls| (calls.writes, calls.reads_in_a_row) = (calls.writes + 1, 0);
-        if Peer::of(&request)?.role == Role::Gateway && self.note(write) == Ailment::WritesHang {
+        if renews_a_lease(request.get_ref()) && self.note(write) == Ailment::WritesHang {
             std::future::pending::<()>().await;
         }
         self.ledger.clone().txn(request.into_inner()).await
     }
+}
+
+/// A gateway also writes a heartbeat, on which nothing rests.
+fn renews_a_lease(write: &TxnRequest) -> bool {
+    write.success.iter().any(|change| {
+        matches!(&change.request, Some(request_op::Request::Put(put)) if put.key.starts_with(LEASES))
+    })
 }
