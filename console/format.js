@@ -5,7 +5,7 @@ const LOCALE = "en-GB";
 export const NOTHING = "–";
 export const whole = (number) => Math.round(number).toLocaleString(LOCALE);
 export const percent = (share, digits = 1) => (Number.isFinite(share) ? `${(100 * share).toFixed(digits)}%` : NOTHING);
-export const range = (least, most) => `${percent(least)} – ${percent(most)}`;
+export const range = (least, most) => (least === most ? percent(least) : `${percent(least)} – ${percent(most)}`);
 export const roundPercent = (share) => `${Number((100 * share).toPrecision(10))}%`;
 export const milliseconds = (ms) => (ms === null ? NOTHING : `${ms.toFixed(ms < 10 ? 1 : 0)} ms`);
 export const list = (names) => new Intl.ListFormat(LOCALE).format(names);

@@ -14,7 +14,9 @@ const CONDITIONS = {
 };
 const HUB_ROLES = { gateway: "Gateways", coordinator: "Coordinators", ledger: "Ledger" };
 const ALERTS = ["seal_mismatch", "replay", "anomaly"];
-const MAX_NAMED = 4;
+const MAX_NAMED = 3;
+/** A share of recent answers that is worth a colour. */
+const NOTABLE = 0.01;
 
 const isUp = (node) => CONDITIONS[node.condition].tone === "good";
 const isUnknown = (node) => node.condition === "unknown";
@@ -24,7 +26,7 @@ const having = (nodes, role) =>
 
 export function showHealth(overview) {
   const members = overview.members.map((name) => memberOf(name, overview.nodes));
-  const share = (title, meaning) => [title, { class: "number", title: `The share of recent answers ${meaning}` }];
+  const share = (title, meaning) => [title, { class: "number wide", title: `The share of recent answers ${meaning}` }];
   const columns = [
     "Member", "State", "Embedders", "Trainers",
     share("Silent", "that it did not contribute to"),
@@ -48,19 +50,24 @@ function memberOf(name, nodes) {
   const isListed = nodes.some((node) => node.role !== "ledger");
   const absent = isListed && lacks(embedders);
   const all = [...embedders, ...trainers];
+  // Its embedders may pass every probe, and still be slow or dishonest.
+  const lapse =
+    markShare(name, "seal_mismatch") >= NOTABLE ? "Failing its seal"
+    : markShare(name, "silent") >= NOTABLE && "Missing answers";
   const [tone, state] =
     absent ? ["bad", "Not scoring"]
+    : lapse ? ["bad", lapse]
     : isListed && lacks(trainers) ? ["warn", "Cannot train"]
     : !embedders.some(isUp) ? ["quiet", "Unknown"]
     : all.every((node) => isUp(node) || isUnknown(node)) ? ["good", "Healthy"]
     : ["warn", "Weakened"];
-  return { name, embedders, trainers, absent, tone, state };
+  return { name, embedders, trainers, absent, lapse, tone, state };
 }
 
 function memberRow({ name, embedders, trainers, tone, state }) {
   const share = (marks, alarm) => {
     const most = Math.max(...marks.map((mark) => markShare(name, mark)));
-    return html("td", { class: `number ${most >= 0.01 ? alarm : "muted"}` }, percent(most));
+    return html("td", { class: `number wide ${most >= NOTABLE ? alarm : "muted"}` }, percent(most));
   };
   const numbered = (node, at) => [node.name.match(/\d+$/)?.[0] ?? at, unseen(` ${nameOf(node)} is ${node.condition}`)];
   return html("tr", { "data-member": name },
@@ -87,6 +94,7 @@ function nodesCell(nodes, label) {
 
 function summary({ nodes, served, status }, members) {
   const absent = members.filter((member) => member.absent).map((member) => member.name);
+  const lapsing = members.filter((member) => member.lapse && !member.absent).map((member) => member.name);
   const down = nodes.filter((node) => node.condition === "down").map(nameOf);
   const named = down.length > MAX_NAMED + 1 ? [...down.slice(0, MAX_NAMED), `${down.length - MAX_NAMED} more`] : down;
   const training = status?.training;
@@ -97,12 +105,16 @@ function summary({ nodes, served, status }, members) {
       ? notice("busy", "No version is served yet.", training.state === "idle" ? ["Run ", code("tribunal train"), "."] : null)
       : notice("warn", "This gateway is catching up.", `It refuses applications until it has version ${status.version}.`)),
     served && absent.length === 1 && notice("degraded", "Answers are degraded.",
-      `No embedder of ${absent[0]} is serving, so every application is referred.`),
+      `Without ${absent[0]}, every application is referred.`),
     served && absent.length > 1 && notice("bad", "Applications are refused.", `No embedder of ${list(absent)} is serving.`),
+    lapsing.length > 0 && notice("degraded", "Some recent answers were degraded.", `They lacked ${list(lapsing)}.`),
+    training?.state === "halted" && notice("bad", "Training has halted."),
+    status?.rejected && notice("warn", "The last candidate was rejected."),
     training?.state === "paused" && notice("warn", "Training is paused.", `It waits for ${list(training.waiting_for)}.`),
     down.length > 0 && notice("bad", `${plural(down.length, "node")} ${down.length === 1 ? "is" : "are"} down:`, `${list(named)}.`),
   ].filter(Boolean);
   if (troubles.length > 0) return troubles;
   const up = nodes.filter(isUp).length;
-  return notice("good", "Every member is scoring.", `${up} of ${nodes.length} nodes are up.`);
+  if (up < nodes.length) return notice("quiet", `${up} of ${nodes.length} nodes are up.`, "Waiting to hear from the rest.");
+  return notice("good", "Every member is scoring.", `All ${nodes.length} nodes are up.`);
 }

@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { byId, html, notice, show } from "./dom.js";
-import { duration, roundPercent } from "./format.js";
+import { roundPercent } from "./format.js";
 import { showHealth } from "./health.js";
 import { lookUp, startLookUp } from "./lookup.js";
 import { showTraffic } from "./traffic.js";
@@ -49,7 +49,7 @@ async function signIn(customer) {
 }
 
 async function keepFresh() {
-  let heard = Date.now();
+  let heard = new Date();
   for (;;) {
     const rest = new Promise((done) => setTimeout(done, REFRESH_MS));
     const overview = await api.overview().catch((error) => error);
@@ -57,10 +57,10 @@ async function keepFresh() {
     const failed = overview instanceof Error;
     byId("console").classList.toggle("stale", failed);
     if (failed) {
-      const advice = `What you see is ${duration(Date.now() - heard)} old. Still trying; every gateway has a console.`;
+      const advice = `What you see is from ${heard.toLocaleTimeString()}. Still trying. Every gateway has a console.`;
       show("summary", notice("bad", overview.message, advice));
     } else {
-      heard = Date.now();
+      heard = new Date();
       showOverview(overview);
     }
     await rest;

@@ -4,13 +4,14 @@ import { badge, html, svg, table, unseen } from "./dom.js";
 import { NOTHING, percent, plural, range, roundPercent, roundUp } from "./format.js";
 
 const title = (text, aside) => html("h3", {}, text, " ", html("span", { class: "muted" }, aside));
+const key = (tone, sign, text) => html("span", { class: "legend" }, html("span", { class: tone }, sign), " ", text);
 const track = (...shapes) => svg("svg", { "aria-hidden": "true" }, shapes);
 const upright = (kind, x) => svg("line", { class: kind, x1: x, x2: x, y1: 0, y2: "100%" });
 const level = (kind, x1, x2) => svg("line", { class: kind, x1, x2, y1: "50%", y2: "50%" });
 const label = (x, text, attributes) => svg("text", { x, y: "70%", "text-anchor": "middle", ...attributes }, text);
 
-/** The bench seats everyone. With an `agreement`, a member's solo score is no panel either. */
-const panelsOf = (answer, members) => answer.panels.filter((panel) => panel.members.length === members.length - 2);
+/** Without the bench, which seats everyone. */
+const panelsOf = (answer, members) => answer.panels.filter((panel) => panel.members.length < members.length);
 
 /** From no risk to a round number above every risk, with the cut-off well inside. */
 function scaleFor(risks, cutoff) {
@@ -36,14 +37,14 @@ export function drawPanels(answer, members, cutoff) {
   const { ticks, x, vote, ground, mark } = scaleFor(answer.panels.map((panel) => panel.risk), cutoff);
 
   const row = (kind, seats, risk, under) =>
-    html("tr", { class: kind, "data-risk": risk }, seats,
+    html("tr", { class: kind }, seats,
       html("td", { class: "track" }, track(ground(), under ?? level(`stem ${vote(risk)}`, x(cutoff), x(risk)), mark(risk)), unseen(vote(risk))),
       html("td", { class: "number" }, percent(risk, 2)));
   const seats = (panel) => members.map((member) => {
     const seated = panel.members.includes(member);
     return html("td", { class: "seat" }, html("span", { class: seated ? "pip seated" : "pip" }), seated && unseen(member));
   });
-  const named = (name) => html("th", { scope: "row", colspan: members.length }, name);
+  const named = (name, meaning) => html("th", { scope: "row", colspan: members.length, title: meaning }, name);
   const bounds = answer.risk_bounds ? level("bounds", ...answer.risk_bounds.map(x)) : false;
 
   const columns = [
@@ -58,13 +59,14 @@ export function drawPanels(answer, members, cutoff) {
   const declines = panels.filter((panel) => panel.risk > cutoff).length;
   return [
     title(plural(panels.length, "panel"), [
-      html("span", { class: "approve" }, "● "), `${panels.length - declines} approve  `,
-      html("span", { class: "decline" }, "◆ "), `${declines} decline`,
+      key("approve", "●", `${panels.length - declines} approve`),
+      key("decline", "◆", `${declines} decline`),
+      bounds && key("quiet", "▬", "bounds on the honest risk"),
     ]),
     table("panels", columns, [
       panels.map((panel) => row("panel", seats(panel), panel.risk)),
-      bench && row("bench", named("Bench"), bench.risk),
-      row("served", named("Served"), answer.risk, bounds),
+      bench && row("bench", named("Bench", "All members together, unprotected"), bench.risk),
+      row("served", named("Served", "The risk in the answer"), answer.risk, bounds),
       axis,
     ]),
   ];
@@ -89,14 +91,19 @@ export function drawMembers(answer, members) {
       html("th", { scope: "row" }, member),
       html("td", { class: "track" }, track(heard && push(logOdds), upright("rule", "50%"))),
       html("td", { class: "number" }, heard ? `× ${Math.exp(logOdds).toFixed(2)}` : NOTHING),
-      html("td", { class: "number" }, without.length ? range(Math.min(...without), Math.max(...without)) : NOTHING),
+      html("td", { class: "number wide" }, without.length ? range(Math.min(...without), Math.max(...without)) : NOTHING),
       html("td", { class: "number" }, standing));
   };
   const ends = track(
     label("50%", "← safer", { "text-anchor": "end", dx: -6 }),
     label("50%", "riskier →", { "text-anchor": "start", dx: 6 }));
-  const number = (name) => [name, { class: "number" }];
-  const columns = ["Member", [[ends, unseen("Effect")], { class: "track" }], ...["Odds", "Panels without it", "Could flip it"].map(number)];
+  const columns = [
+    "Member",
+    [[ends, unseen("Effect")], { class: "track" }],
+    ["Odds", { class: "number", title: "What this member's data multiplied the odds of default by" }],
+    ["Panels without it", { class: "number wide" }],
+    ["Could flip", { class: "number" }],
+  ];
   return [
     title("Who drove it", `from a base rate of ${percent(answer.base_risk)}`),
     table("drivers", columns, [...answer.drivers, ...answer.missing.map((member) => ({ member }))].map(row)),

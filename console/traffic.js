@@ -36,7 +36,7 @@ function showRate(traffic, scope) {
   show("rate",
     heading("Applications", scope),
     figures(fact("a second", whole(rate(traffic))), fact("peak", whole(peak), { class: "muted" })),
-    chart(`0 to ${whole(top)}`, area("wash busy", () => 0, height), line("busy", height)));
+    chart(whole(top), area("wash busy", () => 0, height), line("busy", height)));
 }
 
 function showLatency(traffic) {
@@ -47,28 +47,31 @@ function showLatency(traffic) {
     figures(
       fact([key("quiet dashed"), "median"], milliseconds(traffic.p50_ms)),
       fact([key("busy"), "99th percentile"], milliseconds(traffic.p99_ms))),
-    chart(`0 to ${whole(top)} ms`, line("quiet dashed", height("p50_ms")), line("busy", height("p99_ms"))));
+    chart(`${whole(top)} ms`, line("quiet dashed", height("p50_ms")), line("busy", height("p99_ms"))));
 }
 
 function showMix() {
   const upTo = (end) => (sample) => sum(STATUSES.slice(0, end).map((status) => sample.answers[status] ?? 0)) / rate(sample);
   const figure = (status) => {
     const share = recentShare((sample) => sample.answers[status]);
-    return fact([key(status), status], percent(share, share > 0 && share < 0.1 ? 1 : 0), { class: !share && "muted" });
+    const isSlight = (part) => part > 0 && part < 0.1;
+    return fact([key(status), status], percent(share, isSlight(share) || isSlight(1 - share) ? 1 : 0), { class: !share && "muted" });
   };
   show("mix",
     heading("Answers", `last ${duration(RECENT_MS)}`),
     figures(STATUSES.map(figure)),
-    chart("0 to 100%", STATUSES.map((status, at) => area(`band ${status}`, upTo(at), upTo(at + 1)))));
+    chart(null, STATUSES.map((status, at) => area(`band ${status}`, upTo(at), upTo(at + 1)))));
 }
 
 const figures = (...facts) => html("dl", { class: "figures" }, facts);
 const key = (kind) => html("span", { class: `key ${kind}` });
 const spanMs = () => Math.max(LEAST_SPAN_MS, samples.at(-1).at - samples[0].at);
 
-const chart = (range, ...shapes) => [
-  svg("svg", { class: "chart", viewBox: "0 0 1 1", preserveAspectRatio: "none", "aria-hidden": "true" }, shapes),
-  html("p", { class: "axis" }, [`${duration(spanMs())} ago`, range, "now"].map((label) => html("span", {}, label))),
+const chart = (top, ...shapes) => [
+  html("div", { class: "plot" },
+    html("span", { class: "top" }, top),
+    svg("svg", { class: "chart", viewBox: "0 0 1 1", preserveAspectRatio: "none", "aria-hidden": "true" }, shapes)),
+  html("p", { class: "axis" }, html("span", {}, `${duration(spanMs())} ago`), html("span", {}, "now")),
 ];
 
 /** The unbroken stretches of samples that have a height. */

@@ -1,16 +1,18 @@
 // The current run: how far it has got, and whom it waits for.
 
 import { badge, code, empty, fact, heading, html, notice, show, svg } from "./dom.js";
-import { NOTHING, duration, list, whole } from "./format.js";
+import { NOTHING, duration, list, moment, whole } from "./format.js";
 
-const STAGES = { ingest: "Read data", training: "Train", refit: "Refit", sealing: "Seal", rollout: "Roll out" };
+const STAGES = { ingest: "Ingest", training: "Train", refit: "Refit", sealing: "Seal", rollout: "Roll out" };
 const TONES = { idle: "quiet", running: "busy", paused: "warn", halted: "bad" };
 
 export function showTraining({ status, history, at_unix_ms: now }) {
   if (!status) return show("training", heading("Training"), empty("Unknown until the ledger answers."));
   const { training } = status;
+  const nextRun = status.next_night ? moment(1000 * status.next_night) : "not scheduled";
   if (training.run === null) {
-    return show("training", heading("Training"), empty("Nothing has been trained yet. Run ", code("tribunal train"), "."));
+    const advice = status.next_night ? `The first run is due on ${nextRun}.` : ["Run ", code("tribunal train"), "."];
+    return show("training", heading("Training"), empty("Nothing has been trained yet. ", advice));
   }
   const run = history?.runs.find((run) => run.run === training.run);
   const took = run?.began_unix_ms && duration((run.outcome ? run.latest_unix_ms : now) - run.began_unix_ms);
@@ -22,10 +24,13 @@ export function showTraining({ status, history, at_unix_ms: now }) {
       training.steps > 0 && fact("Steps committed", `${whole(training.committed_step)} of ${whole(training.steps)}`),
       fact(training.stage ? "Running for" : "Took", took ?? NOTHING),
       training.working.length > 0 && fact("Working", list(training.working)),
+      !training.stage && fact("Next run", nextRun),
       status.label_epsilons.length > 0 && fact("Label privacy", `ε = ${status.label_epsilons.join(" + ")}`)),
     training.state === "paused" && notice("warn",
-      `Waiting for ${list(training.waiting_for)} (${duration(now - training.paused_since_unix_ms)}):`, training.reason),
-    lastSetback(training, history),
+      `Waiting for ${list(training.waiting_for)}, for ${duration(now - training.paused_since_unix_ms)} now.`,
+      html("br"), training.reason),
+    lastHalt(training, history),
+    status.rejected && notice("warn", `The gates rejected the candidate of run ${status.rejected.run}:`, `${status.rejected.reason}.`),
     training.warning && notice("warn", "Warning:", training.warning));
 }
 
@@ -44,9 +49,9 @@ function stages({ stage, state, step, committed_step: committed, steps }) {
   return html("ol", { class: "stages" }, Object.values(STAGES).map(item));
 }
 
-function lastSetback(training, history) {
+function lastHalt(training, history) {
   if (training.state === "halted") return notice("bad", `Run ${training.run} halted:`, training.reason);
-  const { run, outcome } = history?.runs.find((run) => run.outcome && run.outcome !== "served") ?? {};
+  const { run, outcome } = history?.runs.find((run) => run.outcome?.halted || run.outcome === "cancelled") ?? {};
   if (outcome?.halted) return notice("quiet", `Earlier, run ${run} halted:`, outcome.halted.reason);
   return outcome === "cancelled" && notice("quiet", `Run ${run} was cancelled.`);
 }

@@ -1,16 +1,54 @@
-// The versions that are kept.
+// The latest versions and rejected candidates, each with its report.
 
-import { badge, code, empty, heading, html, show, table } from "./dom.js";
-import { whole } from "./format.js";
+import { token } from "./api.js";
+import { badge, byId, empty, heading, html, show, table, unseen } from "./dom.js";
+import { NOTHING, moment, percent } from "./format.js";
+
+const number = (title, meaning, kind = "") => [title, { class: `number ${kind}`, title: meaning }];
+const columns = () => [
+  "Version",
+  "State",
+  ["Assessed", { class: "wide" }],
+  number("AUC"),
+  number("Approved", "The share predicted to be approved", "wide"),
+  number("Certified", "The share of answers that no member could flip"),
+  number("Drift", "Population stability, against the version served before", "wide"),
+  [unseen("Report")],
+];
 
 export function showVersions({ status, history }) {
   if (!status || !history) return show("versions", heading("Versions"), empty("Unknown until the ledger answers."));
-  if (history.versions.length === 0) return show("versions", heading("Versions"), empty("None has been published yet."));
-  const row = ({ version, customers, model_digest: digest }) =>
-    html("tr", {},
-      html("th", { scope: "row" }, version),
-      html("td", {}, version === status.version ? badge("good", "served") : version > status.version ? badge("busy", "rolling out") : badge("quiet", "kept")),
-      html("td", { title: digest }, code(digest.slice(0, 8))),
-      html("td", { class: "number" }, whole(customers)));
-  show("versions", heading("Versions"), table("versions", ["Version", "State", "Weights", ["Customers", { class: "number" }]], history.versions.map(row)));
+  const { kept, reports } = history;
+  const unreported = kept.filter((version) => !reports.some((report) => report.version === version));
+  const entries = [
+    ...unreported.filter((version) => version >= status.version).map((version) => ({ version })),
+    ...reports,
+    ...unreported.filter((version) => version < status.version).map((version) => ({ version })),
+  ];
+  if (entries.length === 0) return show("versions", heading("Versions"), empty("None has been published yet."));
+  const state = ({ version }) =>
+    version === null ? badge("warn", "rejected")
+    : version === status.version ? badge("good", "served")
+    : version > status.version ? badge("busy", "rolling out")
+    : html("span", { class: "muted" }, kept.includes(version) ? "kept" : "retired");
+  show("versions",
+    heading("Versions", "measured on held-out customers"),
+    table("versions", columns(), entries.map((entry) => row(entry, state(entry)))));
 }
+
+function row({ version, run, assessed_unix_ms: assessed, auc, approvals, certified, drift, rejection }, state) {
+  const figure = (text, kind = "") => html("td", { class: `number ${kind}` }, text ?? NOTHING);
+  const report = { class: "link", form: "report", formaction: `reports/${run}`, "aria-label": `Report of run ${run}` };
+  return html("tr", { title: rejection },
+    html("th", { scope: "row" }, version ?? html("span", { class: "muted" }, `run ${run}`)),
+    html("td", {}, state),
+    html("td", { class: "wide muted" }, assessed ? moment(assessed) : NOTHING),
+    figure(auc?.toFixed(3)),
+    figure(percent(approvals), "wide"),
+    figure(percent(certified)),
+    figure(drift?.toFixed(3), "wide"),
+    figure(run ? html("button", report, "Report") : NOTHING));
+}
+
+// A report opens in a tab of its own, and a form is the one way to send a token there outside the URL.
+byId("report").addEventListener("formdata", ({ formData }) => formData.set("token", token.get()));

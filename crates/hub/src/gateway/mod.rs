@@ -64,7 +64,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     };
     let (door, clients) = (Arc::new(Door::new(&limits)), listener.runtimes.clone());
     let batcher = Batcher::start(scorer, door.clone(), Duration::from_millis(limits.batch_spacing_ms));
-    let console = Arc::<Console>::default();
+    let console = Arc::new(Console::new(operator.reports()));
     let api = http::Api::new(http::Edge {
         node: node.clone(),
         tokens: tokens.clone(),

@@ -24,14 +24,14 @@ async fn the_console_shows_the_cluster_to_those_with_a_token() -> anyhow::Result
     browser.submit("#token", "not-the-token-at-all")?;
     browser.sees("#sign-in-error", "does not know that token")?;
     assert!(!browser.evaluate("document.body.textContent")?.to_string().contains("telecom"));
-    for path in ["api/session", "api/overview"] {
-        assert_eq!(browser.evaluate(&format!("fetch('{path}').then((reply) => reply.status)"))?, 401);
+    for request in ["'api/session'", "'api/overview'", "'reports/1', {method: 'POST', body: 'token='}"] {
+        assert_eq!(browser.evaluate(&format!("fetch({request}).then((reply) => reply.status)"))?, 401);
     }
     browser.submit("#token", &consortium.cluster.token)?;
     browser.sees("#summary", "No version is served yet")?;
 
     consortium.train().await;
-    browser.sees("#summary", "25 of 25 nodes are up")?;
+    browser.sees("#summary", "All 25 nodes are up")?;
     browser.sees("#versions", "served")?;
     counts_the_traffic_of_another_gateway(&mut browser, &consortium)?;
     let customer = looks_up_as_the_api_does(&mut browser, &consortium).await?;
@@ -48,8 +48,21 @@ async fn the_console_shows_the_cluster_to_those_with_a_token() -> anyhow::Result
     assert_eq!(browser.requests().into_iter().find(|url| !url.starts_with(&gateway)), None);
     let (refusals, others): (Vec<_>, _) =
         browser.errors().into_iter().partition(|error| error.contains("status of 401"));
-    assert_eq!((refusals.len(), others), (3, vec![]));
+    assert_eq!((refusals.len(), others), (4, vec![]));
     assert!(browser.evaluate("document.body.innerHTML = '<b>'").is_err(), "markup must be refused");
+    opens_a_report(&mut browser)
+}
+
+fn opens_a_report(browser: &mut Browser) -> anyhow::Result<()> {
+    browser.sees("#versions button", "Report")?;
+    let auc = browser.evaluate("document.querySelector('#versions td.number').textContent")?;
+    // In this tab rather than a new one, since it is all that the test can see.
+    browser
+        .evaluate("document.forms.report.target = '', document.querySelector('#versions button').click()")?;
+    browser.sees("h1", "Version 1")?;
+    browser.sees(".tiles", auc.as_str().unwrap())?;
+    assert_eq!(browser.evaluate("origin")?, "null");
+    assert_eq!(browser.errors().into_iter().find(|error| error.contains("Content Security Policy")), None);
     Ok(())
 }
 

@@ -127,9 +127,11 @@ impl Roll {
         hub.chain(members).collect()
     }
 
-    /// The last second at each gateway that is alive.
+    /// The last second at each gateway that has just reported. A dead one's clients count elsewhere by now.
     pub fn traffic(&self) -> impl Iterator<Item = &Traffic> {
-        self.living().filter_map(|news| match news {
+        let recent =
+            self.living().filter(|heart| self.taken.is_some_and(|now| now.since(heart.since) < SILENCE / 2));
+        recent.filter_map(|heart| match &heart.beat.news {
             News::Gateway { traffic, .. } => Some(traffic),
             News::Coordinator(_) => None,
         })
@@ -148,8 +150,8 @@ impl Roll {
 
     fn trainer(&self, trainer: &(String, String)) -> Condition {
         let mut condition = Condition::Unknown;
-        for news in self.living() {
-            match news {
+        for heart in self.living() {
+            match &heart.beat.news {
                 News::Coordinator(heard) if heard.trainers.contains(trainer) => return Condition::Up,
                 News::Coordinator(heard) if heard.complete => condition = Condition::Down,
                 _ => {}
@@ -158,9 +160,8 @@ impl Roll {
         condition
     }
 
-    fn living(&self) -> impl Iterator<Item = &News> {
-        let hearts = self.hearts.values().filter(|heart| self.condition(heart) == Condition::Up);
-        hearts.map(|heart| &heart.beat.news)
+    fn living(&self) -> impl Iterator<Item = &Heart> {
+        self.hearts.values().filter(|heart| self.condition(heart) == Condition::Up)
     }
 
     fn condition(&self, heart: &Heart) -> Condition {

@@ -3,32 +3,42 @@
 
 mod health;
 mod overview;
+mod shelf;
 pub mod site;
 
 use std::{convert::Infallible, time::Duration};
 
+use anyhow::Context;
 use bytes::Bytes;
+use charter::RunId;
 use cluster::wire;
 use tokio::{
-    sync::{Notify, watch},
-    time::{Instant, sleep_until},
+    sync::{Mutex, Notify, watch},
+    time::{Instant, sleep_until, timeout},
 };
 
 use self::overview::Observer;
 pub use self::overview::Sources;
+use crate::reports::{Reports, Which};
 
 const REFRESH: Duration = Duration::from_secs(1);
 /// An overview is handed out for this long. A reader that finds an older one waits for the next.
 const SHELF_LIFE: Duration = Duration::from_millis(1500);
+const REPORT_PATIENCE: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub struct Console {
+    /// Locked for a whole rendering, so that readers take at most one core from scoring.
+    reports: Mutex<Reports>,
     /// In JSON, with when it was made.
     latest: watch::Sender<Option<(Bytes, Instant)>>,
     wanted: Notify,
 }
 
 impl Console {
+    pub fn new(reports: Reports) -> Self {
+        Self { reports: Mutex::new(reports), latest: watch::Sender::default(), wanted: Notify::new() }
+    }
+
     pub async fn keep(&self, sources: Sources) -> Infallible {
         let mut observer = Observer::new(sources);
         loop {
@@ -38,6 +48,16 @@ impl Console {
             self.latest.send_replace(Some((overview, Instant::now())));
             sleep_until(began + REFRESH).await;
         }
+    }
+
+    /// The page of a run's report, if it has one.
+    async fn report(&self, run: RunId) -> anyhow::Result<Option<String>> {
+        let render = async {
+            let reports = self.reports.lock().await;
+            let report = reports.get(Which::Run(run)).await?;
+            cluster::blocking(move || report.map(|report| report.page()).transpose()).await
+        };
+        timeout(REPORT_PATIENCE, render).await.context("the bank's store is not answering")?
     }
 
     async fn overview(&self) -> Bytes {

@@ -2,13 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use charter::{Digest, Role, RunId, Version};
+use charter::{Role, RunId, Version};
 use cluster::Node;
 use commit::{Job, Outcome, Record};
 use serde::Serialize;
 use tokio::time::timeout;
 
-use super::health::{Condition, NodeHealth, Roll};
+use super::{
+    health::{Condition, NodeHealth, Roll},
+    shelf::Shelf,
+};
 use crate::{
     clock,
     directory::Directory,
@@ -19,6 +22,7 @@ use crate::{
         versions::Versions,
     },
     operator::{Operator, Status},
+    reports::Headline,
 };
 
 /// Whatever has not answered by then is left out, so that nothing can hang the page.
@@ -68,22 +72,15 @@ struct Rates {
 /// Newest first.
 #[derive(Serialize)]
 struct History {
-    versions: Vec<KeptVersion>,
+    kept: Vec<Version>,
+    reports: Vec<Headline>,
     runs: Vec<PastRun>,
-}
-
-#[derive(Serialize)]
-struct KeptVersion {
-    version: Version,
-    customers: u32,
-    model_digest: Digest,
 }
 
 #[derive(Serialize)]
 struct PastRun {
     run: RunId,
     job: Job,
-    version: Option<Version>,
     outcome: Option<Outcome>,
     began_unix_ms: Option<u64>,
     latest_unix_ms: Option<u64>,
@@ -94,6 +91,7 @@ pub struct Observer {
     sources: Sources,
     roll: Roll,
     meter: Meter,
+    shelf: Shelf,
 }
 
 impl Observer {
@@ -101,6 +99,7 @@ impl Observer {
         Self {
             meter: Meter::new(sources.metrics.totals(&sources.node.charter)),
             roll: Roll::default(),
+            shelf: Shelf::new(sources.operator.reports()),
             sources,
         }
     }
@@ -133,7 +132,7 @@ impl Observer {
             nodes,
             traffic: Rates::of(self.roll.traffic().collect(), own),
             status,
-            history: record.map(History::of),
+            history: record.map(|record| History::of(&record, self.shelf.headlines(&record))),
         }
     }
 }
@@ -154,22 +153,16 @@ impl Rates {
 }
 
 impl History {
-    fn of(record: Record) -> Self {
-        let versions = record.serving.kept().map(|kept| KeptVersion {
-            version: kept.version,
-            customers: kept.manifest.customers,
-            model_digest: kept.manifest.contents.model_digest(),
-        });
+    fn of(record: &Record, reports: Vec<Headline>) -> Self {
         let runs = record.runs.iter().rev().map(|run| PastRun {
             run: run.id,
             job: run.job,
-            version: run.sealed.as_ref().map(|&(version, _)| version),
             outcome: run.outcome.clone(),
             began_unix_ms: run.reached_unix_ms.values().next().copied(),
             latest_unix_ms: run.reached_unix_ms.values().last().copied(),
         });
-        let mut versions: Vec<_> = versions.collect();
-        versions.reverse();
-        Self { versions, runs: runs.collect() }
+        let mut kept: Vec<_> = record.serving.kept().map(|kept| kept.version).collect();
+        kept.reverse();
+        Self { kept, reports, runs: runs.collect() }
     }
 }

@@ -1,15 +1,21 @@
 //! `/console/` over HTTP. The page's files are public and hold no data. All data needs a token.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Extension, Router,
+    body::{Body, to_bytes},
     extract::{Path, Request, State},
-    http::header::{self, HeaderName},
+    http::{
+        StatusCode,
+        header::{self, HeaderName},
+    },
     response::{IntoResponse, Redirect, Response},
-    routing::get,
+    routing::{get, post},
 };
+use charter::RunId;
 use cluster::net::Caller;
+use tokio::time::timeout;
 
 use crate::gateway::{http::Edge, request::Rejection};
 
@@ -17,6 +23,10 @@ use crate::gateway::{http::Edge, request::Rejection};
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
+/// A report brings its own styles. It gets no script, no requests, and an origin of its own.
+const REPORT_POLICY: &str = "sandbox; default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
+const MAX_FORM_BYTES: usize = 1 << 10;
+const FORM_PATIENCE: Duration = Duration::from_secs(5);
 
 macro_rules! files {
     ($($name:literal),*) => {
@@ -48,6 +58,7 @@ pub fn routes() -> Router<Arc<Edge>> {
         .route("/console/{file}", get(async |Path(name): Path<String>| file(&name)))
         .route("/console/api/session", get(session))
         .route("/console/api/overview", get(overview))
+        .route("/console/reports/{run}", post(report))
 }
 
 fn file(name: &str) -> Result<Response, Rejection> {
@@ -78,6 +89,28 @@ async fn overview(
 ) -> Result<Response, Rejection> {
     drop(edge.admit(request, &caller)?);
     Ok((headers("application/json", PAGE_POLICY), edge.console.overview().await).into_response())
+}
+
+/// A browser cannot put a header on a page that it opens, so here the token comes in a plain-text form.
+async fn report(
+    State(edge): State<Arc<Edge>>,
+    Path(run): Path<RunId>,
+    form: Body,
+) -> Result<Response, Rejection> {
+    let form = timeout(FORM_PATIENCE, to_bytes(form, MAX_FORM_BYTES)).await.ok().and_then(Result::ok);
+    let token = form.as_ref().and_then(|form| form.trim_ascii_end().strip_prefix(b"token="));
+    token.and_then(|token| edge.tokens.permissions(token)).ok_or(Rejection::BadToken)?;
+    let complain = |status, text: String| {
+        (status, headers("text/plain; charset=utf-8", REPORT_POLICY), text).into_response()
+    };
+    Ok(match edge.console.report(run).await {
+        Ok(Some(page)) => (headers("text/html; charset=utf-8", REPORT_POLICY), page).into_response(),
+        Ok(None) => complain(StatusCode::NOT_FOUND, format!("Run {run} has no report.")),
+        Err(error) => {
+            tracing::warn!(%run, "cannot show a report: {error:#}");
+            complain(StatusCode::SERVICE_UNAVAILABLE, "Cannot read it. The gateway's log says why.".into())
+        }
+    })
 }
 
 fn headers(media_type: &'static str, policy: &'static str) -> [(HeaderName, &'static str); 5] {
