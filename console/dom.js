@@ -13,8 +13,10 @@ function fill(element, attributes, children) {
   return element;
 }
 
-export const html = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
-export const svg = (tag, attributes = {}, ...children) => fill(document.createElementNS(SVG, tag), attributes, children);
+export const html = (tag, attributes = {}, ...children) =>
+  fill(document.createElement(tag), attributes, children);
+export const svg = (tag, attributes = {}, ...children) =>
+  fill(document.createElementNS(SVG, tag), attributes, children);
 export const byId = (id) => document.getElementById(id);
 
 /** Changes only what differs, so that a refresh keeps the focus, the selection and the scroll. */
@@ -50,10 +52,12 @@ export const fact = (label, value, attributes = {}) =>
 
 /** `columns` are titles, or `[title, attributes]`. */
 export function table(kind, columns, rows) {
-  const titles = flatten(columns.map((column) => {
-    const [title, attributes] = Array.isArray(column) ? column : [column];
-    return isShown(title) && html("th", { scope: "col", ...attributes }, title);
-  }));
+  const titles = flatten(
+    columns.map((column) => {
+      const [title, attributes] = Array.isArray(column) ? column : [column];
+      return isShown(title) && html("th", { scope: "col", ...attributes }, title);
+    }),
+  );
   const head = titles.length > 0 && html("thead", {}, html("tr", {}, titles));
   return html("div", { class: "scroll" }, html("table", { class: kind }, head, html("tbody", {}, rows)));
 }

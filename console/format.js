@@ -4,8 +4,10 @@ const LOCALE = "en-GB";
 
 export const NOTHING = "–";
 export const whole = (number) => Math.round(number).toLocaleString(LOCALE);
-export const percent = (share, digits = 1) => (Number.isFinite(share) ? `${(100 * share).toFixed(digits)}%` : NOTHING);
-export const range = (least, most) => (least === most ? percent(least) : `${percent(least)} – ${percent(most)}`);
+export const percent = (share, digits = 1) =>
+  Number.isFinite(share) ? `${(100 * share).toFixed(digits)}%` : NOTHING;
+export const range = (least, most) =>
+  least === most ? percent(least) : `${percent(least)} – ${percent(most)}`;
 export const roundPercent = (share) => `${Number((100 * share).toPrecision(10))}%`;
 export const milliseconds = (ms) => (ms === null ? NOTHING : `${ms.toFixed(ms < 10 ? 1 : 0)} ms`);
 export const list = (names) => new Intl.ListFormat(LOCALE).format(names);
@@ -13,7 +15,12 @@ export const plural = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "
 export const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
 
 export const moment = (unixMs) =>
-  new Date(unixMs).toLocaleString(LOCALE, { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
+  new Date(unixMs).toLocaleString(LOCALE, {
+    day: "numeric",
+    month: "short",
+    hour: "2-digit",
+    minute: "2-digit",
+  });
 
 export function duration(ms) {
   const seconds = Math.max(0, Math.round(ms / 1000));

@@ -22,23 +22,33 @@ const isUp = (node) => CONDITIONS[node.condition].tone === "good";
 const isUnknown = (node) => node.condition === "unknown";
 const nameOf = (node) => node.name || node.address;
 const having = (nodes, role) =>
-  nodes.filter((node) => node.role === role).sort((a, b) => nameOf(a).localeCompare(nameOf(b), "en", { numeric: true }));
+  nodes
+    .filter((node) => node.role === role)
+    .sort((a, b) => nameOf(a).localeCompare(nameOf(b), "en", { numeric: true }));
 
 export function showHealth(overview) {
   const members = overview.members.map((name) => memberOf(name, overview.nodes));
-  const share = (title, meaning) => [title, { class: "number wide", title: `The share of recent answers ${meaning}` }];
+  const share = (title, meaning) => [
+    title,
+    { class: "number wide", title: `The share of recent answers ${meaning}` },
+  ];
   const columns = [
-    "Member", "State", "Embedders", "Trainers",
+    "Member",
+    "State",
+    "Embedders",
+    "Trainers",
     share("Silent", "that it did not contribute to"),
     share("Alerts", "with a broken seal, a replay or an anomaly of this member's"),
     share("Dissent", "that were referred, and on which the panels without it agreed"),
   ];
   const hubRow = ([role, title]) =>
     html("tr", {}, html("th", { scope: "row" }, title), nodesCell(having(overview.nodes, role), hubLabel));
-  show("health",
+  show(
+    "health",
     heading("Members and nodes", `${overview.label_holder} holds the labels and runs the hub`),
     table("members", columns, members.map(memberRow)),
-    table("hub", [], Object.entries(HUB_ROLES).map(hubRow)));
+    table("hub", [], Object.entries(HUB_ROLES).map(hubRow)),
+  );
   show("summary", summary(overview, members));
 }
 
@@ -52,15 +62,22 @@ function memberOf(name, nodes) {
   const all = [...embedders, ...trainers];
   // Its embedders may pass every probe, and still be slow or dishonest.
   const lapse =
-    markShare(name, "seal_mismatch") >= NOTABLE ? "Failing its seal"
-    : markShare(name, "silent") >= NOTABLE && "Missing answers";
-  const [tone, state] =
-    absent ? ["bad", "Not scoring"]
-    : lapse ? ["bad", lapse]
-    : isListed && lacks(trainers) ? ["warn", "Cannot train"]
-    : !embedders.some(isUp) ? ["quiet", "Unknown"]
-    : all.every((node) => isUp(node) || isUnknown(node)) ? ["good", "Healthy"]
-    : ["warn", "Weakened"];
+    markShare(name, "seal_mismatch") >= NOTABLE
+      ? "Failing its seal"
+      : markShare(name, "silent") >= NOTABLE && "Missing answers";
+  const [tone, state] = absent
+    ? ["bad", "Not scoring"]
+    : lapse
+      ? ["bad", lapse]
+      : isListed && lacks(trainers)
+        ? ["warn", "Cannot train"]
+        : !embedders.some(isUp)
+          ? ["quiet", "Unknown"]
+          : all.every(isUp)
+            ? ["good", "Healthy"]
+            : all.every((node) => isUp(node) || isUnknown(node))
+              ? ["good", "Scoring"]
+              : ["warn", "Weakened"];
   return { name, embedders, trainers, absent, lapse, tone, state };
 }
 
@@ -69,52 +86,95 @@ function memberRow({ name, embedders, trainers, tone, state }) {
     const most = Math.max(...marks.map((mark) => markShare(name, mark)));
     return html("td", { class: `number wide ${most >= NOTABLE ? alarm : "muted"}` }, percent(most));
   };
-  const numbered = (node, at) => [node.name.match(/\d+$/)?.[0] ?? at, unseen(` ${nameOf(node)} is ${node.condition}`)];
-  return html("tr", { "data-member": name },
+  const numbered = (node, at) => [
+    node.name.match(/\d+$/)?.[0] ?? at,
+    unseen(` ${nameOf(node)} is ${node.condition}`),
+  ];
+  return html(
+    "tr",
+    { "data-member": name },
     html("th", { scope: "row" }, name),
     html("td", { class: tone }, state),
     nodesCell(embedders, numbered),
     nodesCell(trainers, numbered),
     share(["silent"], "bad"),
     share(ALERTS, "bad"),
-    share(["dissent"], ""));
+    share(["dissent"], ""),
+  );
 }
 
-const hubLabel = (node) => (node.condition === "up" ? [node.name, unseen(" is up")] : `${node.name} · ${node.condition}`);
+const hubLabel = (node) =>
+  node.condition === "up" ? [node.name, unseen(" is up")] : `${node.name} · ${node.condition}`;
 
 function nodesCell(nodes, label) {
   const item = (node, at) => {
     const { tone, sign } = CONDITIONS[node.condition];
     const title = `${node.name}${node.address ? ` at ${node.address}` : ""}: ${node.condition}`;
     const attributes = { title, "data-node": node.name, "data-condition": node.condition };
-    return html("li", attributes, badge(tone, [html("span", { "aria-hidden": "true" }, sign), " ", label(node, at)]));
+    return html(
+      "li",
+      attributes,
+      badge(tone, [html("span", { "aria-hidden": "true" }, sign), " ", label(node, at)]),
+    );
   };
-  return html("td", {}, nodes.length ? html("ul", { class: "nodes" }, nodes.map(item)) : badge("quiet", "none known"));
+  return html(
+    "td",
+    {},
+    nodes.length ? html("ul", { class: "nodes" }, nodes.map(item)) : badge("quiet", "none known"),
+  );
 }
 
 function summary({ nodes, served, status }, members) {
   const absent = members.filter((member) => member.absent).map((member) => member.name);
   const lapsing = members.filter((member) => member.lapse && !member.absent).map((member) => member.name);
   const down = nodes.filter((node) => node.condition === "down").map(nameOf);
-  const named = down.length > MAX_NAMED + 1 ? [...down.slice(0, MAX_NAMED), `${down.length - MAX_NAMED} more`] : down;
+  const named =
+    down.length > MAX_NAMED + 1 ? [...down.slice(0, MAX_NAMED), `${down.length - MAX_NAMED} more`] : down;
   const training = status?.training;
   const troubles = [
-    !status && notice("bad", "The ledger is not answering.",
-      served ? "This gateway scores on until its lease runs out." : "This gateway refuses every application until it is back."),
-    status && !served && (status.version === null
-      ? notice("busy", "No version is served yet.", training.state === "idle" ? ["Run ", code("tribunal train"), "."] : null)
-      : notice("warn", "This gateway is catching up.", `It refuses applications until it has version ${status.version}.`)),
-    served && absent.length === 1 && notice("degraded", "Answers are degraded.",
-      `Without ${absent[0]}, every application is referred.`),
-    served && absent.length > 1 && notice("bad", "Applications are refused.", `No embedder of ${list(absent)} is serving.`),
-    lapsing.length > 0 && notice("degraded", "Some recent answers were degraded.", `They lacked ${list(lapsing)}.`),
+    !status &&
+      notice(
+        "bad",
+        "The ledger is not answering.",
+        served
+          ? "This gateway scores on until its lease runs out."
+          : "This gateway refuses every application until it is back.",
+      ),
+    status &&
+      !served &&
+      (status.version === null
+        ? notice(
+            "busy",
+            "No version is served yet.",
+            training.state === "idle" ? ["Run ", code("tribunal train"), "."] : null,
+          )
+        : notice(
+            "warn",
+            "This gateway is catching up.",
+            `It refuses applications until it has version ${status.version}.`,
+          )),
+    served &&
+      absent.length === 1 &&
+      notice("degraded", "Answers are degraded.", `Without ${absent[0]}, every application is referred.`),
+    served &&
+      absent.length > 1 &&
+      notice("bad", "Applications are refused.", `No embedder of ${list(absent)} is serving.`),
+    lapsing.length > 0 &&
+      notice("degraded", "Some recent answers were degraded.", `They lacked ${list(lapsing)}.`),
     training?.state === "halted" && notice("bad", "Training has halted."),
     status?.rejected && notice("warn", "The last candidate was rejected."),
-    training?.state === "paused" && notice("warn", "Training is paused.", `It waits for ${list(training.waiting_for)}.`),
-    down.length > 0 && notice("bad", `${plural(down.length, "node")} ${down.length === 1 ? "is" : "are"} down:`, `${list(named)}.`),
+    training?.state === "paused" &&
+      notice("warn", "Training is paused.", `It waits for ${list(training.waiting_for)}.`),
+    down.length > 0 &&
+      notice(
+        "bad",
+        `${plural(down.length, "node")} ${down.length === 1 ? "is" : "are"} down:`,
+        `${list(named)}.`,
+      ),
   ].filter(Boolean);
   if (troubles.length > 0) return troubles;
   const up = nodes.filter(isUp).length;
-  if (up < nodes.length) return notice("quiet", `${up} of ${nodes.length} nodes are up.`, "Waiting to hear from the rest.");
+  if (up < nodes.length)
+    return notice("quiet", `${up} of ${nodes.length} nodes are up.`, "Waiting to hear from the rest.");
   return notice("good", "Every member is scoring.", `All ${nodes.length} nodes are up.`);
 }

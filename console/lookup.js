@@ -12,7 +12,8 @@ const ALERTS = {
   anomaly: "sealed something implausible for this customer",
 };
 const REFUSALS = {
-  "unknown customer": "This ID is not on the served version's roster. A new customer counts after the next run.",
+  "unknown customer":
+    "This ID is not on the served version's roster. A new customer counts after the next run.",
   "too few members": "A score needs every member but one.",
   overload: "The gateway is full. Try again in a moment.",
   "no version": "Nothing has been published yet.",
@@ -23,8 +24,14 @@ let lookUps = 0;
 
 export function startLookUp({ explain }) {
   mayExplain = explain;
-  show("answer", empty("Enter a customer's ID to see the decision, and how each panel voted. On a trial cluster, ",
-    code("tribunal customers"), " lists some."));
+  show(
+    "answer",
+    empty(
+      "Enter a customer's ID to see the decision, and how each panel voted. On a trial cluster, ",
+      code("tribunal customers"),
+      " lists some.",
+    ),
+  );
   byId("lookup").addEventListener("submit", (event) => {
     event.preventDefault();
     lookUp(byId("customer").value.trim());
@@ -51,15 +58,21 @@ async function answerFor(customer) {
   if (!/^\d+$/.test(customer) || BigInt(customer) > MAX_CUSTOMER) {
     return notice("warn", "That is not a customer ID.", `An ID is a whole number from 0 to ${MAX_CUSTOMER}.`);
   }
-  const [answer, { served, members }] = await Promise.all([api.score(BigInt(customer).toString(), mayExplain), api.overview()]);
+  const [answer, { served, members }] = await Promise.all([
+    api.score(BigInt(customer).toString(), mayExplain),
+    api.overview(),
+  ]);
   const { action, status, risk, risk_bounds: bounds } = answer;
   return [
-    html("dl", { class: "figures" },
+    html(
+      "dl",
+      { class: "figures" },
       fact("Action", action, { id: "action", class: action }),
       fact("Status", status, { id: "status", class: status }),
       fact("Risk of default", percent(risk ?? NaN, 2), { id: "risk" }),
       fact("Bounds", bounds ? range(...bounds) : NOTHING, { id: "bounds" }),
-      fact("Version", answer.version ?? NOTHING)),
+      fact("Version", answer.version ?? NOTHING),
+    ),
     meaning(answer),
     answer.alerts.map(({ member, kind }) => notice("bad", "Alert:", `${member} ${ALERTS[kind]}.`)),
     status !== "refused" && explanation(answer, served, members),
@@ -67,9 +80,11 @@ async function answerFor(customer) {
 }
 
 function explanation(answer, served, members) {
-  if (!answer.panels) return empty("This token lacks the ", code("explain"), " permission, so the panels are not shown.");
+  if (!answer.panels)
+    return empty("This token lacks the ", code("explain"), " permission, so the panels are not shown.");
   // The cut-off belongs to a version, and another's could put a panel on the wrong side.
-  if (served?.version !== answer.version) return empty("The version has just changed. Score again to see the panels.");
+  if (served?.version !== answer.version)
+    return empty("The version has just changed. Score again to see the panels.");
   return [drawPanels(answer, members, served.cutoff), drawMembers(answer, members)];
 }
 
@@ -77,12 +92,31 @@ function meaning({ status, prediction, could_flip: flippers, missing, reason }) 
   const lead = `The model would ${prediction},`;
   switch (status) {
     case "certified":
-      return notice(status, `Every panel votes to ${prediction}.`, "No single member could have changed that.");
+      return notice(
+        status,
+        `Every panel votes to ${prediction}.`,
+        "No single member could have changed that.",
+      );
     case "flagged":
-      return notice(status, lead, flippers.length ? `but any one of these could have flipped it: ${flippers.join(", ")}.` : "but an alert was raised.");
+      return notice(
+        status,
+        lead,
+        flippers.length
+          ? `but any one of these could have flipped it: ${flippers.join(", ")}.`
+          : "but an alert was raised.",
+      );
     case "degraded":
-      return notice(status, lead, `but ${list(missing)} is missing. The risk is the median of the panels without it.`);
+      return notice(
+        status,
+        lead,
+        `but ${list(missing)} is missing. The risk is the median of the panels without it.`,
+      );
     default:
-      return notice(status, `Refused: ${reason}.`, missing.length > 0 && `Missing: ${list(missing)}. `, REFUSALS[reason]);
+      return notice(
+        status,
+        `Refused: ${reason}.`,
+        missing.length > 0 && `Missing: ${list(missing)}. `,
+        REFUSALS[reason],
+      );
   }
 }

@@ -37,7 +37,9 @@ async function signIn(customer) {
   try {
     permissions = await api.session();
   } catch (error) {
-    return askForToken(error instanceof api.BadToken ? "This gateway does not know that token." : error.message);
+    return askForToken(
+      error instanceof api.BadToken ? "This gateway does not know that token." : error.message,
+    );
   }
   if (!byId("console").hidden) return;
   byId("sign-in").reset();
@@ -71,7 +73,10 @@ async function keepFresh() {
 
 function showOverview(overview) {
   const { served, gateway } = overview;
-  const serving = served && [html("strong", {}, `Version ${served.version}`), ` · cut-off ${roundPercent(served.cutoff)}`];
+  const serving = served && [
+    html("strong", {}, `Version ${served.version}`),
+    ` · cut-off ${roundPercent(served.cutoff)}`,
+  ];
   show("serving", serving);
   show("source", `Seen from ${gateway}`);
   showTraffic(overview);

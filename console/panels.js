@@ -4,11 +4,13 @@ import { badge, html, svg, table, unseen } from "./dom.js";
 import { NOTHING, percent, plural, range, roundPercent, roundUp } from "./format.js";
 
 const title = (text, aside) => html("h3", {}, text, " ", html("span", { class: "muted" }, aside));
-const key = (tone, sign, text) => html("span", { class: "legend" }, html("span", { class: tone }, sign), " ", text);
+const key = (tone, sign, text) =>
+  html("span", { class: "legend" }, html("span", { class: tone }, sign), " ", text);
 const track = (...shapes) => svg("svg", { "aria-hidden": "true" }, shapes);
 const upright = (kind, x) => svg("line", { class: kind, x1: x, x2: x, y1: 0, y2: "100%" });
 const level = (kind, x1, x2) => svg("line", { class: kind, x1, x2, y1: "50%", y2: "50%" });
-const label = (x, text, attributes) => svg("text", { x, y: "70%", "text-anchor": "middle", ...attributes }, text);
+const label = (x, text, attributes) =>
+  svg("text", { x, y: "70%", "text-anchor": "middle", ...attributes }, text);
 
 /** Without the bench, which seats everyone. */
 const panelsOf = (answer, members) => answer.panels.filter((panel) => panel.members.length < members.length);
@@ -26,36 +28,74 @@ function scaleFor(risks, cutoff) {
     upright("cutoff", x(cutoff)),
   ];
   const mark = (risk) =>
-    svg("svg", { x: x(risk), y: "50%", overflow: "visible" },
-      svg("path", { class: `mark ${vote(risk)}`, d: risk > cutoff ? "M-6 0 0-6 6 0 0 6z" : "M-5 0a5 5 0 1 0 0-.01z" }));
+    svg(
+      "svg",
+      { x: x(risk), y: "50%", overflow: "visible" },
+      svg("path", {
+        class: `mark ${vote(risk)}`,
+        d: risk > cutoff ? "M-6 0 0-6 6 0 0 6z" : "M-5 0a5 5 0 1 0 0-.01z",
+      }),
+    );
   return { ticks, x, vote, ground, mark };
 }
 
 export function drawPanels(answer, members, cutoff) {
   const panels = panelsOf(answer, members).sort((a, b) => a.risk - b.risk);
   const bench = answer.panels.find((panel) => panel.members.length === members.length);
-  const { ticks, x, vote, ground, mark } = scaleFor(answer.panels.map((panel) => panel.risk), cutoff);
+  const { ticks, x, vote, ground, mark } = scaleFor(
+    answer.panels.map((panel) => panel.risk),
+    cutoff,
+  );
 
   const row = (kind, seats, risk, under) =>
-    html("tr", { class: kind }, seats,
-      html("td", { class: "track" }, track(ground(), under ?? level(`stem ${vote(risk)}`, x(cutoff), x(risk)), mark(risk)), unseen(vote(risk))),
-      html("td", { class: "number" }, percent(risk, 2)));
-  const seats = (panel) => members.map((member) => {
-    const seated = panel.members.includes(member);
-    return html("td", { class: "seat" }, html("span", { class: seated ? "pip seated" : "pip" }), seated && unseen(member));
-  });
-  const named = (name, meaning) => html("th", { scope: "row", colspan: members.length, title: meaning }, name);
+    html(
+      "tr",
+      { class: kind },
+      seats,
+      html(
+        "td",
+        { class: "track" },
+        track(ground(), under ?? level(`stem ${vote(risk)}`, x(cutoff), x(risk)), mark(risk)),
+        unseen(vote(risk)),
+      ),
+      html("td", { class: "number" }, percent(risk, 2)),
+    );
+  const seats = (panel) =>
+    members.map((member) => {
+      const seated = panel.members.includes(member);
+      return html(
+        "td",
+        { class: "seat" },
+        html("span", { class: seated ? "pip seated" : "pip" }),
+        seated && unseen(member),
+      );
+    });
+  const named = (name, meaning) =>
+    html("th", { scope: "row", colspan: members.length, title: meaning }, name);
   const bounds = answer.risk_bounds ? level("bounds", ...answer.risk_bounds.map(x)) : false;
 
   const columns = [
-    ...members.map((member) => [html("span", {}, member), { class: answer.missing.includes(member) ? "seat silent" : "seat" }]),
-    [[track(label(x(cutoff), `cut-off ${roundPercent(cutoff)}`, { class: "cutoff" })), unseen("Vote")], { class: "track" }],
+    ...members.map((member) => [
+      html("span", {}, member),
+      { class: answer.missing.includes(member) ? "seat silent" : "seat" },
+    ]),
+    [
+      [track(label(x(cutoff), `cut-off ${roundPercent(cutoff)}`, { class: "cutoff" })), unseen("Vote")],
+      { class: "track" },
+    ],
     ["Risk", { class: "number" }],
   ];
-  const axis = html("tr", {},
+  const axis = html(
+    "tr",
+    {},
     html("td", { colspan: members.length }),
-    html("td", { class: "track" }, track(ticks.map((tick) => label(x(tick), roundPercent(tick))))),
-    html("td"));
+    html(
+      "td",
+      { class: "track" },
+      track(ticks.map((tick, at) => label(x(tick), roundPercent(tick), { class: at % 2 === 1 && "wide" }))),
+    ),
+    html("td"),
+  );
   const declines = panels.filter((panel) => panel.risk > cutoff).length;
   return [
     title(plural(panels.length, "panel"), [
@@ -83,20 +123,29 @@ export function drawMembers(answer, members) {
   const row = ({ member, log_odds: logOdds }) => {
     const without = panels.filter((panel) => !panel.members.includes(member)).map((panel) => panel.risk);
     const heard = logOdds !== undefined;
-    const standing =
-      !heard ? badge("degraded", "missing")
-      : answer.could_flip.includes(member) ? badge("flagged", "yes")
-      : html("span", { class: "muted" }, answer.missing.length ? NOTHING : "no");
-    return html("tr", {},
+    const standing = !heard
+      ? badge("degraded", "missing")
+      : answer.could_flip.includes(member)
+        ? badge("flagged", "yes")
+        : html("span", { class: "muted" }, answer.missing.length ? NOTHING : "no");
+    return html(
+      "tr",
+      {},
       html("th", { scope: "row" }, member),
       html("td", { class: "track" }, track(heard && push(logOdds), upright("rule", "50%"))),
       html("td", { class: "number" }, heard ? `× ${Math.exp(logOdds).toFixed(2)}` : NOTHING),
-      html("td", { class: "number wide" }, without.length ? range(Math.min(...without), Math.max(...without)) : NOTHING),
-      html("td", { class: "number" }, standing));
+      html(
+        "td",
+        { class: "number wide" },
+        without.length ? range(Math.min(...without), Math.max(...without)) : NOTHING,
+      ),
+      html("td", { class: "number" }, standing),
+    );
   };
   const ends = track(
     label("50%", "← safer", { "text-anchor": "end", dx: -6 }),
-    label("50%", "riskier →", { "text-anchor": "start", dx: 6 }));
+    label("50%", "riskier →", { "text-anchor": "start", dx: 6 }),
+  );
   const columns = [
     "Member",
     [[ends, unseen("Effect")], { class: "track" }],

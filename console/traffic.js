@@ -23,8 +23,14 @@ function recentShare(count) {
 export const markShare = (member, mark) => recentShare((sample) => sample.marks[`${member}/${mark}`]);
 
 export function showTraffic({ at_unix_ms: at, traffic, gateway }) {
-  samples = [...samples.filter((sample) => sample.at < at && sample.at >= at - MOST_SPAN_MS), { at, ...traffic }];
-  showRate(traffic, traffic.gateways === null ? `${gateway} only` : `across ${plural(traffic.gateways, "gateway")}`);
+  samples = [
+    ...samples.filter((sample) => sample.at < at && sample.at >= at - MOST_SPAN_MS),
+    { at, ...traffic },
+  ];
+  showRate(
+    traffic,
+    traffic.gateways === null ? `${gateway} only` : `across ${plural(traffic.gateways, "gateway")}`,
+  );
   showLatency(traffic);
   showMix();
 }
@@ -33,34 +39,51 @@ function showRate(traffic, scope) {
   const peak = Math.max(...samples.map(rate));
   const top = roundUp(Math.max(10, 1.1 * peak));
   const height = (sample) => rate(sample) / top;
-  show("rate",
+  show(
+    "rate",
     heading("Applications", scope),
     figures(fact("a second", whole(rate(traffic))), fact("peak", whole(peak), { class: "muted" })),
-    chart(whole(top), area("wash busy", () => 0, height), line("busy", height)));
+    chart(
+      whole(top),
+      area("wash busy", () => 0, height),
+      line("busy", height),
+    ),
+  );
 }
 
 function showLatency(traffic) {
   const top = roundUp(Math.max(1, ...samples.map((sample) => 1.1 * sample.p99_ms)));
   const height = (quantile) => (sample) => (sample[quantile] ?? NaN) / top;
-  show("latency",
+  show(
+    "latency",
     heading("Latency", "inside the gateways"),
     figures(
       fact([key("quiet dashed"), "median"], milliseconds(traffic.p50_ms)),
-      fact([key("busy"), "99th percentile"], milliseconds(traffic.p99_ms))),
-    chart(`${whole(top)} ms`, line("quiet dashed", height("p50_ms")), line("busy", height("p99_ms"))));
+      fact([key("busy"), "99th percentile"], milliseconds(traffic.p99_ms)),
+    ),
+    chart(`${whole(top)} ms`, line("quiet dashed", height("p50_ms")), line("busy", height("p99_ms"))),
+  );
 }
 
 function showMix() {
-  const upTo = (end) => (sample) => sum(STATUSES.slice(0, end).map((status) => sample.answers[status] ?? 0)) / rate(sample);
+  const upTo = (end) => (sample) =>
+    sum(STATUSES.slice(0, end).map((status) => sample.answers[status] ?? 0)) / rate(sample);
   const figure = (status) => {
     const share = recentShare((sample) => sample.answers[status]);
     const isSlight = (part) => part > 0 && part < 0.1;
-    return fact([key(status), status], percent(share, isSlight(share) || isSlight(1 - share) ? 1 : 0), { class: !share && "muted" });
+    return fact([key(status), status], percent(share, isSlight(share) || isSlight(1 - share) ? 1 : 0), {
+      class: !share && "muted",
+    });
   };
-  show("mix",
+  show(
+    "mix",
     heading("Answers", `last ${duration(RECENT_MS)}`),
     figures(STATUSES.map(figure)),
-    chart(null, STATUSES.map((status, at) => area(`band ${status}`, upTo(at), upTo(at + 1)))));
+    chart(
+      null,
+      STATUSES.map((status, at) => area(`band ${status}`, upTo(at), upTo(at + 1))),
+    ),
+  );
 }
 
 const figures = (...facts) => html("dl", { class: "figures" }, facts);
@@ -68,9 +91,16 @@ const key = (kind) => html("span", { class: `key ${kind}` });
 const spanMs = () => Math.max(LEAST_SPAN_MS, samples.at(-1).at - samples[0].at);
 
 const chart = (top, ...shapes) => [
-  html("div", { class: "plot" },
+  html(
+    "div",
+    { class: "plot" },
     html("span", { class: "top" }, top),
-    svg("svg", { class: "chart", viewBox: "0 0 1 1", preserveAspectRatio: "none", "aria-hidden": "true" }, shapes)),
+    svg(
+      "svg",
+      { class: "chart", viewBox: "0 0 1 1", preserveAspectRatio: "none", "aria-hidden": "true" },
+      shapes,
+    ),
+  ),
   html("p", { class: "axis" }, html("span", {}, `${duration(spanMs())} ago`), html("span", {}, "now")),
 ];
 
@@ -86,15 +116,22 @@ function stretches(height) {
     if (!last || sample.at - last.at > GAP_MS) found.push([]);
     found.at(-1).push((last = sample));
   }
-  return found;
+  // Each sample stands for the second before it, so that a lone one has a width too.
+  return found.map((stretch) => [{ ...stretch[0], at: stretch[0].at - 1000 }, ...stretch]);
 }
 
 const points = (stretch, height) =>
   stretch.map((sample) => `${1 - (samples.at(-1).at - sample.at) / spanMs()},${1 - height(sample)}`);
 
 const line = (kind, height) =>
-  stretches(height).map((stretch) => svg("polyline", { class: `line ${kind}`, points: points(stretch, height).join(" ") }));
+  stretches(height).map((stretch) =>
+    svg("polyline", { class: `line ${kind}`, points: points(stretch, height).join(" ") }),
+  );
 
 const area = (kind, low, high) =>
   stretches(high).map((stretch) =>
-    svg("polygon", { class: kind, points: [...points(stretch, high), ...points(stretch, low).reverse()].join(" ") }));
+    svg("polygon", {
+      class: kind,
+      points: [...points(stretch, high), ...points(stretch, low).reverse()].join(" "),
+    }),
+  );

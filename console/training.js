@@ -11,28 +11,47 @@ export function showTraining({ status, history, at_unix_ms: now }) {
   const { training } = status;
   const nextRun = status.next_night ? moment(1000 * status.next_night) : "not scheduled";
   if (training.run === null) {
-    const advice = status.next_night ? `The first run is due on ${nextRun}.` : ["Run ", code("tribunal train"), "."];
+    const advice = status.next_night
+      ? `The first run is due on ${nextRun}.`
+      : ["Run ", code("tribunal train"), "."];
     return show("training", heading("Training"), empty("Nothing has been trained yet. ", advice));
   }
   const run = history?.runs.find((run) => run.run === training.run);
   const took = run?.began_unix_ms && duration((run.outcome ? run.latest_unix_ms : now) - run.began_unix_ms);
-  show("training",
+  show(
+    "training",
     heading("Training", badge(TONES[training.state], training.state)),
     training.stage && stages(training),
-    html("dl", { class: "facts" },
+    html(
+      "dl",
+      { class: "facts" },
       fact(training.stage ? "Run" : "Last run", [training.run, run && ` · ${jobOf(run)}`]),
-      training.steps > 0 && fact("Steps committed", `${whole(training.committed_step)} of ${whole(training.steps)}`),
+      training.steps > 0 &&
+        fact("Steps committed", `${whole(training.committed_step)} of ${whole(training.steps)}`),
       fact(training.stage ? "Running for" : "Took", took ?? NOTHING),
       training.working.length > 0 && fact("Working", list(training.working)),
       !training.stage && fact("Next run", nextRun),
-      status.label_epsilons.length > 0 && fact("Label privacy", `ε = ${status.label_epsilons.join(" + ")}`)),
-    training.state === "paused" && notice("warn",
-      `Waiting for ${list(training.waiting_for)}, for ${duration(now - training.paused_since_unix_ms)} now.`,
-      html("br"), training.reason),
+      status.label_epsilons.length > 0 && fact("Label privacy", privacy(status.label_epsilons)),
+    ),
+    training.state === "paused" &&
+      notice(
+        "warn",
+        `Waiting for ${list(training.waiting_for)}, for ${duration(now - training.paused_since_unix_ms)} now.`,
+        html("br"),
+        training.reason,
+      ),
     lastHalt(training, history),
-    status.rejected && notice("warn", `The gates rejected the candidate of run ${status.rejected.run}:`, `${status.rejected.reason}.`),
-    training.warning && notice("warn", "Warning:", training.warning));
+    status.rejected &&
+      notice(
+        "warn",
+        `The gates rejected the candidate of run ${status.rejected.run}:`,
+        `${status.rejected.reason}.`,
+      ),
+    training.warning && notice("warn", "Warning:", training.warning),
+  );
 }
+
+const privacy = (epsilons) => (epsilons.includes("off") ? "off" : `ε = ${epsilons.join(" + ")}`);
 
 function jobOf({ job }) {
   if (job.rollback) return `rollback to version ${job.rollback.to}`;
@@ -42,16 +61,27 @@ function jobOf({ job }) {
 function stages({ stage, state, step, committed_step: committed, steps }) {
   const current = Object.keys(STAGES).indexOf(stage);
   const bar = (share, kind) => svg("rect", { class: kind, width: `${100 * share}%`, height: "100%" });
-  const progress = stage === "training" && steps > 0 ? [bar(step / steps, "uncommitted"), bar(committed / steps)] : bar(1, "uncommitted");
+  const progress =
+    stage === "training" && steps > 0
+      ? [bar(step / steps, "uncommitted"), bar(committed / steps)]
+      : bar(1, "uncommitted");
   const item = (title, at) =>
-    html("li", { class: at === current ? TONES[state] : at < current ? "busy" : "quiet", "aria-current": at === current && "step" },
-      svg("svg", { "aria-hidden": "true" }, at === current ? progress : at < current && bar(1)), title);
+    html(
+      "li",
+      {
+        class: at === current ? TONES[state] : at < current ? "busy" : "quiet",
+        "aria-current": at === current && "step",
+      },
+      svg("svg", { "aria-hidden": "true" }, at === current ? progress : at < current && bar(1)),
+      title,
+    );
   return html("ol", { class: "stages" }, Object.values(STAGES).map(item));
 }
 
 function lastHalt(training, history) {
   if (training.state === "halted") return notice("bad", `Run ${training.run} halted:`, training.reason);
-  const { run, outcome } = history?.runs.find((run) => run.outcome?.halted || run.outcome === "cancelled") ?? {};
+  const { run, outcome } =
+    history?.runs.find((run) => run.outcome?.halted || run.outcome === "cancelled") ?? {};
   if (outcome?.halted) return notice("quiet", `Earlier, run ${run} halted:`, outcome.halted.reason);
   return outcome === "cancelled" && notice("quiet", `Run ${run} was cancelled.`);
 }

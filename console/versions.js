@@ -17,7 +17,8 @@ const columns = () => [
 ];
 
 export function showVersions({ status, history }) {
-  if (!status || !history) return show("versions", heading("Versions"), empty("Unknown until the ledger answers."));
+  if (!status || !history)
+    return show("versions", heading("Versions"), empty("Unknown until the ledger answers."));
   const { kept, reports } = history;
   const unreported = kept.filter((version) => !reports.some((report) => report.version === version));
   const entries = [
@@ -25,21 +26,41 @@ export function showVersions({ status, history }) {
     ...reports,
     ...unreported.filter((version) => version < status.version).map((version) => ({ version })),
   ];
-  if (entries.length === 0) return show("versions", heading("Versions"), empty("None has been published yet."));
+  if (entries.length === 0)
+    return show("versions", heading("Versions"), empty("None has been published yet."));
   const state = ({ version }) =>
-    version === null ? badge("warn", "rejected")
-    : version === status.version ? badge("good", "served")
-    : version > status.version ? badge("busy", "rolling out")
-    : html("span", { class: "muted" }, kept.includes(version) ? "kept" : "retired");
-  show("versions",
+    version === null
+      ? badge("warn", "rejected")
+      : version === status.version
+        ? badge("good", "served")
+        : version > status.version
+          ? badge("busy", "rolling out")
+          : html("span", { class: "muted" }, kept.includes(version) ? "kept" : "retired");
+  show(
+    "versions",
     heading("Versions", "measured on held-out customers"),
-    table("versions", columns(), entries.map((entry) => row(entry, state(entry)))));
+    table(
+      "versions",
+      columns(),
+      entries.map((entry) => row(entry, state(entry))),
+    ),
+  );
 }
 
-function row({ version, run, assessed_unix_ms: assessed, auc, approvals, certified, drift, rejection }, state) {
+function row(
+  { version, run, assessed_unix_ms: assessed, auc, approvals, certified, drift, rejection },
+  state,
+) {
   const figure = (text, kind = "") => html("td", { class: `number ${kind}` }, text ?? NOTHING);
-  const report = { class: "link", form: "report", formaction: `reports/${run}`, "aria-label": `Report of run ${run}` };
-  return html("tr", { title: rejection },
+  const report = {
+    class: "link",
+    form: "report",
+    formaction: `reports/${run}`,
+    "aria-label": `Report of run ${run}`,
+  };
+  return html(
+    "tr",
+    { title: rejection },
     html("th", { scope: "row" }, version ?? html("span", { class: "muted" }, `run ${run}`)),
     html("td", {}, state),
     html("td", { class: "wide muted" }, assessed ? moment(assessed) : NOTHING),
@@ -47,7 +68,8 @@ function row({ version, run, assessed_unix_ms: assessed, auc, approvals, certifi
     figure(percent(approvals), "wide"),
     figure(percent(certified)),
     figure(drift?.toFixed(3), "wide"),
-    figure(run ? html("button", report, "Report") : NOTHING));
+    figure(run ? html("button", report, "Report") : NOTHING),
+  );
 }
 
 // A report opens in a tab of its own, and a form is the one way to send a token there outside the URL.
