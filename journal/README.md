@@ -49,5 +49,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Serving under faults](serving-faults.md): the bugs found, and what clients see.
 
 ## Operation
+- [The decision log](decision-log.md): what it costs, and what a crash loses.
+- [Explaining a decision](explanations.md): members from the panels, and columns from one set of slopes.
 - [Metrics, readiness and logs](observability.md): one format, and what timing each request costs.
 - [Standard interfaces](interfaces.md): a document written by hand, gRPC inside the gateway's bounds, and the Python client.

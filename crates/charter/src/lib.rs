@@ -9,6 +9,7 @@ mod manifest;
 mod members;
 mod nightly;
 mod signatures;
+mod slopes;
 
 pub use charter::{Charter, CharterError, Epsilon, Learning, Member, Privacy};
 pub use digest::{Digest, Secret};
@@ -18,3 +19,4 @@ pub use manifest::{Contents, Manifest, Publication, Seal, Unsigned};
 pub use members::{MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Panel};
 pub use nightly::{Gates, Night, Schedule, TimeOfDay};
 pub use signatures::{PublicKey, Signature, Signatures};
+pub use slopes::Slopes;

@@ -92,13 +92,17 @@ pub struct Retirement {
 }
 
 impl Retirement {
-    fn covers(&self, name: &str) -> bool {
-        let kept = |run| name.starts_with("sealed/") && self.kept.contains(&run);
-        number_at(name, 1).map(RunId).is_some_and(|run| run <= self.through && !kept(run))
+    fn has_ended(&self, name: &str) -> Option<RunId> {
+        number_at(name, 1).map(RunId).filter(|&run| run <= self.through)
     }
 
+    fn covers(&self, name: &str) -> bool {
+        self.has_ended(name).is_some_and(|run| !(name.starts_with("sealed/") && self.kept.contains(&run)))
+    }
+
+    /// What a kept version needs stays in the store, but not on the node's disk.
     pub async fn apply(&self, cache: &Cache) -> Result<(), StoreError> {
-        cache.retain(|folder| !self.covers(folder)).await;
+        cache.retain(|folder| self.has_ended(folder).is_none()).await;
         delete_where(cache.store(), "scratch", |name| self.covers(name)).await?;
         delete_where(cache.store(), "sealed", |name| self.covers(name)).await
     }

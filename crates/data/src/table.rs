@@ -76,7 +76,8 @@ impl Table {
         self.layout.decode(&vec![MISSING; self.columns], out);
     }
 
-    fn cells(&self, row: Row) -> &[u8] {
+    /// One byte for each of [`Preprocessing::columns`].
+    pub fn cells(&self, row: Row) -> &[u8] {
         let row = row.0 as usize;
         &self.shards[row / SHARD_ROWS][row % SHARD_ROWS * self.columns..][..self.columns]
     }

@@ -4,10 +4,11 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use charter::{Charter, Digest, MemberSet, Night, RunId, Step, Version};
+use charter::{Charter, Digest, MemberSet, Night, Publication, RunId, Slopes, Step, Version};
 use cluster::{config::OperatorConfig, ledger::Ledger, store::Store, wire};
 use commit::{Job, Order, Outcome, Record, Rejection, Run, Stage, rollout::LEASE};
 use data::Roster;
+use model::{Heads, Layout};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::Mutex,
@@ -136,11 +137,28 @@ impl Operator {
 
     /// The heads of a kept version, or of the served one, for an auditor.
     pub async fn heads(&self, version: Option<Version>) -> anyhow::Result<bytes::Bytes> {
+        let contents = self.kept(version).await?.manifest.contents;
+        Ok(self.store.load(&version::folder(contents.run), contents.heads).await?)
+    }
+
+    /// What a member needs to name its reasons under a kept version, or the served one.
+    pub async fn slopes(&self, version: Option<Version>, member: &str) -> anyhow::Result<Slopes> {
+        let publication = self.kept(version).await?;
+        let contents = &publication.manifest.contents;
+        let text = self.store.load(&version::folder(contents.run), contents.charter).await?;
+        let (charter, heads) =
+            (Charter::from_toml(str::from_utf8(&text)?)?, self.heads(Some(publication.version)).await?);
+        let id =
+            charter.member(member).with_context(|| format!("the charter has no member called {member}"))?;
+        let slopes = model::slopes::of(&Heads::from_bytes(&Layout::of(&charter), &heads)?, id);
+        Ok(Slopes { member: member.into(), version: publication.version, slopes, charter: charter.to_toml() })
+    }
+
+    async fn kept(&self, version: Option<Version>) -> anyhow::Result<Publication> {
         let serving = self.record().await?.serving;
         let version = version.or(serving.version()).context(NO_VERSION)?;
         let kept = serving.kept().find(|kept| kept.version == version);
-        let contents = &kept.with_context(|| format!("version {version} is not kept"))?.manifest.contents;
-        Ok(self.store.load(&version::folder(contents.run), contents.heads).await?)
+        kept.cloned().with_context(|| format!("version {version} is not kept"))
     }
 
     /// Has `job` carried out, and waits through any fault until its version is served. Training

@@ -1,9 +1,10 @@
-//! What each member runs. The [`trainer`] is the only code that sees features. The [`embedder`]
-//! only looks up what a trainer has sealed.
+//! What each member runs. The [`trainer`] and [`reasons`] are the only code that sees features. The
+//! [`embedder`] only looks up what a trainer has sealed.
 
 pub mod embedder;
 mod enlist;
 mod index;
+pub mod reasons;
 mod signed;
 pub mod trainer;
 mod weights;

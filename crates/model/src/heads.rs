@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use charter::{Epsilon, MemberId, Step};
+use charter::{Epsilon, MemberId, Panel, Step};
 use rayon::prelude::*;
 
 use crate::{
@@ -55,17 +55,23 @@ impl Heads {
 
     /// Which members drove one customer's served `risk`. At most one may be missing.
     pub fn drivers(&self, embeddings: &[Option<&[u8]>], risk: f64) -> Drivers {
-        let mut scores = self.scores(embeddings, 1);
-        if let Some(reporting) = self.layout.reporting() {
-            reporting.upright().adjust([&mut scores[..]].into_iter(), self.base_log_odds);
-        }
         let (everyone, is_heard) =
             (self.layout.members(), |member: &MemberId| embeddings[member.index()].is_some());
-        let mut panels: Vec<_> = self.layout.panels().iter().copied().zip(scores).collect();
+        let mut panels = self.upright_scores(embeddings, 1);
         panels.retain(|&(panel, _)| panel != everyone && panel.iter().all(|member| is_heard(&member)));
         let log_odds =
             drivers::share(everyone.iter().filter(is_heard).collect(), &panels, self.base_log_odds, risk);
         Drivers { base_risk: sigmoid(self.base_log_odds).into(), log_odds }
+    }
+
+    /// Each panel with its log-odds, row by row, after any blend but with no lean.
+    pub(crate) fn upright_scores(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<(Panel, f32)> {
+        let (mut scores, heads) = (self.scores(embeddings, rows), self.networks.len());
+        if let Some(reporting) = self.layout.reporting() {
+            reporting.upright().adjust(scores.chunks_exact_mut(heads), self.base_log_odds);
+        }
+        let panels = self.layout.panels().iter().copied();
+        scores.chunks_exact(heads).flat_map(|row| panels.clone().zip(row.iter().copied())).collect()
     }
 
     /// Each head's own log-odds, row by row, before any blend or lean.

@@ -22,6 +22,7 @@ mod privacy;
 mod reporting;
 mod schedule;
 pub mod seal;
+pub mod slopes;
 mod tensors;
 mod towers;
 pub mod verdict;

@@ -13,6 +13,7 @@ mod explain;
 mod keys;
 mod logs;
 mod node;
+mod reasons;
 mod report;
 mod runs;
 mod scoring;
@@ -92,6 +93,10 @@ enum Command {
     Score(scoring::Score),
     /// Score one customer, and show which members drove the decision
     Explain(explain::Explain),
+    /// At the bank: write what a member needs for `reasons`, once for each version
+    Slopes(reasons::Slopes),
+    /// At a member: name the four of its own columns that counted most against a customer
+    Reasons(reasons::Reasons),
     /// Look up or export the answers that gateways have given
     Decisions(decisions::Decisions),
     /// Recompute answers from their receipts, with no cluster, and reject any that are forged
@@ -187,6 +192,8 @@ impl Command {
             Self::Customers(customers) => customers.run().await,
             Self::Score(score) => score.run().await,
             Self::Explain(explain) => explain.run().await,
+            Self::Slopes(slopes) => slopes.run().await,
+            Self::Reasons(reasons) => reasons.run().await,
             Self::Decisions(decisions) => decisions.run().await,
             Self::Verify(verify) => verify.run(),
             Self::Heads(heads) => heads.run().await,

@@ -8,6 +8,7 @@ mod sample;
 
 use std::cmp::Reverse;
 
+use charter::Input;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +21,7 @@ use self::{
 use crate::{DataError, Roster, Source};
 
 /// The byte of a null in any column, and so of every column of a customer that the member lacks.
-pub(crate) const MISSING: u8 = 0;
+pub const MISSING: u8 = 0;
 /// What fewer rows than this have in common is not worth an input.
 const COMMON_SHARE: f64 = 0.005;
 
@@ -78,6 +79,23 @@ impl Preprocessing {
     /// The names of the columns, one for each byte of a shard's row.
     pub fn columns(&self) -> impl ExactSizeIterator<Item = &str> {
         self.columns.iter().map(|column| column.name.as_str())
+    }
+
+    /// Like [`Table::decode`](crate::Table::decode), for rows of cells that need not be any customer's.
+    pub fn decode(&self, rows: &[Vec<u8>], out: &mut [Input]) {
+        let layout = Layout::of(self);
+        out.chunks_exact_mut(layout.inputs().max(1))
+            .zip(rows)
+            .for_each(|(inputs, row)| layout.decode(row, inputs));
+    }
+
+    /// All that a cell tells of the value that it was made from.
+    pub fn describe(&self, column: usize, cell: u8) -> String {
+        match &self.columns[column].bins {
+            _ if cell == MISSING => "(missing)".into(),
+            Bins::Numbers(bins) => format!("({})", bins.describe(cell)),
+            Bins::Categories(_) | Bins::Nothing => "(an earlier category)".into(),
+        }
     }
 }
 

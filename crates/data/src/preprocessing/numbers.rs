@@ -36,6 +36,19 @@ impl NumberBins {
         self.0.len() > 1
     }
 
+    /// The numbers that get this byte.
+    pub fn describe(&self, byte: u8) -> String {
+        let below = self.0.iter().take_while(|&&(_, steps)| steps < byte as i8).count();
+        let edge =
+            |bin: usize| self.0.get(bin).map(|&(highest, _)| highest as f32).filter(|edge| edge.is_finite());
+        match (below.checked_sub(1).and_then(edge), edge(below)) {
+            (Some(low), Some(high)) => format!("between {low} and {high}"),
+            (Some(low), None) => format!("above {low}"),
+            (None, Some(high)) => format!("at most {high}"),
+            (None, None) => "any number".into(),
+        }
+    }
+
     pub fn bin(&self, numbers: &[f64]) -> Vec<u8> {
         let (mut highest, mut bytes) = ([f64::INFINITY; 256], [MISSING; 256]);
         for (index, &(edge, steps)) in self.0.iter().take(256).enumerate() {

@@ -8,7 +8,7 @@ use arrow_array::{
     timezone::Tz,
     types::{Float64Type, UInt64Type},
 };
-use arrow_cast::{cast, parse::string_to_datetime};
+use arrow_cast::{cast, display::array_value_to_string, parse::string_to_datetime};
 use arrow_schema::{DataType, TimeUnit};
 use charter::CustomerId;
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,20 @@ impl Cells {
                     None => Ok(at.map(|_| None).collect()),
                     Some(position) => Err(Misfit(position)),
                 },
+            },
+        }
+    }
+
+    /// One cell, as people write it.
+    pub fn value(&self, at: usize) -> String {
+        match self {
+            Self::Text(cells) => String::from_utf8_lossy(cells.value(at).trim_ascii()).into(),
+            Self::Typed(cells) => match strings(&cells.slice(at, 1)) {
+                Some(string) => String::from_utf8_lossy(string.value(0)).into(),
+                // A time in a named zone cannot be printed, but its seconds since 1970 can.
+                None => array_value_to_string(cells, at).unwrap_or_else(|_| {
+                    cast_numbers(cells).map(|all| all[at].to_string()).unwrap_or_default()
+                }),
             },
         }
     }

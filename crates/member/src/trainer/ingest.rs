@@ -1,5 +1,5 @@
 //! From the member's file to a table in its store. The run then reads only the table, so the file
-//! is free to change.
+//! is free to change. The table stays for as long as its version, whose reasons come from it.
 
 use std::{
     io,
@@ -41,6 +41,7 @@ impl Drop for CancelOnDrop {
 impl Session {
     pub async fn ingest(&self, order: Order) -> Result<Ingested, Setback> {
         let roster = Roster::from_bytes(self.input(order.roster).await?)?;
+        self.store().save(&folders::sealed(self.run, "roster"), roster.to_bytes()).await?;
         let labelled = Labelled::from_bytes(self.input(order.labelled).await?, &roster)?;
         let kept = match order.pinned {
             Some(pinned) => self.load_table(pinned).await?.map(|table| (pinned, table)),
@@ -68,12 +69,12 @@ impl Session {
 
     /// `None` if any part of the table is lost.
     async fn load_table(&self, ingested: Ingested) -> Result<Option<Table>, Setback> {
-        let (cache, folder) = (&self.home.cache, folders::scratch(self.run, "table"));
+        let (cache, folder) = (&self.home.cache, folders::sealed(self.run, "table"));
         let Some(list) = unless_lost(cache.load(&folder, ingested.table).await)? else { return Ok(None) };
         let shards = unless_lost(load_shards(cache, &folder, wire::document(&list)?).await)?;
         let preprocessing = unless_lost(cache.load(&folder, ingested.preprocessing).await)?;
         let Some((shards, preprocessing)) = shards.zip(preprocessing) else { return Ok(None) };
-        // The version will need it after this run's scratch is gone.
+        // A refresh starts from this copy.
         self.store().save(&folders::sealed(self.run, "preprocessing"), preprocessing.clone()).await?;
         Ok(Some(Table::new(wire::document(&preprocessing)?, shards)?))
     }
@@ -99,7 +100,7 @@ impl Session {
             Ok::<_, Setback>(preprocessing)
         });
 
-        let (cache, folder) = (&self.home.cache, folders::scratch(self.run, "table"));
+        let (cache, folder) = (&self.home.cache, folders::sealed(self.run, "table"));
         let saved = stream::poll_fn(move |context| shards.poll_recv(context))
             .map(|shard| cache.save(&folder, shard))
             .buffered(PARALLEL_SHARDS)

@@ -37,6 +37,7 @@ async fn a_run_halts_if_its_data_is_lost_and_the_file_has_changed() {
         trial.crash(TRAINING_NODES).await;
         change_files(&trial);
         empty(&trial.store(member).join("scratch"));
+        empty(&trial.store(member).join("sealed"));
         for node in trial.nodes(&format!("{member}-trainer")).iter().chain(&trial.nodes("coordinator")) {
             empty(&node.data_dir);
         }

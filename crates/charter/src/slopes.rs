@@ -1,0 +1,16 @@
+use serde::{Deserialize, Serialize};
+
+use crate::Version;
+
+/// What the bank hands a member, once for a version, so that the member can name its reasons against
+/// any customer. It says nothing about one customer in particular.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Slopes {
+    pub member: String,
+    pub version: Version,
+    /// How the log-odds of default move with each value of the member's embedding.
+    pub slopes: Vec<f32>,
+    /// The one that the version was made under, as TOML.
+    pub charter: String,
+}

@@ -1,0 +1,40 @@
+//! A few customers' cells as people read them, for a member that explains itself on its own machine.
+
+use std::collections::BTreeMap;
+
+use charter::CustomerId;
+
+use crate::{DataError, Preprocessing, Source, preprocessing::Binner};
+
+/// One customer's row of a member's file, in the order of [`Preprocessing::columns`].
+pub struct Record {
+    /// As a table would hold them.
+    pub cells: Vec<u8>,
+    /// As the file holds them.
+    pub values: Vec<String>,
+}
+
+impl Record {
+    /// Reads the whole file once. A customer that it lacks is left out.
+    pub fn find(
+        source: &Source,
+        preprocessing: &Preprocessing,
+        customers: &[CustomerId],
+    ) -> Result<BTreeMap<CustomerId, Self>, DataError> {
+        let mut wanted = customers.to_vec();
+        wanted.sort_unstable();
+        let (mut binner, mut records) = (Binner::new(preprocessing), BTreeMap::new());
+        source.scan(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
+            let found = batch.customers.iter().enumerate().filter(|(_, id)| wanted.binary_search(id).is_ok());
+            if found.clone().next().is_some() {
+                let columns = binner.bin(&batch).map_err(|problem| source.error(problem))?;
+                records.extend(found.map(|(at, &customer)| {
+                    let values = batch.columns.iter().map(|cells| cells.value(at)).collect();
+                    (customer, Self { cells: columns.iter().map(|cells| cells[at]).collect(), values })
+                }));
+            }
+            Ok(())
+        })?;
+        Ok(records)
+    }
+}

@@ -1,0 +1,132 @@
+//! Reasons for an adverse-action notice: which of a member's own columns counted most against a
+//! customer. This is a command on the member's machine, and no node serves it.
+//!
+//! A column's effect is how far the risk would fall if the customer had, in that column alone, what
+//! their peers have. It is worked out on a table's cells, so a column is one thing however many inputs
+//! it becomes.
+
+mod snapshot;
+
+use anyhow::{Result, bail};
+use charter::{CustomerId, Slopes, Version};
+use cluster::{
+    blocking,
+    config::{NodeConfig, RoleConfig},
+    store::Store,
+};
+use data::{MISSING, Record, Source};
+use serde::{Deserialize, Serialize};
+
+use self::snapshot::Snapshot;
+
+const REASONS: usize = 4;
+const PEERS: usize = 256;
+/// Peers come from several shards, since the roster's order may mean something.
+const PEER_SHARDS: usize = 4;
+
+/// What one member holds against one customer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Notice {
+    pub customer_id: String,
+    pub version: Version,
+    pub member: String,
+    /// What all the member's columns together add to the log-odds of default, beside the peers'.
+    pub log_odds: f32,
+    /// Greatest first. There are fewer than four if fewer count against the customer.
+    pub reasons: Vec<Reason>,
+    /// The member had no cell for this customer, so no column is to blame.
+    pub no_record: bool,
+    /// How the member's file differs from the snapshot that the version sealed, and that this explains.
+    pub changed: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reason {
+    pub column: String,
+    /// From the file if it still agrees with the snapshot, and otherwise as near as the snapshot can say.
+    pub value: String,
+    pub log_odds: f32,
+}
+
+/// `config` is one of the member's trainers', which need not be running.
+pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<CustomerId>) -> Result<Vec<Notice>> {
+    let RoleConfig::Trainer(trainer) = config.role else {
+        bail!(
+            "{} is not a trainer; give the configuration of one, which names the member's file",
+            config.name
+        )
+    };
+    let (charter, identity) = config.identity.load()?;
+    let snapshot =
+        Snapshot::load(Store::open(&trainer.store)?, &charter, identity.peer().member, &slopes).await?;
+    let rows: Vec<_> = customers.iter().map(|&customer| snapshot.row(customer)).collect::<Result<_>>()?;
+    let (sealed, peers) =
+        (snapshot.cells(&rows).await?, snapshot.cells(&snapshot.spread(PEERS, PEER_SHARDS)).await?);
+    Ok(blocking(move || {
+        let records = Source::find(&trainer.data, &slopes.member)
+            .and_then(|source| Record::find(&source, &snapshot.preprocessing, &customers));
+        let scales = Scales { snapshot, slopes, peers };
+        let notice = |(&customer, cells): (&CustomerId, Vec<u8>)| match &records {
+            Ok(records) => scales.notice(customer, &cells, records.get(&customer)),
+            Err(error) => Notice {
+                changed: Some(format!("it can no longer be read: {error}")),
+                ..scales.notice(customer, &cells, None)
+            },
+        };
+        customers.iter().zip(sealed).map(notice).collect()
+    })
+    .await)
+}
+
+struct Scales {
+    snapshot: Snapshot,
+    slopes: Slopes,
+    peers: Vec<Vec<u8>>,
+}
+
+impl Scales {
+    fn notice(&self, customer: CustomerId, cells: &[u8], record: Option<&Record>) -> Notice {
+        let (preprocessing, own) = (&self.snapshot.preprocessing, self.push(&[cells.to_vec()]));
+        let names: Vec<_> = preprocessing.columns().collect();
+        let no_record = cells.iter().all(|&cell| cell == MISSING);
+        let agrees = |column: usize| record.map_or(MISSING, |record| record.cells[column]) == cells[column];
+
+        let swapped = |column: usize| {
+            let with =
+                |peer: &Vec<u8>| [&cells[..column], &peer[column..=column], &cells[column + 1..]].concat();
+            self.push(&self.peers.iter().map(with).collect::<Vec<_>>())
+        };
+        let mut effects: Vec<_> = (0..cells.len()).map(|column| (column, own - swapped(column))).collect();
+        effects.retain(|&(_, effect)| effect > 0.0 && !no_record);
+        effects.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let reason = |(column, log_odds): (usize, f32)| {
+            let value = match record.filter(|_| agrees(column) && cells[column] != MISSING) {
+                Some(record) => record.values[column].clone(),
+                None => preprocessing.describe(column, cells[column]),
+            };
+            Reason { column: names[column].into(), value, log_odds }
+        };
+
+        let changed: Vec<_> =
+            (0..cells.len()).filter(|&column| !agrees(column)).map(|column| names[column]).collect();
+        Notice {
+            customer_id: customer.to_string(),
+            version: self.slopes.version,
+            member: self.slopes.member.clone(),
+            log_odds: own - self.push(&self.peers),
+            reasons: effects.into_iter().take(REASONS).map(reason).collect(),
+            no_record,
+            changed: (!changed.is_empty()).then(|| match record {
+                Some(_) => format!("it now has other values in {}", changed.join(", ")),
+                None => "it no longer has this customer".into(),
+            }),
+        }
+    }
+
+    /// How far these rows of cells push the log-odds on average, up to a constant.
+    fn push(&self, rows: &[Vec<u8>]) -> f32 {
+        let Snapshot { towers, preprocessing, .. } = &self.snapshot;
+        let embeddings = towers.embed(rows.len(), |range, inputs| preprocessing.decode(&rows[range], inputs));
+        model::slopes::push(&self.slopes.slopes, &embeddings)
+    }
+}

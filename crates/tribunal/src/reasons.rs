@@ -1,0 +1,128 @@
+//! `tribunal slopes` at the bank, and `tribunal reasons` at a member.
+
+use std::{
+    fmt, fs,
+    path::{Path, PathBuf, absolute},
+};
+
+use anyhow::Context;
+use charter::{CustomerId, Role, Version};
+use clap::Args;
+use local::LocalCluster;
+use member::reasons::{Notice, Reason, notices};
+use serde::Serialize;
+
+use crate::Target;
+
+#[derive(Args)]
+pub struct Slopes {
+    #[command(flatten)]
+    cluster: Target,
+    /// Whom the file is for
+    #[arg(long)]
+    member: String,
+    /// A version that is still kept [default: the served one]
+    #[arg(long)]
+    version: Option<Version>,
+    /// The JSON file to write
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+impl Slopes {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let slopes = self.cluster.operator()?.slopes(self.version, &self.member).await?;
+        fs::write(&self.out, serde_json::to_vec(&slopes)?)
+            .with_context(|| format!("cannot write {}", self.out.display()))
+    }
+}
+
+#[derive(Args)]
+pub struct Reasons {
+    /// The configuration of one of this member's trainers
+    #[arg(long, value_name = "FILE", requires = "slopes", required_unless_present = "dir")]
+    config: Option<PathBuf>,
+    /// What the bank wrote with `tribunal slopes`, for this member and the decision's version
+    #[arg(long, value_name = "FILE", requires = "config")]
+    slopes: Option<PathBuf>,
+    /// Instead, play the bank and every member of a cluster that `up` started
+    #[arg(long, conflicts_with = "config")]
+    dir: Option<PathBuf>,
+    /// With --dir, a version that is still kept [default: the served one]
+    #[arg(long, conflicts_with = "config")]
+    version: Option<Version>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// The member's file is read once for all of them
+    #[arg(required = true, value_name = "CUSTOMER")]
+    customers: Vec<CustomerId>,
+}
+
+#[derive(Default, Serialize)]
+struct Notices {
+    notices: Vec<Notice>,
+}
+
+impl Reasons {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let mut all = Notices::default();
+        for (config, slopes) in self.members().await? {
+            all.notices.extend(
+                notices(cluster::config::read(&enter(&config)?)?, slopes, self.customers.clone()).await?,
+            );
+        }
+        all.notices.sort_by(|a, b| a.customer_id.cmp(&b.customer_id).then(b.log_odds.total_cmp(&a.log_odds)));
+        crate::print(self.json, &all, &all)
+    }
+
+    /// A trainer's configuration for each member that is asked, and its slopes.
+    async fn members(&self) -> anyhow::Result<Vec<(PathBuf, charter::Slopes)>> {
+        if let (Some(config), Some(file)) = (&self.config, &self.slopes) {
+            let json = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+            let slopes = serde_json::from_slice(&json)
+                .with_context(|| format!("{} is not what `tribunal slopes` writes", file.display()))?;
+            return Ok(vec![(config.clone(), slopes)]);
+        }
+        let target = Target { dir: self.dir.clone().unwrap_or_default() };
+        let (cluster, operator) = (LocalCluster::open(&target.dir)?, target.operator()?);
+        let (mut members, mut version) = (Vec::new(), self.version);
+        for name in operator.charter.names(operator.charter.everyone()) {
+            let trainer = cluster.nodes.iter().find(|node| node.member == name && node.role == Role::Trainer);
+            let slopes = operator.slopes(version, &name).await?;
+            version = Some(slopes.version);
+            members.push((trainer.with_context(|| format!("{name} has no trainer"))?.config.clone(), slopes));
+        }
+        Ok(members)
+    }
+}
+
+/// Moves to a configuration's folder, which its paths start from.
+fn enter(config: &Path) -> anyhow::Result<PathBuf> {
+    let file = absolute(config)?;
+    std::env::set_current_dir(file.parent().unwrap_or(&file))
+        .with_context(|| format!("cannot read {}", file.display()))?;
+    Ok(file)
+}
+
+impl fmt::Display for Notices {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Notice { customer_id, version, member, log_odds, reasons, no_record, changed } in &self.notices {
+            writeln!(
+                f,
+                "{member} on customer {customer_id} in version {version}: {log_odds:+.2} log-odds in all"
+            )?;
+            for Reason { column, value, log_odds } in reasons {
+                writeln!(f, "  {log_odds:+.2}  {column} = {value}")?;
+            }
+            if *no_record {
+                writeln!(f, "  It had no record of this customer.")?;
+            }
+            if let Some(how) = changed {
+                writeln!(f, "  This explains the sealed data. The file has CHANGED since: {how}")?;
+            }
+            writeln!(f)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! A member finds the planted causes by itself, in the data that the version sealed.
+
+use std::{collections::BTreeMap, fs};
+
+use member::reasons::Notice;
+use serde::Deserialize;
+
+use super::planted::{Customer, Planted};
+use crate::support::{Consortium, assert_fails_naming, success, text, tribunal};
+
+#[derive(Deserialize)]
+struct Notices {
+    notices: Vec<Notice>,
+}
+
+pub async fn check(consortium: &Consortium, planted: &Planted) {
+    let (worst, file) = (planted.worst(), consortium.cluster.dir.join("slopes.json"));
+    let ids: Vec<_> = worst.iter().map(|customer| customer.id.to_string()).collect();
+    let ids: Vec<_> = ids.iter().map(String::as_str).collect();
+    // Version 3 is kept, but no longer served.
+    success(
+        consortium.command(&["slopes", "--member", "telecom", "--version", "3", "--out", text(&file)]).await,
+    );
+    let ask = async |node: &str, customers: &[&str]| {
+        let config = &consortium.cluster.node(node).unwrap().config;
+        tribunal(
+            &[&["reasons", "--json", "--config", text(config), "--slopes", text(&file)], customers].concat(),
+        )
+        .await
+    };
+    let telecoms = async |customers: &[&str]| {
+        serde_json::from_str::<Notices>(&success(ask("telecom-trainer-0", customers).await)).unwrap().notices
+    };
+
+    let notices = telecoms(&ids).await;
+    for Customer { id, late_bills, tenure, .. } in &worst {
+        let notice = notices.iter().find(|notice| notice.customer_id == id.to_string()).unwrap();
+        let (late_bills, tenure) = (late_bills.to_string(), tenure.to_string());
+        let causes = [
+            ("late_bills", &*late_bills),
+            ("tenure", &tenure),
+            ("plan", "prepaid"),
+            ("address", "(missing)"),
+        ];
+        assert_eq!((values(notice), notice.version.0, &notice.changed), (causes.into(), 3, &None));
+    }
+    let everyones: Notices = consortium.json(&["reasons", "--version", "3", ids[0]]).await;
+    let before = &telecoms(&ids[..1]).await[0];
+    assert_eq!((everyones.notices.len(), &everyones.notices[0]), (5, before));
+    assert_fails_naming(ask("payroll-trainer-0", &ids).await, &["for telecom"]);
+    assert_fails_naming(ask("telecom-trainer-0", &["987654321"]).await, &["987654321", "roster"]);
+    assert_fails_naming(consortium.command(&["reasons", "--version", "1", ids[0]]).await, &["not kept"]);
+
+    let mut reformed = Planted(planted.0.clone());
+    reformed.0[worst[0].id.0 as usize] = Customer { late_bills: 0, plan: "family", ..worst[0] };
+    reformed.write(&consortium.settings.data);
+    let after = &telecoms(&ids[..1]).await[0];
+    assert_eq!(effects(after), effects(before));
+    assert_eq!(after.changed.as_deref(), Some("it now has other values in late_bills, plan"));
+    assert_eq!(values(after)["tenure"], values(before)["tenure"]);
+    assert!(values(after)["late_bills"].contains(".5"), "the edges of its bin: {after:?}");
+
+    fs::remove_file(consortium.settings.data.join("telecom.csv")).unwrap();
+    let without = &telecoms(&ids[..1]).await[0];
+    assert_eq!(effects(without), effects(before));
+    assert!(without.changed.as_ref().unwrap().contains("no longer be read"));
+}
+
+fn values(notice: &Notice) -> BTreeMap<&str, &str> {
+    notice.reasons.iter().map(|reason| (&*reason.column, &*reason.value)).collect()
+}
+
+fn effects(notice: &Notice) -> Vec<(&str, f32)> {
+    notice.reasons.iter().map(|reason| (&*reason.column, reason.log_odds)).collect()
+}

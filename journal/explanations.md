@@ -1,0 +1,42 @@
+# Explaining a decision
+
+    python bench/reasons.py target/release/tribunal SEED
+
+300,000 customers, 40 columns a member, ε = 1. Each member has three linear causes, a U-shaped one, a category, a null that matters, and a
+bystander correlated with the strongest cause. Two members share an interaction. Figures are for 300 declined customers, as means of three seeds.
+
+## Members
+
+Shapley values over embeddings need an "average" embedding, which a version does not hold, and 32 passes through the heads. But the panels
+already are the model with and without each member, so we fit a sum to them. Their lean is taken off first: it nearly cancels among ten
+panels, but not among the four of a degraded answer. The drivers correlated 0.93 with the planted effects. The first was the right member
+80% of the time, among five equally strong. We did not measure Shapley values.
+
+## Columns
+
+**What must the bank hand over?** We expected to need a gradient for each customer. That would depend on the other members' embeddings,
+would tell the member who was declined, and could not be had for a past version without the answer's receipt. It proved no better than
+one set of slopes for everyone, computed from the heads alone, because trained heads are nearly sums over their members.
+
+| the member is given | method | first is right | causes among the four |
+|---|---|---|---|
+| the heads, and the others' embeddings | swap with peers | 86.6% | 95.6% |
+| slopes at this customer | swap with peers | 86.8% | 95.6% |
+| slopes averaged over real customers | swap with peers | 86.9% | 95.5% |
+| **slopes averaged over random embeddings** | **swap with peers** | **86.8%** | **95.6%** |
+| the same | gradient × input | 70.6% | 96.0% |
+| the same | blank the column's inputs | 83.1% | 95.9% |
+| the same | Shapley values, 64 orders | 88.1% | 95.9% |
+| `tribunal reasons` itself | | 86.7% | 95.6% |
+
+A cause is a planted effect above 0.2 log-odds. All methods find the same ones, and differ in their order. Shapley values rank a point better
+than swapping. We chose swapping because a notice can say what it means, and it needs no random orders. Slopes that are the same for all
+cannot show an effect that exists only between two members. That even the heads did no better suggests that they had hardly learned ours.
+
+Many customers have fewer than four causes at one member, so only 62% of the columns named were truly adverse. Among those above 0.1 log-odds
+it was 98%, and they held 93% of the causes. We print the figures and set no threshold, since with hundreds of correlated columns all may be small.
+
+## The snapshot
+
+A run's table used to be deleted when the run ended. Checking today's file against the sealed embedding would cost no room, but could only
+refuse once the file had changed, which it does nightly. So the table and the roster now stay with the version: 16 GB a member at full size.
