@@ -14,7 +14,7 @@ train() {
   taskset -c "$cores" "$tribunal" up --dir "$work/cluster" --data "$work/data" --replicas 1 --seed 1 --detach \
     --set learning.step_rows=4096 --set "learning.commit_steps=$1" 2>/dev/null
   "$tribunal" train --dir "$work/cluster" --epochs $epochs --json 2>/dev/null |
-    sed -E 's/.*"training":([0-9.]+).*/\1/' | awk "{ printf \"%.0f rows/s\n\", $customers * $epochs / \$1 }"
+    sed -E 's/.*"steps":([0-9]+).*"training":([0-9.]+).*/\1 \2/' | awk '{ printf "%.0f rows/s\n", $1 * 4096 / $2 }'
   "$tribunal" down --dir "$work/cluster"
   rm -rf "$work/cluster"
 }

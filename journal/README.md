@@ -52,4 +52,6 @@ early model in PyTorch, whose figures are marked as such.
 - [The decision log](decision-log.md): what it costs, and what a crash loses.
 - [Explaining a decision](explanations.md): members from the panels, and columns from one set of slopes.
 - [Metrics, readiness and logs](observability.md): one format, and what timing each request costs.
+- [Once a night](once-a-night.md), through failovers and jumps of the clock.
+- [Held-out customers](held-out-customers.md): what they cost, and how the report values a member.
 - [Standard interfaces](interfaces.md): a document written by hand, gRPC inside the gateway's bounds, and the Python client.

@@ -107,14 +107,50 @@ impl Reports {
 }
 
 /// A report is filed before its run ends, so that no crash can leave a version without one. It
-/// stands only if the run then ended as it says.
+/// stands only if the run then ended as it says, or is one write short of that, since the store's
+/// copy of the record may be that far behind what an operator has seen.
 fn stands(record: &Record, name: &str) -> bool {
     let Some(id) = number_at(name, 1).map(RunId) else { return false };
     let Some(run) = record.runs.iter().find(|run| run.id == id) else { return id < record.last_run() };
     let version = number_at(name, 2).map(Version);
-    match (&run.outcome, &run.sealed) {
-        (Some(Outcome::Served), Some((served, _))) => version == Some(*served),
-        (Some(Outcome::Rejected { .. }), _) => version.is_none(),
-        _ => false,
+    let numbered = version.is_some() && version == run.sealed.as_ref().map(|(number, _)| *number);
+    match run.outcome {
+        Some(Outcome::Served) => numbered,
+        Some(Outcome::Rejected { .. }) => version.is_none(),
+        Some(Outcome::Cancelled | Outcome::Halted { .. }) => false,
+        None => version.is_none() || numbered && record.is_switching(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::{Contents, Digest, Manifest, Publication};
+    use commit::{Order, Run};
+
+    use super::*;
+
+    #[test]
+    fn only_the_report_that_agrees_with_the_record_stands() {
+        let (run, none, mut record) = (RunId(7), Digest::default(), Record::default());
+        let [towers, preprocessing, tables] = Default::default();
+        let contents =
+            Contents { run, charter: none, roster: none, heads: none, towers, preprocessing, tables };
+        let manifest = Manifest { contents, customers: 1, seals: Vec::new(), alerts: none };
+        record.start(Run::new(&Order { run, job: Job::Refresh, cancelled: false }, none, 0));
+        // A member sealed twice, and only the second number was signed.
+        (0..2).for_each(|_| record.number(manifest.clone()));
+        record.announce(Publication { version: Version(2), manifest, signatures: Vec::new() });
+        let standing = |record: &Record| {
+            ["7/1", "7/2", "7/rejected"].map(|it| stands(record, &format!("{FOLDER}/{it}")))
+        };
+        assert!(!standing(&record)[1]);
+
+        let mut cancelled = record.clone();
+        cancelled.end(Outcome::Cancelled);
+        assert_eq!(standing(&cancelled), [false; 3]);
+        record.switch();
+        assert!(standing(&record)[1]);
+        record.activate(1);
+        assert_eq!(standing(&record), [false, true, false]);
     }
 }

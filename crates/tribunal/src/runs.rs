@@ -132,7 +132,7 @@ pub fn summary(published: &Published) -> String {
     let work = match (steps, rows) {
         (0, 0) => "published again".into(),
         (0, _) => format!("{rows} rows resealed"),
-        _ => format!("{steps} steps over {} rows, with {held_out} more held out,", rows - held_out),
+        _ => format!("{steps} steps over {rows} rows ({held_out} held out)"),
     };
     format!(
         "Serving version {version}, model {model_digest:.12}: {work} in {seconds:.1} s ({}).",

@@ -60,6 +60,7 @@ impl Attempt<'_> {
         exhibits: Exhibits,
     ) -> Result<Report, Setback> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
+        self.allow_one_try(manifest)?;
         let (answers, figures, comparison) = blocking(move || {
             let Assessment { held_out, trained, roster, served } = assessment;
             let evidence = Evidence {
@@ -92,6 +93,19 @@ impl Attempt<'_> {
             figures,
             comparison,
         })
+    }
+
+    /// A member that is asked to sign learns that the gates were passed. If it could then seal something
+    /// else, it could put any number of questions to the held-out labels.
+    fn allow_one_try(&self, manifest: &Manifest) -> Result<(), Setback> {
+        let changed =
+            self.pinned(|run| run.sealed.as_ref().is_some_and(|(_, numbered)| numbered != manifest));
+        if changed && self.leader.hub.charter().gates.is_some() {
+            let reason =
+                "a member has sealed something else since the candidate passed the gates; start a new run";
+            return Err(Setback::Final(reason.into()));
+        }
+        Ok(())
     }
 }
 

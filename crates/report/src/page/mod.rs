@@ -101,7 +101,7 @@ impl Report {
             p {
                 "The ε in force is " b { (self.label_epsilons.last().map_or("unknown", String::as_str)) } ". "
                 @match spent {
-                    Some(spent) => { "Spent so far: " b { ((spent * 1e6).round() / 1e6) } },
+                    Some(spent) => { "Spent until this assessment: " b { ((spent * 1e6).round() / 1e6) } },
                     None => { "What has been spent has " b { "no bound" } ", since members have trained on true labels" },
                 }
                 " (each draw: " (self.label_epsilons.join(", ")) ")."

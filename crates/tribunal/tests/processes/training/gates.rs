@@ -1,14 +1,18 @@
 //! Held-out customers, the gates and the reports, over the life of one small consortium.
 
-use std::fs;
+use std::{fs, process::Output};
 
 use charter::{CustomerId, RunId, Version};
 use data::synth;
 use hub::{
-    operator::{Operator, Published, State},
+    operator::{Published, State},
     reports::Report,
 };
-use lab::{attack::live::Records, client::Status};
+use lab::{
+    attack::live::Records,
+    client::Status,
+    proxy::{Call, GoBetween, Message},
+};
 
 use super::damage::{corrupt, empty, files};
 use crate::support::*;
@@ -31,14 +35,31 @@ async fn gauge_is(consortium: &Consortium, name: &str, holds: fn(f64) -> bool) {
     eventually(name, async || coordinator.metric(name).await.is_some_and(holds)).await;
 }
 
+/// Trains, but the coordinator dies once it has asked for signatures. The next term meets `then`.
+async fn crash_at_signing(
+    consortium: &mut Consortium,
+    telecom: &GoBetween,
+    then: fn(Message) -> Vec<Message>,
+) -> Output {
+    telecom.meddle(|message| if message == Message::Call(Call::Sign) { Vec::new() } else { vec![message] });
+    let (train, operator) = (tokio::spawn(consortium.command(&["train"])), consortium.operator());
+    let numbered =
+        async || operator.record().await.unwrap().active_run().is_some_and(|run| run.sealed.is_some());
+    eventually("the candidate passes", numbered).await;
+    consortium.kill("coordinator").await;
+    telecom.meddle(then);
+    consortium.start("coordinator");
+    train.await.unwrap()
+}
+
 #[tokio::test]
 async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_passes() {
-    let consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
+    let mut consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
         (settings.replicas, settings.amendments) = (1, TERMS.map(Into::into).into());
     })
     .await;
     let (world, stores) = (&consortium.world, consortium.cluster.dir.join("stores"));
-    let reports = Operator::new(&consortium.cluster.operator_config().unwrap()).unwrap().reports();
+    let reports = consortium.operator().reports();
     let trained = consortium.train().await;
     gauge_is(&consortium, "tribunal_last_publication_timestamp_seconds", |seconds| seconds > 1e9).await;
 
@@ -97,6 +118,17 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
     empty(&stores.join("bank/reports"));
     corrupt(&stores.join("bank/sealed/1/answers"));
     assert_fails_naming(consortium.command(&["report", "--json"]).await, &["no report on version 2"]);
-    assert_eq!(consortium.train().await.version, Version(3));
-    assert_eq!(consortium.json::<Report>(&["report"]).await.comparison, None);
+    let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
+    success(crash_at_signing(&mut consortium, &telecom, |message| vec![message]).await);
+    let report: Report = consortium.json(&["report"]).await;
+    assert_eq!((report.version, report.comparison), (Some(Version(3)), None));
+
+    // A member that has learned of a pass gets no second try.
+    let another_try = |mut message| {
+        if let Message::Frozen(chunk) = &mut message {
+            chunk.data = vec![0; chunk.data.len()].into();
+        }
+        vec![message]
+    };
+    assert_fails_naming(crash_at_signing(&mut consortium, &telecom, another_try).await, &["something else"]);
 }

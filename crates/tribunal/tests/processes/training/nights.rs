@@ -64,7 +64,7 @@ impl Calendar {
             node.command.splice(..0, setting);
         }
         consortium.start("coordinator");
-        Self { operator: Operator::new(&consortium.cluster.operator_config().unwrap()).unwrap(), consortium }
+        Self { operator: consortium.operator(), consortium }
     }
 
     fn go_to_day(&self, day: i64) {
