@@ -18,6 +18,9 @@ pandas. The disk was wiped after every second kill and after both stops.
 | KILL | 6 | 1,062 to 12,233 | 0.13 to 1.52 s | 0 |
 | TERM | 2 | 0 of 74,198 | | 0 |
 
+With both the disk and the store refusing files, 700,000 applications were all answered. Once the store was back it held 590,000 of them,
+and the other 110,000 had been counted as dropped. That was by hand: no test fills a tray.
+
 **Cost**, from release builds on a very busy shared machine.
 
 | measured as | without the log | with it |
