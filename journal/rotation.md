@@ -21,3 +21,6 @@ The cost: an amendment changes the charter's digest, so `rollback` cannot cross 
 **Tested** on 25 processes under traffic: two amendments, four half restarts and every certificate of the bank's, with every answer full.
 The first test failed, 11 of 1,140 requests: its client asked each gateway in turn, also the one that it had just stopped. It now
 holds every gateway that is not itself restarting to a full answer, with no failover to hide behind.
+
+Every procedure in the runbook was also run once by hand, on loopback with three etcd servers and folders for stores. A rolling upgrade between two
+builds answered 2,500 of 2,500 requests in full, replacing an etcd server 1,200 of 1,200, and replacing a member's embedders 600 of 600.

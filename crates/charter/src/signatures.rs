@@ -44,7 +44,10 @@ fn signing_key(secret: &Secret) -> SigningKey {
 pub struct Signatures(BTreeMap<String, Signature>);
 
 impl Signatures {
-    pub fn add(&mut self, text: &str, member: &str, secret: &Secret) {
+    /// Drops any that are left from another text, so that the members' files merge line by line.
+    pub fn add(&mut self, text: &str, charter: &Charter, member: &str, secret: &Secret) {
+        let lacking = self.lacking(text, charter);
+        self.0.retain(|name, _| charter.member(name).is_some_and(|member| !lacking.contains(member)));
         self.0.insert(member.to_owned(), Signature::on(statement(text), secret));
     }
 

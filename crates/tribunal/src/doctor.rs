@@ -1,6 +1,9 @@
 //! `tribunal doctor` and `tribunal forget`.
 
-use std::path::{PathBuf, absolute};
+use std::{
+    path::{PathBuf, absolute},
+    time::Duration,
+};
 
 use anyhow::ensure;
 use clap::Args;
@@ -8,6 +11,9 @@ use cluster::{config::OperatorConfig, ledger::Ledger};
 use hub::census::Census;
 
 use crate::Target;
+
+/// Longer than any check is given. Only a read of a key or a configuration can outlast it.
+const PATIENCE: Duration = Duration::from_secs(55);
 
 #[derive(Args)]
 pub struct Doctor {
@@ -24,6 +30,11 @@ pub struct Doctor {
 
 impl Doctor {
     pub async fn run(self) -> anyhow::Result<()> {
+        std::thread::spawn(|| {
+            std::thread::sleep(PATIENCE);
+            eprintln!("error: a read does not return; check the disk or mount that holds the configuration");
+            std::process::exit(1);
+        });
         let report = match self.config {
             Some(file) => {
                 let file = absolute(file)?;

@@ -7,7 +7,7 @@ use charter::{Role, Secret};
 use clap::{Args, Subcommand};
 use cluster::{
     files::{self, Readers},
-    identity::{Credentials, Expiry, Keys},
+    identity::{Credentials, Expiry, Keys, LONGEST_LIFE_DAYS},
 };
 
 #[derive(Subcommand)]
@@ -57,7 +57,7 @@ pub struct Issuing {
     #[arg(long, value_name = "PATH")]
     out: PathBuf,
     /// How long it is valid
-    #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u32).range(..=3650))]
+    #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..=i64::from(LONGEST_LIFE_DAYS)))]
     days: u32,
 }
 

@@ -59,7 +59,7 @@ impl CharterFile {
             self.path.display(),
             card.name,
         );
-        self.signatures.add(&self.text, &card.name, keys.secret());
+        self.signatures.add(&self.text, &self.draft, &card.name, keys.secret());
         files::replace(&Self::signatures_of(&self.path), &toml::to_string(&self.signatures)?, Readers::Anyone)
     }
 }

@@ -65,7 +65,9 @@ fn a_charter_needs_every_signature_on_its_very_text() {
     let review = desk.ok("charter review next.toml --against charter.toml");
     assert!(review.starts_with("- cutoff = 0.12\n+ cutoff = 0.2\n\n"), "{review}");
     desk.write("next.signatures", desk.read("charter.signatures"));
+    assert!(desk.refusal("next.toml").unwrap().contains("from bank, insurer, telecom:"));
     desk.sign("next.toml", &["bank", "insurer"]);
+    assert!(!desk.read("next.signatures").contains("telecom"));
     assert!(desk.refusal("next.toml").unwrap().contains("lacks a valid signature from telecom:"));
 }
 
