@@ -42,6 +42,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Batching](batching.md): how long to gather applications.
 - [Hedging](hedging.md): when to ask a second embedder.
 - [Gateway efficiency](gateway-efficiency.md): what one core serves.
+- [Scaling](scaling.md): from one gateway to eight, by counting packets.
 - [Overload](overload.md): why a gateway must be rated well below its peak.
 - [Loitering connections](loitering-connections.md): close nothing until room runs out.
 - [Failover](failover.md): the storm of TLS handshakes when a gateway dies at peak.
