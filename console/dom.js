@@ -43,8 +43,12 @@ export const empty = (...text) => html("p", { class: "empty" }, text);
 export const code = (text) => html("code", {}, text);
 export const unseen = (text) => html("span", { class: "unseen" }, text);
 
+/** The gateway's messages put commands and settings between backticks. */
+const quoted = (part) =>
+  typeof part === "string" ? part.split("`").map((text, at) => (at % 2 ? code(text) : text)) : part;
+
 export const notice = (tone, lead, ...rest) =>
-  html("p", { class: `notice ${tone}` }, html("strong", {}, lead), " ", rest);
+  html("p", { class: `notice ${tone}` }, html("strong", {}, lead), " ", rest.map(quoted));
 
 /** One entry of a `<dl>`. */
 export const fact = (label, value, attributes = {}) =>
