@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use base64::prelude::*;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -15,7 +16,8 @@ use crate::{fetch, wait_for};
 /// Chromium wants its pipes on descriptors 3 and 4.
 const PLUMBING: &str = r#"exec "$@" 3<&0 4>&1 </dev/null >&2"#;
 const FLAGS: &str = "--headless --remote-debugging-pipe --disable-gpu --disable-dev-shm-usage --disable-quic \
-    --no-first-run --disable-background-networking --disable-component-update --disable-sync --window-size=1440,900";
+    --no-first-run --disable-background-networking --disable-component-update --disable-sync --window-size=1360,900 \
+    --hide-scrollbars";
 
 /// One tab.
 pub struct Browser {
@@ -87,6 +89,15 @@ impl Browser {
         self.call("Input.insertText", json!({"text": text}))?;
         let enter = json!({"type": "keyDown", "key": "Enter", "text": "\r", "windowsVirtualKeyCode": 13});
         self.call("Input.dispatchKeyEvent", enter).map(drop)
+    }
+
+    /// The whole page, as a PNG.
+    pub fn screenshot(&mut self) -> Result<Vec<u8>> {
+        let page =
+            self.evaluate("({x: 0, y: 0, width: innerWidth, height: document.body.scrollHeight, scale: 1})")?;
+        let shot =
+            self.call("Page.captureScreenshot", json!({"clip": page, "captureBeyondViewport": true}))?;
+        Ok(BASE64_STANDARD.decode(shot["data"].as_str().context("the browser sent no picture")?)?)
     }
 
     /// Every URL that has been asked for.

@@ -1,0 +1,20 @@
+//! Takes the picture of the console that the README shows: `screenshot LINK FILE`.
+
+use std::{env, fs, thread::sleep, time::Duration};
+
+use anyhow::{Result, bail};
+use servers::Browser;
+
+/// The charts fill as the page is watched.
+const EXPOSURE: Duration = Duration::from_secs(32);
+
+fn main() -> Result<()> {
+    let [_, link, file] = &env::args().collect::<Vec<_>>()[..] else {
+        bail!("give the link that `tribunal demo --stay` prints, and a PNG file to write");
+    };
+    let mut browser = Browser::start()?;
+    browser.open(link)?;
+    browser.sees("#answer", "Who drove it")?;
+    sleep(EXPOSURE);
+    Ok(fs::write(file, browser.screenshot()?)?)
+}
