@@ -218,6 +218,18 @@ async fn etcd_loses_no_acknowledged_write_with_its_leader() {
 }
 
 #[tokio::test]
+async fn a_survey_names_the_server_that_is_away() {
+    let etcd = Etcd::start().unwrap();
+    let (config, follower) = (etcd.config(), (etcd.leader().unwrap() + 1) % SERVERS);
+    etcd.pause(follower).unwrap();
+    let expected: Vec<_> = (0..).zip(&config.urls).map(|(at, url)| (url.clone(), at != follower)).collect();
+    let ledger = connect(&config);
+    // On a busy machine a live server may be late too.
+    let surveyed = async { while ledger.survey().await != expected {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), surveyed).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_wrong_configuration_says_what_to_fix() {
     let identity = Consortium::new().identity(GATEWAY);
     let mistakes = [
