@@ -162,13 +162,14 @@ impl<'a> Founding<'a> {
         let (data, store, ledger) = (self.data.clone(), self.store(&post.member), ledger.clone());
         let secret = self.folder(&post.member).join("secret.toml");
         let enlist = EnlistConfig { advertise: post.address(), coordinators: coordinators.to_vec() };
-        // On one machine, the nodes share its cores.
+        // On one machine, the nodes share its cores. A trainer may take twice its share, because the others
+        // finish at other times, and the coordinator may take all, because they wait while it works.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let learning = cores.div_ceil(self.charter.members.len());
+        let training = (2 * cores).div_ceil(self.charter.members.len());
         let (role, threads) = match post.role {
-            Role::Trainer => (RoleConfig::Trainer(TrainerConfig { data, secret, store, enlist }), learning),
+            Role::Trainer => (RoleConfig::Trainer(TrainerConfig { data, secret, store, enlist }), training),
             Role::Coordinator => {
-                (RoleConfig::Coordinator(CoordinatorConfig { data, secret, store, ledger }), learning)
+                (RoleConfig::Coordinator(CoordinatorConfig { data, secret, store, ledger }), cores)
             }
             Role::Embedder => (RoleConfig::Embedder(EmbedderConfig { store, enlist }), 1),
             Role::Gateway => {

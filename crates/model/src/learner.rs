@@ -3,6 +3,7 @@
 use rayon::prelude::*;
 
 use crate::{
+    kernel::widely,
     matrix::Floats,
     network::{BLOCK_ROWS, Gradient, Network},
     pace::Pace,
@@ -57,26 +58,31 @@ impl Learner {
             self.squares.par_chunks_mut(TASK_WEIGHTS),
         );
         tasks.into_par_iter().enumerate().for_each(|(task, (weights, means, squares))| {
-            let start = task * TASK_WEIGHTS;
-            let mut sums = vec![0.0; weights.len()];
-            for shard in shards {
-                sums.iter_mut().zip(&shard.at_weights[start..]).for_each(|(sum, part)| *sum += part);
-            }
-            for (index, (((weight, mean), square), sum)) in
-                (start..).zip(weights.iter_mut().zip(means).zip(squares).zip(sums))
-            {
-                let slope = sum * per_row;
-                *mean = flush(MEAN_MEMORY * *mean + (1.0 - MEAN_MEMORY) * slope);
-                *square = flush(SQUARE_MEMORY * *square + (1.0 - SQUARE_MEMORY) * slope * slope);
-                let direction = *mean * unbias_mean / ((*square * unbias_square).sqrt() + 1e-8);
-                let decay = if index < at.hidden_weight.end { pace.input_decay } else { pace.decay };
-                let change = if index < at.output_bias.start {
-                    direction + decay * *weight
-                } else {
-                    direction * pace.bias_haste
-                };
-                *weight = flush(*weight - rate * change);
-            }
+            widely(
+                #[inline(always)]
+                || {
+                    let start = task * TASK_WEIGHTS;
+                    let mut sums = vec![0.0; weights.len()];
+                    for shard in shards {
+                        sums.iter_mut().zip(&shard.at_weights[start..]).for_each(|(sum, part)| *sum += part);
+                    }
+                    for (index, (((weight, mean), square), sum)) in
+                        (start..).zip(weights.iter_mut().zip(means).zip(squares).zip(sums))
+                    {
+                        let slope = sum * per_row;
+                        *mean = flush(MEAN_MEMORY * *mean + (1.0 - MEAN_MEMORY) * slope);
+                        *square = flush(SQUARE_MEMORY * *square + (1.0 - SQUARE_MEMORY) * slope * slope);
+                        let direction = *mean * unbias_mean / ((*square * unbias_square).sqrt() + 1e-8);
+                        let decay = if index < at.hidden_weight.end { pace.input_decay } else { pace.decay };
+                        let change = if index < at.output_bias.start {
+                            direction + decay * *weight
+                        } else {
+                            direction * pace.bias_haste
+                        };
+                        *weight = flush(*weight - rate * change);
+                    }
+                },
+            );
         });
         if pace.selection > 0.0 {
             self.shrink_inputs(rate * pace.selection);

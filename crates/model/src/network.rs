@@ -11,8 +11,8 @@ use crate::{
     matrix::{Floats, View, ViewMut, view, view_mut},
 };
 
-/// Rows that go through a network together: few enough to stay in cache, and whole kernel tiles.
-pub const BLOCK_ROWS: usize = 192;
+/// Rows that go through a network together: few enough to stay in cache.
+pub const BLOCK_ROWS: usize = 256;
 
 #[derive(Clone, Copy)]
 pub struct Shape {

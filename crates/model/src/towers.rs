@@ -19,6 +19,9 @@ use crate::{
 
 const PREFIX: &str = "towers";
 
+/// Each shard clears, fills and hands over a whole gradient, which fewer rows would not repay.
+const MIN_SHARD_ROWS: usize = 2 * BLOCK_ROWS;
+
 /// One member's towers.
 ///
 /// Their inputs come from a closure, `fill(range, out)`, that writes those rows of the call into
@@ -93,7 +96,7 @@ impl TowerTraining {
         let width = network.shape.all_outputs();
         assert_eq!(gradients.len(), rows * width * GRADIENT_BYTES);
 
-        let shard_rows = shard_rows(rows);
+        let shard_rows = shard_rows(rows).max(MIN_SHARD_ROWS);
         self.shards.resize_with(rows.div_ceil(shard_rows), Gradient::default);
         let shards = (
             &mut self.shards,

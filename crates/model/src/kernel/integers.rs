@@ -3,80 +3,34 @@
 //! Each element is one exact sum of integers, so no order of additions can change a bit. It then
 //! becomes a float, is multiplied by its column's step, and is added to the result.
 
-use std::array::from_fn;
+use std::{array::from_fn, ops::Range};
 
 use bytemuck::{Pod, cast, cast_slice};
 use charter::Input;
 
 use super::rounded::{Pair, Rounded, STRIP_COLUMNS};
-use crate::matrix::ViewMut;
+use crate::matrix::{ViewMut, cut};
 
-/// Rows are padded with zeros to whole tiles of the tallest kind.
-const PADDED_ROWS: usize = 12;
+/// The left-hand matrix is widened this many rows at a time: few enough to stay in cache, and whole tiles.
+const BAND_ROWS: usize = 48;
 
 /// `out += inputs · right`
 pub fn add_input_product(out: ViewMut, inputs: &[Input], right: &Rounded) {
-    Product { left: Left::plain(inputs, out.rows, right.depth), out, right }.run();
+    Product::<false> { out, inputs, right }.run();
 }
 
 /// `out += inputsᵀ · right`
 pub fn add_transposed_input_product(out: ViewMut, inputs: &[Input], right: &Rounded) {
-    Product { left: Left::transposed(inputs, out.rows, right.depth), out, right }.run();
+    Product::<true> { out, inputs, right }.run();
 }
 
-/// Inputs widened to pairs. They are read one pair at a time, so they may lie either way round.
-#[derive(Clone)]
-struct Left {
-    pairs: Vec<Pair>,
-    row_stride: usize,
-    pair_stride: usize,
-}
-
-impl Left {
-    fn plain(inputs: &[Input], rows: usize, depth: usize) -> Self {
-        assert_eq!(inputs.len(), rows * depth);
-        let row_stride = depth.div_ceil(2);
-        let mut pairs = vec![[0; 2]; rows.next_multiple_of(PADDED_ROWS) * row_stride];
-        super::widely(
-            #[inline(always)]
-            || {
-                for row in 0..rows {
-                    let wide = pairs[row * row_stride..].as_flattened_mut().iter_mut();
-                    wide.zip(&inputs[row * depth..][..depth])
-                        .for_each(|(wide, input)| *wide = input.0.into());
-                }
-            },
-        );
-        Self { pairs, row_stride, pair_stride: 1 }
-    }
-
-    fn transposed(inputs: &[Input], rows: usize, depth: usize) -> Self {
-        assert_eq!(inputs.len(), rows * depth);
-        let pair_stride = rows.next_multiple_of(PADDED_ROWS);
-        let (mut pairs, zeros) = (vec![[0; 2]; depth.div_ceil(2) * pair_stride], vec![Input::ZERO; rows]);
-        super::widely(
-            #[inline(always)]
-            || {
-                for pair in 0..depth.div_ceil(2) {
-                    let (upper, rest) = inputs[2 * pair * rows..].split_at(rows);
-                    let both = upper.iter().zip(if rest.is_empty() { &zeros } else { rest });
-                    for (wide, (upper, lower)) in pairs[pair * pair_stride..].iter_mut().zip(both) {
-                        *wide = [upper.0.into(), lower.0.into()];
-                    }
-                }
-            },
-        );
-        Self { pairs, row_stride: 1, pair_stride }
-    }
-}
-
-struct Product<'a> {
+struct Product<'a, const TRANSPOSED: bool> {
     out: ViewMut<'a>,
-    left: Left,
+    inputs: &'a [Input],
     right: &'a Rounded,
 }
 
-impl Product<'_> {
+impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
     fn run(self) {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx512vnni") {
@@ -119,20 +73,26 @@ impl Product<'_> {
         self.tiles::<_, 4, 4>(|pair| [cast(pair); 4], mul_add);
     }
 
-    /// Keeps a tile of sums, `HEIGHT` by `WIDTH` registers, in place while it runs through the depths.
+    /// Covers the result with tiles of `HEIGHT` by `WIDTH` registers, each of which runs through all the depths.
     #[inline(always)]
     #[allow(clippy::needless_range_loop, reason = "plain loops of fixed length are sure to be unrolled")]
     fn tiles<Register: Pod, const HEIGHT: usize, const WIDTH: usize>(
-        self,
+        mut self,
         splat: impl Fn(Pair) -> Register,
         mul_add: impl Fn(Register, Register, Register) -> Register,
     ) {
-        let Self { mut out, left, right } = self;
-        assert_eq!(out.columns, right.columns);
+        const { assert!(BAND_ROWS.is_multiple_of(HEIGHT)) };
+        let (right, rows) = (self.right, self.out.rows);
+        assert!(self.out.columns == right.columns && self.inputs.len() == rows * right.depth);
         let (pairs, lanes) = (right.depth.div_ceil(2), size_of::<Register>() / size_of::<Pair>());
         let (registers, per_line) = (cast_slice::<_, Register>(&right.lines), STRIP_COLUMNS / lanes);
-        for row in (0..out.rows).step_by(HEIGHT) {
-            for column in (0..out.columns).step_by(WIDTH * lanes) {
+        let mut band = vec![[0; 2]; BAND_ROWS * pairs];
+        for row in (0..rows).step_by(HEIGHT) {
+            let within = row % BAND_ROWS;
+            if within == 0 {
+                self.widen(row..rows.min(row + BAND_ROWS), &mut band);
+            }
+            for column in (0..right.columns).step_by(WIDTH * lanes) {
                 let mut sums = [[Register::zeroed(); WIDTH]; HEIGHT];
                 for pair in 0..pairs {
                     let rights: [Register; WIDTH] = from_fn(|c| {
@@ -141,21 +101,46 @@ impl Product<'_> {
                         unsafe { *registers.get_unchecked(line * per_line + c % per_line) }
                     });
                     for r in 0..HEIGHT {
-                        let at = (row + r) * left.row_stride + pair * left.pair_stride;
-                        // SAFETY: `Left` was made for these rows and this depth, padded to whole tiles.
-                        let factor = splat(unsafe { *left.pairs.get_unchecked(at) });
+                        let at = if TRANSPOSED {
+                            pair * BAND_ROWS + within + r
+                        } else {
+                            (within + r) * pairs + pair
+                        };
+                        // SAFETY: a band holds whole tiles, of every pair.
+                        let factor = splat(unsafe { *band.get_unchecked(at) });
                         for c in 0..WIDTH {
                             sums[r][c] = mul_add(sums[r][c], factor, rights[c]);
                         }
                     }
                 }
-                for (row, sums) in (row..out.rows).zip(&sums) {
+                for (row, sums) in (row..rows).zip(&sums) {
                     let strips = cast_slice(sums).iter().zip(&right.steps[column / STRIP_COLUMNS..]);
-                    for (out, (&sums, &steps)) in out.row(row)[column..].chunks_mut(STRIP_COLUMNS).zip(strips)
+                    for (out, (&sums, &steps)) in
+                        self.out.row(row)[column..].chunks_mut(STRIP_COLUMNS).zip(strips)
                     {
                         add_scaled(out, sums, steps);
                     }
                 }
+            }
+        }
+    }
+
+    /// Copies rows of the left-hand matrix into pairs. What lies beyond its last row or depth does not
+    /// matter: those sums are dropped, and those depths meet zeros.
+    #[inline(always)]
+    fn widen(&self, rows: Range<usize>, band: &mut [Pair]) {
+        let depth = self.right.depth;
+        if TRANSPOSED {
+            let at_depth = |at: usize| &self.inputs[at * self.out.rows..][rows.clone()];
+            for (depths, band) in cut(depth, 2).zip(band.chunks_exact_mut(BAND_ROWS)) {
+                let both = at_depth(depths.start).iter().zip(at_depth(depths.end - 1));
+                band.iter_mut().zip(both).for_each(|(pair, (a, b))| *pair = [a.0.into(), b.0.into()]);
+            }
+        } else {
+            for (within, row) in rows.enumerate() {
+                let wide = band[within * depth.div_ceil(2)..].as_flattened_mut().iter_mut();
+                wide.zip(&self.inputs[row * depth..][..depth])
+                    .for_each(|(wide, input)| *wide = input.0.into());
             }
         }
     }
@@ -176,10 +161,24 @@ mod tests {
     use super::{super::rounded::levels, *};
     use crate::{
         dice::Dice,
-        matrix::{view, view_mut},
+        matrix::{View, view, view_mut},
     };
 
-    /// Checks every way that this processor has, with the inputs lying both ways round.
+    /// Runs a product in every way that this processor can.
+    fn every_way<const TRANSPOSED: bool>(start: View, inputs: &[Input], right: &Rounded) -> Vec<Vec<f32>> {
+        let mut ways: Vec<fn(Product<TRANSPOSED>)> = vec![|p| p.run(), |p| p.portably()];
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the processor has just reported the feature.
+            ways.push(|p| unsafe { p.with_avx2() });
+        }
+        let mut outs = vec![start.values.to_vec(); ways.len()];
+        for (way, out) in ways.into_iter().zip(&mut outs) {
+            way(Product { out: view_mut(out, start.rows, start.columns), inputs, right });
+        }
+        outs
+    }
+
     fn check(start: &[f32], left: &[Input], right: &[f32], [rows, depth, columns]: [usize; 3]) {
         let scalar = |at: usize| {
             let (inputs, weights) =
@@ -191,20 +190,11 @@ mod tests {
         };
         let expected: Vec<_> = (0..start.len()).map(scalar).collect();
 
-        let mut ways: Vec<fn(Product)> = vec![|p| p.run(), |p| p.portably()];
-        #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx2") {
-            // SAFETY: the processor has just reported the feature.
-            ways.push(|p| unsafe { p.with_avx2() });
-        }
-        let right = &Rounded::of(view(right, depth, columns));
+        let (start, right) = (view(start, rows, columns), &Rounded::of(view(right, depth, columns)));
         let turned: Vec<_> = (0..left.len()).map(|at| left[at % rows * depth + at / rows]).collect();
-        for left in [Left::plain(left, rows, depth), Left::transposed(&turned, rows, depth)] {
-            for way in &ways {
-                let mut out = start.to_vec();
-                way(Product { out: view_mut(&mut out, rows, columns), left: left.clone(), right });
-                assert_eq!(cast_slice::<f32, u32>(&out), expected, "{rows} x {depth} x {columns}");
-            }
+        for out in [every_way::<false>(start, left, right), every_way::<true>(start, &turned, right)].concat()
+        {
+            assert_eq!(cast_slice::<f32, u32>(&out), expected, "{rows} x {depth} x {columns}");
         }
     }
 

@@ -97,8 +97,15 @@ mod x86 {
 
         #[inline(always)]
         unsafe fn store(self, to: *mut f32, count: usize) {
-            // SAFETY: the caller has AVX2, and masked lanes are not written.
-            unsafe { _mm256_maskstore_ps(to, first(count), self) }
+            // SAFETY: the caller has AVX2, and only `count` lanes are written.
+            unsafe {
+                // A masked store is slow on AMD, so the usual widths go without.
+                match count {
+                    1 => _mm_store_ss(to, _mm256_castps256_ps128(self)),
+                    4 => _mm_storeu_ps(to, _mm256_castps256_ps128(self)),
+                    _ => _mm256_maskstore_ps(to, first(count), self),
+                }
+            }
         }
 
         #[inline(always)]
