@@ -22,6 +22,10 @@ use crate::{
     write,
 };
 
+/// Members finish a step at different times, and all wait for the heads. Held to a share of few cores, they
+/// would leave a third of them idle.
+const MIN_LEARNING_THREADS: usize = 8;
+
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
     pub dir: PathBuf,
@@ -162,14 +166,13 @@ impl<'a> Founding<'a> {
         let (data, store, ledger) = (self.data.clone(), self.store(&post.member), ledger.clone());
         let secret = self.folder(&post.member).join("secret.toml");
         let enlist = EnlistConfig { advertise: post.address(), coordinators: coordinators.to_vec() };
-        // On one machine, the nodes share its cores. A trainer may take twice its share, because the others
-        // finish at other times, and the coordinator may take all, because they wait while it works.
+        // On one machine, the nodes share its cores.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let training = (2 * cores).div_ceil(self.charter.members.len());
+        let learning = cores.div_ceil(self.charter.members.len()).max(cores.min(MIN_LEARNING_THREADS));
         let (role, threads) = match post.role {
-            Role::Trainer => (RoleConfig::Trainer(TrainerConfig { data, secret, store, enlist }), training),
+            Role::Trainer => (RoleConfig::Trainer(TrainerConfig { data, secret, store, enlist }), learning),
             Role::Coordinator => {
-                (RoleConfig::Coordinator(CoordinatorConfig { data, secret, store, ledger }), cores)
+                (RoleConfig::Coordinator(CoordinatorConfig { data, secret, store, ledger }), learning)
             }
             Role::Embedder => (RoleConfig::Embedder(EmbedderConfig { store, enlist }), 1),
             Role::Gateway => {

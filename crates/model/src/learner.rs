@@ -3,7 +3,6 @@
 use rayon::prelude::*;
 
 use crate::{
-    kernel::widely,
     matrix::Floats,
     network::{BLOCK_ROWS, Gradient, Network},
     pace::Pace,
@@ -47,43 +46,33 @@ impl Learner {
         let (pace, rate) = (self.pace, self.pace.rate_at(self.step));
         self.step += 1;
         let unbias = |memory| 1.0 / (1.0 - libm::powf(memory, self.step as f32));
-        let (unbias_mean, unbias_square) = (unbias(MEAN_MEMORY), unbias(SQUARE_MEMORY));
-        let per_row = 1.0 / rows.max(1) as f32;
+        let adam = Adam {
+            rate,
+            per_row: 1.0 / rows.max(1) as f32,
+            unbias_mean: unbias(MEAN_MEMORY),
+            unbias_square: unbias(SQUARE_MEMORY),
+            decay: pace.decay,
+            haste: 1.0,
+        };
         let at = self.network.shape.ranges();
-        let flush = |value: f32| if value.abs() > NEGLIGIBLE { value } else { 0.0 };
-
-        let tasks = (
-            self.network.weights.par_chunks_mut(TASK_WEIGHTS),
-            self.means.par_chunks_mut(TASK_WEIGHTS),
-            self.squares.par_chunks_mut(TASK_WEIGHTS),
-        );
-        tasks.into_par_iter().enumerate().for_each(|(task, (weights, means, squares))| {
-            widely(
-                #[inline(always)]
-                || {
-                    let start = task * TASK_WEIGHTS;
+        for (part, adam) in [
+            (at.hidden_weight, Adam { decay: pace.input_decay, ..adam }),
+            (at.hidden_bias.start..at.output_weight.end, adam),
+            (at.output_bias, Adam { decay: 0.0, haste: pace.bias_haste, ..adam }),
+        ] {
+            let [weights, means, squares] = [&mut self.network.weights, &mut self.means, &mut self.squares]
+                .map(|values| values[part.clone()].par_chunks_mut(TASK_WEIGHTS));
+            (weights, means, squares).into_par_iter().enumerate().for_each(
+                |(task, (weights, means, squares))| {
                     let mut sums = vec![0.0; weights.len()];
                     for shard in shards {
-                        sums.iter_mut().zip(&shard.at_weights[start..]).for_each(|(sum, part)| *sum += part);
+                        let shares = &shard.at_weights[part.start + task * TASK_WEIGHTS..];
+                        sums.iter_mut().zip(shares).for_each(|(sum, share)| *sum += share);
                     }
-                    for (index, (((weight, mean), square), sum)) in
-                        (start..).zip(weights.iter_mut().zip(means).zip(squares).zip(sums))
-                    {
-                        let slope = sum * per_row;
-                        *mean = flush(MEAN_MEMORY * *mean + (1.0 - MEAN_MEMORY) * slope);
-                        *square = flush(SQUARE_MEMORY * *square + (1.0 - SQUARE_MEMORY) * slope * slope);
-                        let direction = *mean * unbias_mean / ((*square * unbias_square).sqrt() + 1e-8);
-                        let decay = if index < at.hidden_weight.end { pace.input_decay } else { pace.decay };
-                        let change = if index < at.output_bias.start {
-                            direction + decay * *weight
-                        } else {
-                            direction * pace.bias_haste
-                        };
-                        *weight = flush(*weight - rate * change);
-                    }
+                    adam.apply(&sums, weights, means, squares);
                 },
             );
-        });
+        }
         if pace.selection > 0.0 {
             self.shrink_inputs(rate * pace.selection);
         }
@@ -119,5 +108,29 @@ impl Learner {
             means: reader.weights(&format!("{prefix}.mean"), shape)?,
             squares: reader.weights(&format!("{prefix}.square"), shape)?,
         })
+    }
+}
+
+/// One step's constants, for weights that all learn alike.
+#[derive(Clone, Copy)]
+struct Adam {
+    rate: f32,
+    per_row: f32,
+    unbias_mean: f32,
+    unbias_square: f32,
+    decay: f32,
+    haste: f32,
+}
+
+impl Adam {
+    fn apply(self, sums: &[f32], weights: &mut [f32], means: &mut [f32], squares: &mut [f32]) {
+        let flush = |value: f32| if value.abs() > NEGLIGIBLE { value } else { 0.0 };
+        for (((weight, mean), square), sum) in weights.iter_mut().zip(means).zip(squares).zip(sums) {
+            let slope = sum * self.per_row;
+            *mean = flush(MEAN_MEMORY * *mean + (1.0 - MEAN_MEMORY) * slope);
+            *square = flush(SQUARE_MEMORY * *square + (1.0 - SQUARE_MEMORY) * slope * slope);
+            let direction = *mean * self.unbias_mean / ((*square * self.unbias_square).sqrt() + 1e-8);
+            *weight = flush(*weight - self.rate * (direction * self.haste + self.decay * *weight));
+        }
     }
 }

@@ -14,7 +14,7 @@ pub use rounded::Rounded;
 /// Runs plain loops with wider registers than every x86-64 has. `work` must be `#[inline(always)]`.
 /// The compiler never reorders or fuses float arithmetic, so the bits stay the same.
 #[inline(always)]
-pub fn widely<T>(work: impl FnOnce() -> T) -> T {
+fn widely<T>(work: impl FnOnce() -> T) -> T {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx2") {
         #[target_feature(enable = "avx2")]

@@ -45,7 +45,7 @@ impl Rounded {
         let mut peaks = vec![LEAST_PEAK; columns];
         for row in 0..depth {
             for (peak, value) in peaks.iter_mut().zip(matrix.row(row)) {
-                *peak = if value.abs() > *peak { value.abs() } else { *peak };
+                *peak = peak.max(value.abs());
             }
         }
         let scales: Vec<_> = peaks.into_iter().map(|peak| levels(depth) / peak).collect();
