@@ -20,3 +20,6 @@ that was missed gives it its run. Neither gives one night two.
 
 **Checked** on real processes (`training/nights.rs`), with the coordinators' date moved by a preloaded library: a leader killed and wiped as the run begins, a night during a
 refresh, a ledger down over two nights, a leap of 295 days and back, and a leader frozen as a night begins. Five nights gave five runs.
+
+That test passed, but slowly, which showed a bug elsewhere. A folder store judged the age of empty drafts by its process's clock, so one that was ahead of the file system's
+swept away other writers' new drafts, and the six runs took 17 terms. It now goes by the file system's clock, and they take six.

@@ -122,7 +122,9 @@ impl Folder {
         let sweep = |path: PathBuf| {
             let draft = File::open(&path)?;
             let metadata = draft.metadata()?;
-            let old = metadata.modified()?.elapsed().is_ok_and(|age| age > EMPTY_DRAFT_LIFETIME);
+            // By the file system's clock, not ours: if ours were ahead, every new draft would look old.
+            let now = fs::metadata(self.drafts())?.modified()?;
+            let old = now.duration_since(metadata.modified()?).is_ok_and(|age| age > EMPTY_DRAFT_LIFETIME);
             if (metadata.len() > 0 || old) && draft.try_lock().is_ok() {
                 fs::remove_file(path)
             } else {
