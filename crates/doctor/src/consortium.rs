@@ -10,11 +10,10 @@ use charter::{MemberId, Role};
 use cluster::{
     config::OperatorConfig,
     identity::{Identity, Peer},
-    ledger::Ledger,
     store::StoreConfig,
 };
 use futures::future::join_all;
-use hub::{census::Census, operator::Operator};
+use hub::operator::Operator;
 use lab::client::{Client, Gateways};
 use local::{LocalCluster, LocalNode};
 
@@ -75,43 +74,40 @@ impl View {
     async fn through_the_ledger(&self) -> Vec<Finding> {
         let (config, charter) = (&self.config, self.identity.charter());
         let mut findings = ledger::servers(&config.ledger, &self.identity).await;
-        // Where either of these fails, a check of the store or of the ledger has said why.
-        let (Ok(operator), Ok(ledger)) =
-            (Operator::new(config), Ledger::connect(&config.ledger, &self.identity))
-        else {
+        // Where this fails, a check of the store or of the ledger has said why.
+        let Ok(operator) = Operator::new(config) else {
             return findings;
         };
         if findings.iter().all(|server| server.severity == Severity::Failed) {
             return findings;
         }
-        let census = Census::new(ledger, charter.clone());
         let version = async {
             let Some(served) = operator.record().await.ok().and_then(|record| record.serving.active) else {
                 return Vec::new();
             };
             let held =
                 self.stores.iter().map(|(&member, store)| stores::holds(charter, member, store, &served));
-            let (held, served) = tokio::join!(join_all(held), ledger::served(charter, &served, &census));
+            let (held, served) = tokio::join!(join_all(held), ledger::served(charter, &served, &operator));
             [held, served].concat()
         };
         let (record, leader, run, version, enlisted) = tokio::join!(
             ledger::record(&operator),
-            ledger::leader(&census),
+            ledger::leader(&operator),
             ledger::last_run(&operator),
             version,
-            self.enlisted(&census),
+            self.enlisted(&operator),
         );
         findings.extend([vec![record, leader], Vec::from_iter(run), version, enlisted].concat());
         findings
     }
 
     /// The members' nodes, which the operator of a real deployment knows only from the ledger.
-    async fn enlisted(&self, census: &Census) -> Vec<Finding> {
+    async fn enlisted(&self, operator: &Operator) -> Vec<Finding> {
         let (identity, charter) = (&self.identity, self.identity.charter());
         if self.is_local {
             return Vec::new();
         }
-        let enlisted = census.enlisted().await.unwrap_or_default();
+        let enlisted = operator.enlisted().await.unwrap_or_default();
         let knock = async |(peer, address): &(Peer, String)| {
             let name = format!("{} at {address}", identity.describe(*peer));
             let mut finding = reach::knock(identity, &name, address, *peer).await;

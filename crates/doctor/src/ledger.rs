@@ -6,10 +6,7 @@ use cluster::{
     ledger::{Ledger, LedgerConfig},
 };
 use futures::future::join_all;
-use hub::{
-    census::Census,
-    operator::{Operator, State},
-};
+use hub::operator::{Operator, State};
 
 use crate::{Check, Finding, with_grace};
 
@@ -31,10 +28,10 @@ pub async fn servers(config: &LedgerConfig, identity: &Identity) -> Vec<Finding>
     join_all(config.urls.iter().map(server)).await
 }
 
-pub async fn leader(census: &Census) -> Finding {
+pub async fn leader(operator: &Operator) -> Finding {
     let subject = Check::Training.of("the coordinators");
     let fix = "start a coordinator. If one is running, its log says why it cannot write to the ledger";
-    with_grace(async || match census.is_led().await {
+    with_grace(async || match operator.is_led().await {
         Ok(true) => subject.ok("one is leading"),
         Ok(false) => subject.failed("none is leading, so no run can proceed", fix),
         Err(error) => subject.failed(error, fix),
@@ -73,7 +70,7 @@ pub async fn last_run(operator: &Operator) -> Option<Finding> {
     })
 }
 
-pub async fn served(charter: &Charter, served: &Publication, census: &Census) -> Vec<Finding> {
+pub async fn served(charter: &Charter, served: &Publication, operator: &Operator) -> Vec<Finding> {
     let name = format!("version {}", served.version);
     let (terms, reach) = (Check::Charter.of(&name), Check::Reachability.of(&name));
     let terms = match served.verify(charter) {
@@ -85,7 +82,7 @@ pub async fn served(charter: &Charter, served: &Publication, census: &Census) ->
         ),
     };
     let reach = with_grace(async || {
-        match census.lacking_everywhere().await {
+        match operator.lacking_everywhere().await {
         None => reach.ok("no member is missing from it"),
         Some(members) => reach.failed(
             format!("no gateway can get it from {}", charter.names(members).join(" or ")),

@@ -1,17 +1,12 @@
 //! What the label holder runs besides its own trainers and embedders. The [`coordinator`] is the
 //! only code that sees labels, the [`gateway`] answers clients, and an [`operator`] gives orders.
-//! They speak to each other only through the ledger.
+//! They speak to each other only through the [`ledger`].
 
-pub mod census;
 mod clock;
 pub mod coordinator;
-mod directory;
 pub mod gateway;
-mod heartbeat;
-mod keys;
-mod mirror;
+mod ledger;
 pub mod operator;
 pub mod receipt;
 pub mod reports;
-pub mod tally;
 pub mod version;

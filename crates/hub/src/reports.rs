@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 pub use report::{Headline, Report};
 use tokio::time::{sleep, timeout};
 
-use crate::mirror;
+use crate::ledger::mirror;
 
 /// Followed by `<run>/<version>`, or `<run>/rejected`.
 const FOLDER: &str = "reports";

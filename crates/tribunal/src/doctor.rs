@@ -7,8 +7,6 @@ use std::{
 
 use anyhow::ensure;
 use clap::Args;
-use cluster::{config::OperatorConfig, ledger::Ledger};
-use hub::census::Census;
 
 use crate::Target;
 
@@ -51,10 +49,8 @@ impl Doctor {
 }
 
 pub async fn forget(target: &Target, address: &str) -> anyhow::Result<()> {
-    let config = OperatorConfig::in_folder(&target.dir)?;
-    let (charter, identity) = config.identity.load()?;
-    let census = Census::new(Ledger::connect(&config.ledger, &identity)?, charter);
-    ensure!(census.forget(address).await?, "no node has enlisted at {address}; `tribunal doctor` lists them");
+    let listed = target.operator()?.forget(address).await?;
+    ensure!(listed, "no node has enlisted at {address}; `tribunal doctor` lists them");
     println!("Forgot {address}. If a node is still running there, it will enlist again.");
     Ok(())
 }

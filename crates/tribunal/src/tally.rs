@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use anyhow::ensure;
 use charter::Role;
 use cluster::{config::OperatorConfig, net::metrics_page};
-use hub::tally::Mark;
+use hub::gateway::Mark;
 use serde::Serialize;
 
 use crate::Reporting;

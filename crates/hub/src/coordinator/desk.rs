@@ -14,7 +14,7 @@ use cluster::{
 };
 use tonic::{Request, Response, Status};
 
-use crate::{
+use crate::ledger::{
     directory::{Directory, Listing, MAX_ENTRIES},
     heartbeat::Attendance,
 };

@@ -23,8 +23,10 @@ use super::{
 };
 use crate::{
     clock,
-    keys::{self, LEADER, PULSE, Pulse, RECORD},
-    mirror,
+    ledger::{
+        keys::{self, LEADER, PULSE, Pulse, RECORD},
+        mirror,
+    },
 };
 
 const BEAT: Duration = Duration::from_millis(200);

@@ -3,7 +3,7 @@ use cluster::Node;
 use commit::{Outcome, Record};
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 
-use crate::keys::Pulse;
+use crate::ledger::keys::Pulse;
 
 pub struct Metrics {
     pub leading: Gauge,

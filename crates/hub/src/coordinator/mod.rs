@@ -34,7 +34,7 @@ use tokio::{net::TcpListener, sync::watch};
 use tonic::service::Routes;
 
 use self::{desk::Desk, metrics::Metrics};
-use crate::{
+use crate::ledger::{
     directory::Directory,
     heartbeat::{self, News},
     keys::Reach,

@@ -10,7 +10,7 @@ use charter::{MemberSet, RunId, Step};
 
 use crate::{
     clock,
-    keys::{Pause, Pulse, Reach},
+    ledger::keys::{Pause, Pulse, Reach},
 };
 
 /// A wait of this long, for something that should be quick, is reported as a pause.

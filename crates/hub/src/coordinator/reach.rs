@@ -10,7 +10,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 
 use super::{Hub, seats};
-use crate::keys::{self, PULSE, Pulse, Reach};
+use crate::ledger::keys::{self, PULSE, Pulse, Reach};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_millis(1500);

@@ -15,9 +15,8 @@ use tokio::{
 
 use super::leader::Leader;
 use crate::{
-    census::lacking_everywhere,
     clock,
-    keys::{GATEWAYS, Report},
+    ledger::keys::{Bulletin, GATEWAYS, lacking_everywhere},
 };
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
@@ -81,7 +80,7 @@ impl Gateways {
     async fn look(&self, leader: &Leader) -> Result<MutexGuard<'_, Rollout>, LedgerError> {
         let (ledger, mut rollout) = (&leader.hub.ledger, self.0.lock().await);
         let sighting = |entry: cluster::ledger::Entry| Sighting {
-            presence: Report::of(&entry).presence,
+            presence: Bulletin::of(&entry).presence,
             gateway: entry.key,
             revision: entry.revision.0,
         };

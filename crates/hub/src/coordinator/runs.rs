@@ -20,7 +20,7 @@ use super::{
     seats::{self, Seating, Stumble},
     term::{self, Ending},
 };
-use crate::{clock, keys, reports::Reports};
+use crate::{clock, ledger::keys, reports::Reports};
 
 const POLL: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(500);

@@ -12,7 +12,8 @@ use model::{
 };
 use serde::{Serialize, Serializer};
 
-use crate::{receipt::Receipt, tally::Mark, version::Loaded};
+use super::mark::Mark;
+use crate::{receipt::Receipt, version::Loaded};
 
 pub struct Answer {
     pub customer: CustomerId,
@@ -74,6 +75,13 @@ impl Status {
 }
 
 impl Refusal {
+    pub const ALL: [Self; 5] =
+        [Self::UnknownCustomer, Self::Overload, Self::TooFewMembers, Self::NoVersion, Self::CatchingUp];
+
+    pub fn name(self) -> &'static str {
+        ["unknown_customer", "overload", "too_few_members", "no_version", "catching_up"][self as usize]
+    }
+
     pub fn reason(self) -> &'static str {
         match self {
             Self::UnknownCustomer => "unknown customer",

@@ -25,7 +25,7 @@ use super::{
     metrics::Metrics,
     replica::{Line, Replica, Wanted},
 };
-use crate::{directory::Directory, version::Loaded};
+use crate::{ledger::directory::Directory, version::Loaded};
 
 const DISCOVER_EVERY: Duration = Duration::from_millis(250);
 /// A lookup is repeated elsewhere once it has taken half as long again as usual, and this much more.

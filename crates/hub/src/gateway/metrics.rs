@@ -1,3 +1,5 @@
+//! What a gateway counts, for Prometheus and for the console.
+
 use std::time::Duration;
 
 use charter::{Charter, MemberId};
@@ -11,15 +13,13 @@ use prometheus_client::metrics::{
 
 use super::{
     answer::{Answer, Refusal, Status},
+    mark::Mark,
     traffic::{Latencies, Traffic},
 };
-use crate::tally::Mark;
 
 /// One of them is the promised 150 ms, so that the share of late requests is exact.
 const LATENCY_BUCKETS_S: [f64; 13] =
     [0.001, 0.0025, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 1.0, 5.0];
-/// In the order of [`Metrics::refusals`].
-const REASONS: [&str; 5] = ["unknown_customer", "overload", "too_few_members", "no_version", "catching_up"];
 
 pub struct Metrics {
     pub version: Gauge,
@@ -29,7 +29,7 @@ pub struct Metrics {
     batch_request_seconds: Histogram,
     pub latencies: Latencies,
     answers: Vec<Counter>,
-    refusals: [Counter; REASONS.len()],
+    refusals: [Counter; Refusal::ALL.len()],
     members: Vec<MemberMetrics>,
 }
 
@@ -79,7 +79,7 @@ impl Metrics {
             ),
             request_seconds: latency("request_seconds", "From reading one application to its answer"),
             batch_request_seconds: latency("batch_request_seconds", "The same, for a request with several"),
-            refusals: REASONS.map(refusals),
+            refusals: Refusal::ALL.map(|refusal| refusals(refusal.name())),
             latencies: Latencies::default(),
             answers: Status::ALL.iter().map(|status| answers(status.name())).collect(),
             members: node.charter.members.iter().map(|m| member(&m.name)).collect(),
@@ -96,7 +96,7 @@ impl Metrics {
         let status = answer.status();
         self.answers[status as usize].inc();
         if let Err(refusal) = answer.verdict {
-            self.refusals(refusal).inc();
+            self.refusals[refusal as usize].inc();
         }
         if status != Status::Certified {
             for mark in Mark::ALL {
@@ -104,17 +104,6 @@ impl Metrics {
                     self.of(member).tally[mark as usize].inc();
                 }
             }
-        }
-    }
-
-    fn refusals(&self, refusal: Refusal) -> &Counter {
-        let [unknown_customer, overload, too_few_members, no_version, catching_up] = &self.refusals;
-        match refusal {
-            Refusal::UnknownCustomer => unknown_customer,
-            Refusal::Overload => overload,
-            Refusal::TooFewMembers => too_few_members,
-            Refusal::NoVersion => no_version,
-            Refusal::CatchingUp => catching_up,
         }
     }
 

@@ -1,22 +1,18 @@
-//! Answers clients. An application comes in through [`listener`] and [`http`], passes the [`door`],
+//! Answers clients. An application comes in at the [`edge`], passes the [`door`],
 //! waits in the [`batcher`], gets its version from [`versions`] and its contributions from
 //! [`embedders`], and is judged in [`scorer`]. Its answer is kept in the [`log`].
 
 pub(crate) mod answer;
 mod batcher;
-mod buffers;
 mod console;
 mod door;
+mod edge;
 mod embedders;
-mod http;
-mod inference;
-mod listener;
 mod log;
+mod mark;
 mod metrics;
 mod replica;
-pub mod request;
 mod scorer;
-mod tokens;
 pub(crate) mod traffic;
 mod versions;
 
@@ -26,12 +22,23 @@ use cluster::{Node, config::GatewayConfig, ledger::Ledger};
 use tokio::net::TcpListener;
 
 use self::{
-    batcher::Batcher, buffers::Buffers, console::Console, door::Door, embedders::Embedders, log::Log,
-    metrics::Metrics, scorer::Scorer, tokens::Tokens, traffic::Meter, versions::Versions,
+    batcher::Batcher,
+    console::Console,
+    door::Door,
+    edge::{Api, Edge, buffers::Buffers, listener, tokens::Tokens},
+    embedders::Embedders,
+    log::Log,
+    metrics::Metrics,
+    scorer::Scorer,
+    traffic::Meter,
+    versions::Versions,
 };
+pub use self::{edge::request, mark::Mark};
 use crate::{
-    directory::Directory,
-    heartbeat::{self, News},
+    ledger::{
+        directory::Directory,
+        heartbeat::{self, News},
+    },
     operator::Operator,
 };
 
@@ -65,7 +72,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let (door, clients) = (Arc::new(Door::new(&limits)), listener.runtimes.clone());
     let batcher = Batcher::start(scorer, door.clone(), Duration::from_millis(limits.batch_spacing_ms));
     let console = Arc::new(Console::new(operator.reports()));
-    let api = http::Api::new(http::Edge {
+    let api = Api::new(Edge {
         node: node.clone(),
         tokens: tokens.clone(),
         batcher,

@@ -21,8 +21,10 @@ use super::{
 };
 use crate::{
     clock,
-    keys::{self, Report},
-    mirror,
+    ledger::{
+        keys::{self, Bulletin},
+        mirror,
+    },
     version::{self, Loaded},
 };
 
@@ -76,8 +78,8 @@ impl Known {
         !matches!(self.pin(moment), Err(Refusal::CatchingUp))
     }
 
-    fn report(&self, embedders: &Embedders) -> Report {
-        Report {
+    fn bulletin(&self, embedders: &Embedders) -> Bulletin {
+        Bulletin {
             presence: Presence { ready: self.ready, yielded: self.lease.yielded() },
             serving: self.lease.version(),
             lacking: self.loaded.values().last().map(|newest| embedders.lacking(newest)).unwrap_or_default(),
@@ -193,13 +195,13 @@ impl Versions {
         let mut failing = false;
         loop {
             known.wait_for(|known| known.read > began).await.ok();
-            let report = known.borrow().report(&self.embedders);
+            let bulletin = known.borrow().bulletin(&self.embedders);
             began = Some(clock::now());
-            let written = self.write(report).await;
+            let written = self.write(bulletin).await;
             match &written {
                 Ok(()) => {
                     self.known.send_modify(|known| known.written = began);
-                    timeout(RENEWAL, known.wait_for(|known| known.report(&self.embedders) != report))
+                    timeout(RENEWAL, known.wait_for(|known| known.bulletin(&self.embedders) != bulletin))
                         .await
                         .ok();
                     self.wanted_now.notify_one();
@@ -212,12 +214,12 @@ impl Versions {
     }
 
     /// A task of its own, so that it cannot be abandoned and then land after [`Self::leave`].
-    async fn write(&self, report: Report) -> anyhow::Result<()> {
+    async fn write(&self, bulletin: Bulletin) -> anyhow::Result<()> {
         let (ledger, key, turn) =
             (self.ledger.clone(), self.key.clone(), self.writing.clone().lock_owned().await);
         let put = tokio::spawn(async move {
             let _turn = turn;
-            ledger.put(&key, wire::json(&report), &[]).await
+            ledger.put(&key, wire::json(&bulletin), &[]).await
         });
         Ok(put.await?.map(drop)?)
     }

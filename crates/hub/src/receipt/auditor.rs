@@ -11,9 +11,9 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::{Contribution, Receipt, excerpt};
-use crate::{
-    gateway::answer::{Answer, Refusal, Terms},
-    tally::Mark,
+use crate::gateway::{
+    Mark,
+    answer::{Answer, Refusal, Terms},
 };
 
 /// Trusts one charter, and nothing else: the heads must be those that its members signed for.

@@ -10,10 +10,12 @@ use serde::Serialize;
 
 use crate::{
     clock,
-    directory::{Directory, Listing},
     gateway::{embedders::Embedders, traffic::Traffic},
-    heartbeat::{Heartbeat, News},
-    keys::{HEARTBEATS, LEADER},
+    ledger::{
+        directory::{Directory, Listing},
+        heartbeat::{Heartbeat, News},
+        keys::{HEARTBEATS, LEADER},
+    },
     version::Loaded,
 };
 

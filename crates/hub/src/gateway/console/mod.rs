@@ -1,9 +1,9 @@
 //! The data behind the web console. However many are open, a gateway makes one [`overview`] a second,
 //! and none while nobody looks.
 
+mod headlines;
 mod health;
 mod overview;
-mod shelf;
 pub mod site;
 
 use std::{convert::Infallible, time::Duration};

@@ -9,18 +9,18 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use super::{
+    headlines::Headlines,
     health::{Condition, NodeHealth, Roll},
-    shelf::Shelf,
 };
 use crate::{
     clock,
-    directory::Directory,
     gateway::{
         embedders::Embedders,
         metrics::Metrics,
         traffic::{Counts, Meter, Traffic},
         versions::Versions,
     },
+    ledger::directory::Directory,
     operator::{Operator, Status},
     reports::Headline,
 };
@@ -91,7 +91,7 @@ pub struct Observer {
     sources: Sources,
     roll: Roll,
     meter: Meter,
-    shelf: Shelf,
+    headlines: Headlines,
 }
 
 impl Observer {
@@ -99,7 +99,7 @@ impl Observer {
         Self {
             meter: Meter::new(sources.metrics.totals(&sources.node.charter)),
             roll: Roll::default(),
-            shelf: Shelf::new(sources.operator.reports()),
+            headlines: Headlines::new(sources.operator.reports()),
             sources,
         }
     }
@@ -132,7 +132,7 @@ impl Observer {
             nodes,
             traffic: Rates::of(self.roll.traffic().collect(), own),
             status,
-            history: record.map(|record| History::of(&record, self.shelf.headlines(&record))),
+            history: record.map(|record| History::of(&record, self.headlines.latest(&record))),
         }
     }
 }

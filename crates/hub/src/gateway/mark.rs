@@ -3,7 +3,7 @@
 use charter::MemberSet;
 use model::verdict::Standing;
 
-use crate::gateway::answer::Answer;
+use super::answer::Answer;
 
 /// Something that an answer says about a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -15,20 +15,20 @@ const MAX_SHOWN: usize = 8;
 const FIRST_REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(600);
 
-pub struct Shelf {
+pub struct Headlines {
     reports: Reports,
-    headlines: Vec<Headline>,
+    known: Vec<Headline>,
     last_ended: Option<RunId>,
     due: Instant,
     rest: Duration,
     listing: Option<AbortOnDropHandle<Option<Vec<Headline>>>>,
 }
 
-impl Shelf {
+impl Headlines {
     pub fn new(reports: Reports) -> Self {
         Self {
             reports,
-            headlines: Vec::new(),
+            known: Vec::new(),
             last_ended: None,
             due: Instant::now(),
             rest: FIRST_REST,
@@ -37,11 +37,11 @@ impl Shelf {
     }
 
     /// What is known already, newest first. It never waits for the store.
-    pub fn headlines(&mut self, record: &Record) -> Vec<Headline> {
+    pub fn latest(&mut self, record: &Record) -> Vec<Headline> {
         if let Some(listed) = self.listing.as_mut().and_then(FutureExt::now_or_never) {
             self.listing = None;
             if let Ok(Some(headlines)) = listed {
-                self.headlines = headlines.into_iter().take(MAX_SHOWN).collect();
+                self.known = headlines.into_iter().take(MAX_SHOWN).collect();
                 self.rest = LONGEST_REST.min(2 * self.rest);
             }
             self.due = Instant::now() + self.rest;
@@ -55,6 +55,6 @@ impl Shelf {
             self.listing =
                 Some(AbortOnDropHandle::new(tokio::spawn(async move { reports.list().await.ok() })));
         }
-        self.headlines.clone()
+        self.known.clone()
     }
 }

@@ -13,11 +13,11 @@ pub const PULSE: &str = "pulse";
 pub const RECORD: &str = "record";
 /// The latest [`commit::Order`].
 pub const ORDER: &str = "order";
-/// Followed by a gateway process's name: its [`Report`].
+/// Followed by a gateway process's name: its [`Bulletin`].
 pub const GATEWAYS: &str = "gateways/";
 /// Followed by `<role>/<member>/<address>`: the name of a trainer or an embedder that has enlisted.
 pub const NODES: &str = "nodes/";
-/// Followed by `<role>/<name>`: a coordinator's or a gateway's [`crate::heartbeat::Heartbeat`].
+/// Followed by `<role>/<name>`: a coordinator's or a gateway's [`super::heartbeat::Heartbeat`].
 pub const HEARTBEATS: &str = "heartbeats/";
 
 /// The leader's sign of life, with what it is waiting for. No promise rests on its contents.
@@ -54,7 +54,7 @@ pub struct Reach {
 /// A gateway's presence, with what operators want to know of it. No promise rests on the latter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Report {
+pub struct Bulletin {
     #[serde(flatten)]
     pub presence: Presence,
     /// The version that it last saw active.
@@ -63,7 +63,7 @@ pub struct Report {
     pub lacking: MemberSet,
 }
 
-impl Report {
+impl Bulletin {
     /// An entry that cannot be read promises nothing.
     pub fn of(entry: &Entry) -> Self {
         serde_json::from_slice(&entry.value).unwrap_or_default()
@@ -89,4 +89,11 @@ pub async fn read<T: DeserializeOwned>(
 
 pub async fn record(ledger: &Ledger) -> Result<(commit::Record, Revision), ReadError> {
     read(ledger, RECORD).await.map(|(record, revision)| (record.unwrap_or_default(), revision))
+}
+
+/// The members that no gateway can get the version from. If only some cannot, the fault may be the bank's.
+pub async fn lacking_everywhere(ledger: &Ledger) -> Option<MemberSet> {
+    let entries = ledger.list(GATEWAYS).await.ok()?;
+    let lacking = entries.iter().map(|entry| Bulletin::of(entry).lacking.bits());
+    lacking.reduce(|all, one| all & one).map(MemberSet::from_bits).filter(|members| !members.is_empty())
 }

@@ -14,7 +14,8 @@ use charter::{CustomerId, Version};
 use cluster::net::Caller;
 
 use self::output::{Output, Tensor};
-use super::{answer::Refusal, batcher::SMALL_CALL_ROWS, buffers::Share, http::Edge, request::Rejection};
+use super::{Edge, buffers::Share, request::Rejection};
+use crate::gateway::{answer::Refusal, batcher::SMALL_CALL_ROWS};
 
 /// Of the server, its one model, and that model's platform.
 const NAME: &str = "tribunal";

@@ -3,7 +3,7 @@
 use charter::CustomerId;
 
 use super::Failure;
-use crate::gateway::request::{self, MAX_BATCH_CUSTOMERS, Rejection};
+use crate::gateway::edge::request::{self, MAX_BATCH_CUSTOMERS, Rejection};
 
 pub const NAME: &str = "customer_id";
 

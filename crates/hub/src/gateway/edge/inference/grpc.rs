@@ -29,9 +29,10 @@ use super::{
     input::{self, Datatype, Input},
     output::{self, Metadata},
 };
-use crate::gateway::{
+use crate::gateway::edge::{
+    Edge,
+    body::{self, MAX_BATCH_BYTES},
     buffers::Share,
-    http::{self, Edge, MAX_BATCH_BYTES},
 };
 
 const SERVICE: &str = "/inference.GRPCInferenceService/";
@@ -120,7 +121,7 @@ async fn receive<M: Message + Default>(
     caller: &Caller,
 ) -> Result<(M, Share), Failure> {
     let ((_, body), mut share) = (edge.admit(request, caller)?, edge.buffers.share());
-    match http::read(body, MAX_BATCH_BYTES, Some(&mut share)).await?.split_first_chunk() {
+    match body::read(body, MAX_BATCH_BYTES, Some(&mut share)).await?.split_first_chunk() {
         Some((&prefix, message)) if prefix == prefix_of(message.len()) => M::decode(message)
             .map(|message| (message, share))
             .map_err(|error| Failure::malformed(error.to_string())),

@@ -9,7 +9,7 @@ use cluster::{
     ledger::{Entry, Ledger, LedgerError},
 };
 
-use crate::keys::NODES;
+use super::keys::NODES;
 
 /// For one member and role. Beyond it the oldest entry goes, and comes back if its node is alive.
 pub const MAX_ENTRIES: usize = 64;

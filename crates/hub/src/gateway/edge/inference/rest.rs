@@ -19,8 +19,10 @@ use super::{
     input::{self, Datatype, Input},
     output::{self, Elements, Metadata, Tensor},
 };
-use crate::gateway::{
-    http::{self, Edge, MAX_BATCH_BYTES},
+use crate::gateway::edge::{
+    Edge,
+    body::{self, MAX_BATCH_BYTES},
+    reply,
     request::{self, Rejection},
 };
 
@@ -140,7 +142,7 @@ async fn infer(
 ) -> Result<Response, Failure> {
     let json_length = request.headers().get(JSON_LENGTH).cloned();
     let ((_, body), mut share) = (edge.admit(request, &caller)?, edge.buffers.share());
-    let body = http::read(body, MAX_BATCH_BYTES, Some(&mut share)).await?;
+    let body = body::read(body, MAX_BATCH_BYTES, Some(&mut share)).await?;
     let (json, raw) = split(&body, json_length)?;
     let mut request: InferRequest = request::parse(json)?;
     let customers = input::only(&std::mem::take(&mut request.inputs))?.customers(raw)?;
@@ -148,7 +150,7 @@ async fn infer(
 
     let call = Call { model, customers, outputs };
     let (json_length, body) = call.answer((&edge, caller), share, move |reply| request.encode(reply)).await?;
-    let Some(length) = json_length else { return Ok(http::json(StatusCode::OK, body)) };
+    let Some(length) = json_length else { return Ok(reply::json(StatusCode::OK, body)) };
     let mixed = HeaderValue::from_static("application/octet-stream");
     Ok(([(header::CONTENT_TYPE, mixed), (JSON_LENGTH, length.into())], body).into_response())
 }
@@ -228,6 +230,6 @@ impl<S: Send + Sync> FromRequestParts<S> for Model {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        http::error(self.status(), &self)
+        reply::error(self.status(), &self)
     }
 }

@@ -4,9 +4,9 @@ use charter::MemberSet;
 use serde::Serialize;
 
 use super::Failure;
-use crate::{
-    gateway::answer::{Answer, Refusal},
-    tally::Mark,
+use crate::gateway::{
+    Mark,
+    answer::{Answer, Refusal},
 };
 
 /// A tensor has no nulls or lists. Null is the empty string or NaN, and a list is joined with commas.

@@ -12,7 +12,8 @@ use cluster::{
 use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::{clock, gateway::traffic::Traffic, keys::HEARTBEATS};
+use super::keys::HEARTBEATS;
+use crate::{clock, gateway::traffic::Traffic};
 
 const BEAT: Duration = Duration::from_secs(1);
 /// A node that has been dead for this long is taken to have been replaced.

@@ -1,0 +1,107 @@
+//! Where clients meet a gateway: connections, tokens, and every path that it serves. Only this
+//! folder and [`super::answer`] know how a client spells things.
+
+mod body;
+pub mod buffers;
+mod inference;
+pub mod listener;
+mod reply;
+pub mod request;
+pub mod tokens;
+mod v1;
+
+use std::{sync::Arc, time::Instant};
+
+use axum::{
+    Router,
+    body::Body,
+    extract::{Request, State},
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use charter::CustomerId;
+use cluster::{
+    Node,
+    net::{Caller, Site},
+};
+
+use self::{
+    buffers::Buffers,
+    reply::json,
+    request::Rejection,
+    tokens::{Permissions, Tokens},
+};
+use super::{
+    answer::Answer,
+    batcher::Batcher,
+    console::{self, Console},
+    log::Log,
+    metrics::Metrics,
+};
+
+pub struct Edge {
+    pub node: Arc<Node>,
+    pub tokens: Arc<Tokens>,
+    pub batcher: Batcher,
+    pub buffers: Buffers,
+    pub log: Arc<Log>,
+    pub metrics: Arc<Metrics>,
+    pub console: Arc<Console>,
+}
+
+pub struct Api {
+    edge: Arc<Edge>,
+    routes: Arc<Router>,
+}
+
+impl Site for Api {
+    async fn respond(self: Arc<Self>, mut request: Request, caller: Arc<Caller>) -> Response {
+        // Nearly every request is this one, and the router would add a tenth to its cost.
+        if request.uri().path() == "/v1/score" {
+            return v1::score(&self.edge, request, &caller).await.into_response();
+        }
+        request.extensions_mut().insert(caller.clone());
+        Box::pin(self.routes.clone().respond(request, caller)).await
+    }
+}
+
+impl Api {
+    pub fn new(edge: Edge) -> Self {
+        let edge = Arc::new(edge);
+        Self { routes: Arc::new(routes().with_state(edge.clone())), edge }
+    }
+}
+
+fn routes() -> Router<Arc<Edge>> {
+    Router::new()
+        .route("/v1/score/batch", post(v1::score_batch))
+        .route("/healthz", get(StatusCode::OK))
+        .route("/readyz", get(async |State(edge): State<Arc<Edge>>| edge.node.readiness()))
+        .route("/openapi.json", get(async || json(StatusCode::OK, include_str!("openapi.json"))))
+        .merge(inference::rest::routes())
+        .merge(inference::grpc::routes())
+        .merge(console::site::routes())
+        .method_not_allowed_fallback(async || Rejection::WrongMethod)
+        .fallback(async || Rejection::NoSuchPath)
+}
+
+impl Edge {
+    /// Checks the token, before any of the body is read.
+    pub fn admit(&self, request: Request, caller: &Caller) -> Result<(Permissions, Body), Rejection> {
+        let token =
+            request.headers().get(header::AUTHORIZATION).and_then(|value| request::token(value.as_bytes()));
+        let permissions =
+            token.and_then(|token| self.tokens.permissions(token)).ok_or(Rejection::BadToken)?;
+        caller.vouch_for();
+        Ok((permissions, request.into_body()))
+    }
+
+    pub async fn score(&self, customers: &[CustomerId], explain: bool) -> Vec<Answer> {
+        let began = Instant::now();
+        let answers = self.batcher.score(customers, explain).await;
+        self.log.note(&answers).await;
+        self.metrics.note_request(&answers, began.elapsed());
+        answers
+    }
+}

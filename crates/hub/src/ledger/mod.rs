@@ -1,0 +1,6 @@
+//! What coordinators, gateways and operators tell each other through the ledger. [`keys`] lists it all.
+
+pub mod directory;
+pub mod heartbeat;
+pub mod keys;
+pub mod mirror;

@@ -1,0 +1,54 @@
+//! What the ledger knows of who is at work.
+
+use std::time::Duration;
+
+use charter::MemberSet;
+use cluster::{identity::Peer, ledger::LedgerError};
+use tokio::time::sleep;
+
+use super::Operator;
+use crate::ledger::{
+    directory::Directory,
+    keys::{self, PULSE},
+};
+
+/// A few of the leader's beats.
+const PULSE_WATCH: Duration = Duration::from_millis(500);
+
+impl Operator {
+    /// Every trainer and embedder that has enlisted and not taken its leave, with its address.
+    pub async fn enlisted(&self) -> Result<Vec<(Peer, String)>, LedgerError> {
+        Ok(self
+            .directory()
+            .listings()
+            .await?
+            .into_iter()
+            .map(|listing| (listing.peer, listing.address))
+            .collect())
+    }
+
+    /// Strikes off a node that died for good, and says whether it was listed. A live one enlists again.
+    pub async fn forget(&self, address: &str) -> Result<bool, LedgerError> {
+        let mut listed = self.enlisted().await?;
+        listed.retain(|(_, its)| its == address);
+        for &(peer, _) in &listed {
+            self.directory().strike_off(peer, address).await?;
+        }
+        Ok(!listed.is_empty())
+    }
+
+    pub async fn is_led(&self) -> Result<bool, LedgerError> {
+        let beat = async || Ok::<_, LedgerError>(self.ledger.get(PULSE).await?.map(|it| it.revision));
+        let before = beat().await?;
+        sleep(PULSE_WATCH).await;
+        Ok(beat().await? != before)
+    }
+
+    pub async fn lacking_everywhere(&self) -> Option<MemberSet> {
+        keys::lacking_everywhere(&self.ledger).await
+    }
+
+    fn directory(&self) -> Directory {
+        Directory { ledger: self.ledger.clone(), charter: self.charter.clone() }
+    }
+}

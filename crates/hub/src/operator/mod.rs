@@ -1,0 +1,52 @@
+//! The operator's commands. All go through the ledger and the bank's store, so none depends on which
+//! coordinator leads.
+
+mod census;
+mod orders;
+mod restore;
+mod status;
+mod versions;
+
+use std::sync::Arc;
+
+use charter::Charter;
+use cluster::{config::OperatorConfig, ledger::Ledger, store::Store};
+use commit::Record;
+use tokio::sync::Mutex;
+
+pub use self::{
+    orders::Published,
+    status::{State, Status, Training},
+};
+use crate::{
+    ledger::keys::{self, ReadError},
+    reports::Reports,
+};
+
+#[derive(Clone)]
+pub struct Operator {
+    pub charter: Arc<Charter>,
+    ledger: Ledger,
+    store: Store,
+    /// The newest record seen, at first in the bank's store. The ledger must never be behind it.
+    newest: Arc<Mutex<Option<Record>>>,
+}
+
+impl Operator {
+    pub fn new(config: &OperatorConfig) -> anyhow::Result<Self> {
+        let (charter, identity) = config.identity.load()?;
+        Ok(Self::over(charter, Ledger::connect(&config.ledger, &identity)?, Store::open(&config.store)?))
+    }
+
+    pub(crate) fn over(charter: Arc<Charter>, ledger: Ledger, store: Store) -> Self {
+        Self { charter, ledger, store, newest: Arc::default() }
+    }
+
+    pub async fn record(&self) -> Result<Record, ReadError> {
+        Ok(keys::record(&self.ledger).await?.0)
+    }
+
+    pub fn reports(&self) -> Reports {
+        Reports::new(self.store.clone())
+    }
+}

@@ -1,0 +1,144 @@
+//! Ordering, following and cancelling runs. A run outlives the command that ordered it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use charter::{Digest, RunId, Version};
+use cluster::wire;
+use commit::{Job, Order, Outcome, Record, Stage};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::{Operator, Training, status::Seen};
+use crate::ledger::keys::{Bulletin, GATEWAYS, ORDER, ReadError};
+
+const POLL: Duration = Duration::from_millis(100);
+/// A gateway that has not taken up a new version by then has died or frozen since the switch.
+const UPTAKE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A run that ended with its version served.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Published {
+    pub version: Version,
+    pub steps: u64,
+    /// The labelled rows if the run trained, and otherwise the rows that it sealed.
+    pub rows: u64,
+    /// How many labelled rows were kept from training, to measure the candidate on.
+    pub held_out: u64,
+    pub seconds: f64,
+    pub model_digest: Digest,
+    pub stage_seconds: BTreeMap<Stage, f64>,
+    pub warning: Option<String>,
+}
+
+impl Operator {
+    /// Has `job` carried out, and waits through any fault until its version is served. Training
+    /// attaches to an active run, and other jobs wait for it to end. `report` hears of progress,
+    /// or of why the ledger cannot be read.
+    pub async fn run(
+        &self,
+        job: Job,
+        report: impl Fn(Result<&Training, &ReadError>),
+    ) -> anyhow::Result<Published> {
+        let (mut ordered, mut following) = (None, None);
+        loop {
+            match self.look().await {
+                Err(error) => report(Err(&error)),
+                Ok((_, Seen { refusal: Some(refusal), .. })) => bail!(refusal),
+                Ok((status, seen)) => {
+                    let ours = |&(run, its): &(RunId, Job)| Some(run) == ordered && its == job;
+                    let attaches = seen.active().filter(|_| matches!(job, Job::Train { .. }));
+                    let mut known = seen.record.runs.iter().map(|run| (run.id, run.job)).chain(seen.active());
+                    following = following.or(known.find(ours).or(attaches).map(|(run, _)| run));
+                    match following {
+                        Some(run) if seen.active().is_none_or(|(active, _)| active != run) => {
+                            let published = published(&seen.record, run)?;
+                            timeout(UPTAKE_PATIENCE, self.taken_up(published.version)).await.ok();
+                            return Ok(published);
+                        }
+                        None if seen.active().is_none() => ordered = Some(self.order(job, &seen).await?),
+                        _ => report(Ok(&status.training)),
+                    }
+                }
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Until a gateway has seen that the switch is over, it holds no lease, and cannot outlive the ledger.
+    async fn taken_up(&self, version: Version) {
+        let serves = |entry| Bulletin::of(&entry).serving >= Some(version);
+        while !self.ledger.list(GATEWAYS).await.is_ok_and(|entries| entries.into_iter().all(serves)) {
+            sleep(POLL / 4).await;
+        }
+    }
+
+    /// Returns the number that the run will have, if this order is the one that the ledger took.
+    async fn order(&self, job: Job, seen: &Seen) -> anyhow::Result<RunId> {
+        let serving = &seen.record.serving;
+        match job {
+            Job::Train { .. } => {}
+            Job::Refresh => {
+                ensure!(serving.active.is_some(), "there are no weights to refresh yet; run `tribunal train`")
+            }
+            Job::Rollback { to } => {
+                let kept: Vec<_> = serving.kept().map(|kept| kept.version.0).collect();
+                ensure!(kept.contains(&to.0), "version {to} is not kept; choose one of {kept:?}");
+            }
+        }
+        let order = Order { run: seen.record.last_run().next(), job, cancelled: false };
+        // Whether this was written shows in the next look.
+        self.ledger.put(ORDER, wire::json(&order), &[(ORDER, seen.order_revision)]).await.ok();
+        Ok(order.run)
+    }
+
+    /// Cancels the active run, and waits for it to end. It may have been too late to stop its version.
+    pub async fn cancel(&self) -> anyhow::Result<(RunId, Outcome)> {
+        let (run, job) = self.look().await?.1.active().context("no run is active")?;
+        loop {
+            let (_, seen) = self.look().await?;
+            if let Some(outcome) =
+                seen.record.runs.iter().find(|r| r.id == run).and_then(|run| run.outcome.clone())
+            {
+                return Ok((run, outcome));
+            }
+            let cancellation = Order { run, job, cancelled: true };
+            if seen.order.as_ref() != Some(&cancellation) {
+                self.ledger.put(ORDER, wire::json(&cancellation), &[(ORDER, seen.order_revision)]).await?;
+            }
+            sleep(POLL).await;
+        }
+    }
+}
+
+fn published(record: &Record, id: RunId) -> anyhow::Result<Published> {
+    let run = record
+        .runs
+        .iter()
+        .find(|run| run.id == id)
+        .with_context(|| format!("the ledger no longer lists run {id}"))?;
+    let (version, manifest) = match (&run.outcome, &run.sealed) {
+        (Some(Outcome::Served), Some(sealed)) => sealed,
+        (Some(Outcome::Halted { reason }), _) => bail!("run {id} halted: {reason}"),
+        (Some(Outcome::Rejected { reason }), _) => {
+            bail!("the candidate of run {id} was rejected: {reason}; see `tribunal report --run {id}`")
+        }
+        _ => bail!("run {id} was cancelled"),
+    };
+    let reached = &run.reached_unix_ms;
+    let spans = reached.iter().zip(reached.values().skip(1));
+    let stage_seconds: BTreeMap<_, _> =
+        spans.map(|((&stage, &began), ended)| (stage, ended.saturating_sub(began) as f64 / 1000.0)).collect();
+    let inputs = run.inputs.as_ref();
+    Ok(Published {
+        version: *version,
+        steps: run.committed_step().0,
+        rows: inputs
+            .map_or(0, |inputs| if inputs.steps > 0 { inputs.labelled_rows } else { inputs.customers }),
+        held_out: inputs.map_or(0, |inputs| inputs.held_out_rows),
+        seconds: (stage_seconds.values().sum::<f64>() * 1000.0).round() / 1000.0,
+        model_digest: manifest.contents.model_digest(),
+        stage_seconds,
+        warning: inputs.and_then(|inputs| inputs.warning.clone()),
+    })
+}

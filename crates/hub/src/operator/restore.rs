@@ -1,0 +1,58 @@
+//! Noticing that the ledger has gone back in time, and repairing it from the [`mirror`].
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use charter::Version;
+use cluster::wire;
+use commit::{Record, rollout::LEASE};
+use tokio::time::{sleep, timeout};
+
+use super::Operator;
+use crate::ledger::{
+    keys::{self, PULSE, RECORD, ReadError},
+    mirror,
+};
+
+/// `status` must work while the store is down. The coordinator checks the ledger against it too.
+const MIRROR_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Operator {
+    pub async fn is_ledger_stale(&self) -> Result<bool, ReadError> {
+        Ok(self.newest_record().await?.1)
+    }
+
+    /// Brings a ledger that was restored from an old backup, or lost, up to the bank's own copy.
+    pub async fn restore_ledger(&self) -> anyhow::Result<Option<Version>> {
+        let copy = mirror::newest(&self.store).await?;
+        let (record, revision) = keys::record(&self.ledger).await?;
+        ensure!(
+            mirror::is_stale(&record, &copy),
+            "the ledger is not behind the bank's store, so it was left alone"
+        );
+        // Gateways renew no lease from a stale ledger, and it has lost track of those they hold.
+        sleep(LEASE + Duration::from_secs(1)).await;
+        let mut restored = copy.restored(self.charter.keep_versions);
+        restored.sequence = restored.sequence.max(record.sequence + 1);
+        let written = self.ledger.put(RECORD, wire::json(&restored), &[(RECORD, revision)]).await?;
+        written.context("the ledger changed meanwhile; try again")?;
+        // It holds the refusal of a leader that the write above has deposed.
+        self.ledger.delete(PULSE, &[]).await?;
+        Ok(restored.serving.version())
+    }
+
+    /// The ledger's record, or one already seen if the ledger has gone back, and whether it has.
+    pub(super) async fn newest_record(&self) -> Result<(Record, bool), ReadError> {
+        let mut known = self.newest.lock().await.clone();
+        if known.is_none() {
+            known = timeout(MIRROR_PATIENCE, mirror::newest(&self.store)).await.ok().and_then(Result::ok);
+        }
+        let record = self.record().await?;
+        let (newest, stale) = match known {
+            Some(known) if mirror::is_stale(&record, &known) => (known, true),
+            _ => (record, false),
+        };
+        *self.newest.lock().await = Some(newest.clone());
+        Ok((newest, stale))
+    }
+}

@@ -1,0 +1,155 @@
+//! Which version is served, and what training is doing.
+
+use std::time::Duration;
+
+use charter::{Digest, MemberSet, Night, RunId, Step, Version};
+use cluster::ledger::Revision;
+use commit::{Job, Order, Outcome, Record, Rejection, Run, Stage};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::Operator;
+use crate::{
+    clock,
+    ledger::{
+        keys::{self, ORDER, PULSE, Pause, Pulse, ReadError},
+        mirror,
+    },
+};
+
+/// A pulse that looks older than this by our clock is watched for as long again, by ours alone.
+const SUSPECT_PULSE: Duration = Duration::from_millis(700);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub version: Option<Version>,
+    pub model_digest: Option<Digest>,
+    /// The versions that a rollback can return to.
+    pub past_versions: Vec<Version>,
+    /// The ε of every draw of noisy labels so far. What has been spent is their sum.
+    pub label_epsilons: Vec<String>,
+    /// The last candidate that the gates rejected, unless a version has been published since.
+    pub rejected: Option<Rejection>,
+    /// When the schedule's next night begins, by this machine's clock.
+    pub next_night: Option<Night>,
+    pub training: Training,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Training {
+    pub run: Option<RunId>,
+    pub state: State,
+    pub committed_step: Step,
+    pub waiting_for: Vec<String>,
+    pub paused_since_unix_ms: Option<u64>,
+    /// Why the run is paused or has halted, or that it was cancelled or its candidate rejected.
+    pub reason: Option<String>,
+    pub warning: Option<String>,
+    pub stage: Option<Stage>,
+    /// The members that have yet to finish their part of this stage.
+    pub working: Vec<String>,
+    pub step: Step,
+    pub steps: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    #[default]
+    Idle,
+    Running,
+    Paused,
+    Halted,
+}
+
+impl Operator {
+    pub async fn status(&self) -> Result<Status, ReadError> {
+        Ok(self.look().await?.0)
+    }
+
+    pub(super) async fn look(&self) -> Result<(Status, Seen), ReadError> {
+        let (order, order_revision) = keys::read(&self.ledger, ORDER).await?;
+        let (pulse, beat) = keys::read::<Pulse>(&self.ledger, PULSE).await?;
+        let mut pulse = pulse.unwrap_or_default();
+        let (record, stale) = self.newest_record().await?;
+        if stale {
+            pulse.refusal = Some(mirror::STALE_LEDGER.into());
+        }
+        let seen = Seen { record, order, order_revision, refusal: pulse.refusal.clone() };
+        if seen.active().is_some()
+            && Duration::from_millis(clock::unix_ms().abs_diff(pulse.at_unix_ms)) > SUSPECT_PULSE
+        {
+            sleep(SUSPECT_PULSE).await;
+            if keys::read::<Pulse>(&self.ledger, PULSE).await?.1 == beat {
+                let (members, reason) =
+                    (MemberSet::only(self.charter.bank()), "no coordinator is leading".into());
+                pulse.pause = Some(Pause { members, reason, since_unix_ms: pulse.at_unix_ms });
+            }
+        }
+        let serving = &seen.record.serving;
+        let status = Status {
+            version: serving.version(),
+            model_digest: serving.active.as_ref().map(|active| active.manifest.contents.model_digest()),
+            past_versions: serving.past.iter().map(|past| past.version).collect(),
+            label_epsilons: seen.record.label_epsilons(),
+            rejected: seen.record.rejected.clone(),
+            next_night: self.charter.schedule.as_ref().map(|it| it.after(it.night(clock::unix_ms()))),
+            training: self.training(&seen, pulse),
+        };
+        Ok((status, seen))
+    }
+
+    fn training(&self, seen: &Seen, pulse: Pulse) -> Training {
+        let latest = seen.active().map(|(run, _)| run).or(seen.record.runs.last().map(|run| run.id));
+        let run = seen.record.runs.last().filter(|run| Some(run.id) == latest);
+        let inputs = run.and_then(|run| run.inputs.as_ref());
+        let committed_step = run.map_or(Step(0), Run::committed_step);
+        let mut training = Training {
+            run: latest,
+            committed_step,
+            step: committed_step,
+            steps: inputs.map_or(0, |inputs| inputs.steps),
+            warning: inputs.and_then(|inputs| inputs.warning.clone()),
+            stage: seen.active().map(|_| run.map_or(Stage::Ingest, Run::stage)),
+            ..Training::default()
+        };
+        (training.state, training.reason) =
+            match (pulse.refusal, run.and_then(|run| run.outcome.clone()), pulse.pause) {
+                (Some(reason), ..) | (_, Some(Outcome::Halted { reason }), _) => {
+                    (State::Halted, Some(reason))
+                }
+                (_, Some(Outcome::Cancelled), _) => (State::Idle, Some("cancelled".into())),
+                (_, Some(Outcome::Rejected { reason }), _) => {
+                    (State::Idle, Some(format!("rejected: {reason}")))
+                }
+                _ if seen.active().is_none() => (State::Idle, None),
+                (.., Some(pause)) => {
+                    training.waiting_for = self.charter.names(pause.members);
+                    training.paused_since_unix_ms = Some(pause.since_unix_ms);
+                    (State::Paused, Some(pause.reason))
+                }
+                (.., None) => (State::Running, None),
+            };
+        if seen.active().is_some() && Some(pulse.run) == latest {
+            training.step = pulse.step;
+            training.working = self.charter.names(pulse.working);
+        }
+        training
+    }
+}
+
+/// One look at the ledger.
+pub(super) struct Seen {
+    pub record: Record,
+    pub order: Option<Order>,
+    pub order_revision: Revision,
+    pub refusal: Option<String>,
+}
+
+impl Seen {
+    /// The run that is under way, or ordered and about to be.
+    pub fn active(&self) -> Option<(RunId, Job)> {
+        let ordered = self.order.as_ref().filter(|order| self.record.awaits(order));
+        self.record.active_run().map(|run| (run.id, run.job)).or(ordered.map(|order| (order.run, order.job)))
+    }
+}
