@@ -57,7 +57,7 @@ impl Campaign {
             report = campaign.run(|at, event| eprintln!("{:6.1} s  {event}", at.as_secs_f64())) => report?,
             () = interruption => bail!("interrupted"),
         };
-        crate::print(self.json, &report, &report)?;
+        crate::common::print(self.json, &report, &report)?;
         ensure!(report.check.is_clean(), "a promise was broken");
         Ok(())
     }

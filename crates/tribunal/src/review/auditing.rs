@@ -12,7 +12,7 @@ use clap::Args;
 use hub::receipt::Auditor;
 use serde_json::{Deserializer, Map, Value};
 
-use crate::Target;
+use crate::common::Target;
 
 #[derive(Args)]
 pub struct Heads {

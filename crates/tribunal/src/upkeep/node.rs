@@ -1,19 +1,18 @@
 //! `tribunal node`: from a configuration file to a running role.
 
-use std::{
-    io,
-    path::{PathBuf, absolute},
-};
+use std::{io, path::PathBuf};
 
 use anyhow::Context;
 use clap::Args;
 use cluster::{
     Node,
-    config::{self, NodeConfig, RoleConfig},
+    config::{NodeConfig, RoleConfig},
     ledger, net,
 };
 use local::PidFile;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::common::enter_node;
 
 /// Training gives way to any scoring on the same machine.
 const LEARNING_NICENESS: i32 = 10;
@@ -30,9 +29,7 @@ pub struct Run {
 
 impl Run {
     pub fn run(self) -> anyhow::Result<()> {
-        let file = absolute(&self.config)?;
-        let config: NodeConfig = config::read(&file)?;
-        std::env::set_current_dir(file.parent().unwrap_or(&file))?;
+        let config = enter_node(&self.config)?;
         let _pid_file = config.pid_file.as_deref().map(PidFile::claim).transpose()?;
         if self.tethered {
             std::thread::spawn(|| {
@@ -45,7 +42,7 @@ impl Run {
 
         let threads =
             config.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-        anyhow::ensure!(threads > 0, "`threads` in {} must be at least 1", file.display());
+        anyhow::ensure!(threads > 0, "`threads` in {} must be at least 1", self.config.display());
         let learns = matches!(config.role, RoleConfig::Trainer(_) | RoleConfig::Coordinator(_));
         if learns {
             let give_way = |_| _ = rustix::process::nice(LEARNING_NICENESS);
@@ -57,7 +54,7 @@ impl Run {
 
 async fn serve(config: NodeConfig) -> anyhow::Result<()> {
     let (node, interruption) = (Node::new(&config)?, crate::interruption()?);
-    crate::logs::start(&node);
+    super::logs::start(&node);
     let data_dir = &config.data_dir;
     std::fs::create_dir_all(data_dir).with_context(|| format!("cannot make {}", data_dir.display()))?;
     let listener = net::listen(config.listen)?;

@@ -1,9 +1,6 @@
 //! `tribunal slopes` at the bank, and `tribunal reasons` at a member.
 
-use std::{
-    fmt, fs,
-    path::{Path, PathBuf, absolute},
-};
+use std::{fmt, fs, path::PathBuf};
 
 use anyhow::Context;
 use charter::{CustomerId, Role, Version};
@@ -12,7 +9,7 @@ use local::LocalCluster;
 use member::reasons::{Notice, Reason, notices};
 use serde::Serialize;
 
-use crate::Target;
+use crate::common::{Target, enter_node};
 
 #[derive(Args)]
 pub struct Slopes {
@@ -68,12 +65,10 @@ impl Reasons {
     pub async fn run(self) -> anyhow::Result<()> {
         let mut all = Notices::default();
         for (config, slopes) in self.members().await? {
-            all.notices.extend(
-                notices(cluster::config::read(&enter(&config)?)?, slopes, self.customers.clone()).await?,
-            );
+            all.notices.extend(notices(enter_node(&config)?, slopes, self.customers.clone()).await?);
         }
         all.notices.sort_by(|a, b| a.customer_id.cmp(&b.customer_id).then(b.log_odds.total_cmp(&a.log_odds)));
-        crate::print(self.json, &all, &all)
+        crate::common::print(self.json, &all, &all)
     }
 
     /// A trainer's configuration for each member that is asked, and its slopes.
@@ -95,14 +90,6 @@ impl Reasons {
         }
         Ok(members)
     }
-}
-
-/// Moves to a configuration's folder, which its paths start from.
-fn enter(config: &Path) -> anyhow::Result<PathBuf> {
-    let file = absolute(config)?;
-    std::env::set_current_dir(file.parent().unwrap_or(&file))
-        .with_context(|| format!("cannot read {}", file.display()))?;
-    Ok(file)
 }
 
 impl fmt::Display for Notices {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use clap::Args;
 use data::synth::{Settings, World};
 
-use crate::runs::progress_bar;
+use crate::runs::progress::progress_bar;
 
 #[derive(Args)]
 pub struct Synth {

@@ -7,7 +7,7 @@ use charter::{RunId, Version};
 use clap::Args;
 use hub::reports::Which;
 
-use crate::Reporting;
+use crate::common::Reporting;
 
 #[derive(Args)]
 pub struct Report {

@@ -14,7 +14,7 @@ use cluster::{
     identity::{CharterFile, Keys},
 };
 
-use crate::keys::Folder;
+use super::keys::Folder;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -121,7 +121,7 @@ fn review(charter: &Path, against: Option<&Path>) -> anyhow::Result<()> {
             }
         }
     }
-    crate::print(false, &(), format!("{text}\n{}", standing(&file)))
+    crate::common::print(false, &(), format!("{text}\n{}", standing(&file)))
 }
 
 /// Every term in force, defaults included, one a line. A card is shown by its fingerprint.

@@ -1,97 +1,18 @@
-//! The commands that order, follow and end runs.
+//! Showing a run as it goes.
 
 use std::{
     cell::{Cell, RefCell},
-    convert::Infallible,
     time::{Duration, Instant},
 };
 
-use anyhow::Context;
-use charter::Version;
-use commit::{Job, Outcome, Stage};
+use commit::{Job, Stage};
 use hub::operator::{Operator, Published, State, Training};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use tokio::time::sleep;
-
-use crate::{Reporting, Target};
 
 /// A pause that outlasts this is more than a standby taking over.
 const ADVISE_AFTER: Duration = Duration::from_secs(5);
 const ADVICE: &str = "This waits until the fault is mended. `tribunal doctor`, with the same --dir, says what is \
     down and how to fix it. Ctrl-C stops the waiting, but not a run that has been ordered.";
-
-pub async fn publish(target: &Reporting, job: Job) -> anyhow::Result<()> {
-    let published = follow(&target.cluster.operator()?, job).await?;
-    target.print(&published, summary(&published))
-}
-
-pub async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Result<()> {
-    let to = match to {
-        Some(to) => to,
-        None => {
-            let previous = target.cluster.operator()?.status().await?.past_versions.pop();
-            previous.context("there is no earlier version to return to")?
-        }
-    };
-    publish(target, Job::Rollback { to }).await
-}
-
-pub async fn cancel(target: &Target) -> anyhow::Result<()> {
-    let operator = target.operator()?;
-    let ended = tokio::select! {
-        ended = operator.cancel() => ended?,
-        never = explain_waiting(&operator) => match never {},
-    };
-    match ended {
-        (run, Outcome::Served) => {
-            anyhow::bail!("run {run} had already switched versions; use `tribunal rollback`")
-        }
-        (run, _) => println!("Run {run} has ended."),
-    }
-    Ok(())
-}
-
-async fn explain_waiting(operator: &Operator) -> Infallible {
-    let mut said = String::new();
-    loop {
-        sleep(Duration::from_secs(1)).await;
-        if let Ok(status) = operator.status().await
-            && said != describe(&status.training)
-        {
-            said = describe(&status.training);
-            eprintln!("waiting for the run to end: {said}");
-        }
-    }
-}
-
-pub async fn status(target: &Reporting) -> anyhow::Result<()> {
-    let status = target.cluster.operator()?.status().await?;
-    let served = status
-        .version
-        .map_or("No version is served yet.".into(), |version| format!("Serving version {version}."));
-    let training = &status.training;
-    let run = training.run.map_or_else(String::new, |run| format!("Run {run}: {}.", describe(training)));
-    let committed = match training.steps {
-        0 => String::new(),
-        steps => format!("Step {} of {steps} is committed.", training.committed_step),
-    };
-    let mut lines = vec![served, format!("{run} {committed}")];
-    let earlier = status.rejected.as_ref().filter(|rejected| Some(rejected.run) != training.run);
-    lines.extend(earlier.map(|it| format!("The candidate of run {} was rejected: {}.", it.run, it.reason)));
-    lines.extend(status.next_night.map(|night| format!("The next scheduled run is due at {night}.")));
-    lines.retain(|line| !line.trim().is_empty());
-    target.print(&status, lines.join("\n"))
-}
-
-pub async fn restore_ledger(target: &Target) -> anyhow::Result<()> {
-    eprintln!("If the ledger needs it, this first waits for every gateway's lease to run out.");
-    let version = target.operator()?.restore_ledger().await?;
-    println!(
-        "The ledger is restored{}.",
-        version.map_or_else(String::new, |version| format!(", at version {version}"))
-    );
-    Ok(())
-}
 
 /// Carries `job` through, with a progress bar on a terminal and a line for each change elsewhere.
 pub async fn follow(operator: &Operator, job: Job) -> anyhow::Result<Published> {
@@ -146,7 +67,7 @@ pub fn progress_bar() -> ProgressBar {
     ProgressBar::new(1).with_style(style).with_finish(ProgressFinish::AndClear)
 }
 
-fn describe(training: &Training) -> String {
+pub fn describe(training: &Training) -> String {
     let reason = training.reason.as_deref().unwrap_or_default();
     match (training.state, training.stage) {
         (State::Halted, _) => format!("halted: {reason}"),

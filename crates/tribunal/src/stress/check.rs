@@ -7,7 +7,7 @@ use clap::Args;
 use cluster::config;
 use lab::check::{Archive, check};
 
-use crate::Reporting;
+use crate::common::Reporting;
 
 #[derive(Args)]
 pub struct Check {
@@ -31,7 +31,7 @@ impl Check {
             let (member, file) = store.split_once('=').context("write --store as MEMBER=FILE")?;
             stores.insert(member.to_owned(), config::read(file.as_ref())?);
         }
-        let archive = Archive::open(&config::OperatorConfig::in_folder(&self.target.cluster.dir)?, &stores)?;
+        let archive = Archive::open(&self.target.cluster.config()?, &stores)?;
         let report = check(&archive, &self.histories, Duration::from_millis(self.clock_skew_ms)).await?;
         self.target.print(&report, &report)?;
         ensure!(report.violations.is_empty(), "a promise was broken");

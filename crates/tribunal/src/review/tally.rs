@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, fmt};
 
 use anyhow::ensure;
 use charter::Role;
-use cluster::{config::OperatorConfig, net::metrics_page};
+use cluster::net::metrics_page;
 use hub::gateway::Mark;
 use serde::Serialize;
 
-use crate::Reporting;
+use crate::common::Reporting;
 
 /// The gateways' counters, added up. Each counts from when it started.
 #[derive(Default, Serialize)]
@@ -23,8 +23,7 @@ struct Tally {
 }
 
 pub async fn run(target: &Reporting) -> anyhow::Result<()> {
-    let (config, charter) =
-        (OperatorConfig::in_folder(&target.cluster.dir)?, target.cluster.operator()?.charter);
+    let (config, charter) = (target.cluster.config()?, target.cluster.operator()?.charter);
     let mut tally = Tally::default();
     for gateway in config.nodes.iter().filter(|node| node.role == Role::Gateway) {
         let Ok(Some(metrics)) = metrics_page(&gateway.metrics, "/metrics").await else {

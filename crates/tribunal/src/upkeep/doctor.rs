@@ -1,4 +1,4 @@
-//! `tribunal doctor` and `tribunal forget`.
+//! `tribunal doctor`.
 
 use std::{
     path::{PathBuf, absolute},
@@ -7,8 +7,6 @@ use std::{
 
 use anyhow::ensure;
 use clap::Args;
-
-use crate::Target;
 
 /// Longer than any check is given. Only a read of a key or a configuration can outlast it.
 const PATIENCE: Duration = Duration::from_secs(55);
@@ -42,15 +40,8 @@ impl Doctor {
             }
             None => doctor::consortium(&self.dir.unwrap_or_default()).await,
         };
-        crate::print(self.json, &report, &report)?;
+        crate::common::print(self.json, &report, &report)?;
         ensure!(report.healthy, "some checks failed");
         Ok(())
     }
-}
-
-pub async fn forget(target: &Target, address: &str) -> anyhow::Result<()> {
-    let listed = target.operator()?.forget(address).await?;
-    ensure!(listed, "no node has enlisted at {address}; `tribunal doctor` lists them");
-    println!("Forgot {address}. If a node is still running there, it will enlist again.");
-    Ok(())
 }

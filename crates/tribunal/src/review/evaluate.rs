@@ -8,7 +8,7 @@ use data::Source;
 use lab::client::{Answer, Client, Prediction, Status};
 use serde::Serialize;
 
-use crate::Reporting;
+use crate::common::Reporting;
 
 #[derive(Args)]
 pub struct Evaluate {

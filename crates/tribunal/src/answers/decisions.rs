@@ -5,11 +5,11 @@ use std::{io, path::PathBuf};
 use anyhow::Context;
 use charter::CustomerId;
 use clap::Args;
-use cluster::{config::OperatorConfig, store::Store};
+use cluster::store::Store;
 use decisions::{Day, Search};
 use tempfile::NamedTempFile;
 
-use crate::Target;
+use crate::common::Target;
 
 #[derive(Args)]
 pub struct Decisions {
@@ -28,7 +28,7 @@ pub struct Decisions {
 
 impl Decisions {
     pub async fn run(self) -> anyhow::Result<()> {
-        let store = Store::open(&OperatorConfig::in_folder(&self.cluster.dir)?.store)?;
+        let store = Store::open(&self.cluster.config()?.store)?;
         let search = Search { day: self.day, customer: self.customer };
         let Some(out) = self.out else { return search.print(&store, io::stdout()).await };
 

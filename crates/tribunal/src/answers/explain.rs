@@ -6,7 +6,7 @@ use charter::CustomerId;
 use clap::Args;
 use lab::client::{Answer, Client};
 
-use crate::Reporting;
+use crate::common::Reporting;
 
 /// The characters in a bar, on each side of zero.
 const BAR_WIDTH: usize = 12;

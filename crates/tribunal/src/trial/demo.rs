@@ -18,7 +18,7 @@ use lab::{
 };
 use local::{Lifetime, LocalCluster, Settings};
 
-use crate::{Target, evaluate::Quality, runs};
+use crate::{common::Target, review::evaluate::Quality, runs::progress};
 
 const LOAD_SECONDS: f64 = 5.0;
 const STAY_PER_SECOND: f64 = 400.0;
@@ -66,7 +66,7 @@ impl Demo {
             world.customers, world.features
         );
         let (world, folder) = (World::new(world)?, data.to_owned());
-        let world = blocking(move || crate::synth::write(&world, &folder).map(|()| world)).await?;
+        let world = blocking(move || super::synth::write(&world, &folder).map(|()| world)).await?;
 
         let program = std::env::current_exe()?;
         let settings = Settings {
@@ -86,7 +86,10 @@ impl Demo {
             "3. Training ten panels, with label privacy at epsilon {}.",
             operator.charter.privacy.label_epsilon
         );
-        println!("   {}", runs::summary(&runs::follow(&operator, Job::Train { epochs: None }).await?));
+        println!(
+            "   {}",
+            progress::summary(&progress::follow(&operator, Job::Train { epochs: None }).await?)
+        );
 
         let unseen: Vec<_> = (0..self.customers).filter(|&index| !world.is_labelled(index)).collect();
         let applicants: Vec<CustomerId> = unseen.iter().map(|&index| world.customer(index)).collect();

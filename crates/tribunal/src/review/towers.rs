@@ -9,11 +9,10 @@ use std::{
 use anyhow::{Context, bail};
 use charter::Version;
 use clap::Args;
-use cluster::{
-    config::{self, NodeConfig, RoleConfig},
-    store::Store,
-};
+use cluster::{config::RoleConfig, store::Store};
 use member::Weights;
+
+use crate::common::enter_node;
 
 #[derive(Args)]
 pub struct Towers {
@@ -30,9 +29,8 @@ pub struct Towers {
 
 impl Towers {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (file, out) = (absolute(&self.config)?, absolute(&self.out)?);
-        let config: NodeConfig = config::read(&file)?;
-        std::env::set_current_dir(file.parent().unwrap_or(&file))?;
+        let out = absolute(&self.out)?;
+        let config = enter_node(&self.config)?;
         let RoleConfig::Trainer(trainer) = &config.role else {
             bail!("{} is for the role {}; name a trainer's", self.config.display(), config.role.role());
         };

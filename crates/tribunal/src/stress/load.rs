@@ -1,64 +1,14 @@
-//! `tribunal customers`, `tribunal score` and `tribunal load`.
+//! `tribunal load`.
 
-use std::{io::Write, path::PathBuf};
+use std::path::PathBuf;
 
-use charter::CustomerId;
 use clap::Args;
 use lab::{
-    client::{Client, Http},
+    client::Http,
     load::{Keys, Traffic},
 };
 
-use crate::{Reporting, Target};
-
-#[derive(Args)]
-pub struct Customers {
-    #[command(flatten)]
-    cluster: Target,
-    /// How many to print
-    #[arg(long, value_name = "N", default_value_t = 10)]
-    count: usize,
-}
-
-impl Customers {
-    pub async fn run(self) -> anyhow::Result<()> {
-        for customer in self.cluster.operator()?.roster().await?.customers().take(self.count) {
-            writeln!(std::io::stdout(), "{customer}")?;
-        }
-        Ok(())
-    }
-}
-
-#[derive(Args)]
-pub struct Score {
-    #[command(flatten)]
-    cluster: Target,
-    /// IDs, such as those that `tribunal customers` prints
-    #[arg(required = true, value_name = "CUSTOMER")]
-    customers: Vec<CustomerId>,
-    /// Add each panel's risk
-    #[arg(long)]
-    explain: bool,
-    /// Add the panels, and a receipt that `tribunal verify` can check
-    #[arg(long)]
-    receipt: bool,
-}
-
-impl Score {
-    pub async fn run(self) -> anyhow::Result<()> {
-        let client = Client::new(self.cluster.gateways()?)?;
-        if self.receipt {
-            for customer in self.customers {
-                writeln!(std::io::stdout(), "{}", client.receipt(customer).await?)?;
-            }
-            return Ok(());
-        }
-        for answer in client.score_all(&self.customers, self.explain).await? {
-            writeln!(std::io::stdout(), "{}", serde_json::to_string(&answer)?)?;
-        }
-        Ok(())
-    }
-}
+use crate::common::Reporting;
 
 #[derive(Args)]
 pub struct Load {

@@ -1,0 +1,68 @@
+//! What many commands share: finding a cluster or a node, and printing.
+
+use std::{
+    io::Write,
+    path::{Path, PathBuf, absolute},
+};
+
+use clap::Args;
+use cluster::config::{self, NodeConfig, OperatorConfig};
+use hub::operator::Operator;
+use lab::client::Gateways;
+
+#[derive(Args)]
+pub struct Target {
+    /// The folder that `up` made, or the one that holds the operator's operator.toml
+    #[arg(long)]
+    pub dir: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Reporting {
+    #[command(flatten)]
+    pub cluster: Target,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+impl Target {
+    pub fn config(&self) -> anyhow::Result<OperatorConfig> {
+        OperatorConfig::in_folder(&self.dir)
+    }
+
+    pub fn operator(&self) -> anyhow::Result<Operator> {
+        Operator::new(&self.config()?)
+    }
+
+    pub fn gateways(&self) -> anyhow::Result<Gateways> {
+        Gateways::in_folder(&self.dir)
+    }
+}
+
+impl Reporting {
+    pub fn print(
+        &self,
+        report: &impl serde::Serialize,
+        in_words: impl std::fmt::Display,
+    ) -> anyhow::Result<()> {
+        print(self.json, report, in_words)
+    }
+}
+
+pub fn print(
+    json: bool,
+    report: &impl serde::Serialize,
+    in_words: impl std::fmt::Display,
+) -> anyhow::Result<()> {
+    let text = if json { serde_json::to_string(report)? } else { in_words.to_string() };
+    Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
+}
+
+/// Reads a node's configuration, and moves to its folder, which its paths start from.
+pub fn enter_node(file: &Path) -> anyhow::Result<NodeConfig> {
+    let file = absolute(file)?;
+    let config = config::read(&file)?;
+    std::env::set_current_dir(file.parent().unwrap_or(&file))?;
+    Ok(config)
+}

@@ -1,0 +1,116 @@
+//! The commands that order, follow and end runs.
+
+pub mod progress;
+
+use std::{convert::Infallible, time::Duration};
+
+use anyhow::Context;
+use charter::Version;
+use clap::Subcommand;
+use commit::{Job, Outcome};
+use hub::operator::Operator;
+use tokio::time::sleep;
+
+use self::progress::{describe, follow, summary};
+use crate::common::{Reporting, Target};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Train, seal and publish a version, or attach to the active run
+    Train {
+        #[command(flatten)]
+        target: Reporting,
+        /// Passes over the data [default: chosen from its size]
+        #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+        epochs: Option<u32>,
+    },
+    /// Publish the members' current data under the served weights
+    Refresh(Reporting),
+    /// Publish an earlier version's contents under a new, higher number
+    Rollback {
+        #[command(flatten)]
+        target: Reporting,
+        /// The version to return to [default: the one before the served one]
+        #[arg(long, value_name = "VERSION")]
+        to: Option<Version>,
+    },
+    /// End the active run. The served version stays served
+    Cancel(Target),
+    /// Show the served version, and what training is doing
+    Status(Reporting),
+}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Train { target, epochs } => publish(&target, Job::Train { epochs }).await,
+            Self::Refresh(target) => publish(&target, Job::Refresh).await,
+            Self::Rollback { target, to } => roll_back(&target, to).await,
+            Self::Cancel(target) => cancel(&target).await,
+            Self::Status(target) => status(&target).await,
+        }
+    }
+}
+
+async fn publish(target: &Reporting, job: Job) -> anyhow::Result<()> {
+    let published = follow(&target.cluster.operator()?, job).await?;
+    target.print(&published, summary(&published))
+}
+
+async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Result<()> {
+    let to = match to {
+        Some(to) => to,
+        None => {
+            let previous = target.cluster.operator()?.status().await?.past_versions.pop();
+            previous.context("there is no earlier version to return to")?
+        }
+    };
+    publish(target, Job::Rollback { to }).await
+}
+
+async fn cancel(target: &Target) -> anyhow::Result<()> {
+    let operator = target.operator()?;
+    let ended = tokio::select! {
+        ended = operator.cancel() => ended?,
+        never = explain_waiting(&operator) => match never {},
+    };
+    match ended {
+        (run, Outcome::Served) => {
+            anyhow::bail!("run {run} had already switched versions; use `tribunal rollback`")
+        }
+        (run, _) => println!("Run {run} has ended."),
+    }
+    Ok(())
+}
+
+async fn explain_waiting(operator: &Operator) -> Infallible {
+    let mut said = String::new();
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        if let Ok(status) = operator.status().await
+            && said != describe(&status.training)
+        {
+            said = describe(&status.training);
+            eprintln!("waiting for the run to end: {said}");
+        }
+    }
+}
+
+async fn status(target: &Reporting) -> anyhow::Result<()> {
+    let status = target.cluster.operator()?.status().await?;
+    let served = status
+        .version
+        .map_or("No version is served yet.".into(), |version| format!("Serving version {version}."));
+    let training = &status.training;
+    let run = training.run.map_or_else(String::new, |run| format!("Run {run}: {}.", describe(training)));
+    let committed = match training.steps {
+        0 => String::new(),
+        steps => format!("Step {} of {steps} is committed.", training.committed_step),
+    };
+    let mut lines = vec![served, format!("{run} {committed}")];
+    let earlier = status.rejected.as_ref().filter(|rejected| Some(rejected.run) != training.run);
+    lines.extend(earlier.map(|it| format!("The candidate of run {} was rejected: {}.", it.run, it.reason)));
+    lines.extend(status.next_night.map(|night| format!("The next scheduled run is due at {night}.")));
+    lines.retain(|line| !line.trim().is_empty());
+    target.print(&status, lines.join("\n"))
+}

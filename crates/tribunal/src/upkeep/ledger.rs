@@ -1,0 +1,22 @@
+//! `tribunal forget` and `tribunal restore-ledger`.
+
+use anyhow::ensure;
+
+use crate::common::Target;
+
+pub async fn forget(target: &Target, address: &str) -> anyhow::Result<()> {
+    let listed = target.operator()?.forget(address).await?;
+    ensure!(listed, "no node has enlisted at {address}; `tribunal doctor` lists them");
+    println!("Forgot {address}. If a node is still running there, it will enlist again.");
+    Ok(())
+}
+
+pub async fn restore_ledger(target: &Target) -> anyhow::Result<()> {
+    eprintln!("If the ledger needs it, this first waits for every gateway's lease to run out.");
+    let version = target.operator()?.restore_ledger().await?;
+    println!(
+        "The ledger is restored{}.",
+        version.map_or_else(String::new, |version| format!(", at version {version}"))
+    );
+    Ok(())
+}
