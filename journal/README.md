@@ -55,5 +55,6 @@ early model in PyTorch, whose figures are marked as such.
 - [Metrics, readiness and logs](observability.md): one format, and what timing each request costs.
 - [Once a night](once-a-night.md), through failovers and jumps of the clock.
 - [Held-out customers](held-out-customers.md): what they cost, and how the report values a member.
+- [Gates](gates.md): why a candidate is judged after sealing and before signing.
 - [The console](console.md): seeing every node without asking any, and a report behind a token.
 - [Standard interfaces](interfaces.md): a document written by hand, gRPC inside the gateway's bounds, and the Python client.
