@@ -12,5 +12,8 @@ for strangers, since every client begins as one. Memory is bounded by bounding e
 HTTP/2 256 streams, for which it counts as 32 connections. Batch calls share 256 MiB for their bodies and unsent answers, and a client that leaves its
 answers unread for 10 s is closed.
 
+**A wrong guess.** Strangers too were first ranked by how long they had been quiet. On a starved machine, loiterers whose bad requests had just been read then outranked
+a newcomer that was yet to be read, and it was closed. Strangers now go in the order of their arrival.
+
 **Not covered.** A token's holder can use up that 256 MiB, and so have others' batch calls refused, though not their single requests. It can also displace
 others' idle connections. A flood of handshakes or requests costs processor time like any [overload](overload.md).

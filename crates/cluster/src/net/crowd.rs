@@ -107,10 +107,11 @@ impl Present {
     }
 
     fn thin_to(&mut self, target: usize, kept_for_strangers: usize) {
-        let mut callers: Vec<_> = self.callers.values().cloned().collect();
-        callers.sort_by_cached_key(|(caller, _)| (caller.last_heard.load(Relaxed), caller.arrival));
-        let (clients, strangers): (Vec<_>, Vec<_>) =
-            callers.into_iter().partition(|(caller, _)| caller.vouched_for.load(Relaxed));
+        let (mut clients, mut strangers): (Vec<_>, Vec<_>) =
+            self.callers.values().cloned().partition(|(caller, _)| caller.vouched_for.load(Relaxed));
+        clients.sort_by_cached_key(|(caller, _)| (caller.last_heard.load(Relaxed), caller.arrival));
+        // Talking earns a stranger nothing, or it would outrank a newcomer that is yet to be read.
+        strangers.sort_by_key(|(caller, _)| caller.arrival);
         let mut strangers_weight: usize = strangers.iter().map(|(_, weight)| weight).sum();
         let mut strangers = strangers.into_iter();
         let mut clients = clients.into_iter();
@@ -144,6 +145,16 @@ mod tests {
         assert_eq!(staying(&clients), 70);
         assert!(staying(&flood) <= 30);
         assert_eq!(staying(&flood[980..]), 20, "a newcomer has time to show its token");
+    }
+
+    #[test]
+    fn strangers_that_talk_do_not_outrank_a_newcomer_that_is_yet_to_be_read() {
+        let crowd = Crowd::new(64);
+        let flood: Vec<_> = (0..63).map(|_| crowd.enter()).collect();
+        let newcomer = crowd.enter();
+        flood.iter().for_each(|it| crowd.hear(it, false));
+        crowd.hear(&flood[0], true);
+        assert_eq!(staying(&[newcomer]), 1);
     }
 
     #[test]
