@@ -59,25 +59,22 @@ function memberOf(name, nodes) {
   // With no word from the ledger yet, an empty list means nothing.
   const isListed = nodes.some((node) => node.role !== "ledger");
   const absent = isListed && lacks(embedders);
-  const all = [...embedders, ...trainers];
   // Its embedders may pass every probe, and still be slow or dishonest.
   const lapse =
     markShare(name, "seal_mismatch") >= NOTABLE
       ? "Failing its seal"
       : markShare(name, "silent") >= NOTABLE && "Missing answers";
-  const [tone, state] = absent
-    ? ["bad", "Not scoring"]
-    : lapse
-      ? ["bad", lapse]
-      : isListed && lacks(trainers)
-        ? ["warn", "Cannot train"]
-        : !embedders.some(isUp)
-          ? ["quiet", "Unknown"]
-          : all.every(isUp)
-            ? ["good", "Healthy"]
-            : all.every((node) => isUp(node) || isUnknown(node))
-              ? ["good", "Scoring"]
-              : ["warn", "Weakened"];
+  const all = [...embedders, ...trainers];
+  const standing = () => {
+    if (absent) return ["bad", "Not scoring"];
+    if (lapse) return ["bad", lapse];
+    if (isListed && lacks(trainers)) return ["warn", "Cannot train"];
+    if (!embedders.some(isUp)) return ["quiet", "Unknown"];
+    if (all.every(isUp)) return ["good", "Healthy"];
+    if (all.every((node) => isUp(node) || isUnknown(node))) return ["good", "Scoring"];
+    return ["warn", "Weakened"];
+  };
+  const [tone, state] = standing();
   return { name, embedders, trainers, absent, lapse, tone, state };
 }
 

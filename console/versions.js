@@ -28,14 +28,12 @@ export function showVersions({ status, history }) {
   ];
   if (entries.length === 0)
     return show("versions", heading("Versions"), empty("None has been published yet."));
-  const state = ({ version }) =>
-    version === null
-      ? badge("warn", "rejected")
-      : version === status.version
-        ? badge("good", "served")
-        : version > status.version
-          ? badge("busy", "rolling out")
-          : html("span", { class: "muted" }, kept.includes(version) ? "kept" : "retired");
+  const state = ({ version }) => {
+    if (version === null) return badge("warn", "rejected");
+    if (version === status.version) return badge("good", "served");
+    if (version > status.version) return badge("busy", "rolling out");
+    return html("span", { class: "muted" }, kept.includes(version) ? "kept" : "retired");
+  };
   show(
     "versions",
     heading("Versions", "measured on held-out customers"),

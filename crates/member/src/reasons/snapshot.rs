@@ -14,11 +14,11 @@ pub struct Snapshot {
     pub towers: Towers,
     roster: Roster,
     shards: Vec<Digest>,
-    shelf: Shelf,
+    objects: Objects,
 }
 
 /// Where a version's objects lie.
-struct Shelf {
+struct Objects {
     store: Store,
     run: RunId,
     version: Version,
@@ -37,19 +37,25 @@ impl Snapshot {
         let layout = Layout::of(&charter);
         ensure!(slopes.slopes.len() == layout.embedding_bytes(member), "the slopes do not fit the towers");
 
-        let shelf = Shelf { store, run: contents.run, version };
+        let objects = Objects { store, run: contents.run, version };
         let own = |digests: &[Digest]| digests.get(member.index()).copied().unwrap_or_default();
         Ok(Self {
-            preprocessing: wire::document(&shelf.load("preprocessing", own(&contents.preprocessing)).await?)?,
-            towers: Towers::from_bytes(&layout, member, &shelf.load("towers", own(&contents.towers)).await?)?,
-            roster: Roster::from_bytes(shelf.load("roster", contents.roster).await?)?,
-            shards: wire::document(&shelf.load("table", own(&contents.tables)).await?)?,
-            shelf,
+            preprocessing: wire::document(
+                &objects.load("preprocessing", own(&contents.preprocessing)).await?,
+            )?,
+            towers: Towers::from_bytes(
+                &layout,
+                member,
+                &objects.load("towers", own(&contents.towers)).await?,
+            )?,
+            roster: Roster::from_bytes(objects.load("roster", contents.roster).await?)?,
+            shards: wire::document(&objects.load("table", own(&contents.tables)).await?)?,
+            objects,
         })
     }
 
     pub fn row(&self, customer: CustomerId) -> Result<Row> {
-        let version = self.shelf.version;
+        let version = self.objects.version;
         self.roster
             .row(customer)
             .with_context(|| format!("customer {customer} is not on version {version}'s roster"))
@@ -72,7 +78,7 @@ impl Snapshot {
         let (mut order, mut cells) = (Vec::from_iter(0..rows.len()), vec![Vec::new(); rows.len()]);
         order.sort_unstable_by_key(shard_of);
         for neighbours in order.chunk_by(|a, b| shard_of(a) == shard_of(b)) {
-            let shard = self.shelf.load("table", self.shards[shard_of(&neighbours[0])]).await?;
+            let shard = self.objects.load("table", self.shards[shard_of(&neighbours[0])]).await?;
             let table = Table::new(self.preprocessing.clone(), vec![shard])?;
             for &at in neighbours {
                 cells[at] = table.cells(Row(rows[at].0 % SHARD_ROWS as u32)).to_vec();
@@ -82,7 +88,7 @@ impl Snapshot {
     }
 }
 
-impl Shelf {
+impl Objects {
     async fn load(&self, kind: &str, digest: Digest) -> Result<bytes::Bytes> {
         let loaded = self.store.load(&folders::sealed(self.run, kind), digest).await;
         loaded.with_context(|| {

@@ -23,7 +23,7 @@ async fn certificates_an_authority_and_the_cutoff_change_with_no_answer_lost() {
     let mut scene = Scene::up_with(|settings| settings.tls = true).await;
     let keys = scene.cluster.dir.join("keys/bank");
     let embedder = scene.nodes("bank-embedder-0").remove(0);
-    let (old, watch) = (identity_of(&embedder), scene.watch(BOTH));
+    let (old, watch) = (embedder.identity().unwrap(), scene.watch(BOTH));
 
     // Until the charter lists the new authority, a node keeps the certificate that others will accept.
     success(tribunal(&["keys", "new-authority", "--keys", text(&keys)]).await);
@@ -76,8 +76,8 @@ async fn certificates_an_authority_and_the_cutoff_change_with_no_answer_lost() {
     restart(&mut scene, 0).await;
     restart(&mut scene, 1).await;
     let telecom = scene.nodes("telecom-embedder-0").remove(0);
-    let peer = identity_of(&telecom).peer();
-    assert!(net::knock(&identity_of(&embedder), &telecom.address, peer).await.is_ok());
+    let peer = telecom.identity().unwrap().peer();
+    assert!(net::knock(&embedder.identity().unwrap(), &telecom.address, peer).await.is_ok());
     assert!(net::knock(&old, &telecom.address, peer).await.is_err(), "the retired authority still counts");
 
     // A version keeps the terms that it was made under. The next has the new ones.
@@ -96,10 +96,6 @@ async fn certificates_an_authority_and_the_cutoff_change_with_no_answer_lost() {
 
 fn configuration(node: &LocalNode) -> NodeConfig {
     config::read(&node.config).unwrap()
-}
-
-fn identity_of(node: &LocalNode) -> cluster::identity::Identity {
-    configuration(node).identity.load().unwrap().1
 }
 
 fn pids_of(scene: &Scene) -> Vec<Option<rustix::process::Pid>> {

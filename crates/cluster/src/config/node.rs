@@ -4,19 +4,13 @@ use std::{
     net::SocketAddr,
     num::NonZeroU32,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
-use anyhow::Context;
-use charter::{Charter, Role, Secret};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use charter::Role;
+use serde::{Deserialize, Serialize};
 
-use crate::{
-    files,
-    identity::{CharterFile, Credentials, Identity, Key},
-    ledger::LedgerConfig,
-    store::StoreConfig,
-};
+use super::{HttpsConfig, IdentityConfig};
+use crate::{ledger::LedgerConfig, store::StoreConfig};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,16 +27,6 @@ pub struct NodeConfig {
     pub threads: Option<usize>,
     pub identity: IdentityConfig,
     pub role: RoleConfig,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct IdentityConfig {
-    /// Its signatures lie beside it. Changes to it take effect at the next start.
-    pub charter: PathBuf,
-    /// Changes to this and the key take effect within a second.
-    pub certificate: PathBuf,
-    pub key: PathBuf,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,7 +78,7 @@ pub struct CoordinatorConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayConfig {
-    /// A file of [`Tokens`]. Changes to it take effect within a second.
+    /// A file of [`super::Tokens`]. Changes to it take effect within a second.
     pub tokens: PathBuf,
     /// Required unless the gateway listens on loopback.
     pub tls: Option<HttpsConfig>,
@@ -102,13 +86,6 @@ pub struct GatewayConfig {
     pub limits: Limits,
     pub store: StoreConfig,
     pub ledger: LedgerConfig,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct HttpsConfig {
-    pub certificate: PathBuf,
-    pub key: PathBuf,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -141,61 +118,6 @@ impl Default for Limits {
             log_every_ms: 2000,
         }
     }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Tokens {
-    pub tokens: Vec<Token>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Token {
-    pub token: String,
-    /// Whether its holder may see each panel's risk, and get receipts.
-    #[serde(default)]
-    pub explain: bool,
-}
-
-/// What `train`, `status` and the other operator's commands need.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct OperatorConfig {
-    pub identity: IdentityConfig,
-    pub store: StoreConfig,
-    pub ledger: LedgerConfig,
-    /// For the commands that score.
-    pub gateways: Option<GatewaysConfig>,
-    /// The nodes whose metrics the operator can read, for `doctor` and `tally`.
-    #[serde(default)]
-    pub nodes: Vec<WatchedNode>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct WatchedNode {
-    pub name: String,
-    pub role: Role,
-    /// As `http://host:port/metrics`.
-    pub metrics: String,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct GatewaysConfig {
-    pub urls: Vec<String>,
-    /// A file of [`Tokens`], of which the first is used.
-    pub tokens: PathBuf,
-    /// A PEM file that vouches for the gateways, besides the system's authorities.
-    pub authority: Option<PathBuf>,
-}
-
-/// One member's secret, as a file.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SecretFile {
-    pub secret: Secret,
 }
 
 impl RoleConfig {
@@ -256,79 +178,4 @@ impl RoleConfig {
     pub fn https(&self) -> Option<&HttpsConfig> {
         if let Self::Gateway(gateway) = self { gateway.tls.as_ref() } else { None }
     }
-}
-
-impl IdentityConfig {
-    pub fn load(&self) -> anyhow::Result<(Arc<Charter>, Identity)> {
-        let charter = Arc::new(CharterFile::read(&self.charter)?.signed()?);
-        let identity = Identity::new(charter.clone(), &self.credentials()?)
-            .and_then(|identity| identity.check_signer().map(|()| identity))
-            .with_context(|| format!("cannot use {}", self.certificate.display()))?;
-        Ok((charter, identity))
-    }
-
-    pub(crate) fn credentials(&self) -> anyhow::Result<Credentials> {
-        credentials(&self.certificate, &self.key)
-    }
-}
-
-impl Tokens {
-    pub fn read(file: &Path) -> anyhow::Result<Vec<Token>> {
-        let Self { tokens } = read_private(file)?;
-        let long_enough = tokens.iter().all(|entry| entry.token.len() >= 16);
-        anyhow::ensure!(long_enough, "every token in {} must have at least 16 characters", file.display());
-        Ok(tokens)
-    }
-}
-
-impl HttpsConfig {
-    pub fn load(&self) -> anyhow::Result<Key> {
-        Key::new(&self.credentials()?).with_context(|| {
-            format!("cannot serve {} with {}", self.certificate.display(), self.key.display())
-        })
-    }
-
-    pub(crate) fn credentials(&self) -> anyhow::Result<Credentials> {
-        credentials(&self.certificate, &self.key)
-    }
-}
-
-fn credentials(certificate: &Path, key: &Path) -> anyhow::Result<Credentials> {
-    Ok(Credentials { certificate_pem: files::read(certificate)?, key_pem: files::read(key)? })
-}
-
-impl OperatorConfig {
-    /// Reads `operator.toml` in `dir`.
-    pub fn in_folder(dir: &Path) -> anyhow::Result<Self> {
-        let file = dir.join("operator.toml");
-        anyhow::ensure!(
-            file.exists(),
-            "there is no {}; give --dir the operator's folder, or one that `tribunal up` made",
-            file.display()
-        );
-        let mut config: Self = read(&file)?;
-        let Self { identity, store, ledger, gateways, .. } = &mut config;
-        let paths = [&mut identity.charter, &mut identity.certificate, &mut identity.key]
-            .into_iter()
-            .chain(store.credentials.iter_mut().chain(&mut store.authority))
-            .chain(
-                ledger
-                    .tls
-                    .iter_mut()
-                    .flat_map(|tls| [&mut tls.authority, &mut tls.certificate, &mut tls.key]),
-            )
-            .chain(gateways.iter_mut().flat_map(|to| to.authority.iter_mut().chain([&mut to.tokens])));
-        paths.for_each(|path| *path = dir.join(&path));
-        Ok(config)
-    }
-}
-
-pub fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    toml::from_str(&files::read(path)?).with_context(|| format!("{} is not valid", path.display()))
-}
-
-/// Like [`read`], but its errors do not quote the file.
-pub fn read_private<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    toml::from_str(&files::read(path)?)
-        .map_err(|error| anyhow::anyhow!("{} is not valid: {}", path.display(), error.message()))
 }

@@ -1,0 +1,68 @@
+//! `operator.toml`.
+
+use std::path::{Path, PathBuf};
+
+use charter::Role;
+use serde::{Deserialize, Serialize};
+
+use super::{IdentityConfig, read};
+use crate::{ledger::LedgerConfig, store::StoreConfig};
+
+/// What `train`, `status` and the other operator's commands need.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorConfig {
+    pub identity: IdentityConfig,
+    pub store: StoreConfig,
+    pub ledger: LedgerConfig,
+    /// For the commands that score.
+    pub gateways: Option<GatewaysConfig>,
+    /// The nodes whose metrics the operator can read, for `doctor` and `tally`.
+    #[serde(default)]
+    pub nodes: Vec<WatchedNode>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WatchedNode {
+    pub name: String,
+    pub role: Role,
+    /// As `http://host:port/metrics`.
+    pub metrics: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewaysConfig {
+    pub urls: Vec<String>,
+    /// A file of [`super::Tokens`], of which the first is used.
+    pub tokens: PathBuf,
+    /// A PEM file that vouches for the gateways, besides the system's authorities.
+    pub authority: Option<PathBuf>,
+}
+
+impl OperatorConfig {
+    /// Reads `operator.toml` in `dir`.
+    pub fn in_folder(dir: &Path) -> anyhow::Result<Self> {
+        let file = dir.join("operator.toml");
+        anyhow::ensure!(
+            file.exists(),
+            "there is no {}; give --dir the operator's folder, or one that `tribunal up` made",
+            file.display()
+        );
+        let mut config: Self = read(&file)?;
+        let Self { identity, store, ledger, gateways, .. } = &mut config;
+        let paths = [&mut identity.charter, &mut identity.certificate, &mut identity.key]
+            .into_iter()
+            .chain(store.credentials.iter_mut().chain(&mut store.authority))
+            .chain(
+                ledger
+                    .tls
+                    .iter_mut()
+                    .flat_map(|tls| [&mut tls.authority, &mut tls.certificate, &mut tls.key]),
+            )
+            .chain(gateways.iter_mut().flat_map(|to| to.authority.iter_mut().chain([&mut to.tokens])));
+        paths.for_each(|path| *path = dir.join(&path));
+        Ok(config)
+    }
+}
