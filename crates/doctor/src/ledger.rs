@@ -81,14 +81,13 @@ pub async fn served(charter: &Charter, served: &Publication, operator: &Operator
             "once every node has this charter, run `tribunal refresh` or `tribunal train`",
         ),
     };
-    let reach = with_grace(async || {
-        match operator.lacking_everywhere().await {
+    let fix =
+        "that member runs `tribunal doctor --config` on its embedders, and checks their logs and its store";
+    let reach = with_grace(async || match operator.lacking_everywhere().await {
         None => reach.ok("no member is missing from it"),
-        Some(members) => reach.failed(
-            format!("no gateway can get it from {}", charter.names(members).join(" or ")),
-            "that member runs `tribunal doctor --config` on its embedders, and checks their logs and its store",
-        ),
-    }
+        Some(members) => {
+            reach.failed(format!("no gateway can get it from {}", charter.names(members).join(" or ")), fix)
+        }
     });
     vec![terms, reach.await]
 }
