@@ -11,6 +11,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Learning defaults](learning-defaults.md) that suit any size of table, with no early stopping.
 - [Embedding precision](embedding-precision.md): one byte a value costs nothing that we can measure.
 - [The matrix kernel](matrix-kernel.md): our own, so that every processor gives the same bits.
+- [Integer towers](integer-towers.md): the first layer straight from a table's bytes, and why cores stood idle.
 
 ## Defences
 - [Seals](seals.md): how much of the Merkle tree a gateway keeps.

@@ -1,5 +1,7 @@
 # The matrix kernel
 
+This is the kernel for floats. The towers' first layer has since moved to [integers](integer-towers.md).
+
 A member's first layer is 400 × 224, forward and again for the weights' gradient. To match PyTorch we needed well above
 50 GFLOP/s a core, with the same bits on every processor and no `target-cpu` flag.
 

@@ -9,7 +9,7 @@
 //! ```
 //!
 //! A tower's `x` is in whole 32nds, and its first product is taken exactly, with weights rounded to
-//! 16 bits. Without this rounding, a few bytes in a thousand come out different by one:
+//! 16 bits. Without this rounding, an embedding now and then lands on the next byte:
 //!
 //! ```text
 //! scale = min(32767, (2**31 - 1) // (128 * inputs)) / maximum(abs(hidden.weight).max(0), 1e-20)
