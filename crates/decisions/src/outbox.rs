@@ -1,10 +1,13 @@
 //! From a gateway to the bank's store, by way of the node's disk, where files wait out any outage.
 
-use std::{convert::Infallible, path::Path, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, path::Path, time::Duration};
 
 use cluster::store::{Store, StoreConfig, StoreError};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::{Mutex, Notify},
+    time::sleep,
+};
 
 use crate::file::{self, FOLDER, File};
 
@@ -26,6 +29,8 @@ pub struct Outbox {
     store: Store,
     counts: Counts,
     posted: Notify,
+    /// Done with, but still on a disk that has turned read-only, say.
+    undeleted: Mutex<BTreeSet<String>>,
 }
 
 impl Outbox {
@@ -34,7 +39,7 @@ impl Outbox {
         let disk = Store::open(&StoreConfig::folder(dir))?;
         let left = disk.list(FOLDER).await.unwrap_or_default();
         counts.waiting.set(left.iter().map(|name| i64::from(file::rows(name))).sum());
-        Ok(Self { disk, store, counts, posted: Notify::new() })
+        Ok(Self { disk, store, counts, posted: Notify::new(), undeleted: Mutex::default() })
     }
 
     /// Returns once the file is durable: on the disk, or if that will not take it, in the store.
@@ -70,22 +75,33 @@ impl Outbox {
         }
     }
 
-    /// Moves all that is on the disk to the store, oldest first.
+    /// Moves all that is on the disk to the store, oldest first. A file that the disk will not read or
+    /// delete holds up no other.
     pub async fn send(&self) -> Result<(), StoreError> {
-        for name in self.disk.list(FOLDER).await? {
-            let Some(bytes) = self.disk.get(&name).await? else { continue };
+        let (mut undeleted, mut unread) = (self.undeleted.lock().await, Ok(()));
+        let mut names = self.disk.list(FOLDER).await?;
+        names.retain(|name| !undeleted.contains(name));
+        for name in names {
+            let bytes = self.disk.get(&name).await.unwrap_or_else(|error| {
+                unread = Err(error);
+                None
+            });
+            let Some(bytes) = bytes else { continue };
             let (rows, intact) = (file::rows(&name), File::checked(&name, bytes));
             if let Some(file) = &intact {
                 self.store(file).await?;
             }
-            self.disk.delete(&name).await?;
+            if let Err(error) = self.disk.delete(&name).await {
+                tracing::warn!(%error, "cannot clear decisions from this node's disk");
+                undeleted.insert(name.clone());
+            }
             self.counts.waiting.dec_by(rows.into());
             if intact.is_none() {
                 tracing::error!(name, rows, "decisions were damaged on this node's disk, and are dropped");
                 self.counts.dropped.inc_by(rows.into());
             }
         }
-        Ok(())
+        unread
     }
 
     async fn store(&self, file: &File) -> Result<(), StoreError> {

@@ -87,3 +87,20 @@ async fn a_broken_disk_is_passed_by() {
     post(&outbox, vec![at(0, 1)]).await;
     assert_eq!((counts.stored.get(), found(&store, Search::default()).await.len()), (1, 1));
 }
+
+#[tokio::test]
+async fn a_file_that_the_disk_cannot_read_holds_up_no_other() {
+    let folder = tempfile::tempdir().unwrap();
+    let (outbox, store, counts) = open(folder.path()).await;
+    post(&outbox, vec![at(0, 1), at(MIDNIGHT_US, 2)]).await;
+    let mut oldest = fs::read_dir(folder.path().join("disk/decisions/day=1970-01-01")).unwrap();
+    let (file, aside) = (oldest.next().unwrap().unwrap().path(), folder.path().join("aside"));
+    fs::rename(&file, &aside).unwrap();
+    std::os::unix::fs::symlink(&file, &file).unwrap();
+    assert!(outbox.send().await.is_err());
+    assert_eq!((counts.stored.get(), counts.waiting.get()), (1, 1));
+
+    fs::rename(aside, file).unwrap();
+    outbox.send().await.unwrap();
+    assert_eq!((counts.dropped.get(), found(&store, Search::default()).await.len()), (0, 2));
+}
