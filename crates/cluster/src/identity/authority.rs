@@ -7,7 +7,7 @@ use rcgen::{
 };
 use time::{Duration, OffsetDateTime};
 
-use super::{IdentityError, role_name};
+use super::{IdentityError, Key, role_name};
 
 /// A node whose clock is far behind must still be able to talk.
 const BACKDATING: Duration = Duration::days(400);
@@ -36,8 +36,11 @@ impl Authority {
     }
 
     pub fn from_pem(certificate_pem: &str, key_pem: &str) -> Result<Self, IdentityError> {
+        let credentials = Credentials { certificate_pem: certificate_pem.into(), key_pem: key_pem.into() };
+        // Nothing below would notice a key that is not the certificate's.
+        Key::new(&credentials)?;
         let issuer = Issuer::from_ca_cert_pem(certificate_pem, KeyPair::from_pem(key_pem)?)?;
-        Ok(Self { certificate_pem: certificate_pem.to_owned(), issuer })
+        Ok(Self { certificate_pem: credentials.certificate_pem, issuer })
     }
 
     pub fn certificate_pem(&self) -> String {
@@ -64,8 +67,6 @@ impl Authority {
         days: u32,
     ) -> Result<Credentials, IdentityError> {
         let mut params = params(name, hosts, days)?;
-        // Strict clients, such as Python's, require it.
-        params.use_authority_key_identifier_extension = true;
         params.is_ca = IsCa::ExplicitNoCa;
         // Python refuses a certificate without it, since 3.13.
         params.use_authority_key_identifier_extension = true;

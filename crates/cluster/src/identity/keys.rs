@@ -101,8 +101,15 @@ impl Keys {
     }
 
     fn issue_for_hosts(&self, name: &str, hosts: Vec<String>, days: u32) -> anyhow::Result<Credentials> {
-        let key = files::read(&self.authority_key(self.generations()))?;
-        Ok(Authority::from_pem(self.newest_authority(), &key)?.certify(name, hosts, days)?)
+        let file = self.authority_key(self.generations());
+        let authority = Authority::from_pem(self.newest_authority(), &files::read(&file)?).with_context(|| {
+            format!(
+                "{} does not fit the card's newest authority; run `tribunal keys new-authority` again if it \
+                 was cut short, and otherwise restore the folder from its backup",
+                file.display()
+            )
+        })?;
+        Ok(authority.certify(name, hosts, days)?)
     }
 
     /// Newest first.

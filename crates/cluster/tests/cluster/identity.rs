@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
-use charter::Role;
-use cluster::identity::{Authority, Credentials, Identity, IdentityError, Peer, provider};
+use charter::{Role, Secret};
+use cluster::identity::{Authority, Credentials, Identity, IdentityError, Keys, Peer, provider};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rustls::{
     ClientConfig, RootCertStore,
@@ -119,4 +119,19 @@ fn credentials_need_a_role_and_the_matching_key() {
     assert!(matches!(Identity::new(charter.clone(), &roleless), Err(IdentityError::NoRole)));
     let mismatched = Credentials { key_pem: issue().key_pem, ..issue() };
     assert!(matches!(Identity::new(charter, &mismatched), Err(IdentityError::Unusable { .. })));
+}
+
+#[test]
+fn a_rotation_that_was_cut_short_issues_nothing_until_it_is_begun_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut keys = Keys::create(folder.path(), "bank", Secret::new([1; 32])).unwrap();
+    let card = std::fs::read(keys.card_file()).unwrap();
+    keys.add_authority().unwrap();
+    std::fs::write(keys.card_file(), card).unwrap();
+
+    let mut keys = Keys::open(folder.path()).unwrap();
+    let refusal = keys.issue("gateway", Role::Gateway, 1).unwrap_err();
+    assert!(format!("{refusal:#}").contains("new-authority"), "{refusal:#}");
+    keys.add_authority().unwrap();
+    keys.issue("gateway", Role::Gateway, 1).unwrap();
 }
