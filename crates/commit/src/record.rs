@@ -22,6 +22,7 @@ pub struct Record {
     /// The highest number ever offered for signing. None is offered twice.
     pub numbered: Version,
     pub serving: Serving,
+    #[serde(default)]
     pub nights: Nights,
     /// When the served version was published, by the wall clock.
     pub published_unix_ms: Option<u64>,

@@ -45,12 +45,15 @@ pub struct Inputs {
     /// Their labels, which members may not.
     pub labels: Digest,
     /// The customers that the candidate is measured on, with their labels.
+    #[serde(default)]
     pub held_out: Digest,
     /// The same for some training customers.
+    #[serde(default)]
     pub trained: Digest,
     pub customers: u64,
     pub labelled_rows: u64,
     /// How many of those are held out.
+    #[serde(default)]
     pub held_out_rows: u64,
     pub steps: u64,
     pub warning: Option<String>,
