@@ -29,7 +29,7 @@ pub enum Ailment {
     None,
     /// Of the record.
     ReadsFail,
-    /// Those that renew a lease, until their sender gives up.
+    /// Heartbeats too, until their sender gives up.
     WritesHang,
 }
 
@@ -97,7 +97,8 @@ impl Kv for Service {
 
     async fn txn(&self, request: Request<TxnRequest>) -> Result<Response<TxnResponse>, Status> {
         let write = |calls: &mut Calls| (calls.writes, calls.reads_in_a_row) = (calls.writes + 1, 0);
-        if renews_a_lease(request.get_ref()) && self.note(write) == Ailment::WritesHang {
+        let ailment = if renews_a_lease(request.get_ref()) { self.note(write) } else { self.note(|_| ()) };
+        if Peer::of(&request)?.role == Role::Gateway && ailment == Ailment::WritesHang {
             std::future::pending::<()>().await;
         }
         self.ledger.clone().txn(request.into_inner()).await

@@ -6,11 +6,10 @@ use data::synth::World;
 use local::Lifetime;
 
 use super::{damage::empty, trial::*};
-use crate::support::*;
 
 /// The same customers, with other columns and other labels.
 fn change_files(trial: &Trial) {
-    let other = data::synth::Settings { default_rate: 0.3, missing: 0.3, ..small_world() };
+    let other = data::synth::Settings { default_rate: 0.3, missing: 0.3, ..Shape::default().world };
     World::new(other).unwrap().write(&trial.settings.data, |_| ()).unwrap();
 }
 

@@ -64,6 +64,11 @@ async fn a_run_is_cancelled_even_with_a_member_or_every_coordinator_down() {
     assert!(cancel.wait().await.unwrap().success());
     assert_fails_naming(train.await.unwrap(), &["cancelled"]);
     assert_eq!(trial.finish(trial.order()).await, Version(1));
+    for member in trial.world.members() {
+        let left = |run| files(&trial.store(member).join(format!("sealed/{run}")));
+        eventually("the cancelled runs' tables are gone", async || left(1).is_empty() && left(2).is_empty())
+            .await;
+    }
 }
 
 #[tokio::test]
@@ -79,5 +84,9 @@ async fn old_checkpoints_are_collected_and_never_a_committed_or_later_one() {
     for member in trial.world.members() {
         eventually("the run is retired", async || files(&trial.store(member).join("scratch")).is_empty())
             .await;
+    }
+    // The tables stay in the stores with their version, and must not on the trainers' own disks.
+    for trainer in trial.nodes("trainer") {
+        eventually("the trainer drops its table", async || files(&trainer.data_dir).is_empty()).await;
     }
 }

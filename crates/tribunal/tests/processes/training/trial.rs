@@ -34,9 +34,9 @@ pub struct Shape {
 }
 
 impl Default for Shape {
-    /// 120 steps or so.
+    /// 127 steps or so, once a twentieth is held out.
     fn default() -> Self {
-        Self { world: small_world(), amendments: &[] }
+        Self { world: synth::Settings { customers: 6316, ..small_world() }, amendments: &[] }
     }
 }
 
