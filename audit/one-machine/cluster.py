@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-BINARY = os.path.abspath(os.environ.get("TRIBUNAL", Path(__file__).parent.parent / "target/release/tribunal"))
+BINARY = os.path.abspath(os.environ.get("TRIBUNAL", Path(__file__).parents[2] / "target/release/tribunal"))
 
 
 def tribunal(*args, timeout=300, prefix=(), cwd=None):

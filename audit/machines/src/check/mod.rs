@@ -1,0 +1,134 @@
+//! Holds a record to the promises. Each file checks a few, and `planted.rs` shows that every one can fail.
+
+mod answers;
+mod availability;
+mod faults;
+#[cfg(test)]
+mod planted;
+mod runs;
+mod versions;
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+
+use crate::files;
+use crate::record::Record;
+use crate::twin::{self, Twin};
+use faults::Fault;
+
+/// Which violations of a promise are shown. They are spread out, since neighbours tend to share a cause.
+const EXAMPLES: [u64; 7] = [1, 2, 5, 30, 300, 10_000, 300_000];
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long)]
+    record: PathBuf,
+    /// What `twin --poisoned` wrote
+    #[arg(long)]
+    twin: PathBuf,
+    /// What `twin` wrote
+    #[arg(long)]
+    honest_twin: PathBuf,
+    /// The fault log
+    #[arg(long)]
+    faults: PathBuf,
+}
+
+#[derive(Clone)]
+struct Evidence {
+    record: Record,
+    twin: Twin,
+    honest_twin: Twin,
+    faults: Vec<Fault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Promise {
+    RepliesFollowTheTable,
+    OnlyStrangersAreUnknown,
+    EveryVersionWasOrdered,
+    FullAnswersAreTheTwins,
+    DegradedAnswersAreTheTwins,
+    SealsBlameOnlyTheLiar,
+    CertifiedIsTheHonestPrediction,
+    HonestRiskIsWithinBounds,
+    LiarTouchesNoOtherPanel,
+    VersionsNeverGoBack,
+    OrdersSucceed,
+    OrdersRaiseTheVersion,
+    ModelsAreTheTwins,
+    CommittedStepNeverFalls,
+    RunsNeverHalt,
+    SilentMembersAreMissing,
+    SilentMembersStopCommits,
+    SilentMembersPauseTraining,
+    AllRecovers,
+}
+
+#[derive(Default)]
+struct Tally {
+    checked: u64,
+    broken: u64,
+    examples: Vec<String>,
+}
+
+#[derive(Default)]
+struct Findings {
+    promises: BTreeMap<Promise, Tally>,
+    /// What is no violation, but shows how hard the promises were pressed.
+    counts: BTreeMap<&'static str, u64>,
+}
+
+impl Findings {
+    fn hold(&mut self, promise: Promise, kept: bool, witness: impl Debug) {
+        let tally = self.promises.entry(promise).or_default();
+        tally.checked += 1;
+        tally.broken += u64::from(!kept);
+        if !kept && EXAMPLES.contains(&tally.broken) {
+            tally.examples.push(format!("{witness:?}"));
+        }
+    }
+
+    fn tested_everything(&self) -> bool {
+        self.promises.len() > Promise::AllRecovers as usize
+    }
+
+    fn count(&mut self, what: &'static str, happened: bool) {
+        if happened {
+            *self.counts.entry(what).or_default() += 1;
+        }
+    }
+}
+
+fn examine(evidence: &Evidence) -> Findings {
+    let mut findings = Findings::default();
+    let contents = runs::check(evidence, &mut findings);
+    answers::check(evidence, &contents, &mut findings);
+    versions::check(evidence, &mut findings);
+    faults::check(evidence, &mut findings);
+    findings
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let evidence = Evidence {
+        record: Record::read(&args.record)?,
+        twin: twin::read(&args.twin)?,
+        honest_twin: twin::read(&args.honest_twin)?,
+        faults: files::read_lines(&args.faults)?,
+    };
+    let findings = examine(&evidence);
+    println!("{:>12} {:>10}  promise", "checked", "broken");
+    for (promise, tally) in &findings.promises {
+        println!("{:>12} {:>10}  {promise:?}", tally.checked, tally.broken);
+        tally.examples.iter().for_each(|example| println!("    {example}"));
+    }
+    println!();
+    findings.counts.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
+    availability::print(&evidence);
+    ensure!(findings.promises.values().all(|tally| tally.broken == 0), "promises were broken");
+    ensure!(findings.tested_everything(), "some promises were never put to the test");
+    Ok(())
+}

@@ -1,0 +1,158 @@
+//! A small record that keeps every promise, and for each promise a change to it that must be caught.
+
+use super::{Evidence, Fault, Promise, Promise::*, examine};
+use crate::answer::{APPROVE, Answer, CERTIFIED, DECLINE, FLAGGED, GARBLED, REFER, REFUSED, Written};
+use crate::operator::{Order, Published, Status, Training};
+use crate::record::{Ordered, Poll, Record, Reply, SECOND_US};
+use crate::twin::{Contents, Known, Twin};
+use crate::verdict::Truth;
+use crate::world::{LIAR, customer_id};
+
+const INSURER: u8 = 2;
+/// Places among the replies.
+const SAFE: usize = 0;
+const DOUBTFUL: usize = 1;
+const WITHOUT_INSURER: usize = 2;
+const STRANGER: usize = 3;
+const REFRESHED: usize = 4;
+const ROLLED_BACK: usize = 5;
+
+/// All panels approve customer 0, and only some approve customer 1.
+fn truth(night: u8, customer: u32) -> Truth {
+    let step = if customer == 0 { 0.005 } else { 0.02 };
+    let risks = std::array::from_fn(|panel| 0.01 + step * panel as f32 + 0.001 * f32::from(night));
+    Truth { risks, replay: 0, anomaly: 0 }
+}
+
+fn published(version: u64) -> Published {
+    Published { version, steps: 100, model_digest: "weights".into() }
+}
+
+fn reply(at_s: u64, customer: u32, version: u64, answer: Answer) -> Reply {
+    let (sent_us, answer) = (at_s * SECOND_US, Answer { version, ..answer });
+    Reply { sent_us, received_us: sent_us + 1, customer, http: 200, explained: 1, answer, ..Reply::default() }
+}
+
+fn ordered(from_s: u64, to_s: u64, order: Order, version: u64) -> Ordered {
+    Ordered {
+        sent_us: from_s * SECOND_US,
+        received_us: to_s * SECOND_US,
+        order,
+        outcome: Ok(published(version)),
+    }
+}
+
+fn paused(at_s: u64) -> Poll {
+    let (state, stage) = ("paused".into(), Some("training".into()));
+    let training = Training { run: Some(2), state, stage, committed_step: 8, ..Training::default() };
+    let status = Status { version: Some(1), model_digest: Some("weights".into()), training };
+    Poll { sent_us: at_s * SECOND_US, received_us: at_s * SECOND_US + 1, status }
+}
+
+fn faithful() -> Evidence {
+    let known = |night| {
+        let known = Known { published: published(1), customers: vec![truth(night, 0), truth(night, 1)] };
+        (Contents { trained_night: 0, epochs: 1, sealed_night: night }, known)
+    };
+    let twin = Twin::from([known(0), known(1)]);
+    let replies = vec![
+        reply(10, 0, 1, truth(0, 0).full()),
+        reply(11, 1, 1, truth(0, 1).full()),
+        reply(22, 0, 1, truth(0, 0).degraded(INSURER)),
+        Reply { http: 404, ..reply(35, 2, 1, Answer { action: REFER, ..Answer::bare(REFUSED) }) },
+        reply(45, 0, 2, truth(1, 0).full()),
+        reply(80, 0, 3, truth(0, 0).full()),
+    ];
+    let orders = vec![
+        ordered(0, 9, Order::Train { night: 0, epochs: 1 }, 1),
+        ordered(12, 50, Order::Refresh { night: 1 }, 2),
+        ordered(55, 70, Order::Rollback { to: 1 }, 3),
+    ];
+    let silenced = vec!["insurer-embedder".into(), "insurer-trainer".into()];
+    let faults =
+        vec![Fault { kind: "pause".into(), from_us: 20 * SECOND_US, to_us: 30 * SECOND_US, silenced }];
+    let record = Record { replies, orders, polls: vec![paused(26), paused(28)] };
+    Evidence { record, honest_twin: twin.clone(), twin, faults }
+}
+
+fn answer(evidence: &mut Evidence, place: usize) -> &mut Answer {
+    &mut evidence.record.replies[place].answer
+}
+
+fn last_poll(evidence: &mut Evidence) -> &mut Training {
+    &mut evidence.record.polls[1].status.training
+}
+
+fn honest_risks(evidence: &mut Evidence, risks: [f32; 11]) {
+    evidence.honest_twin.values_mut().for_each(|known| known.customers[0].risks = risks);
+}
+
+type Plant = fn(&mut Evidence);
+
+const PLANTS: &[(Promise, Plant)] = &[
+    (RepliesFollowTheTable, |e| answer(e, SAFE).status = GARBLED),
+    (RepliesFollowTheTable, |e| answer(e, STRANGER).action = APPROVE),
+    (RepliesFollowTheTable, |e| answer(e, WITHOUT_INSURER).missing |= LIAR),
+    (RepliesFollowTheTable, |e| e.record.replies[STRANGER].http = 500),
+    (OnlyStrangersAreUnknown, |e| e.record.replies[STRANGER].customer = 0),
+    (OnlyStrangersAreUnknown, |e| e.record.replies[SAFE].customer = 2),
+    (EveryVersionWasOrdered, |e| answer(e, ROLLED_BACK).version = 4),
+    (FullAnswersAreTheTwins, |e| answer(e, SAFE).risk = answer(e, SAFE).risk.next_up()),
+    (FullAnswersAreTheTwins, |e| answer(e, SAFE).panels ^= 1),
+    (FullAnswersAreTheTwins, |e| answer(e, DOUBTFUL).status = CERTIFIED),
+    (FullAnswersAreTheTwins, |e| answer(e, DOUBTFUL).could_flip = 0),
+    (FullAnswersAreTheTwins, |e| e.record.replies[DOUBTFUL].customer = 0),
+    (FullAnswersAreTheTwins, |e| answer(e, REFRESHED).version = 1),
+    (FullAnswersAreTheTwins, |e| e.record.orders[2].order = Order::Rollback { to: 2 }),
+    (DegradedAnswersAreTheTwins, |e| answer(e, WITHOUT_INSURER).action = APPROVE),
+    (DegradedAnswersAreTheTwins, |e| answer(e, WITHOUT_INSURER).missing = LIAR),
+    (SealsBlameOnlyTheLiar, |e| answer(e, WITHOUT_INSURER).seal_mismatch = INSURER),
+    (SealsBlameOnlyTheLiar, |e| answer(e, SAFE).seal_mismatch = LIAR),
+    (CertifiedIsTheHonestPrediction, |e| answer(e, SAFE).prediction = DECLINE),
+    (HonestRiskIsWithinBounds, |e| honest_risks(e, [0.11; 11])),
+    (LiarTouchesNoOtherPanel, |e| honest_risks(e, truth(1, 0).risks)),
+    (VersionsNeverGoBack, |e| e.record.replies.push(reply(46, 0, 1, truth(0, 0).full()))),
+    (VersionsNeverGoBack, |e| e.record.replies.push(reply(71, 0, 2, truth(1, 0).full()))),
+    (VersionsNeverGoBack, |e| e.record.polls.push(paused(46))),
+    (OrdersSucceed, |e| e.record.orders[2].outcome = Err("gave up".into())),
+    (OrdersRaiseTheVersion, |e| e.record.orders[2].outcome = Ok(published(1))),
+    (ModelsAreTheTwins, |e| e.record.orders[0].outcome = Ok(Published { steps: 101, ..published(1) })),
+    (ModelsAreTheTwins, |e| e.twin.values_mut().for_each(|known| known.published.model_digest.clear())),
+    (CommittedStepNeverFalls, |e| last_poll(e).committed_step = 0),
+    (RunsNeverHalt, |e| last_poll(e).state = "halted".into()),
+    (SilentMembersAreMissing, |e| e.record.replies.push(reply(23, 0, 1, truth(0, 0).full()))),
+    (SilentMembersStopCommits, |e| last_poll(e).committed_step = 16),
+    (SilentMembersPauseTraining, |e| last_poll(e).state = "running".into()),
+    (AllRecovers, |e| e.record.replies.push(reply(81, 0, 3, truth(0, 0).degraded(INSURER)))),
+    (AllRecovers, |e| e.record.orders[2].received_us = 56 * SECOND_US),
+];
+
+#[test]
+fn a_faithful_record_tests_and_keeps_every_promise() {
+    let findings = examine(&faithful());
+    for (promise, tally) in &findings.promises {
+        assert_eq!(tally.broken, 0, "{promise:?}: {:?}", tally.examples);
+        assert!(PLANTS.iter().any(|plant| plant.0 == *promise), "{promise:?} has no plant");
+    }
+    assert!(findings.tested_everything());
+}
+
+#[test]
+fn every_plant_is_caught_by_its_own_check() {
+    for (place, (promise, plant)) in PLANTS.iter().enumerate() {
+        let mut evidence = faithful();
+        plant(&mut evidence);
+        assert!(examine(&evidence).promises[promise].broken > 0, "plant {place} of {promise:?} was missed");
+    }
+}
+
+#[test]
+fn an_answer_about_another_customer_is_garbled() {
+    let text = format!(
+        r#"{{"customer_id": "{}", "version": 3, "status": "flagged", "prediction": "approve", "action": "refer",
+        "risk": 0.081, "risk_bounds": [0.052, 0.139], "could_flip": ["telecom"], "missing": [], "alerts": []}}"#,
+        customer_id(42)
+    );
+    let written: Written = serde_json::from_str(&text).unwrap();
+    assert_eq!((written.about(42).status, written.about(43).status), (FLAGGED, GARBLED));
+}

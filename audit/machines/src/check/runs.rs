@@ -1,0 +1,60 @@
+//! What orders and polls say of training.
+
+use std::collections::BTreeMap;
+
+use super::{Evidence, Findings, Promise::*};
+use crate::operator::Order;
+use crate::record::Ordered;
+use crate::twin::Contents;
+
+/// Returns what each version must hold. That follows from the orders alone, and not from any answer.
+pub fn check(evidence: &Evidence, findings: &mut Findings) -> BTreeMap<u64, Contents> {
+    let mut versions = BTreeMap::new();
+    for ordered in &evidence.record.orders {
+        let excused = evidence.ledger_was_old(ordered.sent_us, ordered.received_us);
+        findings.hold(OrdersSucceed, ordered.outcome.is_ok() || excused, ordered);
+        let Ok(published) = &ordered.outcome else { continue };
+        findings.hold(OrdersRaiseTheVersion, versions.keys().all(|v| *v < published.version), ordered);
+        let Some(contents) = contents_of(ordered, &versions) else { continue };
+        let trained = matches!(ordered.order, Order::Train { .. });
+        let same = evidence.twin.get(&contents).is_some_and(|twin| {
+            twin.published.model_digest == published.model_digest
+                && (!trained || twin.published.steps == published.steps)
+        });
+        findings.hold(ModelsAreTheTwins, same, ordered);
+        findings.count("trainings", trained);
+        findings.count("refreshes", matches!(ordered.order, Order::Refresh { .. }));
+        findings.count("rollbacks", matches!(ordered.order, Order::Rollback { .. }));
+        findings
+            .count("switches to other contents", versions.values().last().is_some_and(|c| *c != contents));
+        versions.insert(published.version, contents);
+    }
+
+    let mut committed = BTreeMap::new();
+    for poll in &evidence.record.polls {
+        let training = &poll.status.training;
+        if evidence.ledger_was_old(poll.sent_us, poll.received_us) {
+            committed.clear();
+            continue;
+        }
+        let before = committed.insert(training.run, training.committed_step).unwrap_or(0);
+        findings.hold(CommittedStepNeverFalls, training.committed_step >= before, (before, poll));
+        findings.hold(RunsNeverHalt, training.state != "halted", poll);
+        if let Some(twin) = poll.status.version.and_then(|version| evidence.twin.get(versions.get(&version)?))
+        {
+            let same = poll.status.model_digest.as_ref() == Some(&twin.published.model_digest);
+            findings.hold(ModelsAreTheTwins, same, poll);
+        }
+    }
+    versions
+}
+
+fn contents_of(ordered: &Ordered, earlier: &BTreeMap<u64, Contents>) -> Option<Contents> {
+    match ordered.order {
+        Order::Train { night, epochs } => {
+            Some(Contents { trained_night: night, epochs, sealed_night: night })
+        }
+        Order::Refresh { night } => Some(Contents { sealed_night: night, ..*earlier.values().last()? }),
+        Order::Rollback { to } => earlier.get(&to).copied(),
+    }
+}

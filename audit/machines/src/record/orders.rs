@@ -1,0 +1,61 @@
+//! An operator who never rests: one order after another, and `status` all the while.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::time::{sleep, timeout};
+
+use super::{Ordered, Poll, Recorder};
+use crate::files;
+use crate::operator::{EPOCHS, Order};
+
+/// A training, ten rollbacks between it and the one before, and a refresh.
+const ORDERS_PER_ROUND: usize = 12;
+
+/// Most versions differ from the one before, so that a mix of the two would show.
+pub async fn order(recorder: Arc<Recorder>) -> Result<()> {
+    let mut versions: Vec<u64> = Vec::new();
+    let (mut trainings, mut last_night) = (0, None);
+    while !recorder.ending.load(Relaxed) {
+        let night = std::fs::read_to_string(&recorder.args.night)?.trim().parse().ok();
+        let order = match (night, versions.len() % ORDERS_PER_ROUND, versions.iter().nth_back(1)) {
+            (Some(night), turn, Some(_)) if turn == 0 || Some(night) != last_night => {
+                Order::Refresh { night }
+            }
+            (Some(night), 1, _) | (Some(night), _, None) => {
+                trainings += 1;
+                Order::Train { night, epochs: EPOCHS[trainings % EPOCHS.len()] }
+            }
+            (_, _, before_served) => Order::Rollback { to: before_served.copied().unwrap_or(1) },
+        };
+        last_night = night;
+        versions.push(insist(&recorder, order).await?);
+    }
+    Ok(())
+}
+
+/// A failed order is noted and given again, so that every version is still some order's.
+async fn insist(recorder: &Recorder, order: Order) -> Result<u64> {
+    loop {
+        let sent_us = recorder.now_us();
+        let outcome = recorder.args.operator.order(order).await.map_err(|error| error.to_string());
+        let ordered = Ordered { sent_us, received_us: recorder.now_us(), order, outcome };
+        files::append_line(&recorder.args.out.join("orders.jsonl"), &ordered)?;
+        match ordered.outcome {
+            Ok(published) => return Ok(published.version),
+            Err(_) => sleep(Duration::from_secs(2)).await,
+        }
+    }
+}
+
+pub async fn poll(recorder: Arc<Recorder>) -> Result<()> {
+    loop {
+        let sent_us = recorder.now_us();
+        if let Ok(Ok(status)) = timeout(Duration::from_secs(5), recorder.args.operator.status()).await {
+            let poll = Poll { sent_us, received_us: recorder.now_us(), status };
+            files::append_line(&recorder.args.out.join("polls.jsonl"), &poll)?;
+        }
+        sleep(Duration::from_millis(200)).await;
+    }
+}
