@@ -1,5 +1,7 @@
 //! What must happen while a member is silent, and once the faults are over.
 
+use std::cmp::Ordering;
+
 use serde::Deserialize;
 
 use super::{Evidence, Findings, Promise::*};
@@ -64,8 +66,12 @@ fn without_trainers(evidence: &Evidence, fault: &Fault, findings: &mut Findings)
     let polls: Vec<&Poll> = evidence.record.polls.iter().filter(during).collect();
     for pair in polls.windows(2) {
         let (before, now) = (&pair[0].status.training, &pair[1].status.training);
-        let committed_before = if now.run == before.run { before.committed_step } else { 0 };
-        findings.hold(SilentMembersStopCommits, now.committed_step == committed_before, (fault, pair));
+        let still = match now.run.cmp(&before.run) {
+            Ordering::Equal => now.committed_step == before.committed_step,
+            Ordering::Greater => now.committed_step == 0,
+            Ordering::Less => before.committed_step == 0,
+        };
+        findings.hold(SilentMembersStopCommits, still, (fault, pair));
         if now.stage.as_deref() == Some("training") {
             findings.hold(SilentMembersPauseTraining, now.state == "paused", (fault, pair[1]));
         }

@@ -30,15 +30,15 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) -> BTreeMap<u64, Cont
         versions.insert(published.version, contents);
     }
 
-    let mut committed = BTreeMap::new();
-    for poll in &evidence.record.polls {
+    let polls = &evidence.record.polls;
+    for poll in polls.iter().filter(|poll| !evidence.ledger_was_old(poll.sent_us, poll.received_us)) {
         let training = &poll.status.training;
-        if evidence.ledger_was_old(poll.sent_us, poll.received_us) {
-            committed.clear();
-            continue;
-        }
-        let before = committed.insert(training.run, training.committed_step).unwrap_or(0);
-        findings.hold(CommittedStepNeverFalls, training.committed_step >= before, (before, poll));
+        let higher = polls.iter().find(|earlier| {
+            earlier.received_us < poll.sent_us
+                && earlier.status.training.run == training.run
+                && earlier.status.training.committed_step > training.committed_step
+        });
+        findings.hold(CommittedStepNeverFalls, higher.is_none(), (higher, poll));
         findings.hold(RunsNeverHalt, training.state != "halted", poll);
         if let Some(twin) = poll.status.version.and_then(|version| evidence.twin.get(versions.get(&version)?))
         {

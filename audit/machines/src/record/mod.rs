@@ -26,6 +26,8 @@ use crate::world::mix;
 pub const SECOND_US: u64 = 1_000_000;
 /// The `application` of a reply to one of the clients that never fail over.
 pub const NOT_LOAD: u32 = u32::MAX;
+/// One call of `status` can take two seconds, which is too long between looks.
+const POLLERS: usize = 3;
 const MAX_UNWRITTEN_REPLIES: usize = 1 << 20;
 
 #[derive(clap::Args)]
@@ -145,7 +147,9 @@ pub async fn run(args: Args) -> Result<()> {
         Ok(file.flush()?)
     });
     tasks.spawn(orders::order(recorder.clone()));
-    tasks.spawn(orders::poll(recorder.clone()));
+    for _ in 0..POLLERS {
+        tasks.spawn(orders::poll(recorder.clone()));
+    }
     tasks.spawn(load::send(recorder.clone(), gateways.clone()));
     for (index, gateway) in (0..).zip(gateways) {
         tasks.spawn(clients::persist(recorder.clone(), gateway.clone(), index));
