@@ -7,7 +7,7 @@ use crate::world::{MEMBERS, customer_id, mix};
 
 /// No HTTP reply came.
 pub const SILENCE: u8 = 0;
-/// A reply came that is not an answer about the customer who was asked for.
+/// A reply came that is not a sound answer about the customer who was asked for.
 pub const GARBLED: u8 = 1;
 pub const REFUSED: u8 = 2;
 pub const DEGRADED: u8 = 3;
@@ -52,7 +52,12 @@ pub struct Written<'a> {
     alerts: Vec<Alert<'a>>,
     #[serde(default)]
     panels: Vec<Panel<'a>>,
+    base_risk: Option<f64>,
+    #[serde(default)]
+    drivers: Vec<Driver>,
     reason: Option<String>,
+    /// Only in the decision log.
+    pub gateway: Option<&'a str>,
 }
 
 #[derive(Deserialize)]
@@ -74,6 +79,11 @@ struct Panel<'a> {
     risk: f64,
 }
 
+#[derive(Deserialize)]
+struct Driver {
+    log_odds: f64,
+}
+
 impl Answer {
     pub fn bare(status: u8) -> Self {
         Self { status, ..Self::default() }
@@ -82,22 +92,22 @@ impl Answer {
 
 impl Written<'_> {
     pub fn about(&self, customer: u32) -> Answer {
-        self.compact(customer).unwrap_or(Answer::bare(GARBLED))
+        let theirs = self.compact().filter(|(id, _)| *id == customer_id(customer));
+        theirs.map_or(Answer::bare(GARBLED), |(_, answer)| answer)
     }
 
     pub fn panels(&self) -> Option<Vec<(u8, f64)>> {
         self.panels.iter().map(|panel| Some((set(panel.members.iter().copied())?, panel.risk))).collect()
     }
 
-    fn compact(&self, customer: u32) -> Option<Answer> {
+    /// The customer's ID and the answer, unless it is malformed.
+    pub fn compact(&self) -> Option<(u64, Answer)> {
         let status = STATUSES.iter().position(|status| *status == self.status)? as u8;
-        if self.customer_id.parse() != Ok(customer_id(customer))
-            || (status == REFUSED) != self.reason.is_some()
-        {
+        if (status == REFUSED) != self.reason.is_some() || !self.drivers_add_up() {
             return None;
         }
         let alerted = |kind| set(self.alerts.iter().filter(|a| a.kind == kind).map(|a| a.member));
-        Some(Answer {
+        let answer = Answer {
             risk: self.risk.unwrap_or_default(),
             risk_bounds: self.risk_bounds.unwrap_or_default(),
             panels: digest(self.panels()?),
@@ -110,7 +120,17 @@ impl Written<'_> {
             seal_mismatch: alerted("seal_mismatch")?,
             replay: alerted("replay")?,
             anomaly: alerted("anomaly")?,
-        })
+        };
+        Some((self.customer_id.parse().ok()?, answer))
+    }
+
+    /// They come with the panels, one for each member heard, and lead from the base risk to the risk.
+    fn drivers_add_up(&self) -> bool {
+        let Some(risk) = self.risk.filter(|_| !self.panels.is_empty()) else { return true };
+        let log_odds = |risk: f64| (risk / (1.0 - risk)).ln();
+        let sum: f64 = self.drivers.iter().map(|driver| driver.log_odds).sum();
+        self.drivers.len() + self.missing.len() == MEMBERS.len()
+            && self.base_risk.is_some_and(|base| (log_odds(risk) - log_odds(base) - sum).abs() < 1e-5)
     }
 }
 

@@ -12,6 +12,7 @@ use hyper::{Request, Response, Uri, body::Incoming};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use serde::Deserialize;
+use serde_json::json;
 use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
@@ -57,7 +58,13 @@ impl Gateway {
 
     pub fn batch(&self, customers: &[u32]) -> Result<Request<Body>> {
         let ids: Vec<String> = customers.iter().map(|customer| customer_id(*customer).to_string()).collect();
-        self.post("/v1/score/batch", serde_json::json!({"customer_ids": ids, "explain": true}).to_string())
+        self.post("/v1/score/batch", json!({"customer_ids": ids, "explain": true}).to_string())
+    }
+
+    pub fn infer(&self, customers: &[u32]) -> Result<Request<Body>> {
+        let ids: Vec<u64> = customers.iter().map(|customer| customer_id(*customer)).collect();
+        let input = json!({"name": "customer_id", "datatype": "UINT64", "shape": [ids.len()], "data": ids});
+        self.post("/v2/models/tribunal/infer", json!({"inputs": [input]}).to_string())
     }
 
     fn post(&self, path: &str, body: String) -> Result<Request<Body>> {

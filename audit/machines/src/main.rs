@@ -2,8 +2,10 @@
 
 mod answer;
 mod check;
+mod decisions;
 mod files;
 mod gateway;
+mod inference;
 mod lie;
 mod operator;
 mod record;
@@ -33,6 +35,11 @@ enum Command {
     Lie(lie::Args),
     /// Score, order runs and poll a new cluster, and note all that comes back, until Ctrl-C
     Record(record::Args),
+    /// Shrink what `tribunal decisions` prints, read from standard input, for `check`
+    Decisions {
+        #[arg(long)]
+        out: PathBuf,
+    },
     /// Hold a record to the promises
     Check(check::Args),
 }
@@ -44,6 +51,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Twin(args) => twin::run(args).await,
         Command::Lie(args) => lie::run(args),
         Command::Record(args) => record::run(args).await,
+        Command::Decisions { out } => decisions::shrink(&out),
         Command::Check(args) => check::run(args),
     }
 }

@@ -12,6 +12,8 @@ use anyhow::{Result, anyhow};
 pub const MEMBERS: [&str; 5] = ["bank", "insurer", "payroll", "retailer", "telecom"];
 /// The dishonest member, as a bit in a set of members.
 pub const LIAR: u8 = 1 << 4;
+/// On this night no column tells anything, so the gates must reject whatever is made of it.
+pub const BROKEN_NIGHT: u8 = 2;
 const COLUMNS: u64 = 40;
 
 #[derive(clap::Args, Clone, Copy)]
@@ -56,6 +58,7 @@ impl World {
             }
             write!(file, "{}", customer_id(customer))?;
             let (source, health) = self.told(member, customer);
+            let health = if night == BROKEN_NIGHT { 0.0 } else { health };
             for column in 0..COLUMNS {
                 let noise = self.bell([100 + u64::from(night), member * COLUMNS + column, source.into()]);
                 write!(file, ",{}", ((health + 4.0 * noise) * 100.0) as i32)?;

@@ -14,7 +14,7 @@ const NOTICE_US: u64 = 5 * SECOND_US;
 const RECOVERY_US: u64 = 30 * SECOND_US;
 
 /// One line of the fault log. The fault was surely in force between the two times, which are since 1970.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct Fault {
     pub kind: String,
     pub from_us: u64,
@@ -22,6 +22,12 @@ pub struct Fault {
     /// Roles of which the hub could hear no node, such as `telecom-embedder`.
     #[serde(default)]
     pub silenced: Vec<String>,
+    /// Gateways, by their place in `cluster.json`, that were killed or lost power between the two times.
+    #[serde(default)]
+    pub crashed: Vec<u32>,
+    /// Whether those also lost their disks.
+    #[serde(default)]
+    pub wiped: bool,
 }
 
 impl Fault {

@@ -3,6 +3,7 @@
 mod answers;
 mod availability;
 mod faults;
+mod log;
 #[cfg(test)]
 mod planted;
 mod runs;
@@ -14,6 +15,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 
+use crate::decisions::Decision;
 use crate::files;
 use crate::record::Record;
 use crate::twin::{self, Twin};
@@ -32,6 +34,9 @@ pub struct Args {
     /// What `twin` wrote
     #[arg(long)]
     honest_twin: PathBuf,
+    /// What `decisions` wrote
+    #[arg(long)]
+    decisions: PathBuf,
     /// The fault log
     #[arg(long)]
     faults: PathBuf,
@@ -42,6 +47,7 @@ struct Evidence {
     record: Record,
     twin: Twin,
     honest_twin: Twin,
+    decisions: Vec<Decision>,
     faults: Vec<Fault>,
 }
 
@@ -59,12 +65,15 @@ enum Promise {
     VersionsNeverGoBack,
     OrdersSucceed,
     OrdersRaiseTheVersion,
+    GatesRejectBrokenData,
     ModelsAreTheTwins,
     CommittedStepNeverFalls,
     RunsNeverHalt,
     SilentMembersAreMissing,
     SilentMembersStopCommits,
     SilentMembersPauseTraining,
+    EveryAnswerIsLogged,
+    NothingElseIsLogged,
     AllRecovers,
 }
 
@@ -109,6 +118,7 @@ fn examine(evidence: &Evidence) -> Findings {
     answers::check(evidence, &contents, &mut findings);
     versions::check(evidence, &mut findings);
     faults::check(evidence, &mut findings);
+    log::check(evidence, &mut findings);
     findings
 }
 
@@ -117,6 +127,7 @@ pub fn run(args: Args) -> Result<()> {
         record: Record::read(&args.record)?,
         twin: twin::read(&args.twin)?,
         honest_twin: twin::read(&args.honest_twin)?,
+        decisions: files::read_rows(&args.decisions)?,
         faults: files::read_lines(&args.faults)?,
     };
     let findings = examine(&evidence);

@@ -1,12 +1,15 @@
 //! A small record that keeps every promise, and for each promise a change to it that must be caught.
 
+use serde_json::json;
+
 use super::{Evidence, Fault, Promise, Promise::*, examine};
 use crate::answer::{APPROVE, Answer, CERTIFIED, DECLINE, FLAGGED, GARBLED, REFER, REFUSED, Written};
+use crate::decisions::Decision;
 use crate::operator::{Order, Published, Status, Training};
 use crate::record::{Ordered, Poll, Record, Reply, SECOND_US};
 use crate::twin::{Contents, Known, Twin};
 use crate::verdict::Truth;
-use crate::world::{LIAR, customer_id};
+use crate::world::{BROKEN_NIGHT, LIAR, customer_id};
 
 const INSURER: u8 = 2;
 /// Places among the replies.
@@ -67,12 +70,19 @@ fn faithful() -> Evidence {
         ordered(0, 9, Order::Train { night: 0, epochs: 1 }, 1),
         ordered(12, 50, Order::Refresh { night: 1 }, 2),
         ordered(55, 70, Order::Rollback { to: 1 }, 3),
+        Ordered {
+            outcome: Err("below min_auc".into()),
+            ..ordered(71, 75, Order::Refresh { night: BROKEN_NIGHT }, 0)
+        },
     ];
     let silenced = vec!["insurer-embedder".into(), "insurer-trainer".into()];
-    let faults =
-        vec![Fault { kind: "pause".into(), from_us: 20 * SECOND_US, to_us: 30 * SECOND_US, silenced }];
+    let (from_us, to_us) = (20 * SECOND_US, 30 * SECOND_US);
+    let faults = vec![Fault { from_us, to_us, silenced, crashed: vec![0], ..Fault::default() }];
+    // The log lacks what the gateway answered as it crashed.
+    let logged = replies.iter().filter(|reply| reply.answer.missing == 0);
+    let decisions = logged.map(|reply| Decision::new(0, customer_id(reply.customer), reply.answer)).collect();
     let record = Record { replies, orders, polls: vec![paused(26), paused(28)] };
-    Evidence { record, honest_twin: twin.clone(), twin, faults }
+    Evidence { record, honest_twin: twin.clone(), twin, decisions, faults }
 }
 
 fn answer(evidence: &mut Evidence, place: usize) -> &mut Answer {
@@ -123,6 +133,11 @@ const PLANTS: &[(Promise, Plant)] = &[
     (SilentMembersAreMissing, |e| e.record.replies.push(reply(23, 0, 1, truth(0, 0).full()))),
     (SilentMembersStopCommits, |e| last_poll(e).committed_step = 16),
     (SilentMembersPauseTraining, |e| last_poll(e).state = "running".into()),
+    (GatesRejectBrokenData, |e| e.record.orders[3].outcome = Ok(published(4))),
+    (EveryAnswerIsLogged, |e| e.decisions[SAFE].answer ^= 1),
+    (EveryAnswerIsLogged, |e| e.faults[0].crashed = vec![1]),
+    (EveryAnswerIsLogged, |e| e.record.replies.push(e.record.replies[SAFE])),
+    (NothingElseIsLogged, |e| e.decisions.push(e.decisions[DOUBTFUL])),
     (AllRecovers, |e| e.record.replies.push(reply(81, 0, 3, truth(0, 0).degraded(INSURER)))),
     (AllRecovers, |e| e.record.orders[2].received_us = 56 * SECOND_US),
 ];
@@ -155,4 +170,18 @@ fn an_answer_about_another_customer_is_garbled() {
     );
     let written: Written = serde_json::from_str(&text).unwrap();
     assert_eq!((written.about(42).status, written.about(43).status), (FLAGGED, GARBLED));
+}
+
+#[test]
+fn drivers_that_do_not_add_up_are_garbled() {
+    let status_with = |last_driver: f64| {
+        let drivers = [1.0, 0.5, 0.0, -0.5, last_driver].map(|log_odds| json!({"log_odds": log_odds}));
+        let text = json!({
+            "customer_id": "0", "version": 3, "status": "flagged", "prediction": "decline", "action": "refer",
+            "risk": 0.2, "could_flip": ["bank"], "missing": [], "alerts": [],
+            "panels": [{"members": ["bank"], "risk": 0.2}], "base_risk": 0.2, "drivers": drivers,
+        });
+        serde_json::from_str::<Written>(&text.to_string()).unwrap().about(0).status
+    };
+    assert_eq!((status_with(-1.0), status_with(-0.999)), (FLAGGED, GARBLED));
 }

@@ -6,11 +6,17 @@ use super::{Evidence, Findings, Promise::*};
 use crate::operator::Order;
 use crate::record::Ordered;
 use crate::twin::Contents;
+use crate::world::BROKEN_NIGHT;
 
 /// Returns what each version must hold. That follows from the orders alone, and not from any answer.
 pub fn check(evidence: &Evidence, findings: &mut Findings) -> BTreeMap<u64, Contents> {
     let mut versions = BTreeMap::new();
     for ordered in &evidence.record.orders {
+        if matches!(ordered.order, Order::Refresh { night: BROKEN_NIGHT }) {
+            let rejected = ordered.outcome.as_ref().is_err_and(|error| error.contains("min_auc"));
+            findings.hold(GatesRejectBrokenData, rejected, ordered);
+            continue;
+        }
         let excused = evidence.ledger_was_old(ordered.sent_us, ordered.received_us);
         findings.hold(OrdersSucceed, ordered.outcome.is_ok() || excused, ordered);
         let Ok(published) = &ordered.outcome else { continue };

@@ -1,6 +1,6 @@
 //! Naive clients, which keep asking one gateway whatever becomes of it.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -9,10 +9,11 @@ use tokio::time::{interval, sleep};
 
 use super::load::Link;
 use super::{NOT_LOAD, Recorder, Reply};
-use crate::answer::{Answer, GARBLED, WrittenBatch};
+use crate::answer::{Answer, GARBLED, SILENCE, WrittenBatch};
 use crate::gateway::{Body, Gateway, PATIENCE, hear};
+use crate::inference;
 
-const BATCH_CUSTOMERS: u64 = 20;
+const BATCH: std::ops::Range<u64> = 0..20;
 
 /// Goes on sending to a gateway that is frozen or cut off, which then wakes to requests newer than its version.
 pub async fn persist(recorder: Arc<Recorder>, gateway: Arc<Gateway>, index: u32) -> Result<()> {
@@ -24,36 +25,52 @@ pub async fn persist(recorder: Arc<Recorder>, gateway: Arc<Gateway>, index: u32)
     }
 }
 
-/// Asks over HTTP/1.1 for one customer and then for a batch, each when the last is answered.
+/// Asks over HTTP/1.1 for one customer, a batch and an inference, each when the last is answered.
 pub async fn take_turns(recorder: Arc<Recorder>, gateway: Arc<Gateway>, index: u32) -> Result<()> {
-    loop {
+    while !recorder.ending.load(Relaxed) {
         // A lost connection is no violation. The load's record shows what it cost.
         let _ = converse(&recorder, &gateway, index).await;
         sleep(Duration::from_millis(100)).await;
     }
+    std::future::pending().await
 }
 
 async fn converse(recorder: &Recorder, gateway: &Gateway, index: u32) -> Result<()> {
     let mut sender = gateway.http1().await?;
-    loop {
+    while !recorder.ending.load(Relaxed) {
         sender.ready().await?;
         let asked = question(recorder, index);
         let request = in_origin_form(gateway.single(asked.customer, true)?)?;
         recorder.note_single(asked, hear(sender.send_request(request)).await);
 
-        sender.ready().await?;
-        let asked = Reply { batched: 1, ..question(recorder, index) };
-        let customers: Vec<u32> =
-            (0..BATCH_CUSTOMERS).map(|n| recorder.any_customer(asked.sent_us + n)).collect();
-        let (http, body) = hear(sender.send_request(in_origin_form(gateway.batch(&customers)?)?)).await?;
-        let batch = serde_json::from_slice::<WrittenBatch>(&body).ok();
-        let batch = batch.filter(|batch| batch.answers.len() == customers.len());
-        for (place, customer) in customers.into_iter().enumerate() {
-            let answer = batch.as_ref().map_or(Answer::bare(GARBLED), |b| b.answers[place].about(customer));
-            recorder.note(Reply { customer, http, answer, ..asked });
+        for inference in [false, true] {
+            sender.ready().await?;
+            let asked = Reply { batched: 1, explained: u8::from(!inference), ..question(recorder, index) };
+            let customers =
+                BATCH.map(|place| recorder.any_customer(asked.sent_us + place)).collect::<Vec<_>>();
+            let request = if inference { gateway.infer(&customers) } else { gateway.batch(&customers) };
+            let (http, body) = hear(sender.send_request(in_origin_form(request?)?)).await.unwrap_or_default();
+            let answers = match (http, inference) {
+                (0, _) | (429 | 503, true) => Some(vec![Answer::bare(SILENCE); customers.len()]),
+                (_, true) => {
+                    inference::as_batch(&body, &customers).and_then(|batch| answers(&batch, &customers))
+                }
+                (_, false) => answers(&body, &customers),
+            };
+            for (place, customer) in customers.into_iter().enumerate() {
+                let answer = answers.as_ref().map_or(Answer::bare(GARBLED), |answers| answers[place]);
+                recorder.note(Reply { customer, http, answer, ..asked });
+            }
         }
         sleep(Duration::from_millis(10)).await;
     }
+    Ok(())
+}
+
+fn answers(body: &[u8], customers: &[u32]) -> Option<Vec<Answer>> {
+    let batch: WrittenBatch = serde_json::from_slice(body).ok()?;
+    let answers = batch.answers.iter().zip(customers).map(|(written, customer)| written.about(*customer));
+    (batch.answers.len() == customers.len()).then(|| answers.collect())
 }
 
 fn question(recorder: &Recorder, gateway: u32) -> Reply {

@@ -9,7 +9,7 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use bytemuck::{Pod, Zeroable};
@@ -157,7 +157,12 @@ pub async fn run(args: Args) -> Result<()> {
     }
     loop {
         tokio::select! {
-            Some(ended) = tasks.join_next() => return ended?,
+            Some(ended) = tasks.join_next() => {
+                // Tries that are under way still get their replies.
+                tasks.abort_all();
+                tokio::time::sleep(Duration::from_secs(2)).await;
+                return ended?;
+            }
             // The order under way must return first, or its version would be nobody's.
             Ok(()) = tokio::signal::ctrl_c() => recorder.ending.store(true, Relaxed),
         }

@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 use super::{Ordered, Poll, Recorder};
 use crate::files;
 use crate::operator::{EPOCHS, Order};
+use crate::world::BROKEN_NIGHT;
 
 /// A training, ten rollbacks between it and the one before, and a refresh.
 const ORDERS_PER_ROUND: usize = 12;
@@ -19,7 +20,13 @@ pub async fn order(recorder: Arc<Recorder>) -> Result<()> {
     let (mut trainings, mut last_night) = (0, None);
     while !recorder.ending.load(Relaxed) {
         let night = std::fs::read_to_string(&recorder.args.night)?.trim().parse().ok();
-        let order = match (night, versions.len() % ORDERS_PER_ROUND, versions.iter().nth_back(1)) {
+        if night == Some(BROKEN_NIGHT) && night != last_night {
+            // The gates should reject it, and it is not given again.
+            versions.extend(give(&recorder, Order::Refresh { night: BROKEN_NIGHT }).await?);
+            last_night = night;
+        }
+        let good_night = night.filter(|night| *night != BROKEN_NIGHT);
+        let order = match (good_night, versions.len() % ORDERS_PER_ROUND, versions.iter().nth_back(1)) {
             (Some(night), turn, Some(_)) if turn == 0 || Some(night) != last_night => {
                 Order::Refresh { night }
             }
@@ -38,15 +45,19 @@ pub async fn order(recorder: Arc<Recorder>) -> Result<()> {
 /// A failed order is noted and given again, so that every version is still some order's.
 async fn insist(recorder: &Recorder, order: Order) -> Result<u64> {
     loop {
-        let sent_us = recorder.now_us();
-        let outcome = recorder.args.operator.order(order).await.map_err(|error| error.to_string());
-        let ordered = Ordered { sent_us, received_us: recorder.now_us(), order, outcome };
-        files::append_line(&recorder.args.out.join("orders.jsonl"), &ordered)?;
-        match ordered.outcome {
-            Ok(published) => return Ok(published.version),
-            Err(_) => sleep(Duration::from_secs(2)).await,
+        match give(recorder, order).await? {
+            Some(version) => return Ok(version),
+            None => sleep(Duration::from_secs(2)).await,
         }
     }
+}
+
+async fn give(recorder: &Recorder, order: Order) -> Result<Option<u64>> {
+    let sent_us = recorder.now_us();
+    let outcome = recorder.args.operator.order(order).await.map_err(|error| error.to_string());
+    let ordered = Ordered { sent_us, received_us: recorder.now_us(), order, outcome };
+    files::append_line(&recorder.args.out.join("orders.jsonl"), &ordered)?;
+    Ok(ordered.outcome.ok().map(|published| published.version))
 }
 
 pub async fn poll(recorder: Arc<Recorder>) -> Result<()> {
