@@ -33,21 +33,27 @@ const BEAT: Duration = Duration::from_millis(200);
 const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
 
 pub async fn stand(hub: Arc<Hub>) -> Infallible {
+    let mut last_seat = None;
     loop {
-        let seat = win(&hub).await;
+        let seat = win(&hub, last_seat).await;
+        last_seat = Some(seat);
         tracing::info!("leading");
         hub.metrics.leading.set(1);
         lead(&hub, seat).await;
         hub.metrics.stand_down();
         tracing::warn!("deposed");
+        let successor = hub.ledger.get(LEADER).await.ok().flatten();
+        if successor.is_some_and(|it| it.revision > seat && it.value == hub.node.name.as_bytes()) {
+            tracing::warn!("another coordinator has this one's `name`; give each its own");
+        }
     }
 }
 
 /// Returns the revision of the leader's key, once that names this coordinator.
-async fn win(hub: &Hub) -> Revision {
+async fn win(hub: &Hub, last_seat: Option<Revision>) -> Revision {
     let mut watch = Watch::default();
     loop {
-        match watch.try_for_seat(hub).await {
+        match watch.try_for_seat(hub, last_seat).await {
             Ok(Some(seat)) => return seat,
             Ok(None) => {}
             // The leader may have been just as unable to reach the ledger, and is not to blame.
@@ -65,11 +71,18 @@ struct Watch {
 }
 
 impl Watch {
-    async fn try_for_seat(&mut self, hub: &Hub) -> Result<Option<Revision>, LedgerError> {
+    async fn try_for_seat(
+        &mut self,
+        hub: &Hub,
+        last_seat: Option<Revision>,
+    ) -> Result<Option<Revision>, LedgerError> {
         let (leader, pulse) = tokio::try_join!(hub.ledger.get(LEADER), hub.ledger.get(PULSE))?;
         hub.node.note_contact();
         // A coordinator that finds its own name there has restarted, and need not wait for itself.
-        let vacant = leader.as_ref().is_none_or(|leader| leader.value == hub.node.name.as_bytes());
+        // Once it has led, it knows its own seat: two of one name would otherwise depose each other for ever.
+        let vacant = leader.as_ref().is_none_or(|leader| {
+            leader.value == hub.node.name.as_bytes() && last_seat.is_none_or(|seat| seat == leader.revision)
+        });
         let its_reach = pulse.as_ref().and_then(|pulse| wire::document::<Pulse>(&pulse.value).ok()?.reach);
         let outreached = its_reach.is_some() && its_reach < *hub.reach.borrow();
         let [leader, pulse] =

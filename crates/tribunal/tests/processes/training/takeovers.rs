@@ -1,6 +1,6 @@
 //! Standbys take over from nodes that are dead, frozen or cut off. Run with `--nocapture` for the times.
 
-use std::time::Instant;
+use std::{fs, time::Instant};
 
 use lab::relay::{Flow, Wiring};
 use rustix::process::Signal;
@@ -35,6 +35,22 @@ async fn standbys_take_over_from_the_dead() {
     trial.kill(&trial.leader().await.name).await;
     time_until_committed(&mut trial, 50, "coordinator killed").await;
     trial.finish(train).await;
+}
+
+#[tokio::test]
+async fn two_coordinators_of_one_name_do_not_depose_each_other_for_ever() {
+    let mut trial = Trial::up().await;
+    trial.kill("coordinator").await;
+    let [first, second] = <[_; 2]>::try_from(trial.nodes("coordinator")).unwrap();
+    let config = fs::read_to_string(&second.config).unwrap();
+    let named = |name: &str| format!("name = {name:?}");
+    fs::write(&second.config, config.replace(&named(&second.name), &named(&first.name))).unwrap();
+    trial.start("coordinator");
+
+    let logs = || first.log() + &second.log();
+    trial.until("one warns of the other", async || logs().contains("give each its own")).await;
+    trial.finish(trial.order()).await;
+    assert!(logs().matches("deposed").count() < 5, "{}", logs());
 }
 
 #[tokio::test]
