@@ -56,7 +56,8 @@ impl View {
     fn open(dir: &Path, findings: &mut Vec<Finding>) -> Option<Self> {
         let opened = OperatorConfig::in_folder(dir).and_then(|config| Ok((config, LocalCluster::find(dir)?)));
         let subject = Check::Configuration.of(dir.display());
-        let fix = "correct --dir, or the file, after deploy/operator.toml";
+        let fix =
+            "correct --dir, or the file, after deploy/operator.toml. A member checks its nodes with --config";
         let (config, cluster) = opened.inspect_err(|error| findings.push(subject.failed(error, fix))).ok()?;
         let identity = identity::load("the operator", &config.identity, findings)?;
         let stores = [(identity.charter().bank(), config.store.clone())].into();

@@ -7,6 +7,7 @@ use cluster::{
     Node,
     config::{self, NodeConfig, RoleConfig, WatchedNode},
     identity::{Identity, Peer},
+    ledger::Ledger,
 };
 use futures::future::{OptionFuture, join_all};
 
@@ -22,14 +23,16 @@ pub async fn node(file: &Path) -> Report {
     let (charter, role) = (identity.charter(), &config.role);
     let member = charter.name(identity.peer().member);
     let need = if role.role() == Role::Embedder { Need::Read } else { Need::Write };
-    let (data, store, ledger, coordinators, itself) = tokio::join!(
+    let (data, store, version, ledger, coordinators, itself) = tokio::join!(
         data_files::check(charter, role.data().map(|folder| (member.to_owned(), folder.to_owned()))),
         OptionFuture::from(role.store().map(|store| stores::works(member, store, need))),
+        served_version(role, &identity),
         OptionFuture::from(role.ledger().map(|config| ledger::servers(config, &identity))),
         coordinators(role, &identity),
         itself(&config, &identity),
     );
-    findings.extend([data, Vec::from_iter(store), ledger.unwrap_or_default(), coordinators, itself].concat());
+    findings.extend([data, ledger.unwrap_or_default(), coordinators, itself].concat());
+    findings.extend(store.into_iter().chain(version));
     Report::new(findings)
 }
 
@@ -61,6 +64,13 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
     findings
         .push(startable().map_or_else(|error| subject.failed(error, fix), |()| subject.ok("it is valid")));
     Some((config, identity))
+}
+
+/// A new gateway or coordinator may have been given a store of its own, which works and is empty.
+async fn served_version(role: &RoleConfig, identity: &Identity) -> Option<Finding> {
+    let (ledger, charter) = (Ledger::connect(role.ledger()?, identity).ok()?, identity.charter());
+    let served = hub::operator::record(&ledger).await.ok()?.serving.active?;
+    Some(stores::holds(charter, charter.bank(), role.store()?, &served).await)
 }
 
 /// One coordinator is enough for a trainer or an embedder.

@@ -81,7 +81,7 @@ impl Display for Report {
         for alike in fine.chunk_by(|a, b| a.check == b.check) {
             let check = alike[0].check;
             match alike.len() {
-                many @ 9.. => writeln!(f, "ok       {check:<14}all is well with {many}")?,
+                many @ 9.. => writeln!(f, "ok       {check:<14}all {many} checks pass")?,
                 _ => alike
                     .iter()
                     .try_for_each(|it| writeln!(f, "ok       {check:<14}{}: {}", it.subject, it.detail))?,

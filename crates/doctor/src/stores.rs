@@ -32,8 +32,7 @@ pub async fn works(member: &str, config: &StoreConfig, need: Need) -> Finding {
     let subject = Check::Store.of(member);
     let fix = "check its `store` settings, its servers or disk, its free space, and this user's rights to it";
     let probe = async {
-        // Opening would make the folder, and perhaps as the wrong user.
-        if let Some(folder) = config.url.strip_prefix("file://").map(Path::new).filter(|it| !it.exists()) {
+        if let Some(folder) = unmade_folder(config) {
             return can_write(folder).map(|()| "is yet to be made");
         }
         let (store, mark) = (Store::open(config)?, local::random::<16>()?);
@@ -50,6 +49,11 @@ pub async fn works(member: &str, config: &StoreConfig, need: Need) -> Finding {
         Ok(Err(error)) => subject.failed(error, fix),
         Err(_) => subject.failed(format!("{} did not answer in {PATIENCE:?}", config.url), fix),
     }
+}
+
+/// Opening such a store would make the folder, and perhaps as the wrong user.
+fn unmade_folder(config: &StoreConfig) -> Option<&Path> {
+    config.url.strip_prefix("file://").map(Path::new).filter(|folder| !folder.exists())
 }
 
 /// Whether this user could write in `folder`, or make it.
@@ -71,6 +75,7 @@ pub async fn holds(
     let (manifest, began) = (&served.manifest, Instant::now());
     let contents = &manifest.contents;
     let look = async {
+        ensure!(unmade_folder(config).is_none(), "{} does not exist", config.url);
         let (store, pages) = (Store::open(config)?, SealIndex::folder(contents.run));
         if member == charter.bank() {
             let crowns = manifest.seals.iter().map(|seal| seal.root);
@@ -85,7 +90,8 @@ pub async fn holds(
         Ok(Ok(())) => subject.ok(format!("it holds version {version}")),
         Ok(Err(error)) => subject.failed(
             error.context(format!("version {version} cannot be loaded from it")),
-            "restore the store from its backup, or run `tribunal train` for a new version",
+            "check that all this member's nodes share one store. If they do, restore the store from its backup, \
+             or run `tribunal train` for a new version",
         ),
         Err(_) => {
             subject.warning(format!("there was no time to look for version {version}"), "check its speed")

@@ -69,8 +69,12 @@ pub struct LocalNode {
 impl LocalCluster {
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
         let file = dir.join("cluster.json");
-        let json = fs::read(&file)
-            .with_context(|| format!("cannot read {}; has `tribunal up` been run?", file.display()))?;
+        anyhow::ensure!(
+            file.exists(),
+            "there is no {}; this command is only for a folder that `tribunal up` made",
+            file.display()
+        );
+        let json = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
         let cluster =
             serde_json::from_slice(&json).with_context(|| format!("{} is not valid", file.display()))?;
         Ok(Self { dir: std::path::absolute(dir)?, ..cluster })

@@ -43,10 +43,15 @@ impl Operator {
     }
 
     pub async fn record(&self) -> Result<Record, ReadError> {
-        Ok(keys::record(&self.ledger).await?.0)
+        record(&self.ledger).await
     }
 
     pub fn reports(&self) -> Reports {
         Reports::new(self.store.clone())
     }
+}
+
+/// For whoever has a node's way to the ledger, and not an operator's.
+pub async fn record(ledger: &Ledger) -> Result<Record, ReadError> {
+    Ok(keys::record(ledger).await?.0)
 }

@@ -31,7 +31,11 @@ impl Evaluate {
         let (customers, defaults): (Vec<_>, Vec<_>) = unseen
             .filter_map(|(customer, _)| Some((customer, outcomes[later.row(customer)?.0 as usize]?)))
             .unzip();
-        ensure!(!customers.is_empty(), "no customer has a null label in --data and an outcome in --outcomes");
+        ensure!(
+            !customers.is_empty(),
+            "no customer has a null label in --data and an outcome in --outcomes. \
+            To try this, run `tribunal synth` twice, with `--unlabelled 0.1` for --data"
+        );
         let answers = Client::new(self.target.cluster.gateways()?)?.score_all(&customers, false).await?;
         let quality = Quality::of(&answers, defaults);
         self.target.print(&quality, &quality)

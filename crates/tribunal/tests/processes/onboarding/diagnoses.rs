@@ -50,6 +50,15 @@ async fn doctor_passes_a_healthy_cluster_and_names_all_that_is_broken_in_it() {
         assert!(report.findings.iter().all(|it| it.severity == Severity::Ok), "{report}");
     }
 
+    let gateway = fs::read_to_string(dir.join("nodes/bank-gateway-0.toml")).unwrap();
+    fs::write(dir.join("nodes/astray.toml"), gateway.replace("stores/bank", "stores/its-own")).unwrap();
+    assert_finds(
+        &one("astray").await,
+        Severity::Failed,
+        &[(Check::Store, "bank", "version 1 cannot be loaded")],
+    );
+    assert!(!dir.join("stores/its-own").exists());
+
     consortium.kill("insurer-embedder-1").await;
     consortium.signal("retailer-trainer-0", Signal::STOP);
     let csv = |member, rows: &str| {
