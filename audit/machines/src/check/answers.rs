@@ -9,9 +9,14 @@ use crate::twin::{Contents, Twin};
 use crate::verdict::Truth;
 use crate::world::LIAR;
 
-pub fn check(evidence: &Evidence, versions: &BTreeMap<u64, Contents>, findings: &mut Findings) {
+pub fn check(
+    evidence: &Evidence,
+    replies: &[Reply],
+    versions: &BTreeMap<u64, Contents>,
+    findings: &mut Findings,
+) {
     let customers = evidence.twin.values().next().map_or(0, |known| known.customers.len());
-    for reply in &evidence.record.replies {
+    for reply in replies {
         let answer = &reply.answer;
         findings.count(STATUSES[usize::from(answer.status)], true);
         if answer.status == SILENCE {
@@ -36,7 +41,9 @@ pub fn check(evidence: &Evidence, versions: &BTreeMap<u64, Contents>, findings: 
             against_honest_twin(reply, &honest, findings);
         }
     }
+}
 
+pub fn compare_twins(evidence: &Evidence, findings: &mut Findings) {
     for (known, honest) in evidence.twin.values().zip(evidence.honest_twin.values()) {
         for pair in known.customers.iter().zip(&honest.customers) {
             findings.hold(LiarTouchesNoOtherPanel, pair.0.without(LIAR).eq(pair.1.without(LIAR)), pair);

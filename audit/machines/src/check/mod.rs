@@ -12,6 +12,7 @@ mod versions;
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::path::PathBuf;
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Result, ensure};
 
@@ -21,6 +22,7 @@ use crate::record::Record;
 use crate::twin::{self, Twin};
 use faults::Fault;
 
+const REPLIES_PER_THREAD: usize = 10_000_000;
 /// Which violations of a promise are shown. They are spread out, since neighbours tend to share a cause.
 const EXAMPLES: [u64; 7] = [1, 2, 5, 30, 300, 10_000, 300_000];
 
@@ -101,6 +103,16 @@ impl Findings {
         }
     }
 
+    fn absorb(&mut self, part: Self) {
+        for (promise, more) in part.promises {
+            let tally = self.promises.entry(promise).or_default();
+            tally.checked += more.checked;
+            tally.broken += more.broken;
+            tally.examples.extend(more.examples);
+        }
+        part.counts.into_iter().for_each(|(what, more)| *self.counts.entry(what).or_default() += more);
+    }
+
     fn tested_everything(&self) -> bool {
         self.promises.len() > Promise::AllRecovers as usize
     }
@@ -115,11 +127,22 @@ impl Findings {
 fn examine(evidence: &Evidence) -> Findings {
     let mut findings = Findings::default();
     let contents = runs::check(evidence, &mut findings);
-    answers::check(evidence, &contents, &mut findings);
-    versions::check(evidence, &mut findings);
-    faults::check(evidence, &mut findings);
-    log::check(evidence, &mut findings);
-    findings
+    answers::compare_twins(evidence, &mut findings);
+    let findings = Mutex::new(findings);
+    let gather = |check: &dyn Fn(&mut Findings)| {
+        let mut part = Findings::default();
+        check(&mut part);
+        findings.lock().unwrap_or_else(PoisonError::into_inner).absorb(part);
+    };
+    std::thread::scope(|scope| {
+        for replies in evidence.record.replies.chunks(REPLIES_PER_THREAD) {
+            scope.spawn(|| gather(&|part| answers::check(evidence, replies, &contents, part)));
+        }
+        for check in [versions::check, faults::check, log::check] {
+            scope.spawn(move || gather(&|part| check(evidence, part)));
+        }
+    });
+    findings.into_inner().unwrap_or_else(PoisonError::into_inner)
 }
 
 pub fn run(args: Args) -> Result<()> {
