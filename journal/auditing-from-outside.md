@@ -1,0 +1,25 @@
+# Auditing from outside
+
+**The problem.** `tribunal check` recomputes answers with the code that made them, so a mistake in that code would pass. The first audit
+shared no code, but ran in Python on one machine, at 1,500 requests a second, with no partitions or power loss. We wanted the same
+independence at 30,000 a second for half an hour.
+
+| for | we weighed | and chose |
+|---|---|---|
+| the right answer | Recomputing from exported weights agrees only to 1e-7, and a rare embedding lands on another byte. | A twin without faults, since training is deterministic. It is exact, and takes 2.5 to 4 minutes on a busy shared machine. |
+| what a version holds | Inferring it from the answers would let a wrong rollback pass. | Deriving it from the orders alone. |
+| lying at request time | A proxy with the member's keys needs the protocol and a second TLS stack. | Rewriting the pages that a running embedder has mapped. That is under 50 lines, and the lies go out under the real keys. |
+| failing over | Health checks and back-off. | HTTP/2, the connection with the fewest requests in flight, and one more try at the other gateway after 80 ms. |
+| the record | JSON lines would be over 15 GB. | 88 bytes a try, 5.7 GB in all. |
+
+A twin shares the binary, so it cannot show that the model is good, only that faults change nothing. The verdict rule is the audit's own.
+
+**What we got wrong at first.**
+
+- The first sequence of orders rolled back to versions with the same contents, so 1 switch in 5 could have shown a mix of two. Now 134 of 156 could.
+- With only one of a member's two embedders lying, a minute's trial caught no lie, and no answer was wrong. Both now lie.
+- One poller was too few. `status` took up to 2 s, and in half an hour only one poll tested that training pauses. There are now three.
+- Nearly all of the shortfall came from the few faults that took away a whole member, both gateways or the ledger. So the share of full answers says more of
+  the mix of faults than of the system, and `check` also lists each bad spell with the faults around it.
+
+The results are in [the promises](../docs/promises.md).
