@@ -23,8 +23,10 @@ pub fn files(folder: &Path) -> Vec<PathBuf> {
     disk::files(folder).unwrap()
 }
 
+/// In one step, since a running gateway may be adding to the decision log in it.
 pub fn empty(folder: &Path) {
-    fs::remove_dir_all(folder).unwrap();
+    let bin = tempfile::tempdir().unwrap();
+    fs::rename(folder, bin.path().join("lost")).unwrap();
 }
 
 pub fn corrupt(folder: &Path) {
