@@ -27,3 +27,10 @@ A 400 MB object took 2.8 s to save and 0.8 s to load, digest included. In a fold
 a folder. It syncs only the directories that it made itself, so a put can return while another process's new directory is still unsynced. And
 a crashed put leaves `name#1` for ever, which cannot be swept safely because the next writer reuses that name. Ours writes a locked draft with a
 random name, renames it, and syncs every directory above (checked with `strace`). The cache uses the same code without the syncs.
+
+## A folder for each object
+
+In the audit on separate machines, two restarted gateways took 39 s to serve, and a new coordinator 19 s to begin, while everything was healthy.
+Both were reading the bank's copy of the ledger. Copies were named `ledger/<sequence>/<digest>`, and training adds five a second. S3 has no folders, but
+SeaweedFS does: it keeps an emptied one for about two minutes, and a listing walks them all. Ten objects among 243 entries took 1.4 s on an idle store.
+The same slow listing made `status` give up on the copy, and believe an old ledger. Whatever comes and goes quickly is now a `Series`, flat in one folder.

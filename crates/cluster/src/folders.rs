@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 
 use crate::{
     cache::Cache,
-    store::{Store, StoreError, unless_lost},
+    store::{Series, Store, StoreError, unless_lost},
 };
 
 /// What a run needs only until it ends.
@@ -28,8 +28,7 @@ pub fn sealed(run: RunId, kind: &str) -> String {
 /// One party's checkpoints of a run.
 #[derive(Clone)]
 pub struct Checkpoints {
-    store: Store,
-    folder: String,
+    series: Series,
     /// What the sweep that waits for its turn will delete below, or 0 if none waits.
     next_floor: Arc<AtomicU64>,
     sweeping: Arc<Mutex<()>>,
@@ -37,24 +36,23 @@ pub struct Checkpoints {
 
 impl Checkpoints {
     pub fn towers(store: &Store, run: RunId) -> Self {
-        Self {
-            store: store.clone(),
-            folder: scratch(run, "towers"),
-            next_floor: Arc::default(),
-            sweeping: Arc::default(),
-        }
+        Self::new(store.series(&scratch(run, "towers")))
     }
 
     pub fn heads(store: &Store, run: RunId) -> Self {
-        Self { folder: scratch(run, "heads"), ..Self::towers(store, run) }
+        Self::new(store.series(&scratch(run, "heads")))
+    }
+
+    fn new(series: Series) -> Self {
+        Self { series, next_floor: Arc::default(), sweeping: Arc::default() }
     }
 
     pub async fn save(&self, step: Step, checkpoint: Bytes) -> Result<Digest, StoreError> {
-        self.store.save(&format!("{}/{step}", self.folder), checkpoint).await
+        self.series.save(step.0, checkpoint).await
     }
 
     pub async fn load(&self, step: Step, digest: Digest) -> Result<Bytes, StoreError> {
-        self.store.load(&format!("{}/{step}", self.folder), digest).await
+        self.series.load(step.0, digest).await
     }
 
     /// The steps, among these, whose checkpoints are intact.
@@ -71,12 +69,10 @@ impl Checkpoints {
         if self.next_floor.swap(floor.0, Relaxed) > 0 || floor.0 == 0 {
             return;
         }
-        let Self { store, folder, next_floor, sweeping } = self.clone();
+        let Self { series, next_floor, sweeping } = self.clone();
         tokio::spawn(async move {
             let _turn = sweeping.lock().await;
-            let floor = next_floor.swap(0, Relaxed);
-            let old = |name: &str| number_at(name, 3).is_some_and(|step| step < floor);
-            if let Err(error) = delete_where(&store, &folder, old).await {
+            if let Err(error) = series.delete_below(next_floor.swap(0, Relaxed)).await {
                 tracing::warn!(%error, "cannot delete old checkpoints yet");
             }
         });

@@ -2,27 +2,27 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use charter::Digest;
 use cluster::{
-    Setback, folders,
-    store::{Store, StoreError},
+    Setback,
+    store::{Series, Store, StoreError},
 };
 use commit::{Chain, Link};
 use tokio::sync::Mutex;
 
-/// Each head is an empty object named `<height>/<digest>`, so a late write can hide no newer one.
+/// Each head is an object of its own, so a late write can hide no newer one.
 const FOLDER: &str = "chain";
 
 #[derive(Clone)]
 pub struct Witness {
-    store: Store,
+    heads: Series,
     /// The last head that this process stored. It is locked while another is on its way.
     stored: Arc<Mutex<Link>>,
 }
 
 impl Witness {
     pub fn new(store: Store) -> Self {
-        Self { store, stored: Arc::default() }
+        Self { heads: store.series(FOLDER), stored: Arc::default() }
     }
 
     /// Stores the head of `chain`, or refuses a chain that does not continue the one stored.
@@ -42,8 +42,8 @@ impl Witness {
     }
 
     async fn check(&self, chain: &Chain, stored: &mut Link) -> Result<(), Setback> {
-        let names = self.store.list(FOLDER).await?;
-        let known = newest(&names);
+        let heads = self.heads.list().await?;
+        let known = newest(&heads);
         chain.extends(known).and(chain.extends(*stored)).map_err(|error| {
             Setback::Final(format!(
                 "{error}, so it may be an old copy; see \"An old ledger\" in docs/recovery.md"
@@ -51,9 +51,9 @@ impl Witness {
         })?;
         let head = chain.head();
         if head != known {
-            self.store.put(&format!("{FOLDER}/{}/{}", head.height, head.digest), Bytes::new()).await?;
-            for name in &names {
-                self.store.delete(name).await?;
+            self.heads.note(head.height, head.digest).await?;
+            for (height, digest) in heads {
+                self.heads.delete(height, digest).await?;
             }
         }
         *stored = head;
@@ -63,13 +63,9 @@ impl Witness {
 
 /// The head that the member's trainers last stored.
 pub async fn remembered(store: &Store) -> Result<Link, StoreError> {
-    Ok(newest(&store.list(FOLDER).await?))
+    Ok(newest(&store.series(FOLDER).list().await?))
 }
 
-fn newest(names: &[String]) -> Link {
-    names.iter().filter_map(|name| parse(name)).max().unwrap_or_default()
-}
-
-fn parse(name: &str) -> Option<Link> {
-    Some(Link { height: folders::number_at(name, 1)?, digest: name.rsplit('/').next()?.parse().ok()? })
+fn newest(heads: &[(u64, Digest)]) -> Link {
+    heads.last().map(|&(height, digest)| Link { height, digest }).unwrap_or_default()
 }

@@ -8,6 +8,7 @@
 
 mod bucket;
 pub(crate) mod folder;
+mod series;
 
 use std::{
     path::{Path, PathBuf},
@@ -20,6 +21,7 @@ use charter::Digest;
 use folder::{Durability, Folder};
 use serde::{Deserialize, Serialize};
 
+pub use self::series::Series;
 use crate::{blocking, metrics::ERRORS};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,7 +160,11 @@ impl Store {
 
     /// Gets what [`Self::save`] put, and checks it against its digest.
     pub async fn load(&self, folder: &str, expected: Digest) -> Result<Bytes, StoreError> {
-        let (store, name) = (self.url.to_string(), name_by_digest(folder, expected)?);
+        self.get_checked(name_by_digest(folder, expected)?, expected).await
+    }
+
+    async fn get_checked(&self, name: String, expected: Digest) -> Result<Bytes, StoreError> {
+        let store = self.url.to_string();
         match self.get(&name).await? {
             Some(bytes) if digest(bytes.clone()).await == expected => Ok(bytes),
             Some(_) => {

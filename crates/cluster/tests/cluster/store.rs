@@ -193,3 +193,18 @@ fn a_wrong_configuration_says_what_to_fix() {
         assert!(error.contains(advice), "{error}");
     }
 }
+
+#[tokio::test]
+async fn a_series_is_in_order_of_number_and_makes_no_folders() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = StoreConfig { url: format!("file://{}", dir.path().display()), ..StoreConfig::default() };
+    let series = Store::open(&config).unwrap().series("ledger");
+    for (number, text) in [(10, "ten"), (9, "nine"), (8, "eight"), (10, "also ten")] {
+        series.save(number, text.into()).await.unwrap();
+    }
+    series.delete_below(9).await.unwrap();
+    let left = series.list().await.unwrap();
+    assert_eq!(left.iter().map(|&(number, _)| number).collect::<Vec<_>>(), [9, 10, 10]);
+    assert_eq!(series.load(9, left[0].1).await.unwrap(), "nine");
+    assert!(fs::read_dir(dir.path().join("ledger")).unwrap().all(|entry| entry.unwrap().path().is_file()));
+}

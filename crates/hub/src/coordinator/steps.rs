@@ -1,12 +1,12 @@
 //! Drives the coordinator's state machine with real sockets, the store and the ledger.
 
-use std::{collections::BTreeMap, slice, sync::Arc, time::Duration};
+use std::{slice, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use charter::{Digest, MemberId, MemberSet, RunId, Step};
 use cluster::{
     Setback,
-    folders::{self, Checkpoints, number_at},
+    folders::{self, Checkpoints},
     on_own_thread,
     store::{Store, StoreError},
     wire,
@@ -192,9 +192,11 @@ impl Driver {
             CoordinatorAction::Store { step, checkpoint, transcript } => {
                 let (checkpoints, store) = (self.checkpoints.clone(), leader.hub.store().clone());
                 self.writes.spawn(async move {
-                    let folder = format!("{}/{step}", folders::scratch(course.run, "transcripts"));
-                    let saves =
-                        (checkpoints.save(step, checkpoint), store.save(&folder, wire::json(&transcript)));
+                    let transcripts = store.series(&folders::scratch(course.run, "transcripts"));
+                    let saves = (
+                        checkpoints.save(step, checkpoint),
+                        transcripts.save(step.0, wire::json(&transcript)),
+                    );
                     Ok(Written::Checkpoint(step, tokio::try_join!(saves.0, saves.1)?.0))
                 });
             }
@@ -242,13 +244,12 @@ async fn blame(leader: &Leader, run: RunId, halt: Halt) -> Stumble {
 
 /// Compares the transcripts of the first commit group that has two.
 async fn first_to_differ(store: &Store, run: RunId) -> Option<MemberSet> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for name in store.list(&folders::scratch(run, "transcripts")).await.ok()? {
-        groups.entry(number_at(&name, 3)).or_default().push(name);
-    }
-    let names = groups.into_values().find(|names| names.len() > 1)?;
-    let load = async |name: &str| wire::document::<Transcript>(&store.get(name).await.ok()??).ok();
-    load(&names[0]).await?.first_to_differ(&load(&names[1]).await?)
+    let transcripts = store.series(&folders::scratch(run, "transcripts"));
+    let all = transcripts.list().await.ok()?;
+    let &[first, second] = all.array_windows().find(|[(one, _), (next, _)]| one == next)?;
+    let load =
+        async |(step, digest)| wire::document::<Transcript>(&transcripts.load(step, digest).await.ok()?).ok();
+    load(first).await?.first_to_differ(&load(second).await?)
 }
 
 struct HubTop {

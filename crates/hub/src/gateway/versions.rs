@@ -1,9 +1,9 @@
 //! Which version this gateway may serve. It drives the [`Lease`], and loads what the ledger names.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use charter::{MemberSet, Publication, Version};
-use cluster::{Node, cache::Cache, ledger::Ledger, metrics::Reading, wire};
+use cluster::{Node, cache::Cache, ledger::Ledger, metrics::Reading, store::StoreError, wire};
 use commit::{
     Moment, Record,
     rollout::{LEASE, Lease, Presence, RENEWAL},
@@ -33,6 +33,7 @@ const RETRY: Duration = Duration::from_millis(100);
 const NEWS: Duration = Duration::from_millis(750);
 /// A gateway that has just started gives the embedders this long before it answers without some.
 const FIRST_CONTACT: Duration = Duration::from_secs(2);
+const SLOW_STORE: Duration = Duration::from_secs(2);
 /// A roll-out waits this long for a member's second embedder, once its first has loaded.
 const STRAGGLERS: Duration = Duration::from_secs(30);
 
@@ -170,7 +171,7 @@ impl Versions {
     async fn read(self: &Arc<Self>, loading: &mut Loading) -> anyhow::Result<MemberSet> {
         // While this gateway was away, a version may have been served that a restored ledger forgot.
         let away = self.known.borrow().read.is_none_or(|read| clock::now().since(read) > LEASE);
-        let copy = if away { Some(mirror::newest(self.cache.store()).await?) } else { None };
+        let copy = if away { Some(self.copy_of_record().await?) } else { None };
 
         let written = self.known.borrow().written;
         let read_at = clock::now();
@@ -186,6 +187,15 @@ impl Versions {
             known.loaded.retain(|version, _| loading.contains_key(version));
         });
         Ok(self.embedders.disputing())
+    }
+
+    async fn copy_of_record(&self) -> Result<Record, StoreError> {
+        let mut copy = pin!(mirror::newest(self.cache.store()));
+        if let Ok(copy) = timeout(SLOW_STORE, &mut copy).await {
+            return copy;
+        }
+        tracing::warn!("not serving until the bank's store gives its copy of the ledger's record");
+        copy.await
     }
 
     /// Writes only while reads succeed. A gateway that is heard and cannot hear would never yield its

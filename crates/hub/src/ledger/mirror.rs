@@ -2,7 +2,6 @@
 //! backup, and is what such a ledger is repaired from.
 
 use cluster::{
-    folders::{delete_where, number_at},
     store::{Store, StoreError, unless_lost},
     wire,
 };
@@ -16,23 +15,19 @@ pub const STALE_LEDGER: &str = "the ledger is behind the copy in the bank's stor
     probably restored from a backup; run `tribunal restore-ledger`";
 
 pub async fn write(store: &Store, record: &Record) -> Result<(), StoreError> {
-    let sequence = record.sequence;
-    store.save(&format!("{FOLDER}/{sequence}"), wire::json(record)).await?;
+    let (copies, sequence) = (store.series(FOLDER), record.sequence);
+    copies.save(sequence, wire::json(record)).await?;
     if sequence.is_multiple_of(SWEEP_EVERY) {
-        let store = store.clone();
-        let old = move |name: &str| number_at(name, 1).is_some_and(|copy| copy + 1 < sequence);
-        tokio::spawn(async move { delete_where(&store, FOLDER, old).await });
+        tokio::spawn(async move { copies.delete_below(sequence.saturating_sub(1)).await });
     }
     Ok(())
 }
 
 /// The newest copy that is intact.
 pub async fn newest(store: &Store) -> Result<Record, StoreError> {
-    let mut names = store.list(FOLDER).await?;
-    names.sort_by_key(|name| number_at(name, 1));
-    for (folder, digest) in names.iter().rev().filter_map(|name| name.rsplit_once('/')) {
-        if let Ok(digest) = digest.parse()
-            && let Some(json) = unless_lost(store.load(folder, digest).await)?
+    let copies = store.series(FOLDER);
+    for (sequence, digest) in copies.list().await?.into_iter().rev() {
+        if let Some(json) = unless_lost(copies.load(sequence, digest).await)?
             && let Ok(record) = serde_json::from_slice(&json)
         {
             return Ok(record);

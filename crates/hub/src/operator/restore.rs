@@ -15,7 +15,7 @@ use crate::ledger::{
 };
 
 /// `status` must work while the store is down. The coordinator checks the ledger against it too.
-const MIRROR_PATIENCE: Duration = Duration::from_secs(1);
+const MIRROR_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Operator {
     pub async fn is_ledger_stale(&self) -> Result<bool, ReadError> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use charter::{Digest, MemberSet, Night, RunId, Step, Version};
 use cluster::ledger::Revision;
-use commit::{Job, Order, Outcome, Record, Rejection, Run, Stage};
+use commit::{Job, Order, Outcome, Record, Rejection, Run, Serving, Stage};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -86,7 +86,9 @@ impl Operator {
                 pulse.pause = Some(Pause { members, reason, since_unix_ms: pulse.at_unix_ms });
             }
         }
-        let serving = &seen.record.serving;
+        // The leader has found the ledger old, and the bank's copy could not be read from here.
+        let is_unknown = !stale && pulse.refusal.as_deref() == Some(mirror::STALE_LEDGER);
+        let serving = if is_unknown { &Serving::default() } else { &seen.record.serving };
         let status = Status {
             version: serving.version(),
             model_digest: serving.active.as_ref().map(|active| active.manifest.contents.model_digest()),

@@ -54,7 +54,7 @@ impl Point {
             Self::InTheLedgerAlone => {
                 let copies = trial.store("bank").join("ledger");
                 let copied = async |trial: &Trial| {
-                    !damage::files(&copies.join(trial.record().await.sequence.to_string())).is_empty()
+                    !damage::numbered(&copies, trial.record().await.sequence).is_empty()
                 };
                 trial.until("the bank has copied the ledger", async || copied(trial).await).await;
                 let (before, jam) = (trial.record().await.sequence, Jam::of(copies));

@@ -23,6 +23,16 @@ pub fn files(folder: &Path) -> Vec<PathBuf> {
     disk::files(folder).unwrap()
 }
 
+/// Of a file in a series.
+pub fn number(file: &Path) -> Option<u64> {
+    file.file_name()?.to_str()?.split_once('-')?.0.parse().ok()
+}
+
+/// The files of a series that have this number.
+pub fn numbered(series: &Path, wanted: u64) -> Vec<PathBuf> {
+    files(series).into_iter().filter(|file| number(file) == Some(wanted)).collect()
+}
+
 /// In one step, since a running gateway may be adding to the decision log in it.
 pub fn empty(folder: &Path) {
     let bin = tempfile::tempdir().unwrap();

@@ -116,7 +116,7 @@ async fn a_store_that_hangs_is_a_pause_under_its_owners_name() {
     let (train, mut step) = (trial.order_until(20).await, 20);
     for (member, kind) in [("insurer", "towers"), ("bank", "heads")] {
         trial.crash(TRAINING_NODES).await;
-        let hang = Hang::of(files(&trial.store(member).join(format!("scratch/1/{kind}/{step}"))).remove(0));
+        let hang = Hang::of(numbered(&trial.store(member).join("scratch/1").join(kind), step).remove(0));
         trial.revive(TRAINING_NODES).await;
         trial.paused_for(member, "taking").await;
         drop(hang);

@@ -105,7 +105,7 @@ async fn acknowledging_checkpoints_and_keeping_none_halts_the_run() {
     let towers = trial.store("telecom").join("scratch/1/towers");
     lie(&trial, move |step, body| {
         if let Body::Stored(_) = body {
-            fs::remove_dir_all(towers.join(step.to_string())).ok();
+            super::damage::numbered(&towers, step).iter().for_each(|file| drop(fs::remove_file(file)));
         }
         vec![(step, body)]
     });

@@ -3,7 +3,8 @@
 use std::{fs, path::PathBuf};
 
 use charter::Version;
-use hub::operator::State;
+use hub::operator::{State, Status};
+use lab::campaign::disk::StoreOutage;
 
 use super::{
     damage::{Backup, empty},
@@ -46,6 +47,17 @@ async fn restored_in_mid_run(old: impl AsyncFnOnce(&mut Trial) -> Option<Vec<u8>
         eventually("the gateway refuses the ledger", async || gateway.log().contains("restore-ledger")).await;
     }
     assert!(versions(&trial).await.is_empty());
+
+    let has_refused =
+        async || trial.nodes("coordinator").iter().any(|node| node.log().contains("restore-ledger"));
+    eventually("a coordinator refuses the ledger", has_refused).await;
+    let copies = StoreOutage::begin(&trial.store("bank").join("ledger")).unwrap();
+    let says_no_version = async || {
+        let status = trial.json::<Status>(&["status"]).await;
+        (status.version, status.training.state) == (None, State::Halted)
+    };
+    eventually("status, without the bank's copy, names no version", says_no_version).await;
+    copies.end().unwrap();
 
     success(trial.command(&["restore-ledger"]).await);
     assert_ne!(trial.operator.status().await.unwrap().training.state, State::Halted);

@@ -20,7 +20,10 @@ use rustix::process::Signal;
 use tokio::{sync::OnceCell, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::trap::Trap;
+use super::{
+    damage::{files, number},
+    trap::Trap,
+};
 use crate::support::*;
 
 /// Every node that training needs.
@@ -262,13 +265,12 @@ impl Trial {
 
     /// The steps of the first run for which this member's store has `towers` or `heads`, in order.
     pub fn checkpoints(&self, member: &str, kind: &str) -> Vec<u64> {
-        let folders = fs::read_dir(self.store(member).join("scratch/1").join(kind)).into_iter().flatten();
-        let filled = folders.flatten().filter(|folder| {
-            fs::read_dir(folder.path()).is_ok_and(|mut checkpoints| checkpoints.next().is_some())
-        });
-        let mut steps: Vec<_> =
-            filled.filter_map(|folder| folder.file_name().to_str()?.parse().ok()).collect();
+        let mut steps: Vec<_> = files(&self.store(member).join("scratch/1").join(kind))
+            .iter()
+            .filter_map(|file| number(file))
+            .collect();
         steps.sort_unstable();
+        steps.dedup();
         steps
     }
 
