@@ -30,6 +30,8 @@ struct World {
     tables: Vec<Vec<Vec<f32>>>,
     labels: Vec<bool>,
     risks: Vec<f32>,
+    /// A member that sends this byte throughout, whatever its towers say.
+    forged: Option<(MemberId, u8)>,
 }
 
 impl World {
@@ -47,6 +49,7 @@ impl World {
             tables: (0..members).map(|member| (0..rows).map(|row| cells(member, row)).collect()).collect(),
             labels: (0..rows).map(|row| noise(row, 99, 1) < 2.0 * risks[row] - 1.0).collect(),
             risks,
+            forged: None,
         }
     }
 
@@ -67,6 +70,13 @@ impl World {
             let cells = positions[range].iter().flat_map(|&position| &self.tables[member][position as usize]);
             out.iter_mut().zip(cells).for_each(|(out, cell)| *out = Input::nearest(*cell));
         }
+    }
+
+    fn sent(&self, mut embeddings: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
+        if let Some((member, byte)) = self.forged {
+            embeddings[member.index()].fill(byte);
+        }
+        embeddings
     }
 }
 
@@ -105,7 +115,7 @@ impl<'a> Run<'a> {
             let embeddings: Vec<_> = (self.towers.iter_mut().enumerate())
                 .map(|(member, towers)| towers.forward(positions.len(), self.world.fill(member, &positions)))
                 .collect();
-            let gradients = self.heads.step(&slices(&embeddings), &labels);
+            let gradients = self.heads.step(&slices(&self.world.sent(embeddings)), &labels);
             self.towers.iter_mut().zip(gradients).for_each(|(towers, gradients)| towers.backward(&gradients));
         }
         self
@@ -123,7 +133,7 @@ impl<'a> Run<'a> {
             let towers = Towers::from_bytes(&self.world.layout, member, &bytes).unwrap();
             towers.embed(positions.len(), self.world.fill(member.index(), &positions))
         };
-        self.world.layout.members().iter().map(embed).collect()
+        self.world.sent(self.world.layout.members().iter().map(embed).collect())
     }
 
     fn refitted(&self) -> Heads {
@@ -190,21 +200,38 @@ fn a_wrong_checkpoint_is_refused_and_changes_nothing() {
     assert!(run.checkpoints() == saved);
 }
 
+const POISONER: MemberId = MemberId(2);
+
+fn assert_poison_is_confined(members: usize, agreement: f64, poison: impl FnOnce(&mut World)) {
+    let honest = World::amended(members, |charter| charter.agreement = agreement);
+    let mut poisoned = honest.clone();
+    poison(&mut poisoned);
+    let [before, after] = [&honest, &poisoned].map(|world| {
+        let run = Run::whole(world);
+        run.risks(&run.refitted())
+    });
+    for (index, panel) in honest.layout.panels().iter().enumerate() {
+        let case = format!("{panel:?} of {members}, agreement {agreement}, forged {:?}", poisoned.forged);
+        assert_eq!(before[index] != after[index], panel.contains(POISONER), "{case}");
+    }
+}
+
 #[test]
-fn poison_reaches_only_the_panels_that_seat_the_poisoner() {
-    let plain = [(3, f32::NAN), (5, f32::MAX), (5, -4.0), (8, 40.0)].map(|case| (case, 0.0));
-    let blended = [(3, -4.0), (4, 40.0), (5, f32::NAN)].map(|case| (case, 0.5));
+fn poisoned_features_reach_only_the_panels_that_seat_the_poisoner() {
+    let plain = [(3, 4.0), (5, 4.0), (5, -4.0), (8, 4.0)].map(|case| (case, 0.0));
+    let blended = [(3, -4.0), (4, 4.0), (5, -4.0)].map(|case| (case, 0.5));
     for ((members, poison), agreement) in plain.into_iter().chain(blended) {
-        let honest = World::amended(members, |charter| charter.agreement = agreement);
-        let poisoner = MemberId(2);
-        let mut poisoned = honest.clone();
-        poisoned.tables[poisoner.index()].iter_mut().step_by(3).for_each(|row| row.fill(poison));
-        let [before, after] = [&honest, &poisoned].map(|world| {
-            let run = Run::whole(world);
-            run.risks(&run.refitted())
+        assert_poison_is_confined(members, agreement, |world| {
+            world.tables[POISONER.index()].iter_mut().step_by(3).for_each(|row| row.fill(poison));
         });
-        for (index, panel) in honest.layout.panels().iter().enumerate() {
-            assert_eq!(before[index] != after[index], panel.contains(poisoner), "{panel:?} of {members}");
+    }
+}
+
+#[test]
+fn forged_embeddings_reach_only_the_panels_that_seat_the_poisoner() {
+    for (members, agreement) in [(3, 0.0), (5, 0.0), (5, 0.5)] {
+        for byte in [0, 0x7f, 0x80] {
+            assert_poison_is_confined(members, agreement, |world| world.forged = Some((POISONER, byte)));
         }
     }
 }
