@@ -151,6 +151,8 @@ async fn each_night_has_one_run_through_failovers_outages_and_jumps_of_the_clock
     let record = calendar.operator.record().await.unwrap();
     let days = record.nights.done().iter().map(|night| (night.0 - noted.nights.done()[0].0) / 86_400);
     assert_eq!(days.collect::<Vec<_>>(), [0, 1, 2, 5, 300, 6]);
-    assert!(calendar.consortium.nodes("").iter().all(|node| !node.log().contains("in the store")));
+    for failure in ["in the store", "on this node's disk"] {
+        assert!(calendar.consortium.nodes("").iter().all(|node| !node.log().contains(failure)), "{failure}");
+    }
     assert_eq!((record.last_run(), record.serving.version()), (RunId(6), Some(Version(6))));
 }
