@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 use self::snapshot::Snapshot;
 
 const REASONS: usize = 4;
+/// Anything less is printed as +0.00, and is no reason to give a customer.
+const NEGLIGIBLE_LOG_ODDS: f32 = 0.005;
 const PEERS: usize = 256;
 /// Peers come from several shards, since the roster's order may mean something.
 const PEER_SHARDS: usize = 4;
@@ -97,7 +99,7 @@ impl Scales {
             self.push(&self.peers.iter().map(with).collect::<Vec<_>>())
         };
         let mut effects: Vec<_> = (0..cells.len()).map(|column| (column, own - swapped(column))).collect();
-        effects.retain(|&(_, effect)| effect > 0.0 && !no_record);
+        effects.retain(|&(_, effect)| effect > NEGLIGIBLE_LOG_ODDS && !no_record);
         effects.sort_by(|a, b| b.1.total_cmp(&a.1));
         let reason = |(column, log_odds): (usize, f32)| {
             let value = match record.filter(|_| agrees(column) && cells[column] != MISSING) {
