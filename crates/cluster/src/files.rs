@@ -1,7 +1,7 @@
 //! Keys, certificates and configuration on disk. Each is written whole or not at all.
 
 use std::{
-    fs::{self, Permissions},
+    fs::{self, File, Permissions},
     io::{self, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, absolute},
@@ -28,6 +28,15 @@ pub fn create(path: &Path, text: &str, readers: Readers) -> anyhow::Result<()> {
 
 pub fn replace(path: &Path, text: &str, readers: Readers) -> anyhow::Result<()> {
     write(path, text, readers, |draft| Ok(draft.persist(path).map(drop)?))
+}
+
+/// Makes a file and its name in the folder outlast a power cut.
+pub fn sync(path: &Path) -> anyhow::Result<()> {
+    let attempt = || {
+        File::open(path)?.sync_all()?;
+        File::open(absolute(path)?.with_file_name(""))?.sync_all()
+    };
+    attempt().with_context(|| format!("cannot sync {}", path.display()))
 }
 
 fn write(

@@ -7,10 +7,7 @@
 //! card.toml       public: the member's entry in the charter
 //! ```
 
-use std::{
-    fs::File,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use charter::{Member, PublicKey, Role, Secret};
@@ -136,12 +133,12 @@ impl Keys {
 
     fn publish(&mut self, authorities: String) -> anyhow::Result<()> {
         // A card must never name a key that a power cut could still take away.
-        for private in [self.folder.join(SECRET), self.authority_key(self.generations()), self.folder.clone()]
-        {
-            File::open(private)?.sync_all()?;
-        }
+        files::sync(&self.folder.join(SECRET))?;
+        files::sync(&self.authority_key(self.generations()))?;
         files::replace(&self.folder.join(AUTHORITIES), &authorities, Readers::Anyone)?;
+        files::sync(&self.folder.join(AUTHORITIES))?;
         self.card.authority = authorities;
-        files::replace(&self.card_file(), &toml::to_string(&self.card)?, Readers::Anyone)
+        files::replace(&self.card_file(), &toml::to_string(&self.card)?, Readers::Anyone)?;
+        files::sync(&self.card_file())
     }
 }

@@ -94,7 +94,9 @@ impl Issuing {
         ensure!(!certificate.exists(), "{} exists, and is never overwritten", certificate.display());
         let credentials = issue(&Keys::open(&self.folder.keys)?, &name.to_string_lossy())?;
         files::create(&key, &credentials.key_pem, Readers::Owner)?;
+        files::sync(&key)?;
         files::create(&certificate, &credentials.certificate_pem, Readers::Anyone)?;
+        files::sync(&certificate)?;
         let expiry = Expiry::of_pem(&credentials.certificate_pem)?;
         println!("Wrote {} and {}, valid until {expiry}.", certificate.display(), key.display());
         Ok(())
