@@ -29,7 +29,21 @@ and the other 110,000 had been counted as dropped. That was by hand: no test fil
 | single requests at 8,000 a second: µs in the threads that encode and write, of the gateway's whole | | 2.0 of 71, 2.7 of 65 |
 
 So about 1 µs an answer in bulk, and 3 to 4% of a gateway that serves single requests. Two more pairs, and every run of `efficiency`, were
-swamped by other work and say nothing. The effect on p99 was not measured. A decision took 23 bytes.
+swamped by other work and say nothing. A decision took 23 bytes.
+
+Later we timed `03a1a45` against `9aa7a9e` in turns, on a quiet machine. Between them came the log, request timing, the console and `/v2`.
+
+| `bench/gateway.sh` | before | after |
+|---|---|---|
+| `peak`: thousand answers a core-second, median of 9 (range) | 38.4 (27.8 to 41.5) | 31.9 (25.4 to 38.0) |
+| the same, over the constant server just before it | 70% | 64% |
+| `efficiency` at 30,000 a second: gateways' cores | 2.05, 1.92, 2.10 | 1.86, 2.05, 1.97 |
+| embedders' cores | 0.45, 0.41, 0.45 | 0.44, 0.46, 0.45 |
+| p99, ms | 7.9, 7.8, 8.0 | 7.9, 10.1, 7.8 |
+| p99.9, ms | 9.5, 9.4, 9.4 | 17.9, 23.2, 9.1 |
+
+**So a full core serves about a tenth less.** A profile puts 5 points on the log, its page faults and timing, and does not explain the rest.
+At the users' rate the cost shows only in the last thousandth.
 
 **A trap.** A gateway stops waiting for its connections after 2 s, so one could still have been answered after the last file was
 written. Once the log has closed, answers are held back until the process ends.
