@@ -185,3 +185,22 @@ fn drivers_that_do_not_add_up_are_garbled() {
     };
     assert_eq!((status_with(-1.0), status_with(-0.999)), (FLAGGED, GARBLED));
 }
+
+#[test]
+fn a_run_that_outlives_an_old_ledger_is_held_to_its_order() {
+    let broken = |fault: &str, version: u64, night: u8| {
+        let mut evidence = faithful();
+        let order = Order::Rollback { to: 2 };
+        let failed = Ordered { outcome: Err("the ledger is behind".into()), ..ordered(90, 91, order, 0) };
+        evidence.record.orders.extend([failed, ordered(95, 99, order, 6)]);
+        evidence.record.replies.push(reply(94, 0, version, truth(night, 0).full()));
+        let (from_us, to_us) = (90 * SECOND_US, 93 * SECOND_US);
+        evidence.faults.push(Fault { kind: fault.into(), from_us, to_us, ..Fault::default() });
+        let findings = examine(&evidence);
+        [EveryVersionWasOrdered, FullAnswersAreTheTwins].map(|promise| findings.promises[&promise].broken)
+    };
+    assert_eq!(broken("old ledger", 4, 1), [0, 0]);
+    assert_eq!(broken("old ledger", 4, 0), [0, 1]);
+    assert_eq!(broken("old ledger", 5, 1), [1, 0]);
+    assert_eq!(broken("pause", 4, 1), [1, 0]);
+}

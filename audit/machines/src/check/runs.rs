@@ -11,6 +11,7 @@ use crate::world::BROKEN_NIGHT;
 /// Returns what each version must hold. That follows from the orders alone, and not from any answer.
 pub fn check(evidence: &Evidence, findings: &mut Findings) -> BTreeMap<u64, Contents> {
     let mut versions = BTreeMap::new();
+    let mut interrupted = None;
     for ordered in &evidence.record.orders {
         if matches!(ordered.order, Order::Refresh { night: BROKEN_NIGHT }) {
             let rejected = ordered.outcome.as_ref().is_err_and(|error| error.contains("min_auc"));
@@ -19,7 +20,16 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) -> BTreeMap<u64, Cont
         }
         let excused = evidence.ledger_was_old(ordered.sent_us, ordered.received_us);
         findings.hold(OrdersSucceed, ordered.outcome.is_ok() || excused, ordered);
-        let Ok(published) = &ordered.outcome else { continue };
+        let Ok(published) = &ordered.outcome else {
+            interrupted = interrupted.or(contents_of(ordered, &versions).filter(|_| excused));
+            continue;
+        };
+        // A run outlives an old ledger, though its command does not. It may publish before the order is repeated.
+        let next = versions.keys().last().map_or(1, |last| last + 1);
+        if let Some(contents) = interrupted.take().filter(|_| next < published.version) {
+            findings.count("runs that outlived their command", true);
+            versions.insert(next, contents);
+        }
         findings.hold(OrdersRaiseTheVersion, versions.keys().all(|v| *v < published.version), ordered);
         let Some(contents) = contents_of(ordered, &versions) else { continue };
         let trained = matches!(ordered.order, Order::Train { .. });

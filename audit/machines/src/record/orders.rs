@@ -42,7 +42,7 @@ pub async fn order(recorder: Arc<Recorder>) -> Result<()> {
     Ok(())
 }
 
-/// A failed order is noted and given again, so that every version is still some order's.
+/// A failed order is noted, and given again.
 async fn insist(recorder: &Recorder, order: Order) -> Result<u64> {
     loop {
         match give(recorder, order).await? {
