@@ -19,7 +19,7 @@ A twin shares the binary, so it cannot show that the model is good, only that fa
 - The first sequence of orders rolled back to versions with the same contents, so 1 switch in 5 could have shown a mix of two. Now 134 of 156 could.
 - With only one of a member's two embedders lying, a minute's trial caught no lie, and no answer was wrong. Both now lie.
 - One poller was too few. `status` took up to 2 s, and in half an hour only one poll tested that training pauses. There are now three.
-- The checker took a version for nobody's when its command had failed and its run had not, and trusted struck machines' clocks to the millisecond. Both gave false alarms in round 2.
+- The checker took a version for nobody's when its command had failed and its run had not, and trusted struck machines' clocks to the millisecond. The first gave a false alarm in round 2. The second probably did, but we cured it by narrowing every silence, which loosened the check, and kept no evidence.
 - Nearly all of the shortfall came from the few faults that took away a whole member, both gateways or the ledger. So the share of full answers says more of
   the mix of faults than of the system, and `check` also lists each bad spell with the faults around it.
 
