@@ -265,14 +265,18 @@ fn new_keys(folder: &Path, member: &str, seed: Option<u64>) -> anyhow::Result<Ke
     Keys::create(folder, member, Secret::new(root).derive(member))
 }
 
-/// The one member whose file has labels, or else the bank. `train` says what is wrong with a file.
+/// The one member whose file has labels, or else the bank. Every file's header must be sound. Only a new
+/// charter asks this, so a bad file never keeps published versions from being served again.
 fn label_holder(data: &Path, members: &[String]) -> anyhow::Result<String> {
-    let has_labels = |member: &&String| Source::find(data, member).is_ok_and(|source| source.has_labels());
-    match members.iter().filter(has_labels).collect::<Vec<_>>()[..] {
+    let mut holders = Vec::new();
+    for member in members {
+        holders.extend(Source::find(data, member)?.has_labels().then_some(member));
+    }
+    match holders[..] {
         [only] => Ok(only.clone()),
         _ if members.iter().any(|member| member == "bank") => Ok("bank".into()),
         _ => bail!(
-            "exactly one readable <member>.parquet or <member>.csv in {} must have a `default` column",
+            "exactly one <member>.parquet or <member>.csv in {} must have a `default` column",
             data.display()
         ),
     }
