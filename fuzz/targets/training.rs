@@ -41,7 +41,7 @@ fn rows() -> Vec<Rows> {
     Rows::cut(&[Row(0), Row(1)], 1)
 }
 
-impl Top for Heads {
+impl TrainableHeads for Heads {
     fn rows(&mut self, _: Step) -> Vec<Rows> {
         rows()
     }
@@ -56,7 +56,7 @@ impl Top for Heads {
     }
 }
 
-impl Bottom for Towers {
+impl TrainableTowers for Towers {
     fn forward(&mut self, _: Step) -> (Vec<Rows>, Bytes) {
         (rows(), self.0.forward(2, |_, inputs| inputs.fill(charter::Input::ONE)).into())
     }

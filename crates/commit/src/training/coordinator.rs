@@ -10,7 +10,7 @@ use super::{
 use crate::Commit;
 
 /// The bank's half of the mathematics. It must be deterministic.
-pub trait Top {
+pub trait TrainableHeads {
     /// The batches of the update from `step`.
     fn rows(&mut self, step: Step) -> Vec<Rows>;
     /// Updates the heads on the rows last asked for, and returns each member's gradients.
@@ -37,10 +37,10 @@ pub enum CoordinatorAction {
 
 /// The bank's side of a term.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Coordinator<T> {
+pub struct Coordinator<H> {
     course: Course,
     widths: Vec<Widths>,
-    top: T,
+    heads: H,
     step: Step,
     current: Exchange,
     /// Kept so that a repeat is answered from the first result.
@@ -72,19 +72,19 @@ struct Group {
 
 type Actions = Result<Vec<CoordinatorAction>, Halt>;
 
-impl<T: Top> Coordinator<T> {
-    /// `top` must hold the weights of `from`, which is one of the ledger's `commits`, or of step 0.
+impl<H: TrainableHeads> Coordinator<H> {
+    /// `heads` must hold the weights of `from`, which is one of the ledger's `commits`, or of step 0.
     pub fn resume(
         course: Course,
         widths: Vec<Widths>,
-        mut top: T,
+        mut heads: H,
         commits: Vec<Commit>,
         from: Option<&Commit>,
     ) -> Self {
         let step = from.map_or(Step(0), |commit| commit.step);
         let sent = from.map_or_else(|| vec![Digest::default(); widths.len()], |commit| commit.sent.clone());
         Self {
-            current: Exchange::open(&course, &mut top, step, widths.len()),
+            current: Exchange::open(&course, &mut heads, step, widths.len()),
             previous: None,
             transcript: Transcript::starting_from(&sent),
             sent,
@@ -93,7 +93,7 @@ impl<T: Top> Coordinator<T> {
             committing: false,
             course,
             widths,
-            top,
+            heads,
             step,
             commits,
         }
@@ -223,7 +223,7 @@ impl<T: Top> Coordinator<T> {
         }
         self.transcript.0.push(self.sent.clone());
 
-        let gradients: Vec<_> = (self.top.update(&embeddings).into_iter().zip(&self.widths))
+        let gradients: Vec<_> = (self.heads.update(&embeddings).into_iter().zip(&self.widths))
             .map(|(values, widths)| Batch::cut(values, &self.current.rows, widths.gradient_bytes))
             .collect();
         for (member, batches) in self.members().zip(&gradients) {
@@ -235,11 +235,11 @@ impl<T: Top> Coordinator<T> {
         if self.course.ends_group(self.step) {
             let group = Group { heads: None, towers: vec![None; self.widths.len()], sent: self.sent.clone() };
             self.groups.insert(self.step, group);
-            let checkpoint = self.top.checkpoint();
+            let checkpoint = self.heads.checkpoint();
             let transcript = mem::replace(&mut self.transcript, Transcript::starting_from(&self.sent));
             actions.push(CoordinatorAction::Store { step: self.step, checkpoint, transcript });
         }
-        let next = Exchange::open(&self.course, &mut self.top, self.step, self.widths.len());
+        let next = Exchange::open(&self.course, &mut self.heads, self.step, self.widths.len());
         self.previous = Some((mem::replace(&mut self.current, next), gradients));
     }
 
@@ -255,14 +255,14 @@ impl<T: Top> Coordinator<T> {
         self.course.stamp(self.settled, ToTrainer::Committed { floor: self.floor() })
     }
 
-    fn members(&self) -> impl Iterator<Item = MemberId> + use<T> {
+    fn members(&self) -> impl Iterator<Item = MemberId> + use<H> {
         MemberSet::all(self.widths.len()).iter()
     }
 }
 
 impl Exchange {
-    fn open(course: &Course, top: &mut impl Top, step: Step, members: usize) -> Self {
-        let rows = if step < course.last_step { top.rows(step) } else { Vec::new() };
+    fn open(course: &Course, heads: &mut impl TrainableHeads, step: Step, members: usize) -> Self {
+        let rows = if step < course.last_step { heads.rows(step) } else { Vec::new() };
         Self { embeddings: vec![Slots::new(rows.len()); members], rows }
     }
 }

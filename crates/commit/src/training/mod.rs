@@ -16,9 +16,9 @@ use bytes::Bytes;
 use charter::{Digest, MemberId, MemberSet, Row, RunId, Step, Term};
 use model::{Layout, Plan};
 
-pub use coordinator::{Coordinator, CoordinatorAction, Top};
+pub use coordinator::{Coordinator, CoordinatorAction, TrainableHeads};
 pub use recovery::{Transcript, resume_point};
-pub use trainer::{Bottom, Trainer, TrainerAction};
+pub use trainer::{TrainableTowers, Trainer, TrainerAction};
 
 /// How many commit groups training may run ahead of the ledger before it waits.
 const UNCOMMITTED_GROUPS: usize = 4;

@@ -8,7 +8,7 @@ use super::{
 };
 
 /// A member's half of the mathematics. It must be deterministic.
-pub trait Bottom {
+pub trait TrainableTowers {
     /// The batches of the update from `step`, and their embeddings end to end.
     fn forward(&mut self, step: Step) -> (Vec<Rows>, Bytes);
     /// Updates the weights, given the gradients of the last `forward`.
@@ -31,10 +31,10 @@ pub enum TrainerAction {
 
 /// One member's side of a term.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Trainer<B> {
+pub struct Trainer<T> {
     course: Course,
     widths: Widths,
-    bottom: B,
+    towers: T,
     step: Step,
     rows: Vec<Rows>,
     embeddings: Vec<Batch>,
@@ -42,13 +42,13 @@ pub struct Trainer<B> {
     uncommitted: BTreeMap<Step, Digest>,
 }
 
-impl<B: Bottom> Trainer<B> {
-    /// `bottom` must hold the weights of `step`.
-    pub fn resume(course: Course, widths: Widths, bottom: B, step: Step) -> (Self, Vec<TrainerAction>) {
+impl<T: TrainableTowers> Trainer<T> {
+    /// `towers` must hold the weights of `step`.
+    pub fn resume(course: Course, widths: Widths, towers: T, step: Step) -> (Self, Vec<TrainerAction>) {
         let mut trainer = Self {
             course,
             widths,
-            bottom,
+            towers,
             step,
             rows: Vec::new(),
             embeddings: Vec::new(),
@@ -94,12 +94,12 @@ impl<B: Bottom> Trainer<B> {
     }
 
     fn finish_step(&mut self) -> Vec<TrainerAction> {
-        self.bottom.backward(&self.gradients.joined());
+        self.towers.backward(&self.gradients.joined());
         self.step = self.step.next();
         let store = self
             .course
             .ends_group(self.step)
-            .then(|| TrainerAction::Store { step: self.step, checkpoint: self.bottom.checkpoint() });
+            .then(|| TrainerAction::Store { step: self.step, checkpoint: self.towers.checkpoint() });
         let mut actions = self.begin_step();
         actions.extend(store);
         actions
@@ -107,7 +107,7 @@ impl<B: Bottom> Trainer<B> {
 
     fn begin_step(&mut self) -> Vec<TrainerAction> {
         let more = self.step < self.course.last_step;
-        let (rows, values) = if more { self.bottom.forward(self.step) } else { Default::default() };
+        let (rows, values) = if more { self.towers.forward(self.step) } else { Default::default() };
         self.embeddings = Batch::cut(values, &rows, self.widths.embedding_bytes);
         self.gradients = Slots::new(rows.len());
         self.rows = rows;

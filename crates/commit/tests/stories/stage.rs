@@ -7,8 +7,8 @@ use charter::{Digest, MemberId, RunId, Step, Term};
 use commit::{
     Commit, Job, Order, Record, Run,
     training::{
-        Bottom, Coordinator, CoordinatorAction, Course, Halt, Rows, ToTrainer, Top, Trainer, TrainerAction,
-        Transcript, Widths, resume_point,
+        Coordinator, CoordinatorAction, Course, Halt, Rows, ToTrainer, TrainableHeads, TrainableTowers,
+        Trainer, TrainerAction, Transcript, Widths, resume_point,
     },
 };
 
@@ -32,7 +32,7 @@ impl Memory {
     }
 }
 
-impl Bottom for Memory {
+impl TrainableTowers for Memory {
     fn forward(&mut self, step: Step) -> (Vec<Rows>, Bytes) {
         let lie = u8::from(self.lies_at == Some(step));
         (self.rows(step), self.values().map(|value| value ^ lie).collect())
@@ -47,7 +47,7 @@ impl Bottom for Memory {
     }
 }
 
-impl Top for Memory {
+impl TrainableHeads for Memory {
     fn rows(&mut self, step: Step) -> Vec<Rows> {
         (0..self.batches).map(|row| Rows { digest: Digest::of_json(&(step, row)), count: 1 }).collect()
     }
@@ -58,7 +58,7 @@ impl Top for Memory {
     }
 
     fn checkpoint(&self) -> Bytes {
-        Bottom::checkpoint(self)
+        TrainableTowers::checkpoint(self)
     }
 }
 

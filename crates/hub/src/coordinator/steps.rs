@@ -13,7 +13,9 @@ use cluster::{
 };
 use commit::{
     Commit, Record,
-    training::{Coordinator, CoordinatorAction, Course, Halt, Rows, Top, Transcript, Widths, resume_point},
+    training::{
+        Coordinator, CoordinatorAction, Course, Halt, Rows, TrainableHeads, Transcript, Widths, resume_point,
+    },
 };
 use data::Labelled;
 use futures::{StreamExt, stream};
@@ -48,7 +50,7 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     let from = resume_point(&commits, &held);
     let step = from.map_or(0, |commit| commit.step.0);
     tracing::info!(run = attempt.run.0, term = attempt.term.0, step, "resuming");
-    let top = HubTop {
+    let heads = HubHeads {
         learner: learner(from).await?,
         schedule: Schedule::new(plan, charter.seed),
         batch_rows: plan.batch_rows,
@@ -59,7 +61,7 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     let course = Course::new(attempt.run, attempt.term, plan);
     let widths = charter.everyone().iter().map(|member| Widths::of(layout, member)).collect();
     let (outboxes, inboxes) = open_streams(attempt, course, plan, from).await?.into_iter().unzip();
-    let machine = Coordinator::resume(course, widths, top, commits.clone(), from);
+    let machine = Coordinator::resume(course, widths, heads, commits.clone(), from);
     let driver = Driver {
         leader: attempt.leader.clone(),
         course,
@@ -139,7 +141,7 @@ enum Written {
 impl Driver {
     async fn drive(
         mut self,
-        mut machine: Coordinator<HubTop>,
+        mut machine: Coordinator<HubHeads>,
         inboxes: Vec<Streaming<wire::FromTrainer>>,
     ) -> Result<(), Stumble> {
         let mut inbox = stream::select_all((0..).map(MemberId).zip(inboxes).map(|(member, messages)| {
@@ -252,7 +254,7 @@ async fn first_to_differ(store: &Store, run: RunId) -> Option<MemberSet> {
     load(first).await?.first_to_differ(&load(second).await?)
 }
 
-struct HubTop {
+struct HubHeads {
     learner: HeadTraining,
     schedule: Schedule,
     batch_rows: usize,
@@ -262,7 +264,7 @@ struct HubTop {
     noisy: Vec<bool>,
 }
 
-impl Top for HubTop {
+impl TrainableHeads for HubHeads {
     fn rows(&mut self, step: Step) -> Vec<Rows> {
         let positions = self.schedule.positions(step);
         self.noisy = self.labels.noisy(&positions);

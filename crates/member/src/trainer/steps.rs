@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use charter::{Digest, Step};
 use cluster::{Setback, on_own_thread, wire};
-use commit::training::{Bottom, Course, Rows, Trainer, TrainerAction, Widths};
+use commit::training::{Course, Rows, TrainableTowers, Trainer, TrainerAction, Widths};
 use futures::{FutureExt, StreamExt, stream};
 use model::{Schedule, TowerTraining};
 use prometheus_client::metrics::gauge::Gauge;
@@ -27,7 +27,7 @@ pub async fn train(
     let material = session.material()?;
     let plan = material.plan(session.charter())?;
     let course = Course::new(session.run, session.term, &plan);
-    let bottom = MemberBottom {
+    let towers = MemberTowers {
         learner: session.learner(from).await?,
         schedule: Schedule::new(&plan, session.charter().seed),
         batch_rows: plan.batch_rows,
@@ -37,7 +37,7 @@ pub async fn train(
     let (outbox, mut outgoing) = mpsc::channel(Rows::queue_bound(&plan));
     let driver = on_own_thread(async move {
         let widths = Widths::of(&session.layout, session.member());
-        let started = Trainer::resume(course, widths, bottom, from.map_or(Step(0), |(step, _)| step));
+        let started = Trainer::resume(course, widths, towers, from.map_or(Step(0), |(step, _)| step));
         let ended = session.ended.run_until_cancelled(drive(&session, started, inbox, outbox)).await;
         ended.unwrap_or_else(|| Err(Setback::Passing("a later term has begun".into())))
     });
@@ -48,7 +48,7 @@ pub async fn train(
 
 async fn drive(
     session: &Session,
-    (mut trainer, mut actions): (Trainer<MemberBottom>, Vec<TrainerAction>),
+    (mut trainer, mut actions): (Trainer<MemberTowers>, Vec<TrainerAction>),
     mut inbox: Streaming<wire::ToTrainer>,
     outbox: mpsc::Sender<wire::FromTrainer>,
 ) -> Result<(), Setback> {
@@ -82,7 +82,7 @@ async fn drive(
     }
 }
 
-struct MemberBottom {
+struct MemberTowers {
     learner: TowerTraining,
     schedule: Schedule,
     batch_rows: usize,
@@ -90,7 +90,7 @@ struct MemberBottom {
     step: Gauge,
 }
 
-impl Bottom for MemberBottom {
+impl TrainableTowers for MemberTowers {
     fn forward(&mut self, step: Step) -> (Vec<Rows>, Bytes) {
         self.step.set(step.0 as i64);
         let rows = self.material.labelled.rows(&self.schedule.positions(step));

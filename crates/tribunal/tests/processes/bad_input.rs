@@ -99,7 +99,8 @@ async fn no_cluster_is_founded_on_a_file_without_ids() {
     fs::write(data.join("bank.csv"), "customer_id,debt,default\n1,2,0\n").unwrap();
     fs::write(data.join("insurer.csv"), "customer_id,claims\n1,2\n").unwrap();
     fs::write(data.join("telecom.csv"), "id,calls\n1,2\n").unwrap();
-    let up = tribunal(&["up", "--dir", text(&dir), "--data", text(&data), "--replicas", "1", "--detach"]).await;
+    let up =
+        tribunal(&["up", "--dir", text(&dir), "--data", text(&data), "--replicas", "1", "--detach"]).await;
     tribunal(&["down", "--dir", text(&dir)]).await;
     assert_fails_naming(up, &["telecom.csv", "no `customer_id` column; add one"]);
     assert!(!dir.join("charter.toml").exists(), "the mended files would have to keep to this charter");

@@ -117,7 +117,7 @@ impl Training {
         let heads = |commit: &Commit| (commit.step, commit.heads);
         held.push(self.intact(self.bank_store(), node.commits().iter().map(heads)));
         let from = resume_point(node.commits(), &held);
-        let Some(top) = self.load(self.bank_store(), from.map(heads)) else { return Ok(Vec::new()) };
+        let Some(restored) = self.load(self.bank_store(), from.map(heads)) else { return Ok(Vec::new()) };
 
         let resume = |member: MemberId| Event::Resume {
             to: node.trainer(member),
@@ -126,7 +126,7 @@ impl Training {
         };
         let mut events: Vec<_> = self.members().iter().map(resume).collect();
         let (course, widths) = (self.shape.course(node.term()), vec![WIDTHS; self.shape.members]);
-        let machine = Box::new(Coordinator::resume(course, widths, top, node.commits().to_vec(), from));
+        let machine = Box::new(Coordinator::resume(course, widths, restored, node.commits().to_vec(), from));
         self.coordinators[index].phase = Phase::Training { machine, committing: false };
         events.extend(self.drive_coordinator(index, |_| Ok(Vec::new()))?);
         Ok(events)

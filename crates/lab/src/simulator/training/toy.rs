@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use charter::{Digest, RunId, Step, Term};
-use commit::training::{Bottom, Course, Rows, Top, Widths};
+use commit::training::{Course, Rows, TrainableHeads, TrainableTowers, Widths};
 
 pub const WIDTHS: Widths = Widths { embedding_bytes: 4, gradient_bytes: 6 };
 
@@ -70,7 +70,7 @@ fn row_count(batch: usize) -> usize {
     1 + batch / 2 % 2
 }
 
-impl Bottom for Toy {
+impl TrainableTowers for Toy {
     fn forward(&mut self, step: Step) -> (Vec<Rows>, Bytes) {
         (self.rows(step), self.emit(step.0, WIDTHS.embedding_bytes))
     }
@@ -84,7 +84,7 @@ impl Bottom for Toy {
     }
 }
 
-impl Top for Toy {
+impl TrainableHeads for Toy {
     fn rows(&mut self, step: Step) -> Vec<Rows> {
         let digest = |batch: usize| Digest::of(&(step.0 << 32 | batch as u64).to_le_bytes());
         (0..self.batches).map(|batch| Rows { digest: digest(batch), count: row_count(batch) }).collect()
@@ -96,6 +96,6 @@ impl Top for Toy {
     }
 
     fn checkpoint(&self) -> Bytes {
-        Bottom::checkpoint(self)
+        TrainableTowers::checkpoint(self)
     }
 }

@@ -37,11 +37,11 @@ impl Training {
     }
 
     pub(super) fn resume(&mut self, to: Process, term: Term, from: Option<Name>) -> Events {
-        let bottom = self.load(to.member.index(), from);
+        let towers = self.load(to.member.index(), from);
         let session = self.sessions.get_mut(&to).filter(|session| session.term == term);
-        let (Some(session), Some(bottom)) = (session, bottom) else { return Ok(Vec::new()) };
+        let (Some(session), Some(towers)) = (session, towers) else { return Ok(Vec::new()) };
         let step = from.map_or(Step(0), |name| name.0);
-        let (machine, actions) = Trainer::resume(self.shape.course(term), WIDTHS, bottom, step);
+        let (machine, actions) = Trainer::resume(self.shape.course(term), WIDTHS, towers, step);
         session.machine = Some(machine);
         self.drive_trainer(to, |_| Ok(actions))
     }
