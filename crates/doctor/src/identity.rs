@@ -68,7 +68,7 @@ pub fn secret(file: &Path, member: &Member) -> Finding {
     }
 }
 
-pub fn exposed(file: &Path) -> Option<Finding> {
+fn exposed(file: &Path) -> Option<Finding> {
     let is_open = fs::metadata(file).ok()?.permissions().mode() & 0o007 != 0;
     let fix = format!("chmod 600 {}, and replace it if anyone may have read it", file.display());
     is_open.then(|| Check::Secret.of(file.display()).warning("every user of this machine can read it", fix))

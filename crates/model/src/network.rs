@@ -32,7 +32,7 @@ pub struct Parts<T> {
 }
 
 impl Shape {
-    pub fn all_hidden(self) -> usize {
+    fn all_hidden(self) -> usize {
         self.stacked * self.hidden
     }
 

@@ -11,7 +11,7 @@ use charter::{CustomerId, Digest, MemberId, Row, Secret};
 use rayon::prelude::*;
 
 const PAGE_HEIGHT: usize = 4;
-pub const PAGE_ROWS: usize = 1 << PAGE_HEIGHT;
+const PAGE_ROWS: usize = 1 << PAGE_HEIGHT;
 /// Without a salt, the bank could test guesses at an embedding that it has not been sent.
 pub const SALT_BYTES: usize = 16;
 const HASH_BYTES: usize = 32;
@@ -26,7 +26,7 @@ pub struct Pages {
 }
 
 impl Pages {
-    pub fn page_bytes(self) -> usize {
+    fn page_bytes(self) -> usize {
         self.node_at(2 * PAGE_ROWS)
     }
 

@@ -29,7 +29,7 @@ impl CharterFile {
         Ok(Self { path: path.to_owned(), text, draft, signatures })
     }
 
-    pub fn signatures_of(charter: &Path) -> PathBuf {
+    fn signatures_of(charter: &Path) -> PathBuf {
         charter.with_extension("signatures")
     }
 

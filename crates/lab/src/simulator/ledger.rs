@@ -79,7 +79,7 @@ impl Leadership {
         self.leader_revision == Some(ledger.leader_revision)
     }
 
-    pub fn abandon(&mut self) {
+    fn abandon(&mut self) {
         self.attempt.number += 1;
         self.record = Arc::default();
     }

@@ -92,7 +92,7 @@ pub fn announce(record: &mut Record, order: &Order) {
         tables: Vec::new(),
     };
     let manifest = earlier
-        .map_or(Manifest { contents, customers: 0, seals: Vec::new(), alerts: Digest::default() }, |past| {
+        .map_or(Manifest { contents, customers: 0, seals: Vec::new(), alerts: none }, |past| {
             past.manifest.clone()
         });
     record.start(Run::new(order, none, 0));

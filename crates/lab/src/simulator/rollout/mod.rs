@@ -79,7 +79,7 @@ impl Serving {
     }
 
     /// Whether the last order has been carried out or cancelled.
-    pub fn is_idle(&self) -> bool {
+    fn is_idle(&self) -> bool {
         self.ledger.record.active_run().is_none() && self.ledger.record.last_run() == self.order.run
     }
 

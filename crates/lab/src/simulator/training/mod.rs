@@ -120,7 +120,7 @@ impl Training {
         }
     }
 
-    pub fn committed_step(&self) -> Step {
+    fn committed_step(&self) -> Step {
         self.run().committed_step()
     }
 
