@@ -11,6 +11,8 @@ mod embedders;
 mod log;
 mod mark;
 mod metrics;
+#[cfg(test)]
+mod races;
 mod replica;
 mod scorer;
 pub(crate) mod traffic;
