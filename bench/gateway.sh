@@ -1,17 +1,20 @@
 #!/usr/bin/env bash
-# What a gateway core serves, and what it does with more than that. Needs Linux, jq and wrk.
+# What a gateway core serves, and what it does with more than that. Needs Linux, curl, jq and wrk.
 #
 #     bench/gateway.sh [PART...]      parts: efficiency peak overload batches (the default), and stutter
 #
 # The first gateway gets THREADS (1) cores from FIRST_CORE (0), and all else the rest up to LAST_CORE.
 # LIMITS amends its limits, as in LIMITS='batch_spacing_ms = 2'. REPLICAS (1) is the number of nodes of
-# each role, RATES replaces the rates offered, and BUILT names a folder of binaries to use instead.
+# each role, RATES replaces the rates offered, and each lasts RUN_SECONDS (5). BUILT names a folder with
+# `tribunal` and `examples/constant`, to use instead of building them.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 : "${THREADS:=1}" "${FIRST_CORE:=0}" "${RUN_SECONDS:=5}" "${LIMITS:=}" "${BUILT:=}"
 : "${REPLICAS:=1}" "${LAST_CORE:=$(($(nproc --all) - 1))}"
 if [ -z "$BUILT" ]; then
-    cargo build --release --quiet --bins --examples
+    # Apart, since examples turn on the features that tests need, and the gateway must be the one that ships.
+    cargo build --release --quiet --bin tribunal
+    cargo build --release --quiet -p lab --example constant
     BUILT=target/release
 fi
 tribunal=$BUILT/tribunal cores=$FIRST_CORE-$((FIRST_CORE + THREADS - 1))

@@ -4,7 +4,7 @@
 #     bench/growth.sh [CUSTOMERSxMEMBERS...]
 #
 # Worlds have FEATURES (2000) columns, and are streamed unless SYNTH='' asks for Parquet files.
-# TMPDIR needs about 5 GB for a million customers, or 8 GB with Parquet.
+# TMPDIR needs about 5 GB for a million customers, or 8 GB with Parquet. It runs TRIBUNAL (target/release/tribunal).
 set -euo pipefail
 : "${FEATURES:=2000}" "${SYNTH=--streamed}" "${TRIBUNAL:=target/release/tribunal}"
 work=$(mktemp -d) && dir=$work/cluster

@@ -1,4 +1,6 @@
-"""What holding customers out costs in AUC, on real clusters: python bench/held_out.py TRIBUNAL DATA
+"""What holding customers out costs in AUC, on real clusters. Needs pandas and pyarrow.
+
+    python bench/held_out.py TRIBUNAL DATA
 
 Each quarter of the labels in turn is hidden from the bank's file, and the served risks are judged on it.
 """

@@ -1,6 +1,6 @@
 """The yardstick for training speed: a plain split network in PyTorch, one process a member.
 
-Bottoms are 400-128-16, batches have 4,096 rows, and there are no commits and no TLS.
+Towers are 400-128-16, batches have 4,096 rows, and there are no commits and no TLS.
 Usage: python pytorch_split.py [THREADS_A_PROCESS]    (needs `pip install torch`)
 """
 
@@ -20,23 +20,23 @@ def member(rank, threads):
     torch.set_num_threads(threads)
     dist.init_process_group("gloo", rank=rank, world_size=MEMBERS)
     features, labels = torch.randn(ROWS, COLUMNS), (torch.rand(ROWS, 1) < 0.08).float()
-    bottom = nn.Sequential(nn.Linear(COLUMNS, 128), nn.ReLU(), nn.Linear(128, WIDTH))
-    top = nn.Sequential(nn.Linear(MEMBERS * WIDTH, 32), nn.ReLU(), nn.Linear(32, 1))
+    tower = nn.Sequential(nn.Linear(COLUMNS, 128), nn.ReLU(), nn.Linear(128, WIDTH))
+    head = nn.Sequential(nn.Linear(MEMBERS * WIDTH, 32), nn.ReLU(), nn.Linear(32, 1))
     is_bank = rank == 0
-    optimiser = torch.optim.Adam([*bottom.parameters(), *(top.parameters() if is_bank else [])])
+    optimiser = torch.optim.Adam([*tower.parameters(), *(head.parameters() if is_bank else [])])
 
     for step in range(WARM_STEPS + STEPS):
         if step == WARM_STEPS:
             began = time.perf_counter()
         first = step * BATCH % ROWS
         optimiser.zero_grad()
-        embedding = bottom(features[first : first + BATCH])
+        embedding = tower(features[first : first + BATCH])
         received = [torch.empty(BATCH, WIDTH) for _ in range(MEMBERS)] if is_bank else None
         dist.gather(embedding.detach(), received)
         gradient, gradients = torch.empty(BATCH, WIDTH), None
         if is_bank:
             joined = torch.cat(received, 1).requires_grad_()
-            nn.functional.binary_cross_entropy_with_logits(top(joined), labels[first : first + BATCH]).backward()
+            nn.functional.binary_cross_entropy_with_logits(head(joined), labels[first : first + BATCH]).backward()
             gradients = [part.contiguous() for part in joined.grad.split(WIDTH, 1)]
         dist.scatter(gradient, gradients)
         embedding.backward(gradient)

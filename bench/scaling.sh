@@ -4,8 +4,8 @@
 #
 #   scaling.sh DIR START RATE... [-- flags for `tribunal load`, such as --http 2 or --gateway URL]
 #
-# START is a Unix time, and each RATE is this machine's. With HISTORIES set to a folder, every answer is kept
-# there for `tribunal check`.
+# START is a Unix time, and each RATE is this machine's. A step is 12 s of load, and one begins every STEP_SECONDS (22).
+# With HISTORIES set to a folder, every answer is kept there for `tribunal check`. Needs `tribunal` on the PATH.
 set -euo pipefail
 [ $# -ge 3 ] || { sed -n '2,8s/^# \?//p' "$0" >&2; exit 2; }
 dir=$1 start=$2 rates=() step_s=${STEP_SECONDS:-22} load_s=12
