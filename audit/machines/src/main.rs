@@ -9,6 +9,7 @@ mod inference;
 mod lie;
 mod operator;
 mod record;
+mod timing;
 mod twin;
 mod verdict;
 mod world;
@@ -35,6 +36,14 @@ enum Command {
     Lie(lie::Args),
     /// Score, order runs and poll a new cluster, and note all that comes back, until Ctrl-C
     Record(record::Args),
+    /// Print the time by the clock of `record`, which runs at this HOST:PORT
+    Time { client: String },
+    /// Freeze processes, and print when they were surely still, by the clock of `record`
+    Pause(timing::pause::Args),
+    /// Print when other machines could not be reached from this one, by the clock of `record`
+    Watch(timing::watch::Args),
+    /// Answer the probes of `watch`, at this HOST:PORT
+    Clock { address: String },
     /// Shrink what `tribunal decisions` prints, read from standard input, for `check`
     Decisions {
         #[arg(long)]
@@ -51,7 +60,19 @@ async fn main() -> anyhow::Result<()> {
         Command::Twin(args) => twin::run(args).await,
         Command::Lie(args) => lie::run(args),
         Command::Record(args) => record::run(args).await,
+        Command::Time { client } => print(&timing::ask(&client)?),
+        Command::Pause(args) => print(&timing::pause::run(&args)?),
+        Command::Watch(args) => timing::watch::run(&args),
+        Command::Clock { address } => {
+            timing::Clock::start()?.tell(timing::listen(&address)?);
+            Ok(())
+        }
         Command::Decisions { out } => decisions::shrink(&out),
         Command::Check(args) => check::run(args),
     }
+}
+
+fn print(value: &impl serde::Serialize) -> anyhow::Result<()> {
+    println!("{}", serde_json::to_string(value)?);
+    Ok(())
 }

@@ -6,9 +6,17 @@ use super::Evidence;
 use crate::answer::{DEGRADED, FLAGGED, REFUSED};
 use crate::record::{NOT_LOAD, Reply, SECOND_US};
 
-const ON_TIME_US: u64 = 150_000;
-const OUTCOMES: [&str; 7] =
-    ["full and on time", "a stranger", "a lie caught", "full but late", "degraded", "refused", "unanswered"];
+pub const ON_TIME_US: u64 = 150_000;
+const OUTCOMES: [&str; 8] = [
+    "full and on time",
+    "a stranger",
+    "a lie caught",
+    "full but late",
+    "degraded",
+    "refused",
+    "refused for want of a version",
+    "unanswered",
+];
 /// The outcomes before this one are the best that the application could have had.
 const FIRST_SHORTFALL: usize = 3;
 
@@ -65,8 +73,9 @@ fn best_replies(replies: &[Reply]) -> Vec<Served> {
             DEGRADED if reply.answer.seal_mismatch != 0 => 2,
             FLAGGED.. => 3,
             DEGRADED => 4,
+            REFUSED if reply.http == 503 && reply.answer.version == 0 => 6,
             REFUSED => 5,
-            _ => 6,
+            _ => 7,
         };
         let latency_us = if reply.http == 0 { u32::MAX } else { latency_us as u32 };
         let served = Served { outcome, latency_us, due_s: (reply.due_us / SECOND_US) as u32 };

@@ -1,19 +1,21 @@
 //! What must happen while a member is silent, and once the faults are over.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
+use super::availability::ON_TIME_US;
 use super::{Evidence, Findings, Promise::*};
-use crate::answer::{DEGRADED, FLAGGED};
-use crate::record::{Poll, SECOND_US};
+use crate::answer::{DEGRADED, FLAGGED, REFUSED};
+use crate::record::{NOT_LOAD, Poll, SECOND_US};
 use crate::world::{LIAR, MEMBERS};
 
 /// A commit that was under way may land, and `status` calls a run paused only after 4 s.
 const NOTICE_US: u64 = 5 * SECOND_US;
 const RECOVERY_US: u64 = 30 * SECOND_US;
 
-/// One line of the fault log. The fault was surely in force between the two times, which are since 1970.
+/// One line of the fault log. The fault was surely in force between the two times, by the client's clock.
 #[derive(Clone, Debug, Default, Deserialize)]
 pub struct Fault {
     pub kind: String,
@@ -55,6 +57,7 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
             }
         }
     }
+    on_time_without_embedders(evidence, findings);
     afterwards(evidence, findings);
 }
 
@@ -64,6 +67,29 @@ fn without_embedders(evidence: &Evidence, fault: &Fault, member: u8, findings: &
             let kept = reply.answer.status < DEGRADED || reply.answer.missing == member;
             findings.hold(SilentMembersAreMissing, kept, (fault, reply));
         }
+    }
+}
+
+/// Waiting for a silent member would also keep it out of every answer. So over all the silences that met
+/// no other fault, 99 in 100 applications must get an answer or a refusal on time.
+fn on_time_without_embedders(evidence: &Evidence, findings: &mut Findings) {
+    let overlap = |a: &Fault, b: &Fault| a.from_us <= b.to_us && b.from_us <= a.to_us;
+    let lone_silences = evidence.faults.iter().filter(|fault| {
+        MEMBERS.iter().any(|member| fault.silences(member, "embedder"))
+            && evidence.faults.iter().filter(|other| overlap(fault, other)).count() == 1
+    });
+    let mut applications: BTreeMap<u32, bool> = BTreeMap::new();
+    for fault in lone_silences {
+        let load = evidence.record.replies.iter().filter(|reply| reply.application != NOT_LOAD);
+        for reply in load.filter(|reply| (fault.from_us..fault.to_us).contains(&reply.due_us)) {
+            *applications.entry(reply.application).or_default() |=
+                reply.answer.status >= REFUSED && reply.received_us <= reply.due_us + ON_TIME_US;
+        }
+    }
+    let (due, late) = (applications.len(), applications.values().filter(|on_time| !**on_time).count());
+    findings.hold(SilentMembersDelayNobody, due > 0 && late * 100 <= due, ("due", due, "late", late));
+    for on_time in applications.into_values() {
+        findings.count(if on_time { "on time in a lone silence" } else { "late in a lone silence" }, true);
     }
 }
 

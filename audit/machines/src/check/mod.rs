@@ -72,6 +72,7 @@ enum Promise {
     CommittedStepNeverFalls,
     RunsNeverHalt,
     SilentMembersAreMissing,
+    SilentMembersDelayNobody,
     SilentMembersStopCommits,
     SilentMembersPauseTraining,
     EveryAnswerIsLogged,

@@ -33,7 +33,8 @@ fn published(version: u64) -> Published {
 
 fn reply(at_s: u64, customer: u32, version: u64, answer: Answer) -> Reply {
     let (sent_us, answer) = (at_s * SECOND_US, Answer { version, ..answer });
-    Reply { sent_us, received_us: sent_us + 1, customer, http: 200, explained: 1, answer, ..Reply::default() }
+    let times = Reply { due_us: sent_us, sent_us, received_us: sent_us + 1, ..Reply::default() };
+    Reply { customer, http: 200, explained: 1, answer, ..times }
 }
 
 fn ordered(from_s: u64, to_s: u64, order: Order, version: u64) -> Ordered {
@@ -131,6 +132,8 @@ const PLANTS: &[(Promise, Plant)] = &[
     (CommittedStepNeverFalls, |e| last_poll(e).committed_step = 0),
     (RunsNeverHalt, |e| last_poll(e).state = "halted".into()),
     (SilentMembersAreMissing, |e| e.record.replies.push(reply(23, 0, 1, truth(0, 0).full()))),
+    (SilentMembersDelayNobody, |e| e.record.replies[WITHOUT_INSURER].received_us += SECOND_US),
+    (SilentMembersDelayNobody, |e| *answer(e, WITHOUT_INSURER) = Answer::default()),
     (SilentMembersStopCommits, |e| last_poll(e).committed_step = 16),
     (SilentMembersPauseTraining, |e| last_poll(e).state = "running".into()),
     (GatesRejectBrokenData, |e| e.record.orders[3].outcome = Ok(published(4))),

@@ -9,7 +9,7 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytemuck::{Pod, Zeroable};
@@ -21,6 +21,7 @@ use crate::answer::{Answer, GARBLED, SILENCE, Written};
 use crate::files;
 use crate::gateway::Gateway;
 use crate::operator::{Operator, Order, Published, Status};
+use crate::timing::{self, Clock};
 use crate::world::mix;
 
 pub const SECOND_US: u64 = 1_000_000;
@@ -42,6 +43,9 @@ pub struct Args {
     /// A file that says which night's data the members hold. While it is empty, only rollbacks are ordered
     #[arg(long)]
     night: PathBuf,
+    /// Where to tell the time to the machines that are struck, over UDP
+    #[arg(long, default_value = "0.0.0.0:7123")]
+    clock: String,
     #[arg(long)]
     out: PathBuf,
 }
@@ -96,15 +100,14 @@ impl Record {
 
 struct Recorder {
     args: Args,
-    began: Instant,
-    began_us: u64,
+    clock: Clock,
     ending: AtomicBool,
     replies: mpsc::SyncSender<Reply>,
 }
 
 impl Recorder {
     fn now_us(&self) -> u64 {
-        self.began_us + self.began.elapsed().as_micros() as u64
+        self.clock.now_us()
     }
 
     /// One in a thousand is not on the roster.
@@ -137,9 +140,9 @@ pub async fn run(args: Args) -> Result<()> {
     let gateways = Gateway::all(&args.operator.dir)?;
     let mut file = BufWriter::new(File::create(args.out.join("replies"))?);
     let (replies, unwritten) = mpsc::sync_channel(MAX_UNWRITTEN_REPLIES);
-    let began_us = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
-    let recorder =
-        Arc::new(Recorder { args, began: Instant::now(), began_us, ending: false.into(), replies });
+    let (clock, socket) = (Clock::start()?, timing::listen(&args.clock)?);
+    std::thread::spawn(move || clock.tell(socket));
+    let recorder = Arc::new(Recorder { args, clock, ending: false.into(), replies });
 
     let mut tasks = JoinSet::new();
     tasks.spawn_blocking(move || {
