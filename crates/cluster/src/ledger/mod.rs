@@ -16,14 +16,24 @@ use bytes::Bytes;
 pub use config::{LedgerConfig, TlsFiles};
 pub use embedded::serve_embedded;
 use etcd::{kv_client::KvClient, request_op::Request as Change};
+use futures::{StreamExt, stream::FuturesUnordered};
 pub use records::Records;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use tonic::{Response, Status, transport::Channel};
 
-use crate::{explain, identity::Identity, metrics::ERRORS, net::NetError, rota::Rota};
+use crate::{
+    explain,
+    identity::Identity,
+    metrics::ERRORS,
+    net::NetError,
+    rota::{Rota, Turn},
+};
 
 /// How long one server gets to answer one call.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A read that takes longer is put to the next server too. While versions switch, applications wait for reads.
+const HEDGE_AFTER: Duration = Duration::from_millis(20);
 /// Under etcd's own limit, so that both ledgers refuse the same writes.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
 const MAX_REPLY_BYTES: usize = 64 << 20;
@@ -123,7 +133,7 @@ impl Ledger {
     pub async fn survey(&self) -> Vec<(String, bool)> {
         let ask = async |Server { url, client }: &Server| {
             let request = etcd::RangeRequest { key: self.full_key(""), range_end: Bytes::new() };
-            let reply = tokio::time::timeout(CALL_TIMEOUT, client.clone().range(request)).await;
+            let reply = timeout(CALL_TIMEOUT, client.clone().range(request)).await;
             (url.clone(), matches!(reply, Ok(Ok(_))))
         };
         futures::future::join_all(self.servers.all().iter().map(ask)).await
@@ -167,21 +177,23 @@ impl Ledger {
         Ok(reply.succeeded.then_some(Revision(reply.header.unwrap_or_default().revision)))
     }
 
-    /// Tries up to `most` servers, each once, until one answers.
+    /// Tries up to `most` servers, each once, and takes the first answer. One that is outrun loses its turn.
     async fn ask<T, F>(&self, most: usize, call: impl Fn(KvClient<Channel>) -> F) -> Result<T, LedgerError>
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
+        let (mut turns, mut calls) = (self.servers.turns(0).take(most), FuturesUnordered::new());
         let mut failures = Vec::new();
-        for turn in self.servers.turns(0).take(most) {
-            let Server { url, client } = turn.server;
-            match tokio::time::timeout(CALL_TIMEOUT, call(client.clone())).await {
-                Ok(Ok(reply)) => {
-                    turn.answered();
-                    return Ok(reply.into_inner());
-                }
-                Ok(Err(status)) => failures.push(format!("{url}: {}", explain(&status))),
-                Err(_) => failures.push(format!("{url}: silent for {CALL_TIMEOUT:?}")),
+        loop {
+            if let Some(turn) = turns.next() {
+                let reply = call(turn.server.client.clone());
+                calls.push(hear(turn, reply));
+            }
+            match timeout(HEDGE_AFTER, calls.next()).await {
+                Ok(Some(Ok(reply))) => return Ok(reply),
+                Ok(Some(Err(failure))) => failures.push(failure),
+                Err(_overdue) => {}
+                Ok(None) => break,
             }
         }
         ERRORS.ledger.inc();
@@ -190,5 +202,78 @@ impl Ledger {
 
     fn full_key(&self, key: &str) -> Bytes {
         format!("{}{key}", self.prefix).into()
+    }
+}
+
+async fn hear<T>(
+    turn: Turn<'_, Server>,
+    reply: impl Future<Output = Result<Response<T>, Status>>,
+) -> Result<T, String> {
+    let url = &turn.server.url;
+    match timeout(CALL_TIMEOUT, reply).await {
+        Ok(Ok(reply)) => {
+            turn.answered();
+            Ok(reply.into_inner())
+        }
+        Ok(Err(status)) => Err(format!("{url}: {}", explain(&status))),
+        Err(_) => Err(format!("{url}: silent for {CALL_TIMEOUT:?}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    fn ledger() -> Ledger {
+        let server = |url: &'static str| Server {
+            url: url.into(),
+            client: KvClient::new(Channel::from_static(url).connect_lazy()),
+        };
+        let servers = Rota::new(["http://a", "http://b", "http://c"].map(server).into()).unwrap();
+        Ledger { servers: Arc::new(servers), prefix: "/".into() }
+    }
+
+    /// How long the answer took, if the servers that are asked take these times.
+    async fn wait_ms(ledger: &Ledger, most: usize, latencies_ms: &[u64]) -> u128 {
+        let (latencies_ms, began) = (RefCell::new(latencies_ms.iter()), Instant::now());
+        let call = |_| {
+            let reply = sleep(Duration::from_millis(*latencies_ms.borrow_mut().next().unwrap()));
+            async {
+                reply.await;
+                Ok(Response::new(()))
+            }
+        };
+        ledger.ask(most, call).await.unwrap();
+        began.elapsed().as_millis()
+    }
+
+    fn current(ledger: &Ledger) -> String {
+        let turn = ledger.servers.turns(0).next().unwrap();
+        let url = turn.server.url.clone();
+        turn.answered();
+        url
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_server_delays_one_read_a_little_and_is_then_passed_over() {
+        let ledger = ledger();
+        assert_eq!(wait_ms(&ledger, 3, &[200, 2]).await, 22);
+        assert_eq!(current(&ledger), "http://b");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn asking_the_others_costs_nothing_when_all_are_slow() {
+        let ledger = ledger();
+        assert_eq!(wait_ms(&ledger, 3, &[200, 200, 200]).await, 200);
+        assert_eq!(current(&ledger), "http://a");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_write_is_not_repeated() {
+        assert_eq!(wait_ms(&ledger(), 1, &[200, 2]).await, 200);
     }
 }
