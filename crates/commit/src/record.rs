@@ -58,7 +58,7 @@ pub struct Serving {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Next {
     pub publication: Publication,
-    /// Gateways are giving up their leases, and there is no way back.
+    /// Gateways are giving up their leases.
     pub switching: bool,
 }
 
@@ -131,6 +131,10 @@ impl Record {
         self.serving.next.as_mut().expect("a version was announced").switching = true;
     }
 
+    pub fn postpone(&mut self) {
+        self.serving.next.as_mut().expect("a version was announced").switching = false;
+    }
+
     pub fn is_switching(&self) -> bool {
         self.serving.next.as_ref().is_some_and(|next| next.switching)
     }
@@ -148,7 +152,7 @@ impl Record {
     }
 
     pub fn end(&mut self, outcome: Outcome) {
-        assert!(!self.is_switching(), "a switch always finishes");
+        assert!(!self.is_switching(), "no run ends in the middle of a switch");
         self.serving.next = None;
         if let Outcome::Rejected { reason } = &outcome {
             self.rejected = Some(Rejection { run: self.last_run(), reason: reason.clone() });

@@ -30,7 +30,10 @@ fn training_keeps_its_promises() -> Result<(), Failure> {
 #[test]
 fn rollout_keeps_its_promises() -> Result<(), Failure> {
     let tally = run(simulation(Protocol::Rollout, None), 0..SCHEDULES)?;
-    assert_reached(&tally, &["activations in a storm", "ambiguous writes", "presences expired"]);
+    assert_reached(
+        &tally,
+        &["activations in a storm", "ambiguous writes", "presences expired", "switches postponed"],
+    );
     Ok(())
 }
 
@@ -66,9 +69,13 @@ fn each_flaw_in_training_is_caught() {
 
 #[test]
 fn each_flaw_in_rollout_is_caught() {
-    for flaw in
-        [Flaw::LeaseFromReply, Flaw::LeaseWithoutPresence, Flaw::UnconditionalExpiry, Flaw::StaleListing]
-    {
+    for flaw in [
+        Flaw::LeaseFromReply,
+        Flaw::LeaseWithoutPresence,
+        Flaw::UnconditionalExpiry,
+        Flaw::StaleListing,
+        Flaw::StaleYield,
+    ] {
         assert!(matches!(catch(Protocol::Rollout, flaw), Broken::WentBackwards { .. }), "{flaw:?}");
     }
 }

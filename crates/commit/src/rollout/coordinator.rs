@@ -3,7 +3,7 @@ use std::{collections::BTreeMap, time::Duration};
 use charter::Version;
 
 use super::{LEASE, Presence};
-use crate::{Moment, Next, Stillness};
+use crate::{Moment, Record, Stillness};
 
 /// Covers clocks that tick at different rates, many times over.
 const LEASE_SLACK: Duration = Duration::from_secs(1);
@@ -25,6 +25,7 @@ pub enum Decision {
     /// For these gateways, or for there to be any.
     Wait(Vec<String>),
     Switch,
+    Postpone,
     Activate,
 }
 
@@ -33,6 +34,8 @@ pub enum Decision {
 pub struct Rollout {
     gateways: BTreeMap<String, Watched>,
     first_ready: Stillness<Option<Version>>,
+    /// A switch is postponed only once, or a gateway that comes and goes could put it off for ever.
+    postponed: Option<Version>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -56,19 +59,32 @@ impl Rollout {
         sightings.into_iter().filter(expired).collect()
     }
 
-    /// The last listing must have begun after `next` was written to the ledger as it is.
-    pub fn decide(&mut self, next: &Next, now: Moment) -> Decision {
+    /// `None` if no version is announced. The last listing must have begun after `record` was written.
+    pub fn decide(&mut self, record: &Record, now: Moment) -> Option<Decision> {
+        let next = record.serving.next.as_ref()?;
         let version = Some(next.publication.version);
-        if next.switching {
-            let holding = self.names(|gateway| gateway.presence.yielded < version);
-            return if holding.is_empty() { Decision::Activate } else { Decision::Wait(holding) };
-        }
+        Some(if next.switching { self.finish(version, record.sequence) } else { self.begin(version, now) })
+    }
+
+    fn begin(&mut self, version: Option<Version>, now: Moment) -> Decision {
         let any_ready = self.gateways.values().any(|gateway| gateway.presence.ready == version);
         let patient = self.first_ready.observe(version.filter(|_| any_ready), now) < LOADING_PATIENCE;
         let late = self.names(|gateway| {
             gateway.quiet > UNRESPONSIVE || gateway.presence.ready != version && (patient || !any_ready)
         });
         if any_ready && late.is_empty() { Decision::Switch } else { Decision::Wait(late) }
+    }
+
+    fn finish(&mut self, version: Option<Version>, sequence: u64) -> Decision {
+        let holds = |gateway: &Watched| gateway.presence.yielded_at != Some(sequence);
+        let stalled = self.gateways.values().any(|gateway| holds(gateway) && gateway.quiet > UNRESPONSIVE);
+        let others_wait = !self.gateways.values().all(holds);
+        if stalled && others_wait && self.postponed != version {
+            self.postponed = version;
+            return Decision::Postpone;
+        }
+        let holding = self.names(holds);
+        if holding.is_empty() { Decision::Activate } else { Decision::Wait(holding) }
     }
 
     fn names(&self, chosen: impl Fn(&Watched) -> bool) -> Vec<String> {

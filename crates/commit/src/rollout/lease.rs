@@ -12,7 +12,7 @@ pub struct Lease {
     active: Option<(Version, Digest)>,
     /// No client can see a later version than `active` before this moment.
     until: Option<Moment>,
-    yielded: Option<Version>,
+    yielded_at: Option<u64>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,8 +33,8 @@ impl Lease {
         self.active.map(|(version, _)| version)
     }
 
-    pub fn yielded(&self) -> Option<Version> {
-        self.yielded
+    pub fn yielded_at(&self) -> Option<u64> {
+        self.yielded_at
     }
 
     /// Takes in a read of the record that began at `read_at`. If a write of this gateway's
@@ -52,12 +52,11 @@ impl Lease {
         }
         self.sequence = record.sequence;
         self.active = active;
-        match &record.serving.next {
-            Some(next) if next.switching => {
-                self.until = Some(read_at);
-                self.yielded = Some(next.publication.version);
-            }
-            _ => self.until = self.until.max(Some(read_at)).max(renewed_at.map(|at| at + LEASE)),
+        if record.is_switching() {
+            self.until = Some(read_at);
+            self.yielded_at = Some(record.sequence);
+        } else {
+            self.until = self.until.max(Some(read_at)).max(renewed_at.map(|at| at + LEASE));
         }
         Ok(())
     }

@@ -4,7 +4,8 @@
 //! and then reading the record. The coordinator's [`Rollout`] announces a version, waits until the
 //! gateways have loaded it, and marks the record as switching. A gateway that reads that yields
 //! its lease, and checks the ledger before each batch. When every gateway has yielded or let its
-//! lease run out, the coordinator activates the version.
+//! lease run out, the coordinator activates the version. If one falls silent meanwhile, the switch
+//! is postponed, so that the others have their leases back while its own runs out.
 
 mod coordinator;
 mod lease;
@@ -26,6 +27,6 @@ pub const RENEWAL: Duration = Duration::from_millis(250);
 pub struct Presence {
     /// The newest version that it could give full answers from.
     pub ready: Option<Version>,
-    /// It will never again hold a lease on a version below this.
-    pub yielded: Option<Version>,
+    /// The sequence number of the last switching record that it read. Only a later one can give it a lease again.
+    pub yielded_at: Option<u64>,
 }

@@ -13,8 +13,8 @@ fn at(seconds: u64) -> Moment {
     Moment(Duration::from_secs(seconds))
 }
 
-fn seen(gateway: &str, revision: i64, yielded: Option<Version>) -> Sighting {
-    Sighting { gateway: gateway.into(), revision, presence: Presence { ready: V2, yielded } }
+fn seen(gateway: &str, revision: i64, yielded_at: Option<u64>) -> Sighting {
+    Sighting { gateway: gateway.into(), revision, presence: Presence { ready: V2, yielded_at } }
 }
 
 fn write(record: &mut Record, change: impl FnOnce(&mut Record)) {
@@ -41,7 +41,7 @@ fn announced() -> Record {
 }
 
 fn decide(rollout: &mut Rollout, record: &Record, now: Moment) -> Decision {
-    rollout.decide(record.serving.next.as_ref().unwrap(), now)
+    rollout.decide(record, now).unwrap()
 }
 
 #[test]
@@ -56,18 +56,46 @@ fn a_gateway_that_sleeps_through_a_switch_wakes_without_a_lease() {
     // One yields, and from now on asks the ledger about each request. The other may still answer.
     awake.observe(&record, at(1), Some(at(1))).unwrap();
     assert!(!awake.covers(at(1)) && sleeper.covers(at(14)));
-    let listing = |revision| vec![seen("awake", revision, awake.yielded()), seen("sleeper", 2, None)];
+    let listing = |revision| vec![seen("awake", revision, awake.yielded_at()), seen("sleeper", 2, None)];
     assert_eq!(rollout.observe(listing(3), at(14)), []);
+    assert_eq!(decide(&mut rollout, &record, at(14)), Decision::Postpone);
+    // That was the only postponement, even though its write was lost.
     assert_eq!(decide(&mut rollout, &record, at(14)), Decision::Wait(vec!["sleeper".into()]));
 
     assert_eq!(rollout.observe(listing(4), at(17)), [seen("sleeper", 2, None)]);
-    rollout.observe(vec![seen("awake", 5, awake.yielded())], at(17));
+    rollout.observe(vec![seen("awake", 5, awake.yielded_at())], at(17));
     assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Activate);
     write(&mut record, |record| record.activate(1));
 
     assert!(sleeper.version() == V1 && !sleeper.covers(at(17)));
     sleeper.observe(&record, at(18), None).unwrap();
     assert!(sleeper.version() == V2 && sleeper.covers(at(17)));
+}
+
+#[test]
+fn a_gateway_that_dies_in_a_switch_costs_the_other_its_lease_only_briefly() {
+    let (mut record, mut rollout, mut lease) = (announced(), Rollout::default(), Lease::default());
+    rollout.observe(vec![seen("alive", 1, None), seen("dead", 2, None)], at(0));
+    write(&mut record, Record::switch);
+    lease.observe(&record, at(0), Some(at(0))).unwrap();
+    let first_yield = lease.yielded_at();
+
+    rollout.observe(vec![seen("alive", 3, first_yield), seen("dead", 2, None)], at(2));
+    assert_eq!(decide(&mut rollout, &record, at(2)), Decision::Postpone);
+    write(&mut record, Record::postpone);
+    lease.observe(&record, at(3), Some(at(3))).unwrap();
+    assert!(lease.version() == V1 && lease.covers(at(17)));
+    assert_eq!(decide(&mut rollout, &record, at(3)), Decision::Wait(vec!["dead".into()]));
+
+    rollout.observe(vec![seen("alive", 4, first_yield)], at(17));
+    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Switch);
+    write(&mut record, Record::switch);
+
+    // It has held a lease since it first yielded, so it must yield again.
+    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Wait(vec!["alive".into()]));
+    lease.observe(&record, at(17), Some(at(17))).unwrap();
+    rollout.observe(vec![seen("alive", 5, lease.yielded_at())], at(17));
+    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Activate);
 }
 
 #[test]

@@ -42,10 +42,19 @@ impl Gateways {
         let (began, bank, keep_versions) =
             (clock::now(), MemberSet::only(charter.bank()), charter.keep_versions);
         let mut hold = None;
-        while let Some(next) = &leader.record().serving.next {
-            match self.look(leader).await.map(|mut rollout| rollout.decide(next, clock::now())) {
-                Ok(Decision::Switch) => drop(leader.update(Record::switch).await),
-                Ok(Decision::Activate) => {
+        while let record = leader.record()
+            && let Some(next) = &record.serving.next
+        {
+            match self.look(leader).await.ok().and_then(|mut rollout| rollout.decide(&record, clock::now())) {
+                Some(Decision::Switch) => drop(leader.update(Record::switch).await),
+                Some(Decision::Postpone) => {
+                    tracing::warn!(
+                        version = next.publication.version.0,
+                        "a silent gateway postpones the switch"
+                    );
+                    leader.update(Record::postpone).await;
+                }
+                Some(Decision::Activate) => {
                     let activate = move |record: &mut Record| {
                         record.run_mut().reach(Stage::Ended, clock::unix_ms());
                         record.activate(keep_versions);
@@ -53,7 +62,7 @@ impl Gateways {
                     leader.update(activate).await;
                     tracing::info!(version = next.publication.version.0, "serving");
                 }
-                Ok(Decision::Wait(gateways)) if clock::now().since(began) > USUAL => {
+                Some(Decision::Wait(gateways)) if clock::now().since(began) > USUAL => {
                     let (members, cause) = match lacking_everywhere(&leader.hub.ledger).await {
                         Some(members) => (members, "one of their embedders to load it".into()),
                         None => (
@@ -71,7 +80,7 @@ impl Gateways {
                     let reason = format!("version {} waits for {cause}", next.publication.version);
                     hold.get_or_insert_with(|| leader.progress.hold(members, "")).revise(members, reason);
                 }
-                Ok(Decision::Wait(_)) | Err(_) => {}
+                Some(Decision::Wait(_)) | None => {}
             }
             sleep(DECIDE_EVERY).await;
         }

@@ -29,6 +29,8 @@ use crate::{
 };
 
 const RETRY: Duration = Duration::from_millis(100);
+/// Between reads, once a switch may come. It lasts until the last gateway has heard of it.
+const ON_WATCH: Duration = Duration::from_millis(25);
 /// How long a read of the ledger counts as news. It is less than the slack that a roll-out leaves after a lease.
 const NEWS: Duration = Duration::from_millis(750);
 /// A gateway that has just started gives the embedders this long before it answers without some.
@@ -79,9 +81,13 @@ impl Known {
         !matches!(self.pin(moment), Err(Refusal::CatchingUp))
     }
 
+    fn expects_a_switch(&self) -> bool {
+        self.ready > self.lease.version() && self.ready.is_some_and(|ready| self.loaded.contains_key(&ready))
+    }
+
     fn bulletin(&self, embedders: &Embedders) -> Bulletin {
         Bulletin {
-            presence: Presence { ready: self.ready, yielded: self.lease.yielded() },
+            presence: Presence { ready: self.ready, yielded_at: self.lease.yielded_at() },
             serving: self.lease.version(),
             lacking: self.loaded.values().last().map(|newest| embedders.lacking(newest)).unwrap_or_default(),
         }
@@ -160,8 +166,9 @@ impl Versions {
                 tracing::warn!("{trouble}");
             }
             logged = trouble;
+            let rest = if self.known.borrow().expects_a_switch() { ON_WATCH } else { RENEWAL };
             match read {
-                Ok(_) => drop(timeout(RENEWAL, self.wanted_now.notified()).await),
+                Ok(_) => drop(timeout(rest, self.wanted_now.notified()).await),
                 Err(_) => sleep(RETRY).await,
             }
         }

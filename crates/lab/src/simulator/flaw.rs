@@ -20,4 +20,6 @@ pub enum Flaw {
     UnconditionalExpiry,
     /// The coordinator decides to activate on the listing from before the switch.
     StaleListing,
+    /// A gateway's yield in a switch that was postponed counts for the next try too.
+    StaleYield,
 }

@@ -47,7 +47,12 @@ impl CoordinatorNode {
                 let write = (self.flaw == Some(Flaw::StaleListing)).then(|| self.work(order, now)).flatten();
                 events.push(write.map_or(Event::List(attempt), Event::Write));
             }
-            Event::Listed(attempt, sightings) if attempt == current => {
+            Event::Listed(attempt, mut sightings) if attempt == current => {
+                if self.flaw == Some(Flaw::StaleYield) {
+                    let sequence = self.leadership.record.sequence;
+                    let yields = sightings.iter_mut().filter_map(|it| it.presence.yielded_at.as_mut());
+                    yields.filter(|at| **at + 2 == sequence).for_each(|at| *at = sequence);
+                }
                 events.extend(self.rollout.observe(sightings, now).into_iter().map(Event::Expire));
                 events.push(self.work(order, now).map_or(Event::List(attempt), Event::Write));
             }
@@ -66,13 +71,13 @@ impl CoordinatorNode {
         if record.awaits(order) {
             return self.leadership.write(|record| announce(record, order));
         }
-        let next = record.serving.next.as_ref()?;
-        if order.cancelled && !next.switching {
+        if order.cancelled && !record.serving.next.as_ref()?.switching {
             return self.leadership.write(|record| record.end(Outcome::Cancelled));
         }
-        match self.rollout.decide(next, now) {
+        match self.rollout.decide(record, now)? {
             Decision::Wait(_) => None,
             Decision::Switch => self.leadership.write(Record::switch),
+            Decision::Postpone => self.leadership.write(Record::postpone),
             Decision::Activate => self.leadership.write(|record| record.activate(KEPT_VERSIONS)),
         }
     }

@@ -75,7 +75,7 @@ impl Gateway {
         let mut events = Vec::new();
         match event {
             Event::Renew(to) if to == by => {
-                let presence = Presence { ready: self.ready, yielded: self.lease.yielded() };
+                let presence = Presence { ready: self.ready, yielded_at: self.lease.yielded_at() };
                 events.push(Event::Put { by, presence, began: Some(now) });
             }
             Event::PutReturned { to, began } if to == by => {

@@ -117,6 +117,7 @@ impl Schedule {
         let event = self.agenda.next(Event::party).ok_or(Broken::Stuck)?;
         self.world.now = self.agenda.now();
         let (from, active) = (event.party(), self.world.ledger.record.serving.version());
+        let was_switching = self.world.ledger.record.is_switching();
         if matches!(event, Event::Expire(_)) {
             self.agenda.tally.add("presences expired", 1);
         }
@@ -127,6 +128,8 @@ impl Schedule {
             let what =
                 if self.agenda.is_stormy() { "activations in a storm" } else { "activations after it" };
             self.agenda.tally.add(what, 1);
+        } else if was_switching && !self.world.ledger.record.is_switching() {
+            self.agenda.tally.add("switches postponed", 1);
         }
         if self.world.ledger.record.is_switching() {
             self.troubled_ms = self.troubled_ms.max(self.agenda.now_ms);

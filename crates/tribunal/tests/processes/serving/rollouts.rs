@@ -2,7 +2,9 @@
 
 use std::{path::Path, time::Duration};
 
-use commit::{Record, Stage};
+use charter::Version;
+use cluster::{ledger::Ledger, wire};
+use commit::{Record, Stage, rollout::Presence};
 use lab::{campaign::disk::files, relay::Flow};
 use rustix::process::Signal;
 
@@ -87,10 +89,55 @@ async fn a_roll_out_finishes_by_itself_after_its_coordinators_die_at_each_stage(
     scene.sample(&[0]).await.assert_full();
 
     scene.start("coordinator");
-    eventually("version 2 is served", async || scene.status().await.version == Some(charter::Version(2)))
-        .await;
+    eventually("version 2 is served", async || scene.status().await.version == Some(Version(2))).await;
     scene.settle(BOTH).await;
     assert_eq!(scene.sample(BOTH).await.versions(), [2]);
     scene.heard(watch).await.assert_full();
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_freezes_in_a_switch_does_not_leave_the_other_without_a_lease() {
+    let mut scene = Scene::up().await;
+    let config = scene.cluster.operator_config().unwrap();
+    let ledger = Ledger::connect(&config.ledger, &config.identity.load().unwrap().1).unwrap();
+
+    // Both gateways get ready while there is no coordinator to begin the switch.
+    scene.signal("gateway-1", Signal::STOP);
+    let refresh = tokio::spawn(scene.command(&["refresh"]));
+    eventually("it is announced", async || {
+        scene.operator.record().await.is_ok_and(|record| record.serving.next.is_some())
+    })
+    .await;
+    scene.kill("coordinator").await;
+    scene.signal("gateway-1", Signal::CONT);
+    eventually("both are ready", async || {
+        let entries = ledger.list("gateways/").await.unwrap_or_default();
+        let presences = entries.iter().map(|entry| wire::document::<Presence>(&entry.value).unwrap());
+        presences.map(|presence| presence.ready).eq([Some(Version(2)); 2])
+    })
+    .await;
+
+    // A new coordinator cannot know yet that this one has fallen silent.
+    scene.signal("gateway-1", Signal::STOP);
+    scene.start("coordinator");
+    let (gateway, coordinators) = (scene.nodes("gateway-0").remove(0), scene.nodes("coordinator"));
+    eventually("the switch is postponed, and the lease is back", async || {
+        assert!(!refresh.is_finished(), "the switch waited for the frozen gateway's lease to run out");
+        coordinators.iter().any(|coordinator| coordinator.log().contains("postpones the switch"))
+            && scene.operator.record().await.is_ok_and(|record| !record.is_switching())
+            && gateway.metric("tribunal_lease_remaining_seconds").await > Some(10.0)
+    })
+    .await;
+    scene.signal("ledger", Signal::STOP);
+    let heard = scene.sample(&[0]).await;
+    heard.assert_full();
+    assert_eq!(heard.versions(), [1]);
+
+    scene.signal("ledger", Signal::CONT);
+    scene.signal("gateway-1", Signal::CONT);
+    success(refresh.await.unwrap());
+    scene.settle(BOTH).await;
+    assert_eq!(scene.sample(BOTH).await.versions(), [2]);
     scene.check().await;
 }
