@@ -180,7 +180,8 @@ impl Ledger {
     /// Tries up to `most` servers, each once, and takes the first answer. One that is outrun loses its turn.
     async fn ask<T, F>(&self, most: usize, call: impl Fn(KvClient<Channel>) -> F) -> Result<T, LedgerError>
     where
-        F: Future<Output = Result<Response<T>, Status>>,
+        T: Send + 'static,
+        F: Future<Output = Result<Response<T>, Status>> + Send + 'static,
     {
         let (mut turns, mut calls) = (self.servers.turns(0).take(most), FuturesUnordered::new());
         let mut failures = Vec::new();
@@ -205,12 +206,13 @@ impl Ledger {
     }
 }
 
-async fn hear<T>(
+/// The call is a task of its own. Dropped while connecting, it would leave a dead connection for the next.
+async fn hear<T: Send + 'static>(
     turn: Turn<'_, Server>,
-    reply: impl Future<Output = Result<Response<T>, Status>>,
+    reply: impl Future<Output = Result<Response<T>, Status>> + Send + 'static,
 ) -> Result<T, String> {
     let url = &turn.server.url;
-    match timeout(CALL_TIMEOUT, reply).await {
+    match tokio::spawn(timeout(CALL_TIMEOUT, reply)).await.map_err(|error| format!("{url}: {error}"))? {
         Ok(Ok(reply)) => {
             turn.answered();
             Ok(reply.into_inner())
@@ -270,6 +272,22 @@ mod tests {
         let ledger = ledger();
         assert_eq!(wait_ms(&ledger, 3, &[200, 200, 200]).await, 200);
         assert_eq!(current(&ledger), "http://a");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_is_outrun_is_not_dropped() {
+        let (finished, mut endings) = tokio::sync::mpsc::unbounded_channel();
+        let call = move |_| {
+            let finished = finished.clone();
+            async move {
+                sleep(HEDGE_AFTER * 5).await;
+                Ok(Response::new(finished.send(())))
+            }
+        };
+        ledger().ask(3, call).await.unwrap().unwrap();
+        for _ in 0..3 {
+            endings.recv().await.unwrap();
+        }
     }
 
     #[tokio::test(start_paused = true)]
