@@ -11,6 +11,8 @@ pub struct Rota<T> {
 pub struct Turn<'a, T> {
     pub server: &'a T,
     lane: &'a AtomicUsize,
+    /// Where the lane was when the call began.
+    first: usize,
     index: usize,
     next: usize,
     answered: bool,
@@ -34,13 +36,15 @@ impl<T> Rota<T> {
         let first = lane.load(Relaxed);
         (first..first + count).map(move |index| {
             let (index, next) = (index % count, (index + 1) % count);
-            Turn { server: &self.servers[index], lane, index, next, answered: false }
+            Turn { server: &self.servers[index], lane, first, index, next, answered: false }
         })
     }
 }
 
 impl<T> Turn<'_, T> {
+    /// If this server outran earlier ones, the lane skips them all.
     pub fn answered(mut self) {
+        let _ = self.lane.compare_exchange(self.first, self.index, Relaxed, Relaxed);
         self.answered = true;
     }
 }

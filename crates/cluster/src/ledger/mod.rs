@@ -240,7 +240,7 @@ mod tests {
     }
 
     /// How long the answer took, if the servers that are asked take these times.
-    async fn wait_ms(ledger: &Ledger, most: usize, latencies_ms: &[u64]) -> u128 {
+    async fn wait_ms(ledger: &Ledger, latencies_ms: &[u64]) -> u128 {
         let (latencies_ms, began) = (RefCell::new(latencies_ms.iter()), Instant::now());
         let call = |_| {
             let reply = sleep(Duration::from_millis(*latencies_ms.borrow_mut().next().unwrap()));
@@ -249,7 +249,7 @@ mod tests {
                 Ok(Response::new(()))
             }
         };
-        ledger.ask(most, call).await.unwrap();
+        ledger.ask(usize::MAX, call).await.unwrap();
         began.elapsed().as_millis()
     }
 
@@ -263,14 +263,21 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_slow_server_delays_one_read_a_little_and_is_then_passed_over() {
         let ledger = ledger();
-        assert_eq!(wait_ms(&ledger, 3, &[200, 2]).await, 22);
+        assert_eq!(wait_ms(&ledger, &[200, 2]).await, 22);
         assert_eq!(current(&ledger), "http://b");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_server_that_answers_is_next_and_not_a_silent_one_before_it() {
+        let ledger = ledger();
+        assert_eq!(wait_ms(&ledger, &[100, 60_000, 2]).await, 42);
+        assert_eq!(current(&ledger), "http://c");
     }
 
     #[tokio::test(start_paused = true)]
     async fn asking_the_others_costs_nothing_when_all_are_slow() {
         let ledger = ledger();
-        assert_eq!(wait_ms(&ledger, 3, &[200, 200, 200]).await, 200);
+        assert_eq!(wait_ms(&ledger, &[200, 200, 200]).await, 200);
         assert_eq!(current(&ledger), "http://a");
     }
 
@@ -284,14 +291,9 @@ mod tests {
                 Ok(Response::new(finished.send(())))
             }
         };
-        ledger().ask(3, call).await.unwrap().unwrap();
+        ledger().ask(usize::MAX, call).await.unwrap().unwrap();
         for _ in 0..3 {
             endings.recv().await.unwrap();
         }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_slow_write_is_not_repeated() {
-        assert_eq!(wait_ms(&ledger(), 1, &[200, 2]).await, 200);
     }
 }

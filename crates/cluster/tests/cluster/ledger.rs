@@ -218,6 +218,15 @@ async fn etcd_loses_no_acknowledged_write_with_its_leader() {
 }
 
 #[tokio::test]
+async fn a_read_tries_every_server_and_a_write_only_one() {
+    let urls = ["etcd://127.0.0.1:1", "etcd://127.0.0.1:2"].map(String::from);
+    let ledger = connect(&LedgerConfig { urls: urls.into(), tls: None, prefix: None });
+    let tried = |error: LedgerError| error.to_string().matches("etcd://").count();
+    assert_eq!(tried(ledger.get("term").await.unwrap_err()), 2);
+    assert_eq!(tried(ledger.put("term", "1".into(), &[]).await.unwrap_err()), 1);
+}
+
+#[tokio::test]
 async fn a_survey_names_the_server_that_is_away() {
     let etcd = Etcd::start().unwrap();
     let (config, follower) = (etcd.config(), (etcd.leader().unwrap() + 1) % SERVERS);
