@@ -76,9 +76,12 @@ impl Known {
 
     /// During a switch the lease covers nothing ahead, and it is enough that the ledger is answering.
     fn is_ready(&self, now: Moment) -> bool {
-        let lately = Moment(now.0.saturating_sub(NEWS));
-        let moment = if self.read > Some(lately) { lately } else { now };
+        let moment = if self.has_news(now) { Moment(now.0.saturating_sub(NEWS)) } else { now };
         !matches!(self.pin(moment), Err(Refusal::CatchingUp))
+    }
+
+    fn has_news(&self, now: Moment) -> bool {
+        self.read.is_some_and(|read| now.since(read) < NEWS)
     }
 
     fn expects_a_switch(&self) -> bool {
@@ -126,6 +129,8 @@ impl Versions {
         let arrived = clock::now();
         let mut known = self.known.subscribe();
         if !known.borrow().lease.covers(arrived) {
+            // A ledger that answered lately is only slow, and is as slow for every other gateway.
+            let patience = if known.borrow().has_news(arrived) { patience * 2 } else { patience };
             self.wanted_now.notify_one();
             timeout(patience, known.wait_for(|known| known.lease.covers(arrived))).await.ok();
         }
