@@ -10,6 +10,7 @@ independence at 30,000 a second for half an hour.
 | what a version holds | Inferring it from the answers would let a wrong rollback pass. | Deriving it from the orders alone. |
 | lying at request time | A proxy with the member's keys needs the protocol and a second TLS stack. | Rewriting the pages that a running embedder has mapped. That is under 50 lines, and the lies go out under the real keys. |
 | failing over | Health checks and back-off. | HTTP/2, the connection with the fewest requests in flight, and one more try at the other gateway after 80 ms. |
+| when a fault began | The struck machine's clock was up to 74 ms out. A margin hides real violations. Offsets measured once go stale: they moved by tens of milliseconds in half an hour with clock jumps. | Asking the client the time once the fault holds, and before it is lifted. That is sound whatever the clocks and delays do. Partitions are timed by probes on the paths that they cut. |
 | the record | JSON lines would be over 15 GB. | 88 bytes a try, 5.7 GB in all. |
 
 A twin shares the binary, so it cannot show that the model is good, only that faults change nothing. The verdict rule is the audit's own.
@@ -20,6 +21,9 @@ A twin shares the binary, so it cannot show that the model is good, only that fa
 - With only one of a member's two embedders lying, a minute's trial caught no lie, and no answer was wrong. Both now lie.
 - One poller was too few. `status` took up to 2 s, and in half an hour only one poll tested that training pauses. There are now three.
 - The checker took a version for nobody's when its command had failed and its run had not, and trusted struck machines' clocks to the millisecond. The first gave a false alarm in round 2. The second probably did, but we cured it by narrowing every silence, which loosened the check, and kept no evidence.
+  Round 3 kept both clocks' readings. One record gave 614 alarms by the struck machines' clocks, and none by the client's. The last answer with a paused member in it was asked for 3 to 51 ms before the measured time.
+- A gateway that simply waited for a silent member would have passed, since no reply is no wrong reply. Round 3 also checked that replies came on time.
+- Round 2 chose which etcd server to slow without asking who led. Round 3 moved the lead first, and found that a slow leader costs far more than a paused one.
 - Nearly all of the shortfall came from the few faults that took away a whole member, both gateways or the ledger. So the share of full answers says more of
   the mix of faults than of the system, and `check` also lists each bad spell with the faults around it.
 
