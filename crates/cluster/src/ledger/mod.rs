@@ -30,7 +30,7 @@ use crate::{
     rota::{Rota, Turn},
 };
 
-/// How long one server gets to answer one call.
+/// How long one server gets to answer one call, unless the caller is [more patient](Ledger::patient).
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A read that takes longer is put to the next server too. While versions switch, applications wait for reads.
 const HEDGE_AFTER: Duration = Duration::from_millis(20);
@@ -79,6 +79,7 @@ pub enum LedgerError {
 pub struct Ledger {
     servers: Arc<Rota<Server>>,
     prefix: Arc<str>,
+    patience: Duration,
 }
 
 struct Server {
@@ -95,7 +96,12 @@ impl Ledger {
         };
         let servers = config.urls.iter().map(server).collect::<Result<_, LedgerError>>()?;
         let servers = Rota::new(servers).ok_or_else(|| LedgerError::Config("`urls` is empty".to_owned()))?;
-        Ok(Self { servers: Arc::new(servers), prefix: config.key_prefix().into() })
+        Ok(Self { servers: Arc::new(servers), prefix: config.key_prefix().into(), patience: CALL_TIMEOUT })
+    }
+
+    /// The same ledger, for a caller that would rather have a slow answer than try again.
+    pub fn patient(self, patience: Duration) -> Self {
+        Self { patience, ..self }
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Entry>, LedgerError> {
@@ -188,7 +194,7 @@ impl Ledger {
         loop {
             if let Some(turn) = turns.next() {
                 let reply = call(turn.server.client.clone());
-                calls.push(hear(turn, reply));
+                calls.push(hear(turn, self.patience, reply));
             }
             match timeout(HEDGE_AFTER, calls.next()).await {
                 Ok(Some(Ok(reply))) => return Ok(reply),
@@ -209,16 +215,17 @@ impl Ledger {
 /// The call is a task of its own. Dropped while connecting, it would leave a dead connection for the next.
 async fn hear<T: Send + 'static>(
     turn: Turn<'_, Server>,
+    patience: Duration,
     reply: impl Future<Output = Result<Response<T>, Status>> + Send + 'static,
 ) -> Result<T, String> {
     let url = &turn.server.url;
-    match tokio::spawn(timeout(CALL_TIMEOUT, reply)).await.map_err(|error| format!("{url}: {error}"))? {
+    match tokio::spawn(timeout(patience, reply)).await.map_err(|error| format!("{url}: {error}"))? {
         Ok(Ok(reply)) => {
             turn.answered();
             Ok(reply.into_inner())
         }
         Ok(Err(status)) => Err(format!("{url}: {}", explain(&status))),
-        Err(_) => Err(format!("{url}: silent for {CALL_TIMEOUT:?}")),
+        Err(_) => Err(format!("{url}: silent for {patience:?}")),
     }
 }
 
@@ -236,7 +243,7 @@ mod tests {
             client: KvClient::new(Channel::from_static(url).connect_lazy()),
         };
         let servers = Rota::new(["http://a", "http://b", "http://c"].map(server).into()).unwrap();
-        Ledger { servers: Arc::new(servers), prefix: "/".into() }
+        Ledger { servers: Arc::new(servers), prefix: "/".into(), patience: CALL_TIMEOUT }
     }
 
     /// How long the answer took, if the servers that are asked take these times.

@@ -29,6 +29,8 @@ use crate::{
 };
 
 const RETRY: Duration = Duration::from_millis(100);
+/// A leader with a slow disk takes seconds over every call, and a renewal that slow still leaves most of a lease.
+const SLOW_LEDGER: Duration = Duration::from_secs(3);
 /// Between reads, once a switch may come. It lasts until the last gateway has heard of it.
 const ON_WATCH: Duration = Duration::from_millis(25);
 /// How long a read of the ledger counts as news. It is less than the slack that a roll-out leaves after a lease.
@@ -113,7 +115,7 @@ impl Versions {
         Ok(Self {
             node,
             key,
-            ledger,
+            ledger: ledger.patient(SLOW_LEDGER),
             cache,
             embedders,
             metrics,

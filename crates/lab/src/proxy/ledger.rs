@@ -1,7 +1,7 @@
 //! A go-between for the embedded ledger. It can fail the gateways' reads apart from their writes,
 //! which no fault of a line can do.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use charter::Role;
 use cluster::{
@@ -14,7 +14,7 @@ use cluster::{
     },
 };
 use local::LocalCluster;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::sleep};
 use tokio_util::sync::DropGuard;
 use tonic::{Request, Response, Status, service::Routes, transport::Channel};
 
@@ -31,6 +31,8 @@ pub enum Ailment {
     ReadsFail,
     /// Heartbeats too, until their sender gives up.
     WritesHang,
+    /// Every call takes this long, whoever makes it.
+    Slow(Duration),
 }
 
 /// What the gateways have asked since the ailment began: reads of the record, and renewals of a lease.
@@ -76,6 +78,13 @@ impl Service {
         self.state.send_modify(|(_, calls)| count(calls));
         self.state.borrow().0
     }
+
+    async fn dawdle(&self) {
+        let ailment = self.state.borrow().0;
+        if let Ailment::Slow(delay) = ailment {
+            sleep(delay).await;
+        }
+    }
 }
 
 #[tonic::async_trait]
@@ -92,6 +101,7 @@ impl Kv for Service {
         {
             return Err(Status::unavailable("no reads today"));
         }
+        self.dawdle().await;
         self.ledger.clone().range(request.into_inner()).await
     }
 
@@ -101,6 +111,7 @@ impl Kv for Service {
         if Peer::of(&request)?.role == Role::Gateway && ailment == Ailment::WritesHang {
             std::future::pending::<()>().await;
         }
+        self.dawdle().await;
         self.ledger.clone().txn(request.into_inner()).await
     }
 }

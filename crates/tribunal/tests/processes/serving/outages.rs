@@ -1,5 +1,7 @@
 //! Scoring needs only gateways and embedders, for as long as a lease lasts.
 
+use std::time::Duration;
+
 use lab::{
     campaign::disk::StoreOutage,
     client::Status,
@@ -76,6 +78,24 @@ async fn a_gateway_reads_while_its_writes_hang_but_does_not_write_while_its_read
     ledger.suffer(Ailment::ReadsFail);
     eventually("it has tried again and again", async || ledger.calls().reads >= 25).await;
     assert!(ledger.calls().writes <= 2, "{:?}", ledger.calls());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_keeps_its_lease_on_a_ledger_that_takes_over_a_second_for_every_call() {
+    let mut consortium = Consortium::without_standbys().await;
+    let (name, gateway) = (consortium.nodes("ledger").remove(0).name, consortium.nodes("gateway").remove(0));
+    let ledger = AilingLedger::stand_before(&mut consortium.cluster, &name).await.unwrap();
+    eventually("the gateway is back", async || ledger.calls().writes >= 3).await;
+
+    ledger.suffer(Ailment::Slow(Duration::from_millis(1200)));
+    eventually("every quick call is over", async || ledger.calls().reads >= 2).await;
+    let mut before = f64::MAX;
+    eventually("the lease is renewed", async || {
+        let Some(seconds) = gateway.metric("tribunal_lease_remaining_seconds").await else { return false };
+        assert!(seconds > 0.0, "the lease ran out");
+        seconds > std::mem::replace(&mut before, seconds)
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
