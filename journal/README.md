@@ -40,6 +40,7 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Serving
 - [Versions never go back](versions-never-go-back.md): a lease that a gateway yields.
+- [Switching on an ailing ledger](switching-on-an-ailing-ledger.md): a slow server, or a gateway that dies in the switch.
 - [Batching](batching.md): how long to gather applications.
 - [Hedging](hedging.md): when to ask a second embedder.
 - [Gateway efficiency](gateway-efficiency.md): what one core serves.

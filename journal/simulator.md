@@ -69,10 +69,11 @@ In the simulated nodes, kept as `--flaw` and as tests. A star means that a test 
 | no fence on the record's revision | 184 | the committed step fell from 18 to 15 |
 | takes another's write for its own* | 80 | two coordinators in one term |
 | loads a checkpoint without checking its digest | 2 | halted with no liar |
-| lease counted from the reply* | 304 | version went backwards |
+| lease counted from the reply* | 628 | version went backwards |
 | lease extended after a failed put | 1,442 | version went backwards |
-| presence deleted without compare-and-swap* | 324 | version went backwards |
+| presence deleted without compare-and-swap* | 625 | version went backwards |
 | activates on a listing from before the switch | 4 | version went backwards |
+| a yield counts again after a postponement | 29 | version went backwards |
 
 In the machines, each as a temporary edit.
 

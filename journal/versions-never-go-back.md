@@ -20,7 +20,8 @@ version last read. A renewal moves it 15 s on. A read that finds a switch under 
 so each batch then waits for a fresh one. The same wait covers a gateway that has just woken up.
 
 The coordinator never reads a gateway's clock. It deletes an entry whose revision it has seen unchanged for 16 s on its own,
-and activates when every entry that is left says that it has yielded.
+and activates when every entry that is left says that it has yielded. If a gateway falls silent meanwhile,
+[the switch is postponed](switching-on-an-ailing-ledger.md).
 
 ## Why 15 s
 
