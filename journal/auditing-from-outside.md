@@ -24,6 +24,7 @@ A twin shares the binary, so it cannot show that the model is good, only that fa
   Round 3 kept both clocks' readings. One record gave 614 alarms by the struck machines' clocks, and none by the client's. The last answer with a paused member in it was asked for 3 to 51 ms before the measured time.
 - A gateway that simply waited for a silent member would have passed, since no reply is no wrong reply. Round 3 also checked that replies came on time.
 - Round 2 chose which etcd server to slow without asking who led. Round 3 moved the lead first, and found that a slow leader costs far more than a paused one.
+- One clean round proved less than it seemed. Round 4 drew other faults, and three that met within ten seconds showed a wrong `status` that three rounds had missed.
 - Nearly all of the shortfall came from the few faults that took away a whole member, both gateways or the ledger. So the share of full answers says more of
   the mix of faults than of the system, and `check` also lists each bad spell with the faults around it.
 
