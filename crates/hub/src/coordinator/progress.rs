@@ -26,6 +26,8 @@ struct State {
     /// In the order they began.
     holds: BTreeMap<u64, Pause>,
     holds_begun: u64,
+    /// Shown only while no hold gives a better reason.
+    interruption: Option<Pause>,
     refusal: Option<String>,
 }
 
@@ -52,6 +54,16 @@ impl Progress {
         Hold { progress: self.clone(), number }
     }
 
+    /// Nobody watches the trainers between terms, so the run counts as paused until [`Self::resume`].
+    pub fn interrupt(&self, members: MemberSet, reason: impl Into<String>) {
+        let pause = Pause { members, reason: reason.into(), since_unix_ms: clock::unix_ms() };
+        self.state().interruption = Some(pause);
+    }
+
+    pub fn resume(&self) {
+        self.state().interruption = None;
+    }
+
     pub fn refuse(&self, reason: &str) {
         self.state().refusal = Some(reason.to_owned());
     }
@@ -65,7 +77,7 @@ impl Progress {
             run,
             step: state.step,
             working: state.working,
-            pause,
+            pause: pause.or_else(|| state.interruption.clone()),
             reach,
             refusal: state.refusal.clone(),
         }

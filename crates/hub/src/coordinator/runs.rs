@@ -33,6 +33,7 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
         let record = leader.settled().await;
         if let Some(run) = record.active_run() {
             carry_out(leader, gateways, run.id).await;
+            leader.progress.resume();
         } else if retired < record.last_run() {
             retired = record.last_run();
             tokio::spawn(retire(leader.hub.clone(), record));
@@ -133,6 +134,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
                 );
                 member.inspect(|&member| seating.pass_over(member));
                 let late = MemberSet::only(member.unwrap_or(charter.bank()));
+                leader.progress.interrupt(late, &reason);
                 pause.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);
                 sleep(RETRY).await;
             }

@@ -80,11 +80,14 @@ impl Operator {
             && Duration::from_millis(clock::unix_ms().abs_diff(pulse.at_unix_ms)) > SUSPECT_PULSE
         {
             sleep(SUSPECT_PULSE).await;
-            if keys::read::<Pulse>(&self.ledger, PULSE).await?.1 == beat {
+            let (later, later_beat) = keys::read::<Pulse>(&self.ledger, PULSE).await?;
+            pulse.pause = if later_beat == beat {
                 let (members, reason) =
                     (MemberSet::only(self.charter.bank()), "no coordinator is leading".into());
-                pulse.pause = Some(Pause { members, reason, since_unix_ms: pulse.at_unix_ms });
-            }
+                Some(Pause { members, reason, since_unix_ms: pulse.at_unix_ms })
+            } else {
+                later.and_then(|later| later.pause)
+            };
         }
         // The leader has found the ledger old, and the bank's copy could not be read from here.
         let is_unknown = !stale && pulse.refusal.as_deref() == Some(mirror::STALE_LEDGER);

@@ -1,7 +1,8 @@
-//! A member that pauses with thousands of batches in flight.
+//! A member that pauses: with thousands of batches in flight, or through a takeover.
 
 use std::time::Duration;
 
+use hub::operator::State;
 use lab::proxy::Message;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -59,4 +60,26 @@ async fn a_member_stops_for_two_seconds_with_4000_batches_in_flight() {
     for node in trial.nodes("trainer").iter().chain([&leader]) {
         assert!(peak_megabytes(node) < 256, "{} held {} MB", node.name, peak_megabytes(node));
     }
+}
+
+#[tokio::test]
+async fn a_run_stays_paused_for_a_silent_member_while_a_coordinator_takes_it_over() {
+    let mut trial = Trial::up_with(Shape::default(), 1, |settings| settings.replicas = 1).await;
+    let train = trial.order_until(2).await;
+    let telecom = trial.sprung().await;
+    telecom.signal(Signal::STOP);
+    trial.paused_for("telecom", "no trainer").await;
+
+    trial.kill("coordinator").await;
+    trial.paused_for("bank", "no coordinator").await;
+    trial.start("coordinator");
+    let operator = trial.operator();
+    let names_it_again = async || {
+        let Ok(status) = operator.status().await else { return false };
+        assert_eq!(status.training.state, State::Paused);
+        status.training.waiting_for == ["telecom"]
+    };
+    trial.until("the new leader names the telecom", names_it_again).await;
+    telecom.signal(Signal::CONT);
+    trial.finish(train).await;
 }
