@@ -45,6 +45,12 @@ and cut the coordinator's processor time from 0.67 to 0.28 ms a step, with the s
 
 Pinned to two cores of the busy machine, that test took 252 s, and the other 35 took 825 s one after another. None was timed on an idle machine.
 
+## Paused until shown otherwise
+[The audit](../docs/promises.md#round-4) saw a stalled run go from `paused` to `running` and back, during a takeover. A pause was the sum of what the leader had noticed, and a new
+leader has noticed nothing: a silent trainer took it 1.5 s. Noticing sooner would only narrow the gap, and carrying the old leader's pause over would miss a member that fell silent in between.
+So a run that is taken over, or whose term ends, now counts as paused until every member has begun the next term. Seating them is not enough, since one may fall silent while another is awaited.
+The price is that a healthy takeover shows as a pause too, for as long as it takes.
+
 ## Left as it is
 - A trainer that answers pings and nothing else is a named pause, and its standby is not tried. It may only be slow, and a change of seat is dear.
 - A store that hangs while the coordinator reads the labels or writes a version, or a call that hangs at every member alike, shows as a pause only
