@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Charter, Digest, PublicKey, RunId, Secret, Signature, Version};
 
 /// Everything that a version's embeddings were computed from. Every sealed leaf binds its digest.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Contents {
     /// The run that sealed these contents, under which every store files them.

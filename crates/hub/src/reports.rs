@@ -132,9 +132,7 @@ mod tests {
     #[test]
     fn only_the_report_that_agrees_with_the_record_stands() {
         let (run, none, mut record) = (RunId(7), Digest::default(), Record::default());
-        let [towers, preprocessing, tables] = Default::default();
-        let contents =
-            Contents { run, charter: none, roster: none, heads: none, towers, preprocessing, tables };
+        let contents = Contents { run, ..Contents::default() };
         let manifest = Manifest { contents, customers: 1, seals: Vec::new(), alerts: none };
         record.start(Run::new(&Order { run, job: Job::Refresh, cancelled: false }, none, 0));
         // A member sealed twice, and only the second number was signed.

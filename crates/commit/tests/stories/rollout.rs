@@ -27,9 +27,7 @@ fn announced() -> Record {
     let mut record = Record::default();
     for number in 1..=2 {
         let (run, none) = (RunId(number), Digest::default());
-        let (towers, preprocessing, tables) = Default::default();
-        let contents =
-            Contents { run, charter: none, roster: none, heads: none, towers, preprocessing, tables };
+        let contents = Contents { run, ..Contents::default() };
         let manifest = Manifest { contents, customers: 0, seals: Vec::new(), alerts: Digest::default() };
         record.start(Run::new(&Order { run, job: Job::Refresh, cancelled: false }, none, 0));
         record.announce(Publication { version: Version(number), manifest, signatures: Vec::new() });

@@ -118,15 +118,7 @@ impl Embedder for Puppet {
 /// Only its seal's index matters, since no reply passes.
 fn version(charter: &Charter) -> Loaded {
     let (none, layout) = (Digest::default(), Layout::of(charter));
-    let contents = Contents {
-        run: RunId(1),
-        charter: none,
-        roster: none,
-        heads: none,
-        towers: Vec::new(),
-        preprocessing: Vec::new(),
-        tables: Vec::new(),
-    };
+    let contents = Contents { run: RunId(1), ..Contents::default() };
     let sealing = Sealing::new(contents.digest(), BANK, layout.embedding_bytes(BANK));
     let manifest = Manifest { contents, customers: 1, seals: Vec::new(), alerts: none };
     Loaded {

@@ -87,15 +87,7 @@ impl CoordinatorNode {
 pub fn announce(record: &mut Record, order: &Order) {
     let earlier = record.serving.past.iter().find(|past| order.job == Job::Rollback { to: past.version });
     let none = Digest::default();
-    let contents = Contents {
-        run: order.run,
-        charter: none,
-        roster: none,
-        heads: none,
-        towers: Vec::new(),
-        preprocessing: Vec::new(),
-        tables: Vec::new(),
-    };
+    let contents = Contents { run: order.run, ..Contents::default() };
     let manifest = earlier
         .map_or(Manifest { contents, customers: 0, seals: Vec::new(), alerts: none }, |past| {
             past.manifest.clone()
