@@ -92,9 +92,7 @@ async fn the_seed_and_the_data_alone_decide_the_model() {
         })
         .await;
         for node in ["trainer", "coordinator"].map(|role| consortium.nodes(role)).concat() {
-            let config =
-                cluster::config::NodeConfig { threads, ..cluster::config::read(&node.config).unwrap() };
-            fs::write(&node.config, toml::to_string(&config).unwrap()).unwrap();
+            edit_config(&node, |config| config.threads = threads);
             consortium.kill(&node.name).await;
             consortium.start(&node.name);
         }

@@ -1,4 +1,7 @@
+//! What every test here shares: a consortium to drive, and ways to wait and to judge a command.
+
 use std::{
+    fs,
     path::{Path, PathBuf},
     process::Output,
     sync::LazyLock,
@@ -6,7 +9,7 @@ use std::{
 };
 
 use charter::CustomerId;
-use cluster::config::Limits;
+use cluster::config::{self, Limits, NodeConfig};
 use data::synth::{self, World};
 use hub::operator::{Operator, Published, Status};
 use lab::client::{Answer, Client, Gateways};
@@ -101,7 +104,7 @@ impl Consortium {
     /// Compiles a C library, and returns the setting that has a process load it before any other.
     pub fn preload(&self, name: &str, code: &str) -> String {
         let [source, library] = ["c", "so"].map(|kind| self.cluster.dir.join(format!("{name}.{kind}")));
-        std::fs::write(&source, code).unwrap();
+        fs::write(&source, code).unwrap();
         let arguments = ["-shared", "-fPIC", text(&source), "-o", text(&library)];
         success(std::process::Command::new("cc").args(arguments).output().unwrap());
         format!("LD_PRELOAD={}", text(&library))
@@ -111,7 +114,7 @@ impl Consortium {
         Gateways {
             urls: self.cluster.gateways.clone(),
             token: self.cluster.token.clone(),
-            authority_pem: self.cluster.authority.as_ref().map(|file| std::fs::read_to_string(file).unwrap()),
+            authority_pem: self.cluster.authority.as_ref().map(|file| fs::read_to_string(file).unwrap()),
         }
     }
 
@@ -179,6 +182,17 @@ impl Drop for Consortium {
         }
         assert!(std::thread::panicking() || panics.is_empty(), "{} panicked", panics[0].name);
     }
+}
+
+pub fn config_of(node: &LocalNode) -> NodeConfig {
+    config::read(&node.config).unwrap()
+}
+
+/// It takes effect when the node next starts.
+pub fn edit_config(node: &LocalNode, edit: impl FnOnce(&mut NodeConfig)) {
+    let mut config = config_of(node);
+    edit(&mut config);
+    fs::write(&node.config, toml::to_string(&config).unwrap()).unwrap();
 }
 
 pub fn tribunal(arguments: &[&str]) -> impl Future<Output = Output> + use<> {

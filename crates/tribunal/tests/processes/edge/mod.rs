@@ -5,12 +5,10 @@ mod mutations;
 mod overload;
 mod security;
 
-use std::fs;
-
 use bytes::Bytes;
 use charter::CustomerId;
 use cluster::{
-    config::{self, Limits, NodeConfig},
+    config::Limits,
     identity::{Identity, Peer},
     net,
 };
@@ -46,13 +44,6 @@ fn identity(consortium: &Consortium, node: &str) -> Identity {
 fn line(consortium: &Consortium, from: &str, to: &str) -> Channel {
     let expected: Peer = identity(consortium, to).peer();
     net::channel(&identity(consortium, from), &address(consortium, to), expected).unwrap()
-}
-
-fn edit_config(consortium: &Consortium, node: &str, edit: impl FnOnce(&mut NodeConfig)) {
-    let file = &consortium.nodes(node)[0].config;
-    let mut config = config::read(file).unwrap();
-    edit(&mut config);
-    fs::write(file, toml::to_string(&config).unwrap()).unwrap();
 }
 
 fn single(customer: CustomerId, explain: bool) -> Bytes {

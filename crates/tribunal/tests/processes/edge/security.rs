@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::{fs, sync::Arc};
 
 use charter::Role;
 use cluster::{
@@ -60,7 +60,7 @@ async fn the_gateway_serves_both_protocols_over_tls_and_nothing_in_the_clear() {
     }
 
     consortium.kill("gateway").await;
-    edit_config(&consortium, "gateway", |config| {
+    edit_config(&consortium.nodes("gateway")[0], |config| {
         let RoleConfig::Gateway(gateway) = &mut config.role else { unreachable!() };
         (gateway.tls, config.listen) = (None, "0.0.0.0:0".parse().unwrap());
     });

@@ -4,7 +4,6 @@ use std::fs;
 
 use charter::Role;
 use cluster::{
-    config::{self, NodeConfig},
     identity::{Credentials, Expiry, Keys},
     net,
 };
@@ -27,7 +26,7 @@ async fn certificates_an_authority_and_the_cutoff_change_with_no_answer_lost() {
 
     // Until the charter lists the new authority, a node keeps the certificate that others will accept.
     success(tribunal(&["keys", "new-authority", "--keys", text(&keys)]).await);
-    let (files, before) = (configuration(&embedder).identity, embedder.metric(EXPIRY).await);
+    let (files, before) = (config_of(&embedder).identity, embedder.metric(EXPIRY).await);
     let sound = [&files.certificate, &files.key].map(|file| fs::read_to_string(file).unwrap());
     install(&files.certificate, &Keys::open(&keys).unwrap().issue("early", Role::Embedder, 100).unwrap());
     eventually("it objects", async || embedder.log().contains("no authority in the charter")).await;
@@ -48,7 +47,7 @@ async fn certificates_an_authority_and_the_cutoff_change_with_no_answer_lost() {
     let (pids, issuer) = (pids_of(&scene), Keys::open(&keys).unwrap());
     let mut expiries = Vec::new();
     for node in scene.nodes("bank-") {
-        let (config, credentials) = (configuration(&node), issuer.issue(&node.name, node.role, 100).unwrap());
+        let (config, credentials) = (config_of(&node), issuer.issue(&node.name, node.role, 100).unwrap());
         install(&config.identity.certificate, &credentials);
         let mut first = Expiry::of_pem(&credentials.certificate_pem).unwrap();
         if let Some(https) = config.role.https() {
@@ -92,10 +91,6 @@ async fn certificates_an_authority_and_the_cutoff_change_with_no_answer_lost() {
     assert!(declines_above(&scene, 0.3).await);
     assert_fails_naming(scene.command(&["rollback"]).await, &["another charter"]);
     scene.check().await;
-}
-
-fn configuration(node: &LocalNode) -> NodeConfig {
-    config::read(&node.config).unwrap()
 }
 
 fn pids_of(scene: &Scene) -> Vec<Option<rustix::process::Pid>> {

@@ -1,4 +1,4 @@
-//! Scoring while machines fail. Every answer that these tests get also goes through the history checker.
+//! Scoring while machines fail. [`scene::Scene::check`] also holds what its clients heard to the promises.
 
 mod campaign;
 mod checker;

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use cluster::config::{self, NodeConfig, RoleConfig};
+use cluster::config::RoleConfig;
 use hub::operator::{Operator, Published};
 use lab::{
     check::{Archive, check},
@@ -19,7 +19,7 @@ use lab::{
 use local::{LocalNode, Settings};
 
 use super::heard::Heard;
-use crate::support::{Consortium, eventually, small_world};
+use crate::support::{Consortium, config_of, eventually, small_world};
 
 pub const BOTH: &[usize] = &[0, 1];
 const PACE: Duration = Duration::from_millis(20);
@@ -128,7 +128,7 @@ impl Scene {
     /// Starts one more node like an existing one, on the same ports of another address.
     pub async fn add(&mut self, name: &str, like: &str) {
         let model = self.cluster.node(like).unwrap().clone();
-        let mut config: NodeConfig = config::read(&model.config).unwrap();
+        let mut config = config_of(&model);
         let file = model.config.with_file_name(format!("{name}.toml"));
         [&mut config.listen, &mut config.metrics].into_iter().for_each(|at| at.set_ip([127, 0, 0, 3].into()));
         (config.name, config.pid_file) = (name.into(), Some(file.with_extension("pid")));

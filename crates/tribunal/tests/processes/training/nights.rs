@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    process::Command,
     time::{Duration, SystemTime},
 };
 
@@ -48,20 +47,11 @@ impl Calendar {
         let schedule = format!("schedule.at_utc = \"{hour:02}:00\"");
         let mut consortium = Consortium::up_with(world, |settings| settings.amendments.push(schedule)).await;
 
-        let [source, library, days] =
-            ["clock.c", "clock.so", "days"].map(|it| consortium.cluster.dir.join(it));
-        fs::write(&source, MOVABLE_CLOCK).unwrap();
-        success(
-            Command::new("cc")
-                .args(["-shared", "-fPIC", text(&source), "-o", text(&library)])
-                .output()
-                .unwrap(),
-        );
+        let preload = consortium.preload("clock", MOVABLE_CLOCK);
+        let days = format!("DAYS={}", text(&consortium.cluster.dir.join("days")));
         consortium.kill("coordinator").await;
         for node in consortium.cluster.nodes.iter_mut().filter(|node| node.name.contains("coordinator")) {
-            let setting =
-                ["env".into(), format!("LD_PRELOAD={}", text(&library)), format!("DAYS={}", text(&days))];
-            node.command.splice(..0, setting);
+            node.command.splice(..0, ["env".into(), preload.clone(), days.clone()]);
         }
         consortium.start("coordinator");
         Self { operator: consortium.operator(), consortium }
