@@ -106,16 +106,12 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
     let written =
         keys::record(&hub.ledger).await.inspect_err(|error| tracing::warn!(%error, "cannot read the record"));
     let Ok(written) = written else { return sleep(BEAT).await };
-    let progress = Progress::default();
-    if written.0.active_run().is_some() && written.0.serving.next.is_none() {
-        progress.interrupt(MemberSet::only(hub.charter().bank()), "a coordinator is taking over the run");
-    }
     let leader = Arc::new(Leader {
         hub: hub.clone(),
         seat,
         written: Arc::new(Mutex::new(written)),
         mirrored: watch::Sender::default(),
-        progress,
+        progress: Progress::new(hub.charter()),
         deposed: CancellationToken::new(),
     });
     let _stop_writes = leader.deposed.clone().drop_guard();
@@ -263,7 +259,7 @@ impl Leader {
     async fn beat(self: Arc<Self>) {
         loop {
             let written = self.written.lock().await;
-            let pulse = self.progress.pulse(written.0.last_run(), *self.hub.reach.borrow());
+            let pulse = self.progress.pulse(&written.0, *self.hub.reach.borrow());
             self.hub.metrics.show(&written.0, &pulse);
             let put = self
                 .hub

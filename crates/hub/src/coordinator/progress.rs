@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use charter::{MemberSet, RunId, Step};
+use charter::{Charter, MemberId, MemberSet, Step};
+use commit::{Moment, Record};
 
 use crate::{
     clock,
@@ -16,8 +17,11 @@ use crate::{
 /// A wait of this long, for something that should be quick, is reported as a pause.
 pub const SLOW: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Default)]
-pub struct Progress(Arc<Mutex<State>>);
+#[derive(Clone)]
+pub struct Progress {
+    bank: MemberId,
+    state: Arc<Mutex<State>>,
+}
 
 #[derive(Default)]
 struct State {
@@ -26,9 +30,22 @@ struct State {
     /// In the order they began.
     holds: BTreeMap<u64, Pause>,
     holds_begun: u64,
-    /// Shown only while no hold gives a better reason.
-    interruption: Option<Pause>,
+    /// When each member's last answer stops showing that it is there. A leader that is new, between
+    /// terms or just woken has noticed no silence, so having no hold does not make a run `running`.
+    lapses: BTreeMap<MemberId, Lapse>,
     refusal: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+struct Lapse {
+    at: Moment,
+    at_unix_ms: u64,
+}
+
+impl Lapse {
+    fn after(wait: Duration) -> Self {
+        Self { at: clock::now() + wait, at_unix_ms: clock::unix_ms() + wait.as_millis() as u64 }
+    }
 }
 
 /// The run counts as paused for as long as one of these exists.
@@ -38,6 +55,31 @@ pub struct Hold {
 }
 
 impl Progress {
+    /// For a new leader, which has heard from nobody.
+    pub fn new(charter: &Charter) -> Self {
+        let lapses = charter.everyone().iter().map(|member| (member, Lapse::after(Duration::ZERO))).collect();
+        Self { bank: charter.bank(), state: Arc::new(Mutex::new(State { lapses, ..State::default() })) }
+    }
+
+    /// A new run needs no member until it has read the labels.
+    pub fn begin_run(&self) {
+        let mut state = self.state();
+        state.step = Step(0);
+        state.lapses.clear();
+    }
+
+    /// An answer to `call` shows that the member was there when it was made, and no later.
+    pub async fn hear<T, E>(
+        &self,
+        member: MemberId,
+        call: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let lapse = Lapse::after(SLOW);
+        let answer = call.await?;
+        self.state().lapses.insert(member, lapse);
+        Ok(answer)
+    }
+
     pub fn reach(&self, step: Step) {
         self.state().step = step;
     }
@@ -54,37 +96,44 @@ impl Progress {
         Hold { progress: self.clone(), number }
     }
 
-    /// Nobody watches the trainers between terms, so the run counts as paused until [`Self::resume`].
-    pub fn interrupt(&self, members: MemberSet, reason: impl Into<String>) {
-        let pause = Pause { members, reason: reason.into(), since_unix_ms: clock::unix_ms() };
-        self.state().interruption = Some(pause);
-    }
-
-    pub fn resume(&self) {
-        self.state().interruption = None;
-    }
-
     pub fn refuse(&self, reason: &str) {
         self.state().refusal = Some(reason.to_owned());
     }
 
-    pub fn pulse(&self, run: RunId, reach: Option<Reach>) -> Pulse {
+    pub fn pulse(&self, record: &Record, reach: Option<Reach>) -> Pulse {
         let state = self.state();
-        let members = state.holds.values().flat_map(|pause| pause.members.iter()).collect();
-        let pause = state.holds.values().next().map(|oldest| Pause { members, ..oldest.clone() });
+        let needs_trainers = record.active_run().is_some() && record.serving.next.is_none();
         Pulse {
             at_unix_ms: clock::unix_ms(),
-            run,
+            run: record.last_run(),
             step: state.step,
             working: state.working,
-            pause: pause.or_else(|| state.interruption.clone()),
+            pause: state.held().or_else(|| state.unheard(self.bank).filter(|_| needs_trainers)),
             reach,
             refusal: state.refusal.clone(),
         }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    fn held(&self) -> Option<Pause> {
+        let members = self.holds.values().flat_map(|pause| pause.members.iter()).collect();
+        self.holds.values().next().map(|oldest| Pause { members, ..oldest.clone() })
+    }
+
+    fn unheard(&self, bank: MemberId) -> Option<Pause> {
+        let now = clock::now();
+        let lapsed = self.lapses.iter().filter(|(_, lapse)| lapse.at <= now);
+        let since_unix_ms = lapsed.clone().map(|(_, lapse)| lapse.at_unix_ms).min()?;
+        let unheard: MemberSet = lapsed.map(|(&member, _)| member).collect();
+        // If it has heard from nobody, it is the coordinator that was away.
+        let members = if unheard.len() == self.lapses.len() { MemberSet::only(bank) } else { unheard };
+        let reason = "the coordinator has yet to hear from every member's trainer".into();
+        Some(Pause { members, reason, since_unix_ms })
     }
 }
 

@@ -33,7 +33,6 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
         let record = leader.settled().await;
         if let Some(run) = record.active_run() {
             carry_out(leader, gateways, run.id).await;
-            leader.progress.resume();
         } else if retired < record.last_run() {
             retired = record.last_run();
             tokio::spawn(retire(leader.hub.clone(), record));
@@ -57,7 +56,7 @@ pub async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
     let charter = leader.hub.charter();
     let mut run = Run::new(order, charter.digest(), charter.members.len());
     run.reach(Stage::Ingest, clock::unix_ms());
-    leader.progress.reach(run.committed_step());
+    leader.progress.begin_run();
     let start = move |record: &mut Record| {
         record.start(run);
         night.into_iter().for_each(|night| record.nights.mark(night));
@@ -134,7 +133,6 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
                 );
                 member.inspect(|&member| seating.pass_over(member));
                 let late = MemberSet::only(member.unwrap_or(charter.bank()));
-                leader.progress.interrupt(late, &reason);
                 pause.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);
                 sleep(RETRY).await;
             }

@@ -154,8 +154,8 @@ impl Seats<'_> {
 
 async fn watch(leader: &Leader, member: MemberId, client: Client) -> Result<Infallible, Status> {
     loop {
-        sleep(PING_EVERY).await;
-        let mut answer = pin!(ping(client.clone(), leader.record().chain.clone()));
+        let mut answer =
+            pin!(leader.progress.hear(member, ping(client.clone(), leader.record().chain.clone())));
         match timeout(SILENT, &mut answer).await {
             Ok(answer) => answer?,
             Err(_) => {
@@ -165,6 +165,7 @@ async fn watch(leader: &Leader, member: MemberId, client: Client) -> Result<Infa
                     .map_err(|_| Status::unavailable("its trainer has stopped answering"))??;
             }
         }
+        sleep(PING_EVERY).await;
     }
 }
 

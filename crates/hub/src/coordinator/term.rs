@@ -153,10 +153,9 @@ impl Attempt<'_> {
             }
             Ok(Version(signed))
         });
-        let mut signed = begin.await?;
-        self.leader.progress.resume();
         // A bank that has lost its history learns here which numbers are spent. It takes two members'
         // word, since one could use up every number.
+        let mut signed = begin.await?;
         signed.sort_unstable();
         let spent = signed[signed.len() - 2];
         if spent > self.leader.record().numbered {

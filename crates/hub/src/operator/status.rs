@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use charter::{Digest, MemberSet, Night, RunId, Step, Version};
+use charter::{Digest, MemberId, MemberSet, Night, RunId, Step, Version};
 use cluster::ledger::Revision;
 use commit::{Job, Order, Outcome, Record, Rejection, Run, Serving, Stage};
 use serde::{Deserialize, Serialize};
@@ -76,18 +76,9 @@ impl Operator {
             pulse.refusal = Some(mirror::STALE_LEDGER.into());
         }
         let seen = Seen { record, order, order_revision, refusal: pulse.refusal.clone() };
-        if seen.active().is_some()
-            && Duration::from_millis(clock::unix_ms().abs_diff(pulse.at_unix_ms)) > SUSPECT_PULSE
-        {
-            sleep(SUSPECT_PULSE).await;
-            let (later, later_beat) = keys::read::<Pulse>(&self.ledger, PULSE).await?;
-            pulse.pause = if later_beat == beat {
-                let (members, reason) =
-                    (MemberSet::only(self.charter.bank()), "no coordinator is leading".into());
-                Some(Pause { members, reason, since_unix_ms: pulse.at_unix_ms })
-            } else {
-                later.and_then(|later| later.pause)
-            };
+        if seen.active().is_some() {
+            let read = || keys::read(&self.ledger, PULSE);
+            pulse.pause = pause_now((pulse.clone(), beat), read, self.charter.bank()).await?;
         }
         // The leader has found the ledger old, and the bank's copy could not be read from here.
         let is_unknown = !stale && pulse.refusal.as_deref() == Some(mirror::STALE_LEDGER);
@@ -143,6 +134,28 @@ impl Operator {
     }
 }
 
+/// Believes a pulse that looks old only once two more have followed it, since the first may have been
+/// on its way since long before we looked.
+async fn pause_now<F: Future<Output = Result<(Option<Pulse>, Revision), ReadError>>>(
+    (mut pulse, mut beat): (Pulse, Revision),
+    read: impl Fn() -> F,
+    bank: MemberId,
+) -> Result<Option<Pause>, ReadError> {
+    for _ in 0..2 {
+        if Duration::from_millis(clock::unix_ms().abs_diff(pulse.at_unix_ms)) <= SUSPECT_PULSE {
+            break;
+        }
+        sleep(SUSPECT_PULSE).await;
+        let (later, later_beat) = read().await?;
+        if later_beat == beat {
+            let (members, reason) = (MemberSet::only(bank), "no coordinator is leading".into());
+            return Ok(Some(Pause { members, reason, since_unix_ms: pulse.at_unix_ms }));
+        }
+        (pulse, beat) = (later.unwrap_or_default(), later_beat);
+    }
+    Ok(pulse.pause)
+}
+
 /// One look at the ledger.
 pub(super) struct Seen {
     pub record: Record,
@@ -156,5 +169,32 @@ impl Seen {
     pub fn active(&self) -> Option<(RunId, Job)> {
         let ordered = self.order.as_ref().filter(|order| self.record.awaits(order));
         self.record.active_run().map(|run| (run.id, run.job)).or(ordered.map(|order| (order.run, order.job)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// The pause that is shown if every pulse is from 1970 and names none, and only so many more arrive.
+    async fn pause_after(more_pulses: i64) -> Option<Pause> {
+        let beat = Cell::new(0);
+        let read = async || {
+            beat.set(more_pulses.min(beat.get() + 1));
+            Ok((Some(Pulse::default()), Revision(beat.get())))
+        };
+        pause_now((Pulse::default(), Revision(0)), read, MemberId(0)).await.unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_pulse_that_lands_late_does_not_make_a_run_running() {
+        assert_eq!(pause_after(1).await.unwrap().reason, "no coordinator is leading");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_with_a_wrong_clock_is_believed_while_it_keeps_beating() {
+        assert!(pause_after(i64::MAX).await.is_none());
     }
 }

@@ -1,7 +1,8 @@
-//! A member that pauses: with thousands of batches in flight, or through a takeover.
+//! A member that pauses: with thousands of batches in flight, or while no coordinator is watching.
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use hub::operator::State;
 use lab::proxy::Message;
 use rand::{RngExt, SeedableRng};
@@ -81,5 +82,28 @@ async fn a_run_stays_paused_for_a_silent_member_while_a_coordinator_takes_it_ove
     };
     trial.until("the new leader names the telecom", names_it_again).await;
     telecom.signal(Signal::CONT);
+    trial.finish(train).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_wakes_does_not_call_a_run_running_before_it_has_heard_from_everyone() {
+    let mut trial = Trial::up_with(Shape::default(), 1, |settings| settings.replicas = 1).await;
+    let train = trial.order_until(2).await;
+    trial.signal("coordinator", Signal::STOP);
+    trial.signal("telecom-trainer", Signal::STOP);
+    trial.paused_for("bank", "no coordinator").await;
+    sleep(Duration::from_secs(2)).await;
+
+    trial.signal("coordinator", Signal::CONT);
+    // One poll after another would sleep through the leader's first pulses.
+    let polls = (0..20).map(async |turn| {
+        sleep(Duration::from_millis(50) * turn).await;
+        trial.status().await.training
+    });
+    for training in join_all(polls).await {
+        assert_eq!(training.state, State::Paused, "{training:?}");
+    }
+    trial.paused_for("telecom", "").await;
+    trial.signal("telecom-trainer", Signal::CONT);
     trial.finish(train).await;
 }
