@@ -120,6 +120,7 @@ async fn scoring_outlives_a_ledger_that_stops_the_moment_a_version_is_published(
         scene.sample(BOTH).await.assert_full();
         scene.signal("ledger", Signal::CONT);
     }
+    scene.check().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
