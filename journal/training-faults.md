@@ -48,10 +48,19 @@ Pinned to two cores of the busy machine, that test took 252 s, and the other 35 
 ## Paused until shown otherwise
 [The audit](../docs/promises.md#round-4) saw a stalled run go from `paused` to `running` and back, during a takeover. A pause was the sum of what the leader had noticed, and a new
 leader has noticed nothing: a silent trainer took it 1.5 s. Noticing sooner would only narrow the gap, and carrying the old leader's pause over would miss a member that fell silent in between.
-So a run that is taken over, or whose term ends, now counts as paused until every member has begun the next term. Seating them is not enough, since one may fall silent while another is awaited.
-The price is that a healthy takeover shows as a pause too, for as long as it takes.
+Our first fix (`c357892`) marked a run as paused from a takeover, or the end of a term, until every member had begun the next.
+
+That covered the case that the audit had met, and missed its sibling. A leader that is frozen and then wakes has noticed nothing either, and called the run `running`
+until its next ping was overdue. We found this by reading, and a test confirmed it. Listing the ways of not watching was the mistake, so the rule is now turned round:
+**a run is `running` only if every member has answered a ping that was sent in the last 2 s.** Counting from the sending matters, because a leader that wakes finds old answers waiting.
+That one rule covers takeovers, the time between terms and a frozen leader, and the first fix is gone. The price is that a healthy takeover shows as a pause too.
+
+`status` had the same flaw. It believed any pulse that replaced an old one, though that might have been on its way for seconds. If they look old, it now waits for two.
 
 ## Left as it is
+- A pulse that looks fresh is believed at once. So a dead leader whose clock was ahead looks alive for 1.4 s, when our clock catches up with its last pulse, unless a standby has taken over.
+  Always waiting for two pulses would add up to half a second to every `status`, and to every step of following an order.
+- A commit that all had acknowledged before a member fell silent may land long after, if the leader or the ledger was away. It is a whole commit, and uses nothing stale.
 - A trainer that answers pings and nothing else is a named pause, and its standby is not tried. It may only be slow, and a change of seat is dear.
 - A store that hangs while the coordinator reads the labels or writes a version, or a call that hangs at every member alike, shows as a pause only
   when the store gives up: after 300 s for a folder.

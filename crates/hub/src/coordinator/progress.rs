@@ -16,6 +16,8 @@ use crate::{
 
 /// A wait of this long, for something that should be quick, is reported as a pause.
 pub const SLOW: Duration = Duration::from_secs(2);
+/// A run is `running` only if every member has answered a call made within this long.
+const HEARD_LATELY: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Progress {
@@ -74,7 +76,7 @@ impl Progress {
         member: MemberId,
         call: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        let lapse = Lapse::after(SLOW);
+        let lapse = Lapse::after(HEARD_LATELY);
         let answer = call.await?;
         self.state().lapses.insert(member, lapse);
         Ok(answer)
@@ -132,7 +134,7 @@ impl State {
         let unheard: MemberSet = lapsed.map(|(&member, _)| member).collect();
         // If it has heard from nobody, it is the coordinator that was away.
         let members = if unheard.len() == self.lapses.len() { MemberSet::only(bank) } else { unheard };
-        let reason = "the coordinator has yet to hear from every member's trainer".into();
+        let reason = "the coordinator has not heard from every member lately".into();
         Some(Pause { members, reason, since_unix_ms })
     }
 }
@@ -149,5 +151,25 @@ impl Hold {
 impl Drop for Hold {
     fn drop(&mut self) {
         self.progress.state().holds.remove(&self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whom a pause names, if members' answers count for so many more hours. The bank is the first.
+    fn named(hours: &[u64]) -> Option<MemberSet> {
+        let lapses = hours.iter().map(|&hours| Lapse::after(Duration::from_hours(hours)));
+        let state = State { lapses: (0..).map(MemberId).zip(lapses).collect(), ..State::default() };
+        state.unheard(MemberId(0)).map(|pause| pause.members)
+    }
+
+    #[test]
+    fn the_unheard_are_named_unless_that_is_everyone() {
+        assert_eq!(named(&[]), None);
+        assert_eq!(named(&[1, 1, 1]), None);
+        assert_eq!(named(&[1, 1, 0]), Some(MemberSet::only(MemberId(2))));
+        assert_eq!(named(&[0, 0, 0]), Some(MemberSet::only(MemberId(0))));
     }
 }

@@ -6,7 +6,7 @@ use charter::{Digest, MemberId, MemberSet, Night, RunId, Step, Version};
 use cluster::ledger::Revision;
 use commit::{Job, Order, Outcome, Record, Rejection, Run, Serving, Stage};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Operator;
 use crate::{
@@ -19,6 +19,7 @@ use crate::{
 
 /// A pulse that looks older than this by our clock is watched for as long again, by ours alone.
 const SUSPECT_PULSE: Duration = Duration::from_millis(700);
+const WATCH_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -141,17 +142,20 @@ async fn pause_now<F: Future<Output = Result<(Option<Pulse>, Revision), ReadErro
     read: impl Fn() -> F,
     bank: MemberId,
 ) -> Result<Option<Pause>, ReadError> {
-    for _ in 0..2 {
-        if Duration::from_millis(clock::unix_ms().abs_diff(pulse.at_unix_ms)) <= SUSPECT_PULSE {
-            break;
-        }
-        sleep(SUSPECT_PULSE).await;
+    let looks_old =
+        |pulse: &Pulse| Duration::from_millis(clock::unix_ms().abs_diff(pulse.at_unix_ms)) > SUSPECT_PULSE;
+    let (mut followers, mut changed) = (0, Instant::now());
+    while followers < 2 && looks_old(&pulse) {
+        sleep(WATCH_EVERY).await;
+        let still_for = changed.elapsed();
         let (later, later_beat) = read().await?;
-        if later_beat == beat {
+        if later_beat != beat {
+            (pulse, beat) = (later.unwrap_or_default(), later_beat);
+            (followers, changed) = (followers + 1, Instant::now());
+        } else if still_for >= SUSPECT_PULSE {
             let (members, reason) = (MemberSet::only(bank), "no coordinator is leading".into());
             return Ok(Some(Pause { members, reason, since_unix_ms: pulse.at_unix_ms }));
         }
-        (pulse, beat) = (later.unwrap_or_default(), later_beat);
     }
     Ok(pulse.pause)
 }
