@@ -57,10 +57,15 @@ That one rule covers takeovers, the time between terms and a frozen leader, and 
 
 `status` had the same flaw. It believed any pulse that replaced an old one, though that might have been on its way for seconds. If they look old, it now waits for two.
 
+Faults aimed at the start of a silence then found a third. If the leader or the ledger stalled with a commit in hand, it landed when they came back: 5 to 7 s into 6 of 372 silences.
+Every member had stored that step, so no model was wrong, but the audit asks that commits stop too. They now follow the same rule, which is checked before each try of the write.
+An earlier try may still be on its way, so simply ceasing to try would leave the record in doubt. Standing down would settle that, at the cost of a term. Instead the leader writes the record
+unchanged, on the same condition, and only one of the two can land.
+
 ## Left as it is
 - A pulse that looks fresh is believed at once. So a dead leader whose clock was ahead looks alive for 1.4 s, when our clock catches up with its last pulse, unless a standby has taken over.
   Always waiting for two pulses would add up to half a second to every `status`, and to every step of following an order.
-- A commit that all had acknowledged before a member fell silent may land long after, if the leader or the ledger was away. It is a whole commit, and uses nothing stale.
+- A commit that had already been sent cannot be called back, and lands late if the network or a frozen ledger holds it. It is whole, and uses nothing stale.
 - A trainer that answers pings and nothing else is a named pause, and its standby is not tried. It may only be slow, and a change of seat is dear.
 - A store that hangs while the coordinator reads the labels or writes a version, or a call that hangs at every member alike, shows as a pause only
   when the store gives up: after 300 s for a folder.

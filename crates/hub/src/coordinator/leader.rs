@@ -144,11 +144,20 @@ impl Leader {
     /// Changes the record. It waits out an outage of the ledger or the store, and never returns
     /// to a leader that has been deposed.
     pub async fn update(self: &Arc<Self>, change: impl FnOnce(&mut Record) + Send + 'static) -> Arc<Record> {
+        self.update_while(|| true, change).await
+    }
+
+    /// Like [`Self::update`], but gives up the change if it is no longer `wanted` when the ledger is tried.
+    pub async fn update_while(
+        self: &Arc<Self>,
+        wanted: impl Fn() -> bool + Send + 'static,
+        change: impl FnOnce(&mut Record) + Send + 'static,
+    ) -> Arc<Record> {
         let (leader, written) = (self.clone(), self.written.clone().lock_owned().await);
         // A task of its own, so that a caller that gives up cannot leave a write in doubt.
         let write = tokio::spawn(async move {
             let write = async {
-                let record = leader.write(written, change).await?;
+                let record = leader.write(written, wanted, change).await?;
                 Some(leader.mirror(record).await)
             };
             leader.deposed.run_until_cancelled(write).await.flatten()
@@ -175,34 +184,35 @@ impl Leader {
     async fn write(
         &self,
         mut written: OwnedMutexGuard<(Record, Revision)>,
+        wanted: impl Fn() -> bool,
         change: impl FnOnce(&mut Record),
     ) -> Option<Record> {
-        let ledger = &self.hub.ledger;
-        let mut record = written.0.clone();
-        change(&mut record);
-        record.sequence += 1;
-        let json = wire::json(&record);
-        let revision = loop {
-            match ledger.put(RECORD, json.clone(), &[(LEADER, self.seat), (RECORD, written.1)]).await {
-                Ok(Some(revision)) => break revision,
-                Ok(None) => match self.earlier_try(&json).await {
-                    Ok(Some(revision)) => break revision,
-                    Ok(None) => return None,
+        let unchanged = Record { sequence: written.0.sequence + 1, ..written.0.clone() };
+        let mut changed = unchanged.clone();
+        change(&mut changed);
+        let fence = [(LEADER, self.seat), (RECORD, written.1)];
+        *written = loop {
+            // An earlier try may still be on its way, and only another write can shut it out.
+            let record = if wanted() { &changed } else { &unchanged };
+            match self.hub.ledger.put(RECORD, wire::json(record), &fence).await {
+                Ok(Some(revision)) => break (record.clone(), revision),
+                Ok(None) => match self.earlier_try([&changed, &unchanged]).await {
+                    Ok(landed) => break landed?,
                     Err(_) => sleep(BEAT).await,
                 },
                 Err(_) => sleep(BEAT).await,
             }
         };
-        *written = (record.clone(), revision);
-        Some(record)
+        Some(written.0.clone())
     }
 
     /// What got in a write's way may be an earlier try of it, whose reply was lost. But a successor
     /// can write the very same bytes, so they are ours only if we still lead after reading them.
-    async fn earlier_try(&self, json: &[u8]) -> Result<Option<Revision>, LedgerError> {
-        let record = self.hub.ledger.get(RECORD).await?;
+    async fn earlier_try(&self, tried: [&Record; 2]) -> Result<Option<(Record, Revision)>, LedgerError> {
+        let Some(found) = self.hub.ledger.get(RECORD).await? else { return Ok(None) };
         let leading = self.hub.ledger.get(LEADER).await?.is_some_and(|leader| leader.revision == self.seat);
-        Ok(record.filter(|record| leading && record.value == json).map(|record| record.revision))
+        let landed = tried.into_iter().find(|record| leading && found.value == wire::json(record));
+        Ok(landed.map(|record| (record.clone(), found.revision)))
     }
 
     async fn mirror(&self, record: Record) -> Arc<Record> {

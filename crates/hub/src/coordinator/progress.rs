@@ -16,7 +16,7 @@ use crate::{
 
 /// A wait of this long, for something that should be quick, is reported as a pause.
 pub const SLOW: Duration = Duration::from_secs(2);
-/// A run is `running` only if every member has answered a call made within this long.
+/// A run is `running`, and commits, only if every member has answered a call made within this long.
 const HEARD_LATELY: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
@@ -80,6 +80,10 @@ impl Progress {
         let answer = call.await?;
         self.state().lapses.insert(member, lapse);
         Ok(answer)
+    }
+
+    pub fn has_heard_everyone(&self) -> bool {
+        self.state().unheard(self.bank).is_none()
     }
 
     pub fn reach(&self, step: Step) {

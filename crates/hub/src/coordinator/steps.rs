@@ -20,7 +20,11 @@ use commit::{
 use data::Labelled;
 use futures::{StreamExt, stream};
 use model::{HeadTraining, Heads, Plan, Schedule};
-use tokio::{sync::mpsc, task::JoinSet, time::interval};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{interval, sleep},
+};
 use tonic::{Status, Streaming};
 
 use super::{
@@ -32,6 +36,7 @@ use super::{
 
 /// A run that makes no step in this long is reported as paused.
 const STALL: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(50);
 
 /// Trains from wherever everyone can resume. Returns the heads, and the commit of the last step.
 pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Result<(Heads, Commit), Stumble> {
@@ -210,21 +215,30 @@ impl Driver {
     }
 }
 
+/// A silent member pauses commits too, even one that a stalled leader or ledger has had in hand since before.
 async fn write_commit(leader: Arc<Leader>, course: Course, commit: Commit) -> Result<Written, StoreError> {
-    let step = commit.step;
-    let fenced = move |record: &mut Record| {
-        // This term's thread can outlive it by a step.
-        if record.term == course.term && record.active_run().is_some_and(|run| run.id == course.run) {
-            record.commit(commit);
-        }
+    // This term's thread can outlive it by a step.
+    let is_current = move |record: &Record| {
+        record.term == course.term && record.active_run().is_some_and(|run| run.id == course.run)
     };
-    let record = leader.update(fenced).await;
-    match record.active_run().filter(|run| run.id == course.run && record.term == course.term) {
-        Some(run) => {
-            leader.hub.metrics.committed_step.set(step.0 as i64);
-            Ok(Written::Commit(run.commits.clone()))
+    loop {
+        while !leader.progress.has_heard_everyone() {
+            sleep(POLL).await;
         }
-        None => std::future::pending().await,
+        let (progress, next) = (leader.progress.clone(), commit.clone());
+        let fenced = move |record: &mut Record| {
+            if is_current(record) {
+                record.commit(next);
+            }
+        };
+        let record = leader.update_while(move || progress.has_heard_everyone(), fenced).await;
+        let Some(run) = record.active_run().filter(|_| is_current(&record)) else {
+            return std::future::pending().await;
+        };
+        if run.committed_step() == commit.step {
+            leader.hub.metrics.committed_step.set(commit.step.0 as i64);
+            return Ok(Written::Commit(run.commits.clone()));
+        }
     }
 }
 

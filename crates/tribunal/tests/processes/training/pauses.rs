@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
-use super::trial::*;
+use super::{trap::Trap, trial::*};
 
 /// Loses, repeats and reorders batches in both directions. Some come whole steps late.
 fn bad_network() -> impl FnMut(Message) -> Vec<Message> + Clone {
@@ -106,4 +106,36 @@ async fn a_leader_that_wakes_does_not_call_a_run_running_before_it_has_heard_fro
     trial.paused_for("telecom", "").await;
     trial.signal("telecom-trainer", Signal::CONT);
     trial.finish(train).await;
+}
+
+/// The telecom says that it has stored step 50 while the hub cannot commit it, and then falls silent.
+async fn no_commit_lands_in_a_silence(stall: impl AsyncFnOnce(&Trial), go_on: impl AsyncFnOnce(&mut Trial)) {
+    let mut trial = Trial::up_with(Shape::default(), 10, |settings| settings.replicas = 1).await;
+    let train = trial.order_until(40).await;
+    trial.set(Trap::Stored(50));
+    trial.until("all have stored", async || trial.checkpoints("telecom", "towers").contains(&50)).await;
+    stall(&trial).await;
+    trial.set(Trap::Embeddings(50));
+    sleep(Duration::from_secs(2)).await;
+    trial.signal("telecom-trainer", Signal::STOP);
+    sleep(Duration::from_secs(3)).await;
+
+    go_on(&mut trial).await;
+    trial.paused_for("telecom", "").await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(trial.status().await.training.committed_step.0, 40);
+    trial.signal("telecom-trainer", Signal::CONT);
+    trial.finish(train).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_wakes_with_a_commit_in_hand_keeps_it_while_a_member_is_silent() {
+    let freeze = async |trial: &Trial| trial.signal("coordinator", Signal::STOP);
+    no_commit_lands_in_a_silence(freeze, async |trial| trial.signal("coordinator", Signal::CONT)).await;
+}
+
+#[tokio::test]
+async fn a_commit_that_the_ledger_missed_is_not_repeated_while_a_member_is_silent() {
+    let kill = async |trial: &Trial| trial.crash(&["ledger"]).await;
+    no_commit_lands_in_a_silence(kill, async |trial| trial.revive(&["ledger"]).await).await;
 }
