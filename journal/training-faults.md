@@ -52,7 +52,7 @@ Our first fix (`c357892`) marked a run as paused from a takeover, or the end of 
 
 That covered the case that the audit had met, and missed its sibling. A leader that is frozen and then wakes has noticed nothing either, and called the run `running`
 until its next ping was overdue. We found this by reading, and a test confirmed it. Listing the ways of not watching was the mistake, so the rule is now turned round:
-**a run is `running` only if every member has answered a ping that was sent in the last 2 s.** Counting from the sending matters, because a leader that wakes finds old answers waiting.
+**a run is `running` only if every member has answered a ping that was sent in the last 3 s.** Counting from the sending matters, because a leader that wakes finds old answers waiting.
 That one rule covers takeovers, the time between terms and a frozen leader, and the first fix is gone. The price is that a healthy takeover shows as a pause too.
 
 `status` had the same flaw. It believed any pulse that replaced an old one, though that might have been on its way for seconds. If they look old, it now waits for two.
@@ -60,7 +60,8 @@ That one rule covers takeovers, the time between terms and a frozen leader, and 
 Faults aimed at the start of a silence then found a third. If the leader or the ledger stalled with a commit in hand, it landed when they came back: 5 to 7 s into 6 of 372 silences.
 Every member had stored that step, so no model was wrong, but the audit asks that commits stop too. They now follow the same rule, which is checked before each try of the write.
 An earlier try may still be on its way, so simply ceasing to try would leave the record in doubt. Standing down would settle that, at the cost of a term. Instead the leader writes the record
-unchanged, on the same condition, and only one of the two can land.
+unchanged, on the same condition, and only one of the two can land. The price is that a link on which pings take 3 to 4.4 s now pauses training, where it used to crawl on.
+We began with 2 s, and a review pointed that out. Much more than 3 would leave no slack under the audit's 5.
 
 ## Left as it is
 - A pulse that looks fresh is believed at once. So a dead leader whose clock was ahead looks alive for 1.4 s, when our clock catches up with its last pulse, unless a standby has taken over.

@@ -17,7 +17,7 @@ use crate::{
 /// A wait of this long, for something that should be quick, is reported as a pause.
 pub const SLOW: Duration = Duration::from_secs(2);
 /// A run is `running`, and commits, only if every member has answered a call made within this long.
-const HEARD_LATELY: Duration = Duration::from_secs(2);
+const HEARD_LATELY: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct Progress {

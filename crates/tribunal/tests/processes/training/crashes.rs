@@ -57,9 +57,9 @@ impl Point {
                     !damage::numbered(&copies, trial.record().await.sequence).is_empty()
                 };
                 trial.until("the bank has copied the ledger", async || copied(trial).await).await;
-                let (before, jam) = (trial.record().await.sequence, Jam::of(copies));
+                let jam = Jam::of(copies);
                 trial.set(Trap::Embeddings(step));
-                trial.until("the ledger is written", async || trial.record().await.sequence > before).await;
+                trial.committed(step).await;
                 return Some(jam);
             }
             Self::CommittedButUntold => {
