@@ -25,7 +25,9 @@ A twin shares the binary, so it cannot show that the model is good, only that fa
 - A gateway that simply waited for a silent member would have passed, since no reply is no wrong reply. Round 3 also checked that replies came on time.
 - Round 2 chose which etcd server to slow without asking who led. Round 3 moved the lead first, and found that a slow leader costs far more than a paused one.
 - One clean round proved less than it seemed. Round 4 drew other faults, and three that met within ten seconds showed a wrong `status` that three rounds had missed.
-- Nearly all of the shortfall came from the few faults that took away a whole member, both gateways or the ledger. So the share of full answers says more of
+- Waiting for random faults to overlap is dear. Faults aimed at the start of a silence, on one machine, found a late commit that four rounds had not. Round 5 began with such episodes.
+- The client's second try after 80 ms has no budget. In round 5 it turned 30,000 requests a second into 50,000 just when the client was behind, so that round's share of timely answers says little.
+- In the first four rounds, nearly all of the shortfall came from the few faults that took away a whole member, both gateways or the ledger. So the share of full answers says more of
   the mix of faults than of the system, and `check` also lists each bad spell with the faults around it.
 
 The results are in [the promises](../docs/promises.md).
