@@ -39,7 +39,7 @@ and broke no promise. Their faults overlap freely, so a campaign says nothing ab
 | Every batch waited out the deadline for a paused member's first second, and for a slow member always. | measuring | See below. |
 
 Those found by reading were given tests later, each of which fails with its fix undone. Two are races that real processes would have to
-win within a timeout: the write abandoned at SIGTERM, and the blaming of the wrong replica. Their tests (`crates/hub/src/gateway/races`)
+win within a timeout: the write abandoned at SIGTERM, and the blaming of the wrong replica. Their tests (`crates/gateway/src/races`)
 run the gateway's parts with the clock stopped, against a ledger and embedders that reply when told to.
 
 One failure was the test's own. It sent `SIGSTOP` to a member's embedders and at once expected refusals, but on a busy machine

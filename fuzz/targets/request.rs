@@ -1,7 +1,7 @@
 //! What a client sends to a gateway.
 #![no_main]
+use gateway::request::{self, Permissions};
 
-use hub::gateway::request::{self, Permissions};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     request::token(bytes);

@@ -12,8 +12,8 @@ use cluster::{
     identity::{Identity, Peer},
     store::StoreConfig,
 };
+use control::operator::Operator;
 use futures::future::join_all;
-use hub::operator::Operator;
 use lab::client::{Client, Gateways};
 use local::{LocalCluster, LocalNode};
 

@@ -5,8 +5,8 @@ use cluster::{
     identity::Identity,
     ledger::{Ledger, LedgerConfig},
 };
+use control::operator::{Operator, State};
 use futures::future::join_all;
-use hub::operator::{Operator, State};
 
 use crate::{Check, Finding, with_grace};
 

@@ -69,7 +69,7 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
 /// A new gateway or coordinator may have been given a store of its own, which works and is empty.
 async fn served_version(role: &RoleConfig, identity: &Identity) -> Option<Finding> {
     let (ledger, charter) = (Ledger::connect(role.ledger()?, identity).ok()?, identity.charter());
-    let served = hub::operator::record(&ledger).await.ok()?.serving.active?;
+    let served = control::operator::record(&ledger).await.ok()?.serving.active?;
     Some(stores::holds(charter, charter.bank(), role.store()?, &served).await)
 }
 

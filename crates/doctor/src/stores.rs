@@ -80,7 +80,7 @@ pub async fn holds(
         if member == charter.bank() {
             let crowns = manifest.seals.iter().map(|seal| seal.root);
             let parts = crowns.chain([contents.charter, contents.heads, contents.roster, manifest.alerts]);
-            all_there(&store, &hub::version::folder(contents.run), parts.collect(), began).await?;
+            all_there(&store, &bundle::folder(contents.run), parts.collect(), began).await?;
         }
         let seal = manifest.seals.get(member.index()).context("the version has no seal of this member")?;
         let index: SealIndex = wire::document(&store.load(&pages, seal.index).await?)?;

@@ -7,7 +7,7 @@ use std::{
 
 use clap::Args;
 use cluster::config::{self, NodeConfig, OperatorConfig};
-use hub::operator::Operator;
+use control::operator::Operator;
 use lab::client::Gateways;
 
 #[derive(Args)]

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, ensure};
 use charter::{Charter, Version};
 use clap::Args;
-use hub::receipt::Auditor;
+use gateway::receipt::Auditor;
 use serde_json::{Deserializer, Map, Value};
 
 use crate::common::Target;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use charter::{RunId, Version};
 use clap::Args;
-use hub::reports::Which;
+use control::reports::Which;
 
 use crate::common::Reporting;
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use anyhow::ensure;
 use charter::Role;
 use cluster::net::metrics_page;
-use hub::gateway::Mark;
+use gateway::Mark;
 use serde::Serialize;
 
 use crate::common::Reporting;

@@ -8,7 +8,7 @@ use anyhow::Context;
 use charter::Version;
 use clap::Subcommand;
 use commit::{Job, Outcome};
-use hub::operator::Operator;
+use control::operator::Operator;
 use tokio::time::sleep;
 
 use self::progress::{describe, follow, summary};

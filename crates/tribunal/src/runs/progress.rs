@@ -6,7 +6,7 @@ use std::{
 };
 
 use commit::{Job, Stage};
-use hub::operator::{Operator, Published, State, Training};
+use control::operator::{Operator, Published, State, Training};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 /// A pause that outlasts this is more than a standby taking over.

@@ -70,8 +70,8 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
     match config.role {
         RoleConfig::Trainer(config) => member::trainer::run(node, config, listener).await,
         RoleConfig::Embedder(config) => member::embedder::run(node, config, listener).await,
-        RoleConfig::Coordinator(config) => hub::coordinator::run(node, config, listener).await,
-        RoleConfig::Gateway(config) => hub::gateway::run(node, config, listener).await,
+        RoleConfig::Coordinator(config) => coordinator::run(node, config, listener).await,
+        RoleConfig::Gateway(config) => gateway::run(node, config, listener).await,
         RoleConfig::Ledger { file } => {
             let own = node.clone();
             let on_use = move |worked| own.set_ready(worked);

@@ -3,8 +3,8 @@
 use std::fs;
 
 use charter::Version;
+use control::operator::Published;
 use data::synth::{self, World};
-use hub::operator::Published;
 use lab::client::{Action, Answer, Prediction, Status};
 
 use crate::support::*;

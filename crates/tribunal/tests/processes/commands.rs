@@ -3,7 +3,7 @@
 use std::fs;
 
 use charter::Version;
-use hub::operator::State;
+use control::operator::State;
 use lab::client::{Answer, Status};
 use serde_json::Value;
 

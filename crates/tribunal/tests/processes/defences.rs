@@ -2,9 +2,9 @@
 
 use std::{fmt::Write, fs};
 
+use bundle::Loaded;
 use charter::{Digest, Publication, Version};
 use cluster::{cache::Cache, store::Store};
-use hub::version::Loaded;
 use lab::{
     client::{Alert, AlertKind, Answer, Prediction, Status},
     proxy::{GoBetween, Message},

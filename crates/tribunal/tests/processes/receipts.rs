@@ -4,7 +4,7 @@ use std::fs;
 
 use charter::Charter;
 use cluster::config;
-use hub::receipt::Auditor;
+use gateway::receipt::Auditor;
 use lab::client::{Answer, Status};
 use serde_json::{Value, json};
 

@@ -10,8 +10,8 @@ use std::{
 
 use charter::CustomerId;
 use cluster::config::{self, Limits, NodeConfig};
+use control::operator::{Operator, Published, Status};
 use data::synth::{self, World};
-use hub::operator::{Operator, Published, Status};
 use lab::client::{Answer, Client, Gateways};
 use local::{Lifetime, LocalCluster, LocalNode, Settings};
 use rustix::process::Signal;

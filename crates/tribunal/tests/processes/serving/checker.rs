@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
 
-use hub::operator::Published;
+use control::operator::Published;
 use lab::{
     check::{Archive, Promise, check},
     client::{Action, Alert, AlertKind, Answer, Status},

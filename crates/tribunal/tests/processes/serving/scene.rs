@@ -9,7 +9,7 @@ use std::{
 };
 
 use cluster::config::RoleConfig;
-use hub::operator::{Operator, Published};
+use control::operator::{Operator, Published};
 use lab::{
     check::{Archive, check},
     client::{Client, Gateways},

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hub::operator::State;
+use control::operator::State;
 use lab::proxy::Call;
 use tokio::time::sleep;
 

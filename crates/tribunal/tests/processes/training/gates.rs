@@ -3,11 +3,11 @@
 use std::{fs, process::Output};
 
 use charter::{CustomerId, RunId, Version};
-use data::synth;
-use hub::{
+use control::{
     operator::{Published, State},
     reports::Report,
 };
+use data::synth;
 use lab::{
     attack::live::Records,
     client::Status,

@@ -7,8 +7,8 @@ use std::{
 
 use charter::{RunId, Version};
 use commit::{Job, Outcome, Record};
+use control::operator::Operator;
 use data::synth;
-use hub::operator::Operator;
 use local::LocalNode;
 use rustix::process::Signal;
 use tokio::time::sleep;

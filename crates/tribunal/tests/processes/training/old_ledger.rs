@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf};
 
 use charter::Version;
-use hub::operator::{State, Status};
+use control::operator::{State, Status};
 use lab::campaign::disk::StoreOutage;
 
 use super::{
@@ -83,7 +83,7 @@ async fn when_the_banks_store_is_old_too_the_members_refuse_until_they_agree_to_
     let mut trial = Trial::up().await;
     trial.finish(trial.order()).await;
     let (ledger, store) = (back_up_ledger(&mut trial).await, Backup::of(&trial.store("bank")));
-    trial.json::<hub::operator::Published>(&["train", "--epochs", "1"]).await;
+    trial.json::<control::operator::Published>(&["train", "--epochs", "1"]).await;
     assert_eq!(versions(&trial).await, [2; 10]);
 
     let bank = &["ledger", "coordinator", "bank-trainer"];
@@ -112,7 +112,7 @@ async fn after_a_restart_of_everything_only_the_members_know_that_the_bank_is_ol
     let mut trial = Trial::up().await;
     trial.finish(trial.order()).await;
     let (ledger, store) = (back_up_ledger(&mut trial).await, Backup::of(&trial.store("bank")));
-    trial.json::<hub::operator::Published>(&["train", "--epochs", "1"]).await;
+    trial.json::<control::operator::Published>(&["train", "--epochs", "1"]).await;
     assert_eq!(versions(&trial).await, [2; 10]);
 
     let everything = &["ledger", "coordinator", "gateway", "trainer", "embedder"];

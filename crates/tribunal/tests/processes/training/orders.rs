@@ -3,7 +3,7 @@
 use std::process::Stdio;
 
 use charter::Version;
-use hub::operator::State;
+use control::operator::State;
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::{Child, Command},

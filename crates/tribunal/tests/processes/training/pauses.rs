@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use control::operator::State;
 use futures::future::join_all;
-use hub::operator::State;
 use lab::proxy::Message;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -12,8 +12,8 @@ use std::{
 
 use charter::{Digest, Version};
 use commit::Record;
+use control::operator::{Operator, Published, State, Training};
 use data::synth;
-use hub::operator::{Operator, Published, State, Training};
 use lab::proxy::{GoBetween, Message};
 use local::{LocalNode, Settings};
 use rustix::process::Signal;

@@ -1,0 +1,57 @@
+//! The operator's commands. All go through the ledger and the bank's store, so none depends on which
+//! coordinator leads.
+
+mod census;
+mod orders;
+mod restore;
+mod status;
+mod versions;
+
+use std::sync::Arc;
+
+use charter::Charter;
+use cluster::{config::OperatorConfig, ledger::Ledger, store::Store};
+use commit::Record;
+use tokio::sync::Mutex;
+
+pub use self::{
+    orders::Published,
+    status::{State, Status, Training},
+};
+use crate::{
+    ledger::keys::{self, ReadError},
+    reports::Reports,
+};
+
+#[derive(Clone)]
+pub struct Operator {
+    pub charter: Arc<Charter>,
+    ledger: Ledger,
+    store: Store,
+    /// The newest record seen, at first in the bank's store. The ledger must never be behind it.
+    newest: Arc<Mutex<Option<Record>>>,
+}
+
+impl Operator {
+    pub fn new(config: &OperatorConfig) -> anyhow::Result<Self> {
+        let (charter, identity) = config.identity.load()?;
+        Ok(Self::over(charter, Ledger::connect(&config.ledger, &identity)?, Store::open(&config.store)?))
+    }
+
+    pub fn over(charter: Arc<Charter>, ledger: Ledger, store: Store) -> Self {
+        Self { charter, ledger, store, newest: Arc::default() }
+    }
+
+    pub async fn record(&self) -> Result<Record, ReadError> {
+        record(&self.ledger).await
+    }
+
+    pub fn reports(&self) -> Reports {
+        Reports::new(self.store.clone())
+    }
+}
+
+/// For whoever has a node's way to the ledger, and not an operator's.
+pub async fn record(ledger: &Ledger) -> Result<Record, ReadError> {
+    Ok(keys::record(ledger).await?.0)
+}

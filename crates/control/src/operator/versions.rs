@@ -1,0 +1,48 @@
+//! What the bank's store holds of the versions that are kept.
+
+use anyhow::Context;
+use charter::{Charter, Publication, Slopes, Version};
+use data::Roster;
+use model::{Heads, Layout};
+
+use super::Operator;
+
+const NO_VERSION: &str = "no version is served yet; run `tribunal train`";
+
+impl Operator {
+    pub async fn served_version(&self) -> anyhow::Result<Version> {
+        self.record().await?.serving.version().context(NO_VERSION)
+    }
+
+    /// The customers of the served version.
+    pub async fn roster(&self) -> anyhow::Result<Roster> {
+        let contents = self.kept(None).await?.manifest.contents;
+        Ok(Roster::from_bytes(self.store.load(&bundle::folder(contents.run), contents.roster).await?)?)
+    }
+
+    /// The heads of a kept version, or of the served one, for an auditor.
+    pub async fn heads(&self, version: Option<Version>) -> anyhow::Result<bytes::Bytes> {
+        let contents = self.kept(version).await?.manifest.contents;
+        Ok(self.store.load(&bundle::folder(contents.run), contents.heads).await?)
+    }
+
+    /// What a member needs to name its reasons under a kept version, or the served one.
+    pub async fn slopes(&self, version: Option<Version>, member: &str) -> anyhow::Result<Slopes> {
+        let publication = self.kept(version).await?;
+        let contents = &publication.manifest.contents;
+        let text = self.store.load(&bundle::folder(contents.run), contents.charter).await?;
+        let (charter, heads) =
+            (Charter::from_toml(str::from_utf8(&text)?)?, self.heads(Some(publication.version)).await?);
+        let id =
+            charter.member(member).with_context(|| format!("the charter has no member called {member}"))?;
+        let slopes = model::slopes::of(&Heads::from_bytes(&Layout::of(&charter), &heads)?, id);
+        Ok(Slopes { member: member.into(), version: publication.version, slopes, charter: charter.to_toml() })
+    }
+
+    async fn kept(&self, version: Option<Version>) -> anyhow::Result<Publication> {
+        let serving = self.record().await?.serving;
+        let version = version.or(serving.version()).context(NO_VERSION)?;
+        let kept = serving.kept().find(|kept| kept.version == version);
+        kept.cloned().with_context(|| format!("version {version} is not kept"))
+    }
+}

@@ -1,0 +1,145 @@
+//! Measuring a candidate on the held-out customers, beside the served version and against the gates.
+
+use bytes::Bytes;
+use charter::{CustomerId, Digest, Manifest, Version};
+use cluster::{
+    Setback, blocking, folders,
+    store::{Store, unless_lost},
+};
+use commit::Job;
+use control::clock;
+use data::{Roster, Tensor};
+use model::Heads;
+use report::{Answer, Comparison, Evidence, Report};
+use safetensors::Dtype;
+
+use super::{
+    examine::Exhibits,
+    held_out::{Lots, Sample},
+    labels::Pinned,
+    term::Attempt,
+};
+
+/// A row for each held-out customer: eight bytes of ID, four of risk, and whether it is certified.
+const ANSWERS: Tensor = Tensor { name: "answers", dtype: Dtype::U8 };
+
+/// Whom a candidate is measured on, and against what.
+pub struct Assessment {
+    pub held_out: Sample,
+    pub trained: Sample,
+    roster: Roster,
+    served: Option<(Version, Vec<Answer>)>,
+}
+
+impl Attempt<'_> {
+    pub async fn assessment(&self, pinned: &Pinned) -> Result<Assessment, Setback> {
+        let (hub, roster) = (&self.leader.hub, pinned.roster.clone());
+        let served = match &self.leader.record().serving.active {
+            Some(active) => {
+                load(hub.store(), &active.manifest).await?.map(|answers| (active.version, answers))
+            }
+            None => None,
+        };
+        let held_out = match &served {
+            // The weights are old, and may have been trained when fewer customers were held out.
+            Some((_, answers)) if self.pinned(|run| run.job) == Job::Refresh => {
+                let lots = Lots::new(&hub.secret);
+                let highest = answers.iter().map(|answer| lots.of(answer.customer)).max();
+                pinned.held_out.filter(|row| Some(lots.of(roster.customer(row))) <= highest)
+            }
+            _ => pinned.held_out.clone(),
+        };
+        Ok(Assessment { held_out, trained: pinned.trained.clone(), roster, served })
+    }
+
+    /// Also stores the candidate's answers, for its successors to be compared with.
+    pub async fn assess(
+        &self,
+        (manifest, heads): (&Manifest, Heads),
+        assessment: Assessment,
+        exhibits: Exhibits,
+    ) -> Result<Report, Setback> {
+        let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
+        self.allow_one_try(manifest)?;
+        let (answers, figures, comparison) = blocking(move || {
+            let Assessment { held_out, trained, roster, served } = assessment;
+            let evidence = Evidence {
+                charter: &charter,
+                heads: &heads,
+                customers: held_out.rows.iter().map(|&row| roster.customer(row)).collect(),
+                defaulted: &held_out.labels,
+                alerts: &exhibits.alerts,
+                embeddings: &exhibits.held_out,
+                trained: (&exhibits.trained, trained.labels.into_iter().flatten().collect()),
+            };
+            let (answers, figures) = evidence.weigh();
+            let compare = |(version, served): (_, Vec<_>)| {
+                Comparison::new((version, &served), &answers, &held_out.labels)
+            };
+            let comparison = served.and_then(compare);
+            (answers, figures, comparison)
+        })
+        .await;
+        hub.store().save(&folder(manifest), write(&answers)?).await?;
+        let gates = hub.charter().gates.clone().unwrap_or_default();
+        Ok(Report {
+            run: self.run,
+            version: None,
+            job: self.pinned(|run| run.job),
+            assessed_unix_ms: clock::unix_ms(),
+            model_digest: manifest.contents.model_digest(),
+            label_epsilons: self.leader.record().label_epsilons(),
+            checks: report::check(&gates, figures.as_ref(), comparison.as_ref()),
+            figures,
+            comparison,
+        })
+    }
+
+    /// A member that is asked to sign learns that the gates were passed. If it could then seal something
+    /// else, it could put any number of questions to the held-out labels.
+    fn allow_one_try(&self, manifest: &Manifest) -> Result<(), Setback> {
+        let changed =
+            self.pinned(|run| run.sealed.as_ref().is_some_and(|(_, numbered)| numbered != manifest));
+        if changed && self.leader.hub.charter().gates.is_some() {
+            let reason =
+                "a member has sealed something else since the candidate passed the gates; start a new run";
+            return Err(Setback::Final(reason.into()));
+        }
+        Ok(())
+    }
+}
+
+/// A member may seal differently in another term, and that is then another candidate.
+fn folder(manifest: &Manifest) -> String {
+    format!("{}/{}", folders::sealed(manifest.contents.run, "answers"), Digest::of_json(manifest))
+}
+
+fn write(answers: &[Answer]) -> Result<Bytes, Setback> {
+    let entry = |answer: &Answer| {
+        let (id, risk) = (answer.customer.0.to_le_bytes(), answer.risk.to_le_bytes());
+        id.into_iter().chain(risk).chain([answer.certified.into()])
+    };
+    Ok(ANSWERS.write(&[answers.len(), 13], &answers.iter().flat_map(entry).collect::<Vec<_>>())?)
+}
+
+/// Their loss must not stop every later version, so it is no error.
+async fn load(store: &Store, manifest: &Manifest) -> Result<Option<Vec<Answer>>, Setback> {
+    let folder = folder(manifest);
+    let digests =
+        store.list(&folder).await?.into_iter().filter_map(|name| name.rsplit('/').next()?.parse().ok());
+    for digest in digests {
+        if let Some(file) = unless_lost(store.load(&folder, digest).await)? {
+            let answer = |&[id @ .., a, b, c, d, certified]: &[u8; 13]| Answer {
+                customer: CustomerId(u64::from_le_bytes(id)),
+                risk: f32::from_le_bytes([a, b, c, d]),
+                certified: certified == 1,
+            };
+            return Ok(Some(ANSWERS.read::<2>(&file)?.1.as_chunks().0.iter().map(answer).collect()));
+        }
+    }
+    tracing::warn!(
+        folder,
+        "the served version's held-out answers are lost, so the gates that compare are waived"
+    );
+    Ok(None)
+}

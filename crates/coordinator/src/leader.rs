@@ -1,0 +1,288 @@
+//! Becoming the leader, and writing to the ledger as it. The ledger refuses every write of a
+//! deposed leader, so the timing here only decides how soon work resumes.
+
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+
+use charter::MemberSet;
+use cluster::{
+    ledger::{LedgerError, Revision},
+    store::StoreError,
+    wire,
+};
+use commit::{Record, Stillness};
+use control::{
+    clock,
+    ledger::{
+        keys::{self, LEADER, PULSE, Pulse, RECORD},
+        mirror,
+    },
+};
+use tokio::{
+    sync::{Mutex, OwnedMutexGuard, watch},
+    time::{sleep, timeout},
+};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use super::{
+    Hub,
+    progress::{Progress, SLOW},
+    rollout, runs,
+};
+
+const BEAT: Duration = Duration::from_millis(200);
+const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
+
+pub async fn stand(hub: Arc<Hub>) -> Infallible {
+    let mut last_seat = None;
+    loop {
+        let seat = win(&hub, last_seat).await;
+        last_seat = Some(seat);
+        tracing::info!("leading");
+        hub.metrics.leading.set(1);
+        lead(&hub, seat).await;
+        hub.metrics.stand_down();
+        tracing::warn!("deposed");
+        let successor = hub.ledger.get(LEADER).await.ok().flatten();
+        if successor.is_some_and(|it| it.revision > seat && it.value == hub.node.name.as_bytes()) {
+            tracing::warn!("another coordinator has this one's `name`; give each its own");
+        }
+    }
+}
+
+/// Returns the revision of the leader's key, once that names this coordinator.
+async fn win(hub: &Hub, last_seat: Option<Revision>) -> Revision {
+    let mut watch = Watch::default();
+    loop {
+        match watch.try_for_seat(hub, last_seat).await {
+            Ok(Some(seat)) => return seat,
+            Ok(None) => {}
+            // The leader may have been just as unable to reach the ledger, and is not to blame.
+            Err(_) => watch = Watch::default(),
+        }
+        sleep(BEAT).await;
+    }
+}
+
+/// What a standby has seen of the leader.
+#[derive(Default)]
+struct Watch {
+    pulse: Stillness<(Revision, Revision)>,
+    outreached: Stillness<(Revision, bool)>,
+}
+
+impl Watch {
+    async fn try_for_seat(
+        &mut self,
+        hub: &Hub,
+        last_seat: Option<Revision>,
+    ) -> Result<Option<Revision>, LedgerError> {
+        let (leader, pulse) = tokio::try_join!(hub.ledger.get(LEADER), hub.ledger.get(PULSE))?;
+        hub.node.note_contact();
+        // A coordinator that finds its own name there has restarted, and need not wait for itself.
+        // Once it has led, it knows its own seat: two of one name would otherwise depose each other for ever.
+        let vacant = leader.as_ref().is_none_or(|leader| {
+            leader.value == hub.node.name.as_bytes() && last_seat.is_none_or(|seat| seat == leader.revision)
+        });
+        let its_reach = pulse.as_ref().and_then(|pulse| wire::document::<Pulse>(&pulse.value).ok()?.reach);
+        let outreached = its_reach.is_some() && its_reach < *hub.reach.borrow();
+        let [leader, pulse] =
+            [leader, pulse].map(|entry| entry.map_or(Revision::ABSENT, |entry| entry.revision));
+
+        let now = clock::now();
+        let silent = self.pulse.observe((leader, pulse), now) >= TAKE_OVER_AFTER;
+        let unfit = self.outreached.observe((leader, outreached), now) >= TAKE_OVER_AFTER && outreached;
+        let unchanged: &[_] = if vacant || unfit {
+            &[(LEADER, leader)]
+        } else if silent {
+            &[(LEADER, leader), (PULSE, pulse)]
+        } else {
+            return Ok(None);
+        };
+        hub.ledger.put(LEADER, hub.node.name.clone().into(), unchanged).await
+    }
+}
+
+async fn lead(hub: &Arc<Hub>, seat: Revision) {
+    let written =
+        keys::record(&hub.ledger).await.inspect_err(|error| tracing::warn!(%error, "cannot read the record"));
+    let Ok(written) = written else { return sleep(BEAT).await };
+    let leader = Arc::new(Leader {
+        hub: hub.clone(),
+        seat,
+        written: Arc::new(Mutex::new(written)),
+        mirrored: watch::Sender::default(),
+        progress: Progress::new(hub.charter()),
+        deposed: CancellationToken::new(),
+    });
+    let _stop_writes = leader.deposed.clone().drop_guard();
+    let work = async {
+        leader.check_ledger().await;
+        let gateways = rollout::Gateways::default();
+        tokio::join!(runs::serve_orders(&leader, &gateways), gateways.watch(&leader))
+    };
+    // A task of its own, so that nothing in the work can delay the pulse.
+    let _pulse = AbortOnDropHandle::new(tokio::spawn(leader.clone().beat()));
+    leader.deposed.run_until_cancelled(work).await;
+}
+
+pub struct Leader {
+    pub hub: Arc<Hub>,
+    pub progress: Progress,
+    seat: Revision,
+    /// The record as the ledger has it. The lock is held across each write.
+    written: Arc<Mutex<(Record, Revision)>>,
+    mirrored: watch::Sender<Arc<Record>>,
+    deposed: CancellationToken,
+}
+
+impl Leader {
+    /// The latest record that both the ledger and the bank's store hold. Members hear of no other.
+    pub fn record(&self) -> Arc<Record> {
+        self.mirrored.borrow().clone()
+    }
+
+    /// Changes the record. It waits out an outage of the ledger or the store, and never returns
+    /// to a leader that has been deposed.
+    pub async fn update(self: &Arc<Self>, change: impl FnOnce(&mut Record) + Send + 'static) -> Arc<Record> {
+        self.update_while(|| true, change).await
+    }
+
+    /// Like [`Self::update`], but gives up the change if it is no longer `wanted` when the ledger is tried.
+    pub async fn update_while(
+        self: &Arc<Self>,
+        wanted: impl Fn() -> bool + Send + 'static,
+        change: impl FnOnce(&mut Record) + Send + 'static,
+    ) -> Arc<Record> {
+        let (leader, written) = (self.clone(), self.written.clone().lock_owned().await);
+        // A task of its own, so that a caller that gives up cannot leave a write in doubt.
+        let write = tokio::spawn(async move {
+            let write = async {
+                let record = leader.write(written, wanted, change).await?;
+                Some(leader.mirror(record).await)
+            };
+            leader.deposed.run_until_cancelled(write).await.flatten()
+        });
+        match write.await {
+            Ok(Some(record)) => record,
+            _ => {
+                self.deposed.cancel();
+                std::future::pending().await
+            }
+        }
+    }
+
+    /// Waits for the writes of callers that gave up, and returns the record after them.
+    pub async fn settled(&self) -> Arc<Record> {
+        let sequence = self.written.lock().await.0.sequence;
+        let mut mirrored = self.mirrored.subscribe();
+        mirrored
+            .wait_for(|record| record.sequence >= sequence)
+            .await
+            .map_or_else(|_| self.record(), |r| r.clone())
+    }
+
+    async fn write(
+        &self,
+        mut written: OwnedMutexGuard<(Record, Revision)>,
+        wanted: impl Fn() -> bool,
+        change: impl FnOnce(&mut Record),
+    ) -> Option<Record> {
+        let unchanged = Record { sequence: written.0.sequence + 1, ..written.0.clone() };
+        let mut changed = unchanged.clone();
+        change(&mut changed);
+        let fence = [(LEADER, self.seat), (RECORD, written.1)];
+        *written = loop {
+            // An earlier try may still be on its way, and only another write can shut it out.
+            let record = if wanted() { &changed } else { &unchanged };
+            match self.hub.ledger.put(RECORD, wire::json(record), &fence).await {
+                Ok(Some(revision)) => break (record.clone(), revision),
+                Ok(None) => match self.earlier_try([&changed, &unchanged]).await {
+                    Ok(landed) => break landed?,
+                    Err(_) => sleep(BEAT).await,
+                },
+                Err(_) => sleep(BEAT).await,
+            }
+        };
+        Some(written.0.clone())
+    }
+
+    /// What got in a write's way may be an earlier try of it, whose reply was lost. But a successor
+    /// can write the very same bytes, so they are ours only if we still lead after reading them.
+    async fn earlier_try(&self, tried: [&Record; 2]) -> Result<Option<(Record, Revision)>, LedgerError> {
+        let Some(found) = self.hub.ledger.get(RECORD).await? else { return Ok(None) };
+        let leading = self.hub.ledger.get(LEADER).await?.is_some_and(|leader| leader.revision == self.seat);
+        let landed = tried.into_iter().find(|record| leading && found.value == wire::json(record));
+        Ok(landed.map(|record| (record.clone(), found.revision)))
+    }
+
+    async fn mirror(&self, record: Record) -> Arc<Record> {
+        self.with_store(|| mirror::write(self.hub.store(), &record)).await;
+        let record = Arc::new(record);
+        self.mirrored.send_if_modified(|latest| {
+            let newer = record.sequence > latest.sequence;
+            if newer {
+                *latest = record.clone();
+            }
+            newer
+        });
+        record
+    }
+
+    /// Returns only if the ledger is no older than the bank's store says it must be.
+    async fn check_ledger(&self) {
+        let copy = self.with_store(|| mirror::newest(self.hub.store())).await;
+        let record = self.written.lock().await.0.clone();
+        if mirror::is_stale(&record, &copy) {
+            tracing::error!("{}", mirror::STALE_LEDGER);
+            self.progress.refuse(mirror::STALE_LEDGER);
+            // Repairing the record deposes this leader, and the next one looks again.
+            std::future::pending::<()>().await;
+        }
+        self.mirror(record).await;
+    }
+
+    /// For a small read or write of the bank's store, which is a pause if it takes long.
+    pub async fn promptly<T>(&self, call: impl Future<Output = T>) -> T {
+        let mut call = pin!(call);
+        if let Ok(result) = timeout(SLOW, &mut call).await {
+            return result;
+        }
+        let bank = MemberSet::only(self.hub.charter().bank());
+        let _hold = self.progress.hold(bank, "the coordinator's store is taking long to answer");
+        call.await
+    }
+
+    async fn with_store<T, F: Future<Output = Result<T, StoreError>>>(&self, attempt: impl Fn() -> F) -> T {
+        let mut held = None;
+        loop {
+            match self.promptly(attempt()).await {
+                Ok(result) => return result,
+                Err(error) => {
+                    let bank = self.hub.charter().bank();
+                    held.get_or_insert_with(|| self.progress.hold(MemberSet::only(bank), error.to_string()));
+                }
+            }
+            sleep(BEAT).await;
+        }
+    }
+
+    async fn beat(self: Arc<Self>) {
+        loop {
+            let written = self.written.lock().await;
+            let pulse = self.progress.pulse(&written.0, *self.hub.reach.borrow());
+            self.hub.metrics.show(&written.0, &pulse);
+            let put = self
+                .hub
+                .ledger
+                .put(PULSE, wire::json(&pulse), &[(LEADER, self.seat), (RECORD, written.1)])
+                .await;
+            drop(written);
+            match put {
+                Ok(Some(_)) => self.hub.node.note_contact(),
+                Ok(None) => self.deposed.cancel(),
+                Err(_) => {}
+            }
+            sleep(BEAT).await;
+        }
+    }
+}

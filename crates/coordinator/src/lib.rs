@@ -1,0 +1,87 @@
+//! Carries out the operator's orders, one run at a time. Several coordinators may run. One leads,
+//! and the others take over when its pulse stops.
+
+mod assess;
+mod desk;
+mod examine;
+mod held_out;
+mod labels;
+mod leader;
+mod metrics;
+mod progress;
+mod reach;
+mod rollout;
+mod runs;
+mod schedule;
+mod seats;
+mod steps;
+mod term;
+
+use std::{path::PathBuf, sync::Arc};
+
+use charter::{Charter, Role, Secret};
+use cluster::{
+    Node,
+    cache::Cache,
+    config::{self, CoordinatorConfig, SecretFile},
+    identity::Peer,
+    ledger::Ledger,
+    net,
+    store::Store,
+    wire::directory_server::DirectoryServer,
+};
+use control::ledger::{
+    directory::Directory,
+    heartbeat::{self, News},
+    keys::Reach,
+};
+use tokio::{net::TcpListener, sync::watch};
+use tonic::service::Routes;
+
+use self::{desk::Desk, metrics::Metrics};
+
+pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {
+    let ledger = Ledger::connect(&config.ledger, &node.identity)?;
+    let directory = Directory { ledger: ledger.clone(), charter: node.charter.clone() };
+    let hub = Arc::new(Hub {
+        data: config.data,
+        secret: config::read_private::<SecretFile>(&config.secret)?.secret,
+        cache: node.cache(&config.store)?,
+        ledger,
+        directory: directory.clone(),
+        metrics: Metrics::new(&node),
+        reach: watch::Sender::default(),
+        node: node.clone(),
+    });
+    let admit = |peer: Peer| matches!(peer.role, Role::Trainer | Role::Embedder);
+    let desk = Arc::new(Desk::new(directory));
+    let routes = Routes::new(DirectoryServer::from_arc(desk.clone()));
+    tokio::select! {
+        served = net::serve(listener, &node.identity, admit, routes, node.stopping.clone()) => Ok(served?),
+        never = leader::stand(hub.clone()) => match never {},
+        never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(desk.attendance())) => match never {},
+        never = reach::keep(&hub) => match never {},
+    }
+}
+
+/// What a coordinator has, whether or not it leads.
+struct Hub {
+    node: Arc<Node>,
+    data: PathBuf,
+    secret: Secret,
+    cache: Cache,
+    ledger: Ledger,
+    directory: Directory,
+    metrics: Metrics,
+    reach: watch::Sender<Option<Reach>>,
+}
+
+impl Hub {
+    fn charter(&self) -> &Charter {
+        &self.node.charter
+    }
+
+    fn store(&self) -> &Store {
+        self.cache.store()
+    }
+}

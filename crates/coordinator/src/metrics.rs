@@ -1,0 +1,81 @@
+use charter::MemberId;
+use cluster::Node;
+use commit::{Outcome, Record};
+use control::ledger::keys::Pulse;
+use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
+
+pub struct Metrics {
+    pub leading: Gauge,
+    pub terms: Counter,
+    pub step: Gauge,
+    pub committed_step: Gauge,
+    pub batches_in_flight: Gauge,
+    run: Gauge,
+    steps: Gauge,
+    running: Gauge,
+    halted: Gauge,
+    stale_ledger: Gauge,
+    version: Gauge,
+    published: Gauge,
+    rejected: Gauge,
+    /// By member.
+    waiting_for: Vec<Gauge>,
+}
+
+impl Metrics {
+    pub fn new(node: &Node) -> Self {
+        let gauge = |name, help| node.register(&format!("coordinator_{name}"), help, Gauge::default());
+        let waiting_for = node.register(
+            "coordinator_waiting_for",
+            "1 while the run is paused for this member",
+            Family::<[(&str, String); 1], Gauge>::default(),
+        );
+        let of = |name: &str| waiting_for.get_or_create_owned(&[("member", name.to_owned())]);
+        Self {
+            leading: gauge("leading", "1 while this coordinator leads"),
+            terms: node.register("coordinator_terms", "Terms begun", Counter::default()),
+            step: gauge("step", "The step of the heads in memory"),
+            committed_step: gauge("committed_step", "The last step that it committed"),
+            batches_in_flight: gauge("batches_in_flight", "Batches received and not yet answered"),
+            run: gauge("run", "The latest run"),
+            steps: gauge("planned_steps", "The steps that the latest run needs in all"),
+            running: gauge("running", "1 while a run is active"),
+            halted: gauge("halted", "1 if the latest run halted"),
+            stale_ledger: gauge("stale_ledger", "1 while it refuses a ledger that has gone back in time"),
+            version: gauge("version", "The version that the ledger says is active"),
+            published: node.register(
+                "last_publication_timestamp_seconds",
+                "When the served version was published, or 0",
+                Gauge::default(),
+            ),
+            rejected: node.register(
+                "candidate_rejected",
+                "1 if the gates have rejected a candidate since the last publication",
+                Gauge::default(),
+            ),
+            waiting_for: node.charter.members.iter().map(|member| of(&member.name)).collect(),
+        }
+    }
+
+    /// What `tribunal status` would say.
+    pub fn show(&self, record: &Record, pulse: &Pulse) {
+        let run = record.runs.last();
+        self.run.set(record.last_run().0 as i64);
+        self.steps.set(run.and_then(|run| run.inputs.as_ref()).map_or(0, |inputs| inputs.steps as i64));
+        self.running.set(record.active_run().is_some().into());
+        self.halted.set(run.is_some_and(|run| matches!(run.outcome, Some(Outcome::Halted { .. }))).into());
+        self.stale_ledger.set(pulse.refusal.is_some().into());
+        self.version.set(record.serving.version().map_or(0, |version| version.0 as i64));
+        self.published.set(record.published_unix_ms.map_or(0, |unix_ms| unix_ms as i64 / 1000));
+        self.rejected.set(record.rejected.is_some().into());
+        for (member, waiting) in (0..).map(MemberId).zip(&self.waiting_for) {
+            waiting.set(pulse.pause.as_ref().is_some_and(|pause| pause.members.contains(member)).into());
+        }
+    }
+
+    /// What a deposed leader last knew must not keep an alert firing.
+    pub fn stand_down(&self) {
+        self.leading.set(0);
+        self.show(&Record::default(), &Pulse::default());
+    }
+}

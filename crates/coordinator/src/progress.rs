@@ -1,0 +1,178 @@
+//! What the leader is waiting for, so that a run never hangs without saying so.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use charter::{Charter, MemberId, MemberSet, Step};
+use commit::{Moment, Record};
+use control::{
+    clock,
+    ledger::keys::{Pause, Pulse, Reach},
+};
+
+/// A wait of this long, for something that should be quick, is reported as a pause.
+pub const SLOW: Duration = Duration::from_secs(2);
+/// A run is `running`, and commits, only if every member has answered a call made within this long.
+const HEARD_LATELY: Duration = Duration::from_secs(3);
+
+#[derive(Clone)]
+pub struct Progress {
+    bank: MemberId,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    step: Step,
+    working: MemberSet,
+    /// In the order they began.
+    holds: BTreeMap<u64, Pause>,
+    holds_begun: u64,
+    /// When each member's last answer stops showing that it is there. A leader that is new, between
+    /// terms or just woken has noticed no silence, so having no hold does not make a run `running`.
+    lapses: BTreeMap<MemberId, Lapse>,
+    refusal: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+struct Lapse {
+    at: Moment,
+    at_unix_ms: u64,
+}
+
+impl Lapse {
+    fn after(wait: Duration) -> Self {
+        Self { at: clock::now() + wait, at_unix_ms: clock::unix_ms() + wait.as_millis() as u64 }
+    }
+}
+
+/// The run counts as paused for as long as one of these exists.
+pub struct Hold {
+    progress: Progress,
+    number: u64,
+}
+
+impl Progress {
+    /// For a new leader, which has heard from nobody.
+    pub fn new(charter: &Charter) -> Self {
+        let lapses = charter.everyone().iter().map(|member| (member, Lapse::after(Duration::ZERO))).collect();
+        Self { bank: charter.bank(), state: Arc::new(Mutex::new(State { lapses, ..State::default() })) }
+    }
+
+    /// A new run needs no member until it has read the labels.
+    pub fn begin_run(&self) {
+        let mut state = self.state();
+        state.step = Step(0);
+        state.lapses.clear();
+    }
+
+    /// An answer to `call` shows that the member was there when it was made, and no later.
+    pub async fn hear<T, E>(
+        &self,
+        member: MemberId,
+        call: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let lapse = Lapse::after(HEARD_LATELY);
+        let answer = call.await?;
+        self.state().lapses.insert(member, lapse);
+        Ok(answer)
+    }
+
+    pub fn has_heard_everyone(&self) -> bool {
+        self.state().unheard(self.bank).is_none()
+    }
+
+    pub fn reach(&self, step: Step) {
+        self.state().step = step;
+    }
+
+    pub fn set_working(&self, members: MemberSet) {
+        self.state().working = members;
+    }
+
+    pub fn hold(&self, members: MemberSet, reason: impl Into<String>) -> Hold {
+        let mut state = self.state();
+        state.holds_begun += 1;
+        let number = state.holds_begun;
+        state.holds.insert(number, Pause { members, reason: reason.into(), since_unix_ms: clock::unix_ms() });
+        Hold { progress: self.clone(), number }
+    }
+
+    pub fn refuse(&self, reason: &str) {
+        self.state().refusal = Some(reason.to_owned());
+    }
+
+    pub fn pulse(&self, record: &Record, reach: Option<Reach>) -> Pulse {
+        let state = self.state();
+        let needs_trainers = record.active_run().is_some() && record.serving.next.is_none();
+        Pulse {
+            at_unix_ms: clock::unix_ms(),
+            run: record.last_run(),
+            step: state.step,
+            working: state.working,
+            pause: state.held().or_else(|| state.unheard(self.bank).filter(|_| needs_trainers)),
+            reach,
+            refusal: state.refusal.clone(),
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    fn held(&self) -> Option<Pause> {
+        let members = self.holds.values().flat_map(|pause| pause.members.iter()).collect();
+        self.holds.values().next().map(|oldest| Pause { members, ..oldest.clone() })
+    }
+
+    fn unheard(&self, bank: MemberId) -> Option<Pause> {
+        let now = clock::now();
+        let lapsed = self.lapses.iter().filter(|(_, lapse)| lapse.at <= now);
+        let since_unix_ms = lapsed.clone().map(|(_, lapse)| lapse.at_unix_ms).min()?;
+        let unheard: MemberSet = lapsed.map(|(&member, _)| member).collect();
+        // If it has heard from nobody, it is the coordinator that was away.
+        let members = if unheard.len() == self.lapses.len() { MemberSet::only(bank) } else { unheard };
+        let reason = "the coordinator has not heard from every member lately".into();
+        Some(Pause { members, reason, since_unix_ms })
+    }
+}
+
+impl Hold {
+    /// The same pause goes on, for other members or another reason.
+    pub fn revise(&self, members: MemberSet, reason: impl Into<String>) {
+        if let Some(pause) = self.progress.state().holds.get_mut(&self.number) {
+            (pause.members, pause.reason) = (members, reason.into());
+        }
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.progress.state().holds.remove(&self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whom a pause names, if members' answers count for so many more hours. The bank is the first.
+    fn named(hours: &[u64]) -> Option<MemberSet> {
+        let lapses = hours.iter().map(|&hours| Lapse::after(Duration::from_hours(hours)));
+        let state = State { lapses: (0..).map(MemberId).zip(lapses).collect(), ..State::default() };
+        state.unheard(MemberId(0)).map(|pause| pause.members)
+    }
+
+    #[test]
+    fn the_unheard_are_named_unless_that_is_everyone() {
+        assert_eq!(named(&[]), None);
+        assert_eq!(named(&[1, 1, 1]), None);
+        assert_eq!(named(&[1, 1, 0]), Some(MemberSet::only(MemberId(2))));
+        assert_eq!(named(&[0, 0, 0]), Some(MemberSet::only(MemberId(0))));
+    }
+}

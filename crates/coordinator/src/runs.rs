@@ -1,0 +1,176 @@
+//! From an order to its outcome, through as many terms as it takes.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use charter::{MemberSet, Night, RunId};
+use cluster::{
+    Setback,
+    folders::{Retirement, delete_where, number_at},
+    wire,
+};
+use commit::{Order, Outcome, Record, Run, Stage};
+use control::{clock, ledger::keys, reports::Reports};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    Hub, labels,
+    leader::Leader,
+    progress::Hold,
+    rollout::Gateways,
+    schedule::Scheduler,
+    seats::{self, Seating, Stumble},
+    term::{self, Ending},
+};
+
+const POLL: Duration = Duration::from_millis(100);
+const RETRY: Duration = Duration::from_millis(500);
+/// A term that lasts this long is at work, though it may have nothing new for the ledger yet.
+const RELAPSE: Duration = Duration::from_secs(10);
+
+pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallible {
+    let (mut retired, mut scheduler) = (RunId(0), Scheduler::default());
+    loop {
+        let record = leader.settled().await;
+        if let Some(run) = record.active_run() {
+            carry_out(leader, gateways, run.id).await;
+        } else if retired < record.last_run() {
+            retired = record.last_run();
+            tokio::spawn(retire(leader.hub.clone(), record));
+        } else {
+            match keys::read::<Order>(&leader.hub.ledger, keys::ORDER).await {
+                Ok((Some(order), _)) if record.awaits(&order) => {
+                    start(leader, &order, None).await;
+                    continue;
+                }
+                Ok(_) => scheduler.tick(leader, &record).await,
+                // A night claimed during an outage would be long past by the time that its run began.
+                Err(_) => {}
+            }
+            sleep(POLL).await;
+        }
+    }
+}
+
+/// One fenced write starts the run and marks its night as done, so neither can happen without the other.
+pub async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
+    let charter = leader.hub.charter();
+    let mut run = Run::new(order, charter.digest(), charter.members.len());
+    run.reach(Stage::Ingest, clock::unix_ms());
+    leader.progress.begin_run();
+    let start = move |record: &mut Record| {
+        record.start(run);
+        night.into_iter().for_each(|night| record.nights.mark(night));
+    };
+    leader.update(start).await;
+}
+
+async fn order(leader: &Leader) -> Option<Order> {
+    keys::read(&leader.hub.ledger, keys::ORDER).await.ok()?.0
+}
+
+async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
+    let cancelled = async {
+        while leader.record().is_switching()
+            || !order(leader).await.is_some_and(|o| o.run == run && o.cancelled)
+        {
+            sleep(POLL).await;
+        }
+    };
+    let publish = async {
+        announce(leader).await?;
+        gateways.roll_out(leader).await;
+        Ok(())
+    };
+    let outcome = tokio::select! {
+        published = publish => match published {
+            Ok(()) => return,
+            Err(outcome) => outcome,
+        },
+        () = cancelled => Outcome::Cancelled,
+    };
+    // A cancellation may have come just too late.
+    let record = leader.settled().await;
+    if record.active_run().is_some() && !record.is_switching() {
+        tracing::warn!(run = run.0, ?outcome, "the run has ended");
+        let end = |record: &mut Record| {
+            record.run_mut().reach(Stage::Ended, clock::unix_ms());
+            record.end(outcome);
+        };
+        leader.update(end).await;
+    }
+}
+
+/// Begins one term after another until the run's version is announced, or says why it never will be.
+async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
+    let charter = leader.hub.charter();
+    let mut seating = Seating::new(charter.members.len());
+    let mut pause = None;
+    loop {
+        let before = leader.settled().await;
+        if before.serving.next.is_some() {
+            return Ok(());
+        }
+        let worked = tokio::select! {
+            worked = term::work(leader, &mut seating) => worked,
+            never = end_on_progress(leader, &before, &mut pause) => match never {},
+        };
+        let Stumble { member, setback } = match worked {
+            Ok(Ending::Announced) => return Ok(()),
+            Ok(Ending::Rejected(reason)) => return Err(Outcome::Rejected { reason }),
+            Err(stumble) => stumble,
+        };
+        leader.progress.set_working(MemberSet::EMPTY);
+        let setback =
+            member.into_iter().fold(setback, |setback, member| setback.blaming(charter.name(member)));
+        match setback {
+            Setback::Final(reason) => return Err(Outcome::Halted { reason }),
+            Setback::Passing(reason) => {
+                tracing::warn!(
+                    run = before.last_run().0,
+                    term = leader.record().term.0,
+                    reason,
+                    "the term has ended"
+                );
+                member.inspect(|&member| seating.pass_over(member));
+                let late = MemberSet::only(member.unwrap_or(charter.bank()));
+                pause.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);
+                sleep(RETRY).await;
+            }
+        }
+    }
+}
+
+/// A new term is no proof that the trouble is over. One that fails like the last is the same pause.
+async fn end_on_progress(leader: &Leader, before: &Record, pause: &mut Option<Hold>) -> Infallible {
+    let progress = async {
+        while leader.record().runs == before.runs {
+            sleep(POLL).await;
+        }
+    };
+    timeout(RELAPSE, progress).await.ok();
+    *pause = None;
+    std::future::pending().await
+}
+
+/// Frees what no kept version needs. Whatever this misses goes after a later run.
+async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
+    let kept = record.serving.kept().map(|version| version.manifest.contents.run).collect();
+    let retirement = Retirement { through: record.last_run(), kept };
+    let request = wire::RetireRequest {
+        through_run: retirement.through.0,
+        kept_runs: retirement.kept.iter().map(|run| run.0).collect(),
+        chain_json: wire::json(&record.chain),
+    };
+    let drawn = record.draw.as_ref().map_or(RunId(0), |draw| draw.run);
+    let superseded = |name: &str| number_at(name, 1).is_some_and(|run| run < drawn.0);
+    let reports = Reports::new(hub.store().clone());
+    let (members, own, draws, reports) = tokio::join!(
+        seats::retire_everywhere(&hub, request),
+        retirement.apply(&hub.cache),
+        delete_where(hub.store(), labels::DRAWS, superseded),
+        reports.withdraw_void(&record),
+    );
+    if let Err(error) = members.and(own.and(draws).and(reports).map_err(Setback::from)) {
+        tracing::warn!(%error, "cannot retire old runs yet");
+    }
+}

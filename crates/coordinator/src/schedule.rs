@@ -1,0 +1,38 @@
+//! Starting each night's run.
+
+use std::{sync::Arc, time::Duration};
+
+use charter::{Night, RunId};
+use commit::{Job, Order, Record, Stillness, Tonight};
+use control::clock;
+
+use super::{leader::Leader, runs};
+
+/// A night must last this long, with no run active, to count. So a clock's flicker starts nothing,
+/// and an operator gets a word in even if runs take longer than the period.
+const STEADY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Scheduler(Stillness<(Night, RunId)>);
+
+impl Scheduler {
+    /// To be called while no run is active or ordered. A night that begins during any other run is
+    /// therefore still due when that has ended.
+    pub async fn tick(&mut self, leader: &Arc<Leader>, record: &Record) {
+        let Some(schedule) = &leader.hub.charter().schedule else { return };
+        let night = schedule.night(clock::unix_ms());
+        if self.0.observe((night, record.last_run()), clock::now()) < STEADY {
+            return;
+        }
+        let order =
+            Order { run: record.last_run().next(), job: Job::Train { epochs: None }, cancelled: false };
+        match record.nights.judge(night) {
+            Tonight::Done => {}
+            Tonight::First => drop(leader.update(move |record| record.nights.mark(night)).await),
+            Tonight::Due => {
+                runs::start(leader, &order, Some(night)).await;
+                tracing::info!(run = %order.run, %night, "the night's run has begun");
+            }
+        }
+    }
+}

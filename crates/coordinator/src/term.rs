@@ -1,0 +1,314 @@
+//! One attempt at a run, from the members' files to a signed version. There is no separate path
+//! for recovery: every term does all of this, and what the ledger has pinned makes it quick.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use charter::{Contents, Digest, Manifest, MemberId, Publication, RunId, Seal, Signature, Term, Version};
+use cluster::{
+    Setback, blocking,
+    wire::{self, freeze_request},
+};
+use commit::{Ingested, Job, Record, Run, Stage};
+use control::{
+    clock,
+    reports::{Report, Reports},
+};
+use futures::{Stream, StreamExt, stream};
+use model::{Heads, Layout, Plan, seal::crown_bytes};
+use tonic::Status;
+
+use super::{
+    examine::Sealed,
+    labels::{self, Pinned},
+    leader::Leader,
+    seats::{Seating, Seats, Stumble},
+    steps,
+};
+
+/// How a term ends, if nothing gets in its way.
+pub enum Ending {
+    Announced,
+    Rejected(String),
+}
+
+pub async fn work(leader: &Arc<Leader>, seating: &mut Seating) -> Result<Ending, Stumble> {
+    let record = leader.record();
+    let run = record.active_run().expect("a term lies within its run");
+    if run.charter != leader.hub.charter().digest() {
+        return Err(Setback::Final("the charter was changed during the run; start a new one".into()).into());
+    }
+    let task = match run.job {
+        Job::Train { epochs } => Task::Train(labels::pin(leader, run).await?, epochs),
+        Job::Refresh => Task::Refresh(labels::pin(leader, run).await?, earlier(&record, None)?.contents),
+        Job::Rollback { to } => Task::Rollback(to, earlier(&record, Some(to))?),
+    };
+    let seats = seating.seat(leader).await;
+    let term = leader.update(|record| record.term = record.term.next()).await.term;
+    leader.hub.metrics.terms.inc();
+    tracing::info!(run = run.id.0, term = term.0, "beginning a term");
+    let attempt = Attempt { leader, seats, run: run.id, term, layout: Layout::of(leader.hub.charter()) };
+    tokio::select! {
+        done = attempt.publish(task) => done,
+        gone = attempt.seats.watch() => Err(gone),
+    }
+}
+
+enum Task {
+    Train(Pinned, Option<u32>),
+    Refresh(Pinned, Contents),
+    Rollback(Version, Manifest),
+}
+
+struct Candidate {
+    manifest: Manifest,
+    report: Option<Report>,
+}
+
+/// The manifest of a kept version, or of the served one.
+fn earlier(record: &Record, version: Option<Version>) -> Result<Manifest, Setback> {
+    let version = version.or(record.serving.version());
+    let found = record.serving.kept().find(|kept| Some(kept.version) == version);
+    found
+        .map(|kept| kept.manifest.clone())
+        .ok_or_else(|| Setback::Final("there is no such version to start from".into()))
+}
+
+pub struct Attempt<'a> {
+    pub leader: &'a Arc<Leader>,
+    pub seats: Seats<'a>,
+    pub run: RunId,
+    pub term: Term,
+    pub layout: Layout,
+}
+
+impl Attempt<'_> {
+    async fn publish(&self, task: Task) -> Result<Ending, Stumble> {
+        let reports = Reports::new(self.leader.hub.store().clone());
+        let Candidate { manifest, report } = match task {
+            Task::Train(pinned, epochs) => self.train(&pinned, epochs).await?,
+            Task::Refresh(pinned, served) => self.refresh(&pinned, &served).await?,
+            // It is the operator's way out of trouble, so no gate stands in its way.
+            Task::Rollback(to, manifest) => {
+                self.begin(&[]).await?;
+                Candidate { manifest, report: reports.for_rollback(self.run, to).await }
+            }
+        };
+        // A rejected candidate spends no number, and no member signs it.
+        if let Some(report) = &report
+            && let Some(reason) = report.rejection()
+        {
+            reports.file(report).await;
+            return Ok(Ending::Rejected(reason));
+        }
+        let publication = self.sign(manifest).await?;
+        if let Some(report) = report {
+            reports.file(&Report { version: Some(publication.version), ..report }).await;
+        }
+        let announce = |record: &mut Record| {
+            record.run_mut().reach(Stage::Rollout, clock::unix_ms());
+            record.announce(publication);
+        };
+        self.leader.update(announce).await;
+        Ok(Ending::Announced)
+    }
+
+    async fn train(&self, pinned: &Pinned, epochs: Option<u32>) -> Result<Candidate, Stumble> {
+        let plan = Plan::new(self.leader.hub.charter(), pinned.labelled.count(), epochs);
+        let ingested = self.ingest(pinned, epochs, None).await?;
+        self.reach(Stage::Training).await;
+        let (heads, last) = steps::train(self, pinned, &plan).await?;
+        self.reach(Stage::Refit).await;
+        let checkpoint = |member: MemberId| wire::Checkpoint::new(last.step, last.towers[member.index()]);
+        let towers = self.freeze(|member| freeze_request::From::Checkpoint(checkpoint(member))).await?;
+        let heads = self.refit(heads, pinned, &plan).await?;
+        self.seal(pinned, &ingested, towers, heads.to_bytes().into()).await
+    }
+
+    async fn refresh(&self, pinned: &Pinned, served: &Contents) -> Result<Candidate, Stumble> {
+        let heads = self.leader.hub.store().load(&bundle::folder(served.run), served.heads).await;
+        let heads = heads.map_err(Setback::irreplaceable)?;
+        Heads::from_bytes(&self.layout, &heads)?;
+        let ingested = self.ingest(pinned, None, Some(served)).await?;
+        let earlier = |member: MemberId| wire::Earlier::new(served.run, served.towers[member.index()]);
+        let towers = self.freeze(|member| freeze_request::From::Towers(earlier(member))).await?;
+        self.seal(pinned, &ingested, towers, heads).await
+    }
+
+    async fn begin(&self, inputs: &[(Digest, Bytes)]) -> Result<(), Stumble> {
+        let term = self.term.0;
+        let request = wire::BeginRequest {
+            term,
+            run: self.run.0,
+            charter: wire::bytes(self.leader.hub.charter().digest()),
+            chain_json: wire::json(&self.leader.record().chain),
+            inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
+        };
+        let begin = self.seats.each(async |_, mut trainer| {
+            let wire::BeginReply { lacking, signed } = trainer.begin(request.clone()).await?.into_inner();
+            for (_, input) in inputs.iter().filter(|&&(digest, _)| lacking.contains(&wire::bytes(digest))) {
+                let pieces = wire::chunks(input.clone()).map(move |data| wire::SupplyRequest { term, data });
+                trainer.supply(stream::iter(pieces.collect::<Vec<_>>())).await?;
+            }
+            Ok(Version(signed))
+        });
+        // A bank that has lost its history learns here which numbers are spent. It takes two members'
+        // word, since one could use up every number.
+        let mut signed = begin.await?;
+        signed.sort_unstable();
+        let spent = signed[signed.len() - 2];
+        if spent > self.leader.record().numbered {
+            self.leader.update(move |record| record.numbered = spent).await;
+        }
+        Ok(())
+    }
+
+    async fn ingest(
+        &self,
+        pinned: &Pinned,
+        epochs: Option<u32>,
+        served: Option<&Contents>,
+    ) -> Result<Vec<Ingested>, Stumble> {
+        let inputs = &pinned.inputs;
+        self.begin(&[
+            (inputs.roster, pinned.roster.to_bytes()),
+            (inputs.labelled, pinned.labelled.to_bytes()),
+        ])
+        .await?;
+        let known = self.pinned(|run| run.ingested.clone());
+        let ingest = self.seats.each(async |member, mut trainer| {
+            let at = member.index();
+            let request = wire::IngestRequest {
+                term: self.term.0,
+                roster: wire::bytes(inputs.roster),
+                labelled: wire::bytes(inputs.labelled),
+                epochs,
+                preprocessing: served.map(|served| wire::Earlier::new(served.run, served.preprocessing[at])),
+                pinned: known[at].map(Into::into),
+            };
+            let ingested = Ingested::try_from(trainer.ingest(request).await?.into_inner())?;
+            match known[at] {
+                None => drop(
+                    self.leader.update(move |record| record.run_mut().ingested[at] = Some(ingested)).await,
+                ),
+                Some(known) if known == ingested => {}
+                Some(_) => {
+                    return Err(Setback::Final("it now names other data than this run has pinned".into()));
+                }
+            }
+            Ok(ingested)
+        });
+        ingest.await
+    }
+
+    async fn freeze(&self, from: impl Fn(MemberId) -> freeze_request::From) -> Result<Vec<Digest>, Stumble> {
+        let freeze = self.seats.each(async |member, mut trainer| {
+            let reply =
+                trainer.freeze(wire::FreezeRequest { term: self.term.0, from: Some(from(member)) }).await?;
+            Ok(wire::digest(&reply.get_ref().towers)?)
+        });
+        freeze.await
+    }
+
+    /// The towers are frozen and nothing goes back to the members, so this may use the true labels.
+    async fn refit(&self, heads: Heads, pinned: &Pinned, plan: &Plan) -> Result<Heads, Stumble> {
+        let labels = pinned.labels.truth(&plan.refit_positions());
+        let embed = self.seats.each(async |member, mut trainer| {
+            let chunks = trainer.embed(wire::EmbedRequest { term: self.term.0 }).await?.into_inner();
+            collect(chunks, |chunk| chunk.data, labels.len() * self.layout.embedding_bytes(member)).await
+        });
+        let (embeddings, seed) = (embed.await?, self.leader.hub.charter().seed);
+        Ok(blocking(move || {
+            heads.refit(&embeddings.iter().map(Vec::as_slice).collect::<Vec<_>>(), &labels, seed)
+        })
+        .await)
+    }
+
+    async fn seal(
+        &self,
+        pinned: &Pinned,
+        ingested: &[Ingested],
+        towers: Vec<Digest>,
+        heads: Bytes,
+    ) -> Result<Candidate, Stumble> {
+        self.reach(Stage::Sealing).await;
+        let (store, folder) = (self.leader.hub.store(), bundle::folder(self.run));
+        let contents = Contents {
+            run: self.run,
+            charter: store.save(&folder, self.leader.hub.charter().to_toml().into()).await?,
+            roster: store.save(&folder, pinned.roster.to_bytes()).await?,
+            heads: store.save(&folder, heads.clone()).await?,
+            towers,
+            preprocessing: ingested.iter().map(|member| member.preprocessing).collect(),
+            tables: ingested.iter().map(|member| member.table).collect(),
+        };
+        let seal = self.seats.each(async |_, mut trainer| {
+            let request = wire::SealRequest { term: self.term.0, contents_json: wire::json(&contents) };
+            let replies = trainer.seal(request).await?.into_inner();
+            let (mut index, mut blank) = Default::default();
+            let piece = |reply: wire::SealReply| {
+                (index, blank) = (reply.index, reply.blank);
+                reply.crown
+            };
+            let crown = collect(replies, piece, crown_bytes(pinned.roster.len())).await?.into();
+            Ok(Sealed { index: wire::digest(&index)?, crown, blank })
+        });
+        let (sealed, heads) = (seal.await?, Heads::from_bytes(&self.layout, &heads)?);
+        let assessment = self.assessment(pinned).await?;
+        let (alerts, exhibits) =
+            self.examine(&contents, (&pinned.roster, &heads), &sealed, &assessment).await?;
+        let mut seals = Vec::new();
+        for Sealed { index, crown, .. } in sealed {
+            seals.push(Seal { index, root: store.save(&folder, crown).await? });
+        }
+        let manifest = Manifest { contents, customers: pinned.roster.len() as u32, seals, alerts };
+        let report = self.assess((&manifest, heads), assessment, exhibits).await?;
+        Ok(Candidate { manifest, report: Some(report) })
+    }
+
+    async fn sign(&self, manifest: Manifest) -> Result<Publication, Stumble> {
+        let version = match self.pinned(|run| run.sealed.clone()) {
+            Some((version, numbered)) if numbered == manifest => version,
+            _ => {
+                let manifest = manifest.clone();
+                self.leader.update(|record| record.number(manifest)).await.numbered
+            }
+        };
+        let request =
+            wire::SignRequest { term: self.term.0, version: version.0, manifest_json: wire::json(&manifest) };
+        let sign = self.seats.each(async |member, mut trainer| {
+            let signature =
+                trainer.sign(request.clone()).await?.into_inner().signature[..].try_into().map(Signature);
+            let key = &self.leader.hub.charter().members[member.index()].public_key;
+            let valid = signature.ok().filter(|signature| manifest.is_signed(version, key, signature));
+            valid.ok_or_else(|| Setback::Final("its signature does not match its key in the charter".into()))
+        });
+        Ok(Publication { version, signatures: sign.await?, manifest })
+    }
+
+    async fn reach(&self, stage: Stage) {
+        self.leader.update(move |record| record.run_mut().reach(stage, clock::unix_ms())).await;
+    }
+
+    pub fn pinned<T>(&self, part: impl FnOnce(&Run) -> T) -> T {
+        part(self.leader.record().active_run().expect("a term lies within its run"))
+    }
+}
+
+/// Joins a stream of pieces that must come to exactly `bytes`.
+pub async fn collect<T>(
+    mut pieces: impl Stream<Item = Result<T, Status>> + Unpin,
+    mut data: impl FnMut(T) -> Bytes,
+    bytes: usize,
+) -> Result<Vec<u8>, Setback> {
+    let mut joined = Vec::with_capacity(bytes);
+    while joined.len() <= bytes
+        && let Some(piece) = pieces.next().await
+    {
+        joined.extend_from_slice(&data(piece?));
+    }
+    match joined.len() {
+        sent if sent == bytes => Ok(joined),
+        sent => Err(Setback::Final(format!("it sent {sent} bytes where {bytes} were due"))),
+    }
+}

@@ -1,0 +1,257 @@
+//! What the gateway says about one application, and how that is written in JSON.
+
+use std::{io, sync::Arc};
+
+use bundle::Loaded;
+use charter::{Charter, CustomerId, MemberSet, Row, Version};
+use decisions::Decision;
+use model::{
+    Drivers, Layout,
+    alerts::Alerts,
+    seal::Contributions,
+    verdict::{Prediction, Standing, Verdict, widen},
+};
+use serde::{Serialize, Serializer};
+
+use super::mark::Mark;
+use crate::receipt::Receipt;
+
+pub struct Answer {
+    pub customer: CustomerId,
+    /// Absent if the application was refused before it had one.
+    pub version: Option<Arc<Loaded>>,
+    pub verdict: Result<Verdict, Refusal>,
+    pub missing: MemberSet,
+    /// The members that are missing because they failed their seals.
+    pub mismatched: MemberSet,
+    pub alerts: Alerts,
+    /// Each panel's risk, if the client asked.
+    pub risks: Option<Vec<f32>>,
+    /// Comes with the risks, as does the evidence.
+    pub drivers: Option<Box<Drivers>>,
+    pub evidence: Option<Evidence>,
+    pub receipt: Option<Box<Receipt>>,
+}
+
+/// What a receipt can be made from.
+pub struct Evidence {
+    pub row: Row,
+    /// By member.
+    pub batch: Arc<[Contributions]>,
+    pub place: usize,
+}
+
+/// As much of a version as it takes to write an answer down.
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    pub version: Version,
+    pub charter: &'a Charter,
+    pub layout: &'a Layout,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    UnknownCustomer,
+    Overload,
+    TooFewMembers,
+    NoVersion,
+    /// The gateway cannot be sure which version is active, or has yet to load it.
+    CatchingUp,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Status {
+    Certified,
+    Flagged,
+    Degraded,
+    Refused,
+}
+
+impl Status {
+    pub const ALL: [Self; 4] = [Self::Certified, Self::Flagged, Self::Degraded, Self::Refused];
+
+    pub fn name(self) -> &'static str {
+        ["certified", "flagged", "degraded", "refused"][self as usize]
+    }
+}
+
+impl Refusal {
+    pub const ALL: [Self; 5] =
+        [Self::UnknownCustomer, Self::Overload, Self::TooFewMembers, Self::NoVersion, Self::CatchingUp];
+
+    pub fn name(self) -> &'static str {
+        ["unknown_customer", "overload", "too_few_members", "no_version", "catching_up"][self as usize]
+    }
+
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::UnknownCustomer => "unknown customer",
+            Self::Overload => "overload",
+            Self::TooFewMembers => "too few members",
+            Self::NoVersion => "no version",
+            Self::CatchingUp => "no version: this gateway is catching up",
+        }
+    }
+}
+
+impl Answer {
+    pub fn refused(customer: CustomerId, refusal: Refusal) -> Self {
+        let nobody = MemberSet::EMPTY;
+        Self {
+            customer,
+            version: None,
+            verdict: Err(refusal),
+            missing: nobody,
+            mismatched: nobody,
+            alerts: Alerts::default(),
+            risks: None,
+            drivers: None,
+            evidence: None,
+            receipt: None,
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        match self.verdict.map(|verdict| verdict.standing) {
+            Ok(Standing::Certified(_)) => Status::Certified,
+            Ok(Standing::Flagged { .. }) => Status::Flagged,
+            Ok(Standing::Degraded) => Status::Degraded,
+            Err(_) => Status::Refused,
+        }
+    }
+
+    pub fn prediction(&self) -> Option<&'static str> {
+        self.verdict.ok().map(|verdict| match verdict.prediction {
+            Prediction::Approve => "approve",
+            Prediction::Decline => "decline",
+        })
+    }
+
+    pub fn action(&self) -> &'static str {
+        self.prediction().filter(|_| self.status() == Status::Certified).unwrap_or("refer")
+    }
+
+    /// What the decision log keeps.
+    pub fn decision(&self, unix_us: i64) -> Decision {
+        let verdict = self.verdict.ok();
+        Decision {
+            unix_us,
+            customer: self.customer,
+            version: self.version.as_ref().map(|loaded| loaded.publication.version),
+            status: self.status().name(),
+            prediction: self.prediction(),
+            action: self.action(),
+            risk: verdict.map(|verdict| verdict.risk),
+            risk_bounds: verdict.and_then(|verdict| verdict.risk_bounds),
+            could_flip: Mark::CouldFlip.on(self),
+            missing: self.missing,
+            seal_mismatch: self.mismatched,
+            replay: self.alerts.replay,
+            anomaly: self.alerts.anomaly,
+            reason: self.verdict.err().map(Refusal::reason),
+        }
+    }
+
+    /// A refusal gets none. It may take a second, so keep it off the threads that serve.
+    pub fn add_receipt(&mut self) -> io::Result<()> {
+        if let (Some(version), Some(Evidence { row, batch, place })) = (&self.version, &self.evidence) {
+            self.receipt = Some(Box::new(Receipt::issue(version, *row, batch, *place)?));
+        }
+        Ok(())
+    }
+
+    pub fn under<'a>(&'a self, terms: Option<Terms<'a>>) -> impl Serialize {
+        let names = move |members: MemberSet| {
+            terms
+                .into_iter()
+                .flat_map(move |terms| members.iter().map(move |member| terms.charter.name(member)))
+        };
+        let verdict = self.verdict.ok();
+        let panels = terms.zip(self.risks.as_ref()).map(|(terms, risks)| {
+            let panels = terms.layout.panels().iter().zip(risks);
+            let heard = panels.filter(|(panel, _)| !self.missing.iter().any(|member| panel.contains(member)));
+            heard
+                .map(|(&panel, &risk)| PanelJson { members: names(panel).collect(), risk: widen(risk) })
+                .collect()
+        });
+        let drivers = terms.zip(self.drivers.as_ref()).map(|(terms, drivers)| {
+            let driver = |&(member, log_odds)| DriverJson { member: terms.charter.name(member), log_odds };
+            drivers.log_odds.iter().map(driver).collect()
+        });
+        AnswerJson {
+            customer_id: self.customer.0.to_string(),
+            version: terms.map(|terms| terms.version.0),
+            status: self.status().name(),
+            prediction: self.prediction(),
+            action: self.action(),
+            risk: verdict.map(|verdict| verdict.risk),
+            risk_bounds: verdict.and_then(|verdict| verdict.risk_bounds),
+            could_flip: names(Mark::CouldFlip.on(self)).collect(),
+            missing: names(self.missing).collect(),
+            alerts: Mark::ALERTS
+                .into_iter()
+                .flat_map(|mark| {
+                    names(mark.on(self)).map(move |member| AlertJson { member, kind: mark.name() })
+                })
+                .collect(),
+            reason: self.verdict.err().map(Refusal::reason),
+            panels,
+            base_risk: self.drivers.as_ref().map(|drivers| drivers.base_risk),
+            drivers,
+            receipt: self.receipt.as_deref(),
+        }
+    }
+}
+
+impl Serialize for Answer {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let terms = self.version.as_ref().map(|loaded| Terms {
+            version: loaded.publication.version,
+            charter: &loaded.charter,
+            layout: &loaded.layout,
+        });
+        self.under(terms).serialize(serializer)
+    }
+}
+
+#[derive(Serialize)]
+struct AnswerJson<'a> {
+    customer_id: String,
+    version: Option<u64>,
+    status: &'a str,
+    prediction: Option<&'a str>,
+    action: &'a str,
+    risk: Option<f64>,
+    risk_bounds: Option<[f64; 2]>,
+    could_flip: Vec<&'a str>,
+    missing: Vec<&'a str>,
+    alerts: Vec<AlertJson<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    panels: Option<Vec<PanelJson<'a>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    base_risk: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    drivers: Option<Vec<DriverJson<'a>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    receipt: Option<&'a Receipt>,
+}
+
+#[derive(Serialize)]
+struct AlertJson<'a> {
+    member: &'a str,
+    kind: &'a str,
+}
+
+#[derive(Serialize)]
+struct PanelJson<'a> {
+    members: Vec<&'a str>,
+    risk: f64,
+}
+
+#[derive(Serialize)]
+struct DriverJson<'a> {
+    member: &'a str,
+    log_odds: f64,
+}

@@ -1,0 +1,214 @@
+//! Which nodes are alive. It asks no member anything: gateways already probe the embedders, trainers
+//! already report to the coordinators, and the hub's own nodes leave heartbeats in the ledger.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bundle::Loaded;
+use charter::{Charter, Role};
+use cluster::ledger::{LedgerError, Revision};
+use commit::Moment;
+use control::{
+    clock,
+    ledger::{
+        directory::{Directory, Listing},
+        heartbeat::{Heartbeat, News},
+        keys::{HEARTBEATS, LEADER},
+    },
+    traffic::Traffic,
+};
+use serde::Serialize;
+
+use crate::embedders::Embedders;
+
+/// A node that has given no sign of life for this long is down.
+const SILENCE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Condition {
+    Up,
+    Leading,
+    Standby,
+    /// Alive, and unable to score yet.
+    Loading,
+    Down,
+    /// Whatever would vouch for it is itself out of reach.
+    Unknown,
+}
+
+#[derive(Serialize)]
+pub struct NodeHealth {
+    pub name: String,
+    pub member: String,
+    pub role: Role,
+    pub address: Option<String>,
+    pub condition: Condition,
+}
+
+/// What the ledger last said about who is there.
+#[derive(Default)]
+pub struct Roll {
+    /// When the ledger last answered.
+    taken: Option<Moment>,
+    leader: Option<String>,
+    listings: Vec<Listing>,
+    hearts: BTreeMap<String, Heart>,
+}
+
+/// One node's heartbeat, as this gateway has watched it.
+struct Heart {
+    beat: Heartbeat,
+    revision: Revision,
+    /// When this revision was first seen.
+    since: Moment,
+    has_moved: bool,
+}
+
+impl Heart {
+    fn after(earlier: Option<&Self>, beat: Heartbeat, revision: Revision, now: Moment) -> Self {
+        match earlier {
+            Some(earlier) if earlier.revision == revision => Self { beat, ..*earlier },
+            _ => Self { beat, revision, since: now, has_moved: earlier.is_some() },
+        }
+    }
+
+    /// Its wall clock can bring a node the benefit of the doubt, but only ours condemns it.
+    fn condition(&self, now: Moment) -> Condition {
+        if now.since(self.since) >= SILENCE {
+            Condition::Down
+        } else if self.has_moved || self.beat.age() < SILENCE {
+            Condition::Up
+        } else {
+            Condition::Unknown
+        }
+    }
+}
+
+impl Roll {
+    pub async fn take(&mut self, directory: &Directory) -> Result<(), LedgerError> {
+        let ledger = &directory.ledger;
+        let (leader, listings, entries) =
+            tokio::try_join!(ledger.get(LEADER), directory.listings(), ledger.list(HEARTBEATS))?;
+        let now = clock::now();
+        // Nobody was looking, or the ledger was away. Neither is a node's silence.
+        if !self.is_fresh(now) {
+            self.hearts.clear();
+        }
+        let hearts = entries.into_iter().filter_map(|entry| {
+            let beat = Heartbeat::of(&entry).filter(|beat| !beat.is_forgotten())?;
+            let heart = Heart::after(self.hearts.get(&entry.key), beat, entry.revision, now);
+            Some((entry.key, heart))
+        });
+        let leader = leader.map(|leader| String::from_utf8_lossy(&leader.value).into_owned());
+        *self = Self { taken: Some(now), leader, listings, hearts: hearts.collect() };
+        Ok(())
+    }
+
+    /// Every node but the ledger's.
+    pub fn nodes(
+        &self,
+        charter: &Charter,
+        embedders: &Embedders,
+        served: Option<&Loaded>,
+    ) -> Vec<NodeHealth> {
+        let hub = self.hearts.values().map(|heart| NodeHealth {
+            name: heart.beat.name.clone(),
+            member: charter.label_holder.clone(),
+            role: heart.beat.role(),
+            address: None,
+            condition: self.hub_node(heart),
+        });
+        let members = self.listings.iter().map(|listing| {
+            let member = charter.name(listing.peer.member).to_owned();
+            let condition = match listing.peer.role {
+                Role::Trainer => self.trainer(&(member.clone(), listing.address.clone())),
+                _ => embedder(listing, embedders, served),
+            };
+            let (name, address) = (listing.name.clone(), Some(listing.address.clone()));
+            NodeHealth { name, member, role: listing.peer.role, address, condition }
+        });
+        hub.chain(members).collect()
+    }
+
+    /// The last second at each gateway that has just reported. A dead one's clients count elsewhere by now.
+    pub fn traffic(&self) -> impl Iterator<Item = &Traffic> {
+        let recent =
+            self.living().filter(|heart| self.taken.is_some_and(|now| now.since(heart.since) < SILENCE / 2));
+        recent.filter_map(|heart| match &heart.beat.news {
+            News::Gateway { traffic, .. } => Some(traffic),
+            News::Coordinator(_) => None,
+        })
+    }
+
+    fn hub_node(&self, heart: &Heart) -> Condition {
+        match (self.condition(heart), &heart.beat.news) {
+            (Condition::Up, News::Gateway { ready: false, .. }) => Condition::Loading,
+            (Condition::Up, News::Coordinator(_)) if self.leader.as_ref() == Some(&heart.beat.name) => {
+                Condition::Leading
+            }
+            (Condition::Up, News::Coordinator(_)) => Condition::Standby,
+            (condition, _) => condition,
+        }
+    }
+
+    fn trainer(&self, trainer: &(String, String)) -> Condition {
+        let mut condition = Condition::Unknown;
+        for heart in self.living() {
+            match &heart.beat.news {
+                News::Coordinator(heard) if heard.trainers.contains(trainer) => return Condition::Up,
+                News::Coordinator(heard) if heard.complete => condition = Condition::Down,
+                _ => {}
+            }
+        }
+        condition
+    }
+
+    fn living(&self) -> impl Iterator<Item = &Heart> {
+        self.hearts.values().filter(|heart| self.condition(heart) == Condition::Up)
+    }
+
+    fn condition(&self, heart: &Heart) -> Condition {
+        let taken = self.taken.filter(|_| self.is_fresh(clock::now()));
+        taken.map_or(Condition::Unknown, |taken| heart.condition(taken))
+    }
+
+    fn is_fresh(&self, now: Moment) -> bool {
+        self.taken.is_some_and(|taken| now.since(taken) < SILENCE)
+    }
+}
+
+fn embedder(listing: &Listing, embedders: &Embedders, served: Option<&Loaded>) -> Condition {
+    let member = listing.peer.member;
+    let Some(replica) = embedders.replica(member, &listing.address) else { return Condition::Unknown };
+    if !replica.is_up() || !replica.answered_within(SILENCE) {
+        Condition::Down
+    } else if served.is_some_and(|served| replica.reluctance(served.seals[member.index()].index).is_none()) {
+        Condition::Loading
+    } else {
+        Condition::Up
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrong_wall_clock_neither_condemns_a_node_nor_saves_it() {
+        let watch = |at_unix_ms, revisions: [i64; 5]| {
+            let mut heart = None;
+            let news = News::Gateway { ready: true, traffic: Traffic::default() };
+            let beat = Heartbeat { name: "gateway".into(), at_unix_ms, news };
+            let look = |(second, revision)| {
+                let now = Moment(Duration::from_secs(second));
+                let next = Heart::after(heart.as_ref(), beat.clone(), Revision(revision), now);
+                heart.insert(next).condition(now)
+            };
+            (0..).zip(revisions).map(look).collect::<Vec<_>>()
+        };
+        use Condition::*;
+        assert_eq!(watch(0, [1, 2, 3, 3, 4]), [Unknown, Up, Up, Up, Up]);
+        assert_eq!(watch(0, [1; 5]), [Unknown, Unknown, Unknown, Down, Down]);
+        assert_eq!(watch(clock::unix_ms(), [1, 1, 1, 1, 2]), [Up, Up, Up, Down, Up]);
+    }
+}

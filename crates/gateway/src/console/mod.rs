@@ -1,0 +1,75 @@
+//! The data behind the web console. However many are open, a gateway makes one [`overview`] a second,
+//! and none while nobody looks.
+
+mod headlines;
+mod health;
+mod overview;
+pub mod site;
+
+use std::{convert::Infallible, time::Duration};
+
+use anyhow::Context;
+use bytes::Bytes;
+use charter::RunId;
+use cluster::wire;
+use control::reports::{Reports, Which};
+use tokio::{
+    sync::{Mutex, Notify, watch},
+    time::{Instant, sleep_until, timeout},
+};
+
+use self::overview::Observer;
+pub use self::overview::Sources;
+
+const REFRESH: Duration = Duration::from_secs(1);
+/// An overview is handed out for this long. A reader that finds an older one waits for the next.
+const SHELF_LIFE: Duration = Duration::from_millis(1500);
+const REPORT_PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Console {
+    /// Locked for a whole rendering, so that readers take at most one core from scoring.
+    reports: Mutex<Reports>,
+    /// In JSON, with when it was made.
+    latest: watch::Sender<Option<(Bytes, Instant)>>,
+    wanted: Notify,
+}
+
+impl Console {
+    pub fn new(reports: Reports) -> Self {
+        Self { reports: Mutex::new(reports), latest: watch::Sender::default(), wanted: Notify::new() }
+    }
+
+    pub async fn keep(&self, sources: Sources) -> Infallible {
+        let mut observer = Observer::new(sources);
+        loop {
+            self.wanted.notified().await;
+            let began = Instant::now();
+            let overview = wire::json(&observer.look().await);
+            self.latest.send_replace(Some((overview, Instant::now())));
+            sleep_until(began + REFRESH).await;
+        }
+    }
+
+    /// The page of a run's report, if it has one.
+    async fn report(&self, run: RunId) -> anyhow::Result<Option<String>> {
+        let render = async {
+            let reports = self.reports.lock().await;
+            let report = reports.get(Which::Run(run)).await?;
+            cluster::blocking(move || report.map(|report| report.page()).transpose()).await
+        };
+        timeout(REPORT_PATIENCE, render).await.context("the bank's store is not answering")?
+    }
+
+    async fn overview(&self) -> Bytes {
+        self.wanted.notify_one();
+        let mut latest = self.latest.subscribe();
+        loop {
+            if let Some((overview, made)) = &*latest.borrow_and_update()
+                && made.elapsed() < SHELF_LIFE
+            {
+                return overview.clone();
+            }
+            latest.changed().await.ok();
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! All that the console shows of the cluster, as one document.
+
+use std::{sync::Arc, time::Duration};
+
+use charter::{Role, RunId, Version};
+use cluster::Node;
+use commit::{Job, Outcome, Record};
+use control::{
+    clock,
+    ledger::directory::Directory,
+    operator::{Operator, Status},
+    reports::Headline,
+    traffic::{Counts, Meter, Traffic},
+};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use super::{
+    headlines::Headlines,
+    health::{Condition, NodeHealth, Roll},
+};
+use crate::{embedders::Embedders, metrics::Metrics, versions::Versions};
+
+/// Whatever has not answered by then is left out, so that nothing can hang the page.
+const PATIENCE: Duration = Duration::from_millis(1500);
+
+/// Where an overview comes from.
+pub struct Sources {
+    pub node: Arc<Node>,
+    pub directory: Directory,
+    pub operator: Operator,
+    pub versions: Arc<Versions>,
+    pub embedders: Arc<Embedders>,
+    pub metrics: Arc<Metrics>,
+}
+
+#[derive(Serialize)]
+pub struct Overview {
+    at_unix_ms: u64,
+    gateway: String,
+    label_holder: String,
+    members: Vec<String>,
+    /// What this gateway scores with now.
+    served: Option<Served>,
+    nodes: Vec<NodeHealth>,
+    traffic: Rates,
+    /// This and the next are absent while the ledger is away.
+    status: Option<Status>,
+    history: Option<History>,
+}
+
+#[derive(Serialize)]
+struct Served {
+    version: Version,
+    cutoff: f64,
+}
+
+#[derive(Serialize)]
+struct Rates {
+    /// How many gateways these are the sum of. None means this one alone, for want of the ledger.
+    gateways: Option<usize>,
+    answers: Counts<String>,
+    marks: Counts<String>,
+    p50_ms: Option<f64>,
+    p99_ms: Option<f64>,
+}
+
+/// Newest first.
+#[derive(Serialize)]
+struct History {
+    kept: Vec<Version>,
+    reports: Vec<Headline>,
+    runs: Vec<PastRun>,
+}
+
+#[derive(Serialize)]
+struct PastRun {
+    run: RunId,
+    job: Job,
+    outcome: Option<Outcome>,
+    began_unix_ms: Option<u64>,
+    latest_unix_ms: Option<u64>,
+}
+
+/// Makes one overview after another.
+pub struct Observer {
+    sources: Sources,
+    roll: Roll,
+    meter: Meter,
+    headlines: Headlines,
+}
+
+impl Observer {
+    pub fn new(sources: Sources) -> Self {
+        Self {
+            meter: Meter::new(sources.metrics.totals(&sources.node.charter)),
+            roll: Roll::default(),
+            headlines: Headlines::new(sources.operator.reports()),
+            sources,
+        }
+    }
+
+    pub async fn look(&mut self) -> Overview {
+        let Sources { node, directory, operator, versions, embedders, metrics } = &self.sources;
+        let (_, servers, status, record, served) = tokio::join!(
+            promptly(self.roll.take(directory)),
+            directory.ledger.survey(),
+            promptly(operator.status()),
+            promptly(operator.record()),
+            versions.pin(PATIENCE / 10),
+        );
+        let (charter, served) = (&node.charter, served.ok());
+        let mut nodes = self.roll.nodes(charter, embedders, served.as_deref());
+        nodes.extend(servers.into_iter().map(|(url, answered)| NodeHealth {
+            name: url,
+            member: charter.label_holder.clone(),
+            role: Role::Ledger,
+            address: None,
+            condition: if answered { Condition::Up } else { Condition::Down },
+        }));
+        let own = self.meter.rates(metrics.totals(charter));
+        Overview {
+            at_unix_ms: clock::unix_ms(),
+            gateway: node.name.clone(),
+            label_holder: charter.label_holder.clone(),
+            members: charter.names(charter.everyone()),
+            served: served.map(|it| Served { version: it.publication.version, cutoff: it.charter.cutoff }),
+            nodes,
+            traffic: Rates::of(self.roll.traffic().collect(), own),
+            status,
+            history: record.map(|record| History::of(&record, self.headlines.latest(&record))),
+        }
+    }
+}
+
+async fn promptly<T, E>(call: impl Future<Output = Result<T, E>>) -> Option<T> {
+    timeout(PATIENCE, call).await.ok()?.ok()
+}
+
+impl Rates {
+    fn of(everywhere: Vec<&Traffic>, here: Traffic) -> Self {
+        let (gateways, traffic) = match everywhere.len() {
+            0 => (None, here),
+            count => (Some(count), everywhere.iter().fold(Traffic::default(), |sum, one| sum.plus(one, 1.0))),
+        };
+        let (p50_ms, p99_ms) = (traffic.quantile_ms(0.5), traffic.quantile_ms(0.99));
+        Self { gateways, answers: traffic.answers, marks: traffic.marks, p50_ms, p99_ms }
+    }
+}
+
+impl History {
+    fn of(record: &Record, reports: Vec<Headline>) -> Self {
+        let runs = record.runs.iter().rev().map(|run| PastRun {
+            run: run.id,
+            job: run.job,
+            outcome: run.outcome.clone(),
+            began_unix_ms: run.reached_unix_ms.values().next().copied(),
+            latest_unix_ms: run.reached_unix_ms.values().last().copied(),
+        });
+        let mut kept: Vec<_> = record.serving.kept().map(|kept| kept.version).collect();
+        kept.reverse();
+        Self { kept, reports, runs: runs.collect() }
+    }
+}

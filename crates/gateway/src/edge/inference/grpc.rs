@@ -1,0 +1,167 @@
+//! The protocol in gRPC, on the gateway's one port. A generated service would read and write bodies
+//! outside the gateway's bounds on time and memory, so each call's one message is framed here.
+
+use std::{convert::Infallible, future::ready, sync::Arc};
+
+use axum::{
+    Extension, Router,
+    body::Body,
+    extract::{Request, State},
+    http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+    routing::post,
+};
+use bytes::Bytes;
+use charter::CustomerId;
+use cluster::{
+    net::Caller,
+    wire::inference::{
+        Health, ModelInferRequest, ModelInferResponse, ModelMetadataResponse, ModelRequest,
+        ServerMetadataResponse, TensorContents, TensorMetadata,
+    },
+};
+use http_body_util::{BodyExt, Full};
+use prost::Message;
+use tonic::{Code, Status};
+
+use super::{
+    Call, EXTENSIONS, Failure, Model, NAME, RELEASE, Reply,
+    input::{self, Datatype, Input},
+    output::{self, Metadata},
+};
+use crate::edge::{
+    Edge,
+    body::{self, MAX_BATCH_BYTES},
+    buffers::Share,
+};
+
+const SERVICE: &str = "/inference.GRPCInferenceService/";
+
+pub fn routes() -> Router<Arc<Edge>> {
+    Router::new().route(&format!("{SERVICE}{{method}}"), post(respond))
+}
+
+async fn respond(
+    State(edge): State<Arc<Edge>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    request: Request,
+) -> Response {
+    let message = match request.uri().path().strip_prefix(SERVICE).unwrap_or_default() {
+        "ServerLive" => Ok(health(true)),
+        "ServerReady" => Ok(health(edge.node.readiness().is_success())),
+        "ServerMetadata" => receive(&edge, request, &caller).await.map(|((), _)| server_metadata()),
+        "ModelReady" => model_ready(&edge, request, &caller).await,
+        "ModelMetadata" => model_metadata(&edge, request, &caller).await,
+        "ModelInfer" => infer(&edge, request, caller).await,
+        _ => return Status::unimplemented("that method is not in the Open Inference Protocol").into_http(),
+    };
+    message.map_or_else(|failure| Status::from(failure).into_http(), send)
+}
+
+fn health(well: bool) -> Bytes {
+    frame(&Health { well }).into()
+}
+
+fn server_metadata() -> Bytes {
+    let extensions = EXTENSIONS.map(String::from).into();
+    frame(&ServerMetadataResponse { name: NAME.into(), version: RELEASE.into(), extensions }).into()
+}
+
+async fn model_ready(edge: &Edge, request: Request, caller: &Caller) -> Result<Bytes, Failure> {
+    let (ModelRequest { name, version }, _) = receive(edge, request, caller).await?;
+    Ok(health(Model { name, version }.resolve(edge).await.is_ok()))
+}
+
+async fn model_metadata(edge: &Edge, request: Request, caller: &Caller) -> Result<Bytes, Failure> {
+    let (ModelRequest { name, version }, _) = receive(edge, request, caller).await?;
+    let (version, (inputs, outputs)) = (Model { name, version }.resolve(edge).await?, output::signature());
+    let metadata = ModelMetadataResponse {
+        name: NAME.into(),
+        versions: vec![version.to_string()],
+        platform: NAME.into(),
+        inputs: inputs.into_iter().map(TensorMetadata::from).collect(),
+        outputs: outputs.into_iter().map(TensorMetadata::from).collect(),
+    };
+    Ok(frame(&metadata).into())
+}
+
+async fn infer(edge: &Edge, request: Request, caller: Arc<Caller>) -> Result<Bytes, Failure> {
+    let (request, share) = receive(edge, request, &caller).await?;
+    let (call, id) = call(request)?;
+    let encode = move |Reply { version, tensors }| {
+        let (outputs, raw_output_contents) =
+            tensors.into_iter().map(|tensor| (tensor.metadata.into(), tensor.elements.raw().into())).unzip();
+        let (model_name, model_version) = (NAME.into(), version.to_string());
+        Ok(((), frame(&ModelInferResponse { model_name, model_version, id, outputs, raw_output_contents })))
+    };
+    Ok(call.answer((edge, caller), share, encode).await?.1)
+}
+
+/// The call, and the ID that the client gave it.
+fn call(request: ModelInferRequest) -> Result<(Call, String), Failure> {
+    let (tensor, none) = (input::only(&request.inputs)?, TensorContents::default());
+    let input = Input::new(&tensor.name, &tensor.datatype, &tensor.shape)?;
+    let contents = tensor.contents.as_ref().unwrap_or(&none);
+    let customers = match (&request.raw_input_contents[..], input.datatype) {
+        ([], Datatype::Uint64) => {
+            input.customers(contents.uint64_contents.iter().map(|&id| Some(CustomerId(id))))
+        }
+        ([], Datatype::Bytes) => input.customers(contents.bytes_contents.iter().map(|id| input::digits(id))),
+        ([raw], _) if *contents == none => input.raw(raw),
+        _ => Err(Failure::malformed("send either the input's `contents`, or one `raw_input_contents`")),
+    }?;
+    let outputs = output::requested(request.outputs.iter().map(|output| output.name.as_str()))?;
+    let model = Model { name: request.model_name, version: request.model_version };
+    Ok((Call { model, customers, outputs }, request.id))
+}
+
+async fn receive<M: Message + Default>(
+    edge: &Edge,
+    request: Request,
+    caller: &Caller,
+) -> Result<(M, Share), Failure> {
+    let ((_, body), mut share) = (edge.admit(request, caller)?, edge.buffers.share());
+    match body::read(body, MAX_BATCH_BYTES, Some(&mut share)).await?.split_first_chunk() {
+        Some((&prefix, message)) if prefix == prefix_of(message.len()) => M::decode(message)
+            .map(|message| (message, share))
+            .map_err(|error| Failure::malformed(error.to_string())),
+        _ => Err(Failure::malformed("send exactly one message, without compression")),
+    }
+}
+
+fn send(message: Bytes) -> Response {
+    let ok = HeaderMap::from_iter([(HeaderName::from_static("grpc-status"), HeaderValue::from_static("0"))]);
+    let body = Full::new(message).with_trailers(ready(Some(Ok::<_, Infallible>(ok))));
+    ([(header::CONTENT_TYPE, "application/grpc")], Body::new(body)).into_response()
+}
+
+fn frame(message: &impl Message) -> Vec<u8> {
+    let message = message.encode_to_vec();
+    [&prefix_of(message.len())[..], &message].concat()
+}
+
+/// A zero, which says that the message is not compressed, and then its length.
+fn prefix_of(message_bytes: usize) -> [u8; 5] {
+    let [a, b, c, d] = (message_bytes as u32).to_be_bytes();
+    [0, a, b, c, d]
+}
+
+impl From<Metadata> for TensorMetadata {
+    fn from(Metadata { name, datatype, shape }: Metadata) -> Self {
+        Self { name: name.into(), datatype: datatype.into(), shape }
+    }
+}
+
+impl From<Failure> for Status {
+    fn from(failure: Failure) -> Self {
+        let code = match failure.status() {
+            StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE => Code::InvalidArgument,
+            StatusCode::UNAUTHORIZED => Code::Unauthenticated,
+            StatusCode::NOT_FOUND => Code::NotFound,
+            StatusCode::TOO_MANY_REQUESTS => Code::ResourceExhausted,
+            StatusCode::SERVICE_UNAVAILABLE => Code::Unavailable,
+            _ => Code::Internal,
+        };
+        Self::new(code, failure.to_string())
+    }
+}

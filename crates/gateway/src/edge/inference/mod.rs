@@ -1,0 +1,117 @@
+//! The Open Inference Protocol (KServe v2), over [`rest`] and [`grpc`]. It is another spelling of
+//! `/v1/score/batch`: customers come in as one [`input`] tensor, and answers leave as [`output`] tensors.
+
+pub mod grpc;
+mod input;
+mod output;
+pub mod rest;
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use bytes::Bytes;
+use charter::{CustomerId, Version};
+use cluster::net::Caller;
+
+use self::output::{Output, Tensor};
+use super::{Edge, buffers::Share, request::Rejection};
+use crate::{answer::Refusal, batcher::SMALL_CALL_ROWS};
+
+/// Of the server, its one model, and that model's platform.
+const NAME: &str = "tribunal";
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+const EXTENSIONS: [&str; 1] = ["binary_tensor_data"];
+/// Room for one customer's part of every output.
+const ANSWER_BYTES: usize = 320;
+
+/// What a client says that it wants to be answered by.
+#[derive(serde::Deserialize)]
+struct Model {
+    name: String,
+    /// Empty for the served one.
+    #[serde(default)]
+    version: String,
+}
+
+struct Call {
+    model: Model,
+    customers: Vec<CustomerId>,
+    outputs: Vec<Output>,
+}
+
+struct Reply {
+    version: Version,
+    tensors: Vec<Tensor>,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// The whole call was refused, so there is no version for a reply to name.
+    #[error("{}", .0.reason())]
+    Refused(Refusal),
+    #[error("there is no such model; ask for `{NAME}`")]
+    NoSuchModel,
+    #[error("only version {0} is served; ask for that one, or for none")]
+    OtherVersion(Version),
+    #[error("{0}")]
+    Malformed(String),
+}
+
+impl Failure {
+    fn malformed(why: impl Into<String>) -> Self {
+        Self::Malformed(why.into())
+    }
+
+    fn status(&self) -> StatusCode {
+        match self {
+            Self::Rejected(rejection) => rejection.status(),
+            Self::Refused(refusal) => refusal.status(),
+            Self::NoSuchModel | Self::OtherVersion(_) => StatusCode::NOT_FOUND,
+            Self::Malformed(_) => StatusCode::BAD_REQUEST,
+        }
+    }
+}
+
+impl Model {
+    /// The served version, if this names it.
+    async fn resolve(&self, edge: &Edge) -> Result<Version, Failure> {
+        if self.name != NAME {
+            return Err(Failure::NoSuchModel);
+        }
+        self.accept(edge.batcher.version().await.map_err(Failure::Refused)?)
+    }
+
+    fn accept(&self, served: Version) -> Result<Version, Failure> {
+        let wanted = self.version.is_empty() || self.version == served.to_string();
+        if wanted { Ok(served) } else { Err(Failure::OtherVersion(served)) }
+    }
+}
+
+impl Call {
+    /// Scores the customers, and has `encode` write the reply, which holds `share` until it is sent.
+    async fn answer<T: Send + 'static>(
+        self,
+        (edge, caller): (&Edge, Arc<Caller>),
+        mut share: Share,
+        encode: impl FnOnce(Reply) -> Result<(T, Vec<u8>), Failure> + Send + 'static,
+    ) -> Result<(T, Bytes), Failure> {
+        let Self { model, customers, outputs } = self;
+        let resolved = model.resolve(edge).await?;
+        share.grow(customers.len() * ANSWER_BYTES).map_err(|_| Rejection::Busy)?;
+        let answers = edge.score(&customers, false).await;
+        // A roll-out may have come between. All of a call's answers are from one version.
+        let version = match answers.first().map(|answer| (&answer.version, answer.verdict)) {
+            Some((Some(loaded), _)) => model.accept(loaded.publication.version)?,
+            Some((None, Err(refusal))) => return Err(Failure::Refused(refusal)),
+            _ => resolved,
+        };
+        let write = move || {
+            encode(Reply { version, tensors: outputs.iter().map(|output| output.of(&answers)).collect() })
+        };
+        let (head, body) =
+            if customers.len() <= SMALL_CALL_ROWS { write() } else { cluster::blocking(write).await }?;
+        Ok((head, share.hold_until_sent(body, caller)))
+    }
+}

@@ -1,0 +1,130 @@
+//! Answers as tensors: one for each of an answer's fields, with a row for each customer.
+
+use charter::MemberSet;
+use serde::Serialize;
+
+use super::Failure;
+use crate::{
+    Mark,
+    answer::{Answer, Refusal},
+};
+
+/// A tensor has no nulls or lists. Null is the empty string or NaN, and a list is joined with commas.
+pub const ALL: [Output; 9] = [
+    Output::text("status", |answer| answer.status().name().into()),
+    Output::text("prediction", |answer| answer.prediction().unwrap_or_default().into()),
+    Output::text("action", |answer| answer.action().into()),
+    Output { name: "risk", field: Field::Number(|answer| Some(answer.verdict.ok()?.risk)) },
+    Output { name: "risk_bounds", field: Field::Pair(|answer| answer.verdict.ok()?.risk_bounds) },
+    Output::text("could_flip", |answer| names(answer, Mark::CouldFlip.on(answer)).join(",")),
+    Output::text("missing", |answer| names(answer, answer.missing).join(",")),
+    Output::text("alerts", alerts),
+    Output::text("reason", |answer| answer.verdict.err().map_or("", Refusal::reason).into()),
+];
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub name: &'static str,
+    field: Field,
+}
+
+#[derive(Clone, Copy)]
+enum Field {
+    Text(fn(&Answer) -> String),
+    Number(fn(&Answer) -> Option<f64>),
+    Pair(fn(&Answer) -> Option<[f64; 2]>),
+}
+
+#[derive(Serialize)]
+pub struct Metadata {
+    pub name: &'static str,
+    pub datatype: &'static str,
+    pub shape: Vec<i64>,
+}
+
+pub struct Tensor {
+    pub metadata: Metadata,
+    pub elements: Elements,
+}
+
+/// Row by row. JSON has no NaN, and gets null instead.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum Elements {
+    Texts(Vec<String>),
+    Numbers(Vec<f64>),
+}
+
+/// The model's inputs and outputs, where -1 stands for any number of rows.
+pub fn signature() -> (Vec<Metadata>, Vec<Metadata>) {
+    let input = Metadata { name: super::input::NAME, datatype: "UINT64", shape: vec![-1] };
+    (vec![input], ALL.iter().map(|output| output.metadata(-1)).collect())
+}
+
+/// The outputs with these names. To name none is to ask for all.
+pub fn requested<'a>(names: impl Iterator<Item = &'a str>) -> Result<Vec<Output>, Failure> {
+    let mut outputs: Vec<Output> = Vec::new();
+    for name in names {
+        match ALL.into_iter().find(|output| output.name == name) {
+            Some(output) if outputs.iter().all(|earlier| earlier.name != name) => outputs.push(output),
+            _ => {
+                let known = ALL.map(|output| output.name).join(", ");
+                return Err(Failure::malformed(format!("ask only for these outputs, once each: {known}")));
+            }
+        }
+    }
+    Ok(if outputs.is_empty() { ALL.into() } else { outputs })
+}
+
+impl Output {
+    const fn text(name: &'static str, text: fn(&Answer) -> String) -> Self {
+        Self { name, field: Field::Text(text) }
+    }
+
+    fn metadata(self, rows: i64) -> Metadata {
+        let (datatype, shape) = match self.field {
+            Field::Text(_) => ("BYTES", vec![rows]),
+            Field::Number(_) => ("FP64", vec![rows]),
+            Field::Pair(_) => ("FP64", vec![rows, 2]),
+        };
+        Metadata { name: self.name, datatype, shape }
+    }
+
+    pub fn of(self, answers: &[Answer]) -> Tensor {
+        let rows = answers.iter();
+        let elements = match self.field {
+            Field::Text(text) => Elements::Texts(rows.map(text).collect()),
+            Field::Number(number) => {
+                Elements::Numbers(rows.map(|answer| number(answer).unwrap_or(f64::NAN)).collect())
+            }
+            Field::Pair(pair) => {
+                Elements::Numbers(rows.flat_map(|answer| pair(answer).unwrap_or([f64::NAN; 2])).collect())
+            }
+        };
+        Tensor { metadata: self.metadata(answers.len() as i64), elements }
+    }
+}
+
+impl Elements {
+    /// Laid out as [`Input::raw`](super::input::Input::raw) reads them.
+    pub fn raw(&self) -> Vec<u8> {
+        match self {
+            Self::Numbers(numbers) => numbers.iter().flat_map(|number| number.to_le_bytes()).collect(),
+            Self::Texts(texts) => texts
+                .iter()
+                .flat_map(|text| (text.len() as u32).to_le_bytes().into_iter().chain(text.bytes()))
+                .collect(),
+        }
+    }
+}
+
+fn names(answer: &Answer, members: MemberSet) -> Vec<String> {
+    answer.version.as_ref().map(|version| version.charter.names(members)).unwrap_or_default()
+}
+
+fn alerts(answer: &Answer) -> String {
+    let of_kind = |mark: Mark| {
+        names(answer, mark.on(answer)).into_iter().map(move |member| format!("{member}:{}", mark.name()))
+    };
+    Mark::ALERTS.into_iter().flat_map(of_kind).collect::<Vec<_>>().join(",")
+}

@@ -1,0 +1,235 @@
+//! The protocol in JSON, with the extension by which raw tensors follow the JSON in the same body.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json, Router,
+    extract::{FromRequestParts, Path, Request, State},
+    http::{HeaderName, HeaderValue, StatusCode, header, request::Parts},
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use charter::CustomerId;
+use cluster::net::Caller;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::{
+    Call, EXTENSIONS, Failure, Model, NAME, RELEASE, Reply,
+    input::{self, Datatype, Input},
+    output::{self, Elements, Metadata, Tensor},
+};
+use crate::edge::{
+    Edge,
+    body::{self, MAX_BATCH_BYTES},
+    reply,
+    request::{self, Rejection},
+};
+
+/// Where the JSON ends and the raw tensors begin.
+const JSON_LENGTH: HeaderName = HeaderName::from_static("inference-header-content-length");
+
+pub fn routes() -> Router<Arc<Edge>> {
+    let model = Router::new()
+        .route("/", get(model_metadata))
+        .route("/ready", get(model_ready))
+        .route("/infer", post(infer));
+    Router::new()
+        .route("/v2", get(server_metadata))
+        .route("/v2/health/live", get(StatusCode::OK))
+        .route("/v2/health/ready", get(async |State(edge): State<Arc<Edge>>| edge.node.readiness()))
+        .nest("/v2/models/{name}", model.clone())
+        .nest("/v2/models/{name}/versions/{version}", model)
+}
+
+#[derive(Deserialize)]
+struct InferRequest {
+    id: Option<String>,
+    parameters: Option<Parameters>,
+    inputs: Vec<InputJson>,
+    outputs: Option<Vec<RequestedOutput>>,
+}
+
+#[derive(Deserialize)]
+struct InputJson {
+    name: String,
+    datatype: String,
+    shape: Vec<i64>,
+    parameters: Option<Parameters>,
+    data: Option<Vec<Value>>,
+}
+
+#[derive(Deserialize)]
+struct RequestedOutput {
+    name: String,
+    parameters: Option<Parameters>,
+}
+
+/// Those of the extension. The protocol lets a server ignore any others.
+#[derive(Clone, Copy, Deserialize)]
+struct Parameters {
+    /// On a tensor that is sent raw.
+    binary_data_size: Option<usize>,
+    /// On a request, for all its outputs.
+    binary_data_output: Option<bool>,
+    /// On one requested output.
+    binary_data: Option<bool>,
+}
+
+#[derive(Serialize)]
+struct InferResponse<'a> {
+    model_name: &'a str,
+    model_version: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<&'a str>,
+    outputs: Vec<OutputJson>,
+}
+
+#[derive(Serialize)]
+struct OutputJson {
+    #[serde(flatten)]
+    metadata: Metadata,
+    #[serde(flatten)]
+    contents: Contents,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Contents {
+    Data(Elements),
+    Parameters { binary_data_size: usize },
+}
+
+type Shared = State<Arc<Edge>>;
+type Connection = Extension<Arc<Caller>>;
+
+async fn server_metadata(
+    State(edge): Shared,
+    Extension(caller): Connection,
+    request: Request,
+) -> Result<Json<Value>, Failure> {
+    edge.admit(request, &caller).map(drop)?;
+    Ok(Json(json!({"name": NAME, "version": RELEASE, "extensions": EXTENSIONS})))
+}
+
+async fn model_metadata(
+    State(edge): Shared,
+    Extension(caller): Connection,
+    model: Model,
+    request: Request,
+) -> Result<Json<Value>, Failure> {
+    edge.admit(request, &caller).map(drop)?;
+    let (versions, (inputs, outputs)) = ([model.resolve(&edge).await?.to_string()], output::signature());
+    Ok(Json(
+        json!({"name": NAME, "versions": versions, "platform": NAME, "inputs": inputs, "outputs": outputs}),
+    ))
+}
+
+async fn model_ready(
+    edge: Shared,
+    caller: Connection,
+    model: Model,
+    request: Request,
+) -> Result<(), Failure> {
+    model_metadata(edge, caller, model, request).await.map(drop)
+}
+
+async fn infer(
+    State(edge): Shared,
+    Extension(caller): Connection,
+    model: Model,
+    request: Request,
+) -> Result<Response, Failure> {
+    let json_length = request.headers().get(JSON_LENGTH).cloned();
+    let ((_, body), mut share) = (edge.admit(request, &caller)?, edge.buffers.share());
+    let body = body::read(body, MAX_BATCH_BYTES, Some(&mut share)).await?;
+    let (json, raw) = split(&body, json_length)?;
+    let mut request: InferRequest = request::parse(json)?;
+    let customers = input::only(&std::mem::take(&mut request.inputs))?.customers(raw)?;
+    let outputs = output::requested(request.outputs.iter().flatten().map(|output| output.name.as_str()))?;
+
+    let call = Call { model, customers, outputs };
+    let (json_length, body) = call.answer((&edge, caller), share, move |reply| request.encode(reply)).await?;
+    let Some(length) = json_length else { return Ok(reply::json(StatusCode::OK, body)) };
+    let mixed = HeaderValue::from_static("application/octet-stream");
+    Ok(([(header::CONTENT_TYPE, mixed), (JSON_LENGTH, length.into())], body).into_response())
+}
+
+fn split(body: &[u8], json_length: Option<HeaderValue>) -> Result<(&[u8], &[u8]), Failure> {
+    let Some(length) = json_length else { return Ok((body, &[])) };
+    let length = length.to_str().ok().and_then(|length| length.parse().ok());
+    length.and_then(|length| body.split_at_checked(length)).ok_or_else(|| {
+        Failure::malformed(format!(
+            "`{JSON_LENGTH}` must be the number of bytes of JSON that the body begins with"
+        ))
+    })
+}
+
+impl InputJson {
+    fn customers(&self, raw: &[u8]) -> Result<Vec<CustomerId>, Failure> {
+        let input = Input::new(&self.name, &self.datatype, &self.shape)?;
+        let element = |value: &Value| {
+            let value = match value.as_array().map(Vec::as_slice) {
+                Some([nested]) => nested,
+                _ => value,
+            };
+            match input.datatype {
+                Datatype::Uint64 => value.as_u64().map(CustomerId),
+                Datatype::Bytes => value.as_str().and_then(request::id),
+            }
+        };
+        match (&self.data, self.parameters.and_then(|parameters| parameters.binary_data_size)) {
+            (Some(data), None) if raw.is_empty() => input.customers(data.iter().map(element)),
+            (None, Some(size)) if size == raw.len() => input.raw(raw),
+            _ => Err(Failure::malformed(
+                "the input must have either `data`, or a `binary_data_size` that counts the bytes after the JSON",
+            )),
+        }
+    }
+}
+
+impl InferRequest {
+    fn wants_raw(&self, output: &str) -> bool {
+        let requested = self.outputs.iter().flatten().find(|requested| requested.name == output);
+        let own = requested.and_then(|requested| requested.parameters?.binary_data);
+        own.or_else(|| self.parameters?.binary_data_output).unwrap_or(false)
+    }
+
+    /// The body, and the length of its JSON if any tensor is raw.
+    fn encode(&self, reply: Reply) -> Result<(Option<usize>, Vec<u8>), Failure> {
+        let mut raw = Vec::new();
+        let write = |Tensor { metadata, elements }| {
+            if !self.wants_raw(metadata.name) {
+                return OutputJson { metadata, contents: Contents::Data(elements) };
+            }
+            let bytes = elements.raw();
+            let contents = Contents::Parameters { binary_data_size: bytes.len() };
+            raw.push(bytes);
+            OutputJson { metadata, contents }
+        };
+        let outputs = reply.tensors.into_iter().map(write).collect();
+        let (model_version, id) = (reply.version.to_string(), self.id.as_deref());
+        let mut body = serde_json::to_vec(&InferResponse { model_name: NAME, model_version, id, outputs })
+            .map_err(|_| Rejection::Unwritable)?;
+        let json_length = (!raw.is_empty()).then_some(body.len());
+        raw.iter().for_each(|bytes| body.extend_from_slice(bytes));
+        Ok((json_length, body))
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Model {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
+        Path::from_request_parts(parts, state)
+            .await
+            .map(|Path(model)| model)
+            .map_err(|_| Failure::NoSuchModel)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        reply::error(self.status(), &self)
+    }
+}

@@ -1,0 +1,54 @@
+//! From refusals and rejections to HTTP's status codes.
+
+use axum::{
+    body::Body,
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+
+use super::request::Rejection;
+use crate::answer::Refusal;
+
+pub fn json(status: StatusCode, body: impl Into<Body>) -> Response {
+    (status, [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body.into())
+        .into_response()
+}
+
+pub fn error(status: StatusCode, error: &impl ToString) -> Response {
+    let mut response = json(status, serde_json::json!({ "error": error.to_string() }).to_string());
+    if status == StatusCode::UNAUTHORIZED {
+        response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
+    response
+}
+
+impl Refusal {
+    pub fn status(self) -> StatusCode {
+        match self {
+            Self::UnknownCustomer => StatusCode::NOT_FOUND,
+            Self::Overload => StatusCode::TOO_MANY_REQUESTS,
+            Self::TooFewMembers | Self::NoVersion | Self::CatchingUp => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+impl Rejection {
+    pub fn status(&self) -> StatusCode {
+        match self {
+            Self::BadToken => StatusCode::UNAUTHORIZED,
+            Self::MayNotExplain => StatusCode::FORBIDDEN,
+            Self::NoSuchPath => StatusCode::NOT_FOUND,
+            Self::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
+            Self::TooLarge { .. } | Self::TooManyCustomers => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Self::Unwritable => StatusCode::INTERNAL_SERVER_ERROR,
+            _ => StatusCode::BAD_REQUEST,
+        }
+    }
+}
+
+impl IntoResponse for Rejection {
+    fn into_response(self) -> Response {
+        error(self.status(), &self)
+    }
+}

@@ -1,0 +1,68 @@
+//! `/v1/score` and `/v1/score/batch`.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension,
+    extract::{Request, State},
+    http::{Method, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use cluster::net::Caller;
+use serde::Serialize;
+
+use super::{
+    Edge,
+    body::{MAX_BATCH_BYTES, read},
+    reply::json,
+    request::{self, Application, Rejection},
+};
+use crate::answer::{Answer, Refusal};
+
+const MAX_SINGLE_BYTES: usize = 2 << 10;
+/// Room for one answer in JSON, and for its panels and drivers.
+const ANSWER_BYTES: usize = 320;
+const PANELS_BYTES: usize = 1344;
+
+#[derive(Serialize)]
+struct Answers {
+    answers: Vec<Answer>,
+}
+
+pub async fn score(edge: &Edge, request: Request, caller: &Caller) -> Result<Response, Rejection> {
+    if request.method() != Method::POST {
+        return Ok(([(header::ALLOW, "POST")], Rejection::WrongMethod).into_response());
+    }
+    let (permissions, body) = edge.admit(request, caller)?;
+    let Application { customer, explain, receipt } =
+        request::single(&read(body, MAX_SINGLE_BYTES, None).await?, permissions)?;
+    let mut answers = edge.score(&[customer], explain).await;
+    if receipt {
+        let issued = cluster::blocking(move || answers[0].add_receipt().map(|()| answers));
+        answers = issued.await.map_err(|_| Rejection::Unwritable)?;
+    }
+    let status = answers[0].verdict.map_or_else(Refusal::status, |_| StatusCode::OK);
+    Ok(json(status, encode(&answers[0], ANSWER_BYTES)?))
+}
+
+pub async fn score_batch(
+    State(edge): State<Arc<Edge>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    request: Request,
+) -> Result<Response, Rejection> {
+    let ((permissions, body), mut share) = (edge.admit(request, &caller)?, edge.buffers.share());
+    let (customers, explain) =
+        request::batch(&read(body, MAX_BATCH_BYTES, Some(&mut share)).await?, permissions)?;
+    let reply_bytes = customers.len() * (ANSWER_BYTES + if explain { PANELS_BYTES } else { 0 });
+    share.grow(reply_bytes).map_err(|_| Rejection::Busy)?;
+    let answers = edge.score(&customers, explain).await;
+    // Megabytes of JSON would hold up the single requests that share this thread.
+    let reply = cluster::blocking(move || encode(&Answers { answers }, reply_bytes)).await?;
+    Ok(json(StatusCode::OK, share.hold_until_sent(reply, caller)))
+}
+
+fn encode(reply: &impl Serialize, expected_bytes: usize) -> Result<Vec<u8>, Rejection> {
+    let mut bytes = Vec::with_capacity(expected_bytes);
+    serde_json::to_writer(&mut bytes, reply).map_err(|_| Rejection::Unwritable)?;
+    Ok(bytes)
+}

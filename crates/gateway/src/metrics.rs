@@ -1,0 +1,128 @@
+//! What a gateway counts, for Prometheus and for the console.
+
+use std::time::Duration;
+
+use charter::{Charter, MemberId};
+use cluster::Node;
+use control::traffic::{Latencies, Traffic};
+use prometheus_client::metrics::{
+    counter::Counter,
+    family::Family,
+    gauge::Gauge,
+    histogram::{Histogram, exponential_buckets},
+};
+
+use super::{
+    answer::{Answer, Refusal, Status},
+    mark::Mark,
+};
+
+/// One of them is the promised 150 ms, so that the share of late requests is exact.
+const LATENCY_BUCKETS_S: [f64; 13] =
+    [0.001, 0.0025, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 1.0, 5.0];
+
+pub struct Metrics {
+    pub version: Gauge,
+    pub batch_rows: Histogram,
+    pub batch_seconds: Histogram,
+    request_seconds: Histogram,
+    batch_request_seconds: Histogram,
+    pub latencies: Latencies,
+    answers: Vec<Counter>,
+    refusals: [Counter; Refusal::ALL.len()],
+    members: Vec<MemberMetrics>,
+}
+
+pub struct MemberMetrics {
+    pub embedders_up: Gauge,
+    pub hedges: Counter,
+    pub missing: Counter,
+    pub seal_mismatches: Counter,
+    tally: [Counter; Mark::ALL.len()],
+}
+
+impl Metrics {
+    pub fn new(node: &Node) -> Self {
+        let labelled = |name, help, label: &'static str| {
+            let family = node.register(name, help, Family::<[(&str, String); 1], Counter>::default());
+            move |value: &str| family.get_or_create_owned(&[(label, value.to_owned())])
+        };
+        let answers = labelled("answers", "Applications answered", "status");
+        let refusals = labelled("refusals", "Applications refused", "reason");
+        let up = Family::<[(&str, String); 1], Gauge>::default();
+        let up = node.register("embedders_up", "A member's embedders that answer this gateway", up);
+        let hedges = labelled("hedges", "Lookups repeated at another embedder", "member");
+        let missing = labelled("missing", "Applications that a member did not contribute to", "member");
+        let seal_mismatches = labelled("seal_mismatches", "Replies that failed their seal", "member");
+        let tally = Family::<[(&str, String); 2], Counter>::default();
+        let tally = node.register("tally", "Answers that gave a member a mark", tally);
+        let member = |name: &str| MemberMetrics {
+            tally: Mark::ALL.map(|mark| {
+                tally.get_or_create_owned(&[("member", name.into()), ("mark", mark.name().into())])
+            }),
+            embedders_up: up.get_or_create_owned(&[("member", name.into())]),
+            hedges: hedges(name),
+            missing: missing(name),
+            seal_mismatches: seal_mismatches(name),
+        };
+        let histogram = |name, help, least| {
+            node.register(name, help, Histogram::new(exponential_buckets(least, 2.0, 13)))
+        };
+        let latency = |name, help| node.register(name, help, Histogram::new(LATENCY_BUCKETS_S));
+        Self {
+            version: node.register("version", "The version being served", Gauge::default()),
+            batch_rows: histogram("batch_rows", "Applications in a batch", 1.0),
+            batch_seconds: histogram(
+                "batch_seconds",
+                "From a batch's first arrival to its answers",
+                0.000_25,
+            ),
+            request_seconds: latency("request_seconds", "From reading one application to its answer"),
+            batch_request_seconds: latency("batch_request_seconds", "The same, for a request with several"),
+            refusals: Refusal::ALL.map(|refusal| refusals(refusal.name())),
+            latencies: Latencies::default(),
+            answers: Status::ALL.iter().map(|status| answers(status.name())).collect(),
+            members: node.charter.members.iter().map(|m| member(&m.name)).collect(),
+        }
+    }
+
+    pub fn note_request(&self, answers: &[Answer], took: Duration) {
+        let latency = if answers.len() == 1 { &self.request_seconds } else { &self.batch_request_seconds };
+        latency.observe(took.as_secs_f64());
+        answers.iter().for_each(|answer| self.count(answer));
+    }
+
+    fn count(&self, answer: &Answer) {
+        let status = answer.status();
+        self.answers[status as usize].inc();
+        if let Err(refusal) = answer.verdict {
+            self.refusals[refusal as usize].inc();
+        }
+        if status != Status::Certified {
+            for mark in Mark::ALL {
+                for member in mark.on(answer).iter() {
+                    self.of(member).tally[mark as usize].inc();
+                }
+            }
+        }
+    }
+
+    pub fn totals(&self, charter: &Charter) -> Traffic {
+        let answers =
+            Status::ALL.map(|status| (status.name().into(), self.answers[status as usize].get() as f64));
+        let marks = charter.members.iter().zip(&self.members).flat_map(|(member, its)| {
+            Mark::ALL.map(|mark| {
+                (format!("{}/{}", member.name, mark.name()), its.tally[mark as usize].get() as f64)
+            })
+        });
+        Traffic {
+            answers: answers.into_iter().collect(),
+            marks: marks.collect(),
+            latencies: self.latencies.counts(),
+        }
+    }
+
+    pub fn of(&self, member: MemberId) -> &MemberMetrics {
+        &self.members[member.index()]
+    }
+}

@@ -1,0 +1,289 @@
+//! Which version this gateway may serve. It drives the [`Lease`], and loads what the ledger names.
+
+use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
+
+use bundle::Loaded;
+use charter::{MemberSet, Publication, Version};
+use cluster::{Node, cache::Cache, ledger::Ledger, metrics::Reading, store::StoreError, wire};
+use commit::{
+    Moment, Record,
+    rollout::{LEASE, Lease, Presence, RENEWAL},
+};
+use control::{
+    clock,
+    ledger::{
+        keys::{self, Bulletin},
+        mirror,
+    },
+};
+use tokio::{
+    sync::{Mutex, Notify, watch},
+    time::{sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{
+    answer::Refusal,
+    embedders::{Embedders, Readiness},
+    metrics::Metrics,
+};
+
+const RETRY: Duration = Duration::from_millis(100);
+/// A leader with a slow disk takes seconds over every call, and a renewal that slow still leaves most of a lease.
+const SLOW_LEDGER: Duration = Duration::from_secs(3);
+/// Between reads, once a switch may come. It lasts until the last gateway has heard of it.
+const ON_WATCH: Duration = Duration::from_millis(25);
+/// How long a read of the ledger counts as news. It is less than the slack that a roll-out leaves after a lease.
+const NEWS: Duration = Duration::from_millis(750);
+/// A gateway that has just started gives the embedders this long before it answers without some.
+const FIRST_CONTACT: Duration = Duration::from_secs(2);
+const SLOW_STORE: Duration = Duration::from_secs(2);
+/// A roll-out waits this long for a member's second embedder, once its first has loaded.
+const STRAGGLERS: Duration = Duration::from_secs(30);
+
+pub struct Versions {
+    node: Arc<Node>,
+    /// This process's key in the ledger. A restart takes another, as its forerunner may only be paused.
+    key: String,
+    ledger: Ledger,
+    cache: Cache,
+    embedders: Arc<Embedders>,
+    metrics: Arc<Metrics>,
+    known: watch::Sender<Known>,
+    /// A batch is waiting for a fresh read of the ledger.
+    wanted_now: Notify,
+    /// Held until a write of the presence has ended.
+    writing: Arc<Mutex<()>>,
+}
+
+#[derive(Default)]
+struct Known {
+    lease: Lease,
+    loaded: BTreeMap<Version, Arc<Loaded>>,
+    ready: Option<Version>,
+    /// When the last read of the ledger began that was found to continue what was known.
+    read: Option<Moment>,
+    /// When the last write of the presence began that succeeded.
+    written: Option<Moment>,
+}
+
+impl Known {
+    fn pin(&self, arrived: Moment) -> Result<Arc<Loaded>, Refusal> {
+        if !self.lease.covers(arrived) {
+            return Err(Refusal::CatchingUp);
+        }
+        let version = self.lease.version().ok_or(Refusal::NoVersion)?;
+        self.loaded.get(&version).cloned().ok_or(Refusal::CatchingUp)
+    }
+
+    /// During a switch the lease covers nothing ahead, and it is enough that the ledger is answering.
+    fn is_ready(&self, now: Moment) -> bool {
+        let moment = if self.has_news(now) { Moment(now.0.saturating_sub(NEWS)) } else { now };
+        !matches!(self.pin(moment), Err(Refusal::CatchingUp))
+    }
+
+    fn has_news(&self, now: Moment) -> bool {
+        self.read.is_some_and(|read| now.since(read) < NEWS)
+    }
+
+    fn expects_a_switch(&self) -> bool {
+        self.ready > self.lease.version() && self.ready.is_some_and(|ready| self.loaded.contains_key(&ready))
+    }
+
+    fn bulletin(&self, embedders: &Embedders) -> Bulletin {
+        Bulletin {
+            presence: Presence { ready: self.ready, yielded_at: self.lease.yielded_at() },
+            serving: self.lease.version(),
+            lacking: self.loaded.values().last().map(|newest| embedders.lacking(newest)).unwrap_or_default(),
+        }
+    }
+}
+
+/// The tasks that load versions, and then wait for the embedders to.
+type Loading = BTreeMap<Version, AbortOnDropHandle<()>>;
+
+impl Versions {
+    pub fn new(
+        node: Arc<Node>,
+        ledger: Ledger,
+        cache: Cache,
+        embedders: Arc<Embedders>,
+        metrics: Arc<Metrics>,
+    ) -> anyhow::Result<Self> {
+        let incarnation = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
+        let key = format!("{}{}/{incarnation:016x}", keys::GATEWAYS, node.name);
+        Ok(Self {
+            node,
+            key,
+            ledger: ledger.patient(SLOW_LEDGER),
+            cache,
+            embedders,
+            metrics,
+            known: watch::Sender::default(),
+            wanted_now: Notify::new(),
+            writing: Arc::default(),
+        })
+    }
+
+    /// The version for requests that have already arrived. It is never below one that any client
+    /// had seen, at any gateway, before they did.
+    pub async fn pin(&self, patience: Duration) -> Result<Arc<Loaded>, Refusal> {
+        let arrived = clock::now();
+        let mut known = self.known.subscribe();
+        if !known.borrow().lease.covers(arrived) {
+            // A ledger that answered lately is only slow, and is as slow for every other gateway.
+            let patience = if known.borrow().has_news(arrived) { patience * 2 } else { patience };
+            self.wanted_now.notify_one();
+            timeout(patience, known.wait_for(|known| known.lease.covers(arrived))).await.ok();
+        }
+        known.borrow().pin(arrived)
+    }
+
+    /// Reads and writes go on side by side. During a switch every batch waits for a read, and must not
+    /// also wait for the ledger's disk.
+    pub async fn keep(self: &Arc<Self>) -> Infallible {
+        let known = self.known.subscribe();
+        self.node.ready_while(move || known.borrow().is_ready(clock::now()));
+        let known = self.known.subscribe();
+        let lease = Reading::new(move || known.borrow().lease.remaining(clock::now()).as_secs_f64());
+        self.node.register("lease_remaining_seconds", "How long it could serve without the ledger", lease);
+        tokio::join!(self.keep_reading(), self.keep_writing()).0
+    }
+
+    /// Gives the lease up, so that no roll-out waits for it to run out.
+    pub async fn leave(&self) {
+        self.known.send_modify(|known| known.lease = Lease::default());
+        let _no_write_after_this = self.writing.lock().await;
+        self.ledger.delete(&self.key, &[]).await.ok();
+    }
+
+    async fn keep_reading(self: &Arc<Self>) -> Infallible {
+        let (mut loading, mut logged) = (Loading::new(), None);
+        loop {
+            let read = self.read(&mut loading).await;
+            let trouble = match &read {
+                Ok(disputing) if disputing.is_empty() => None,
+                Ok(disputing) => Some(format!(
+                    "the ledger is behind the memory of {}; if this lasts, see \"An old ledger\" in docs/recovery.md",
+                    self.node.charter.names(*disputing).join(", ")
+                )),
+                Err(error) => Some(format!("cannot renew the lease: {error:#}")),
+            };
+            if let Some(trouble) = trouble.as_ref().filter(|_| trouble != logged) {
+                tracing::warn!("{trouble}");
+            }
+            logged = trouble;
+            let rest = if self.known.borrow().expects_a_switch() { ON_WATCH } else { RENEWAL };
+            match read {
+                Ok(_) => drop(timeout(rest, self.wanted_now.notified()).await),
+                Err(_) => sleep(RETRY).await,
+            }
+        }
+    }
+
+    /// Returns the members that will not serve under what was read.
+    async fn read(self: &Arc<Self>, loading: &mut Loading) -> anyhow::Result<MemberSet> {
+        // While this gateway was away, a version may have been served that a restored ledger forgot.
+        let away = self.known.borrow().read.is_none_or(|read| clock::now().since(read) > LEASE);
+        let copy = if away { Some(self.copy_of_record().await?) } else { None };
+
+        let written = self.known.borrow().written;
+        let read_at = clock::now();
+        let (record, _) = keys::record(&self.ledger).await?;
+        anyhow::ensure!(copy.is_none_or(|copy| !mirror::is_stale(&record, &copy)), mirror::STALE_LEDGER);
+
+        let mut lease = self.known.borrow().lease.clone();
+        lease.observe(&record, read_at, written)?;
+        self.metrics.version.set(lease.version().map_or(0, |version| version.0 as i64));
+        self.follow(&record, read_at, loading);
+        self.known.send_modify(|known| {
+            (known.lease, known.read) = (lease, Some(read_at));
+            known.loaded.retain(|version, _| loading.contains_key(version));
+        });
+        Ok(self.embedders.disputing())
+    }
+
+    async fn copy_of_record(&self) -> Result<Record, StoreError> {
+        let mut copy = pin!(mirror::newest(self.cache.store()));
+        if let Ok(copy) = timeout(SLOW_STORE, &mut copy).await {
+            return copy;
+        }
+        tracing::warn!("not serving until the bank's store gives its copy of the ledger's record");
+        copy.await
+    }
+
+    /// Writes only while reads succeed. A gateway that is heard and cannot hear would never yield its
+    /// lease, nor be seen to let it run out.
+    async fn keep_writing(&self) -> Infallible {
+        let (mut known, mut began) = (self.known.subscribe(), None);
+        let mut failing = false;
+        loop {
+            known.wait_for(|known| known.read > began).await.ok();
+            let bulletin = known.borrow().bulletin(&self.embedders);
+            began = Some(clock::now());
+            let written = self.write(bulletin).await;
+            match &written {
+                Ok(()) => {
+                    self.known.send_modify(|known| known.written = began);
+                    timeout(RENEWAL, known.wait_for(|known| known.bulletin(&self.embedders) != bulletin))
+                        .await
+                        .ok();
+                    self.wanted_now.notify_one();
+                }
+                Err(error) if !failing => tracing::warn!("cannot write to the ledger: {error:#}"),
+                Err(_) => {}
+            }
+            failing = written.is_err();
+        }
+    }
+
+    /// A task of its own, so that it cannot be abandoned and then land after [`Self::leave`].
+    async fn write(&self, bulletin: Bulletin) -> anyhow::Result<()> {
+        let (ledger, key, turn) =
+            (self.ledger.clone(), self.key.clone(), self.writing.clone().lock_owned().await);
+        let put = tokio::spawn(async move {
+            let _turn = turn;
+            ledger.put(&key, wire::json(&bulletin), &[]).await
+        });
+        Ok(put.await?.map(drop)?)
+    }
+
+    /// Starts loading the versions that the record names, and drops the others.
+    fn follow(self: &Arc<Self>, record: &Record, read_at: Moment, loading: &mut Loading) {
+        let wanted: Vec<_> = record.serving.wanted().collect();
+        self.embedders.want(record, read_at + NEWS);
+        if wanted.iter().map(|publication| &publication.version).eq(loading.keys()) {
+            return;
+        }
+        loading.retain(|&version, _| wanted.iter().any(|publication| publication.version == version));
+        for &publication in &wanted {
+            let load = || AbortOnDropHandle::new(tokio::spawn(self.clone().load(publication.clone())));
+            loading.entry(publication.version).or_insert_with(load);
+        }
+        let folders = wanted.iter().map(|wanted| bundle::folder(wanted.manifest.contents.run));
+        self.cache.keep_only(folders.collect());
+    }
+
+    async fn load(self: Arc<Self>, publication: Publication) {
+        let version = publication.version;
+        let loaded = loop {
+            match Loaded::load(&self.cache, &self.node.charter, publication.clone()).await {
+                Ok(loaded) => break Arc::new(loaded),
+                Err(error) => tracing::warn!(version = version.0, "cannot load a version yet: {error:#}"),
+            }
+            sleep(5 * RETRY).await;
+        };
+        let reach = async |readiness| {
+            while self.embedders.readiness(&loaded) < readiness {
+                sleep(RETRY / 4).await;
+            }
+        };
+        timeout(FIRST_CONTACT, reach(Readiness::EveryMemberHas)).await.ok();
+        self.known.send_modify(|known| drop(known.loaded.insert(version, loaded.clone())));
+
+        reach(Readiness::EveryMemberHas).await;
+        timeout(STRAGGLERS, reach(Readiness::EveryEmbedderHas)).await.ok();
+        self.known.send_modify(|known| known.ready = known.ready.max(Some(version)));
+        tracing::info!(version = version.0, "ready");
+    }
+}

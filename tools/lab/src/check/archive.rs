@@ -1,0 +1,151 @@
+//! What each panel should say about a customer, worked out from the stores. No gateway or embedder
+//! is asked, and every embedding is checked against the seal that its member signed.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use bundle::Loaded;
+use bytes::Bytes;
+use charter::{Charter, CustomerId, Panel, Publication, Row, Version};
+use cluster::{
+    blocking,
+    cache::Cache,
+    config::OperatorConfig,
+    store::{Store, StoreConfig},
+};
+use control::operator::Operator;
+use data::SHARD_ROWS;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use member::SealIndex;
+use model::seal::{Contributions, Pages};
+use rayon::slice::ParallelSliceMut;
+
+const PARALLEL_SHARDS: usize = 8;
+
+pub struct Archive {
+    operator: Operator,
+    /// By member.
+    stores: Vec<Store>,
+    preserved: BTreeMap<Version, Arc<Reference>>,
+}
+
+/// One version's risks, for those of the customers in question that are on its roster.
+pub struct Reference {
+    pub charter: Charter,
+    /// The bench is last.
+    pub panels: Vec<Panel>,
+    customers: Vec<CustomerId>,
+    risks: Vec<f32>,
+}
+
+impl Reference {
+    pub fn risks(&self, customer: CustomerId) -> Option<&[f32]> {
+        self.risks.chunks(self.panels.len()).nth(self.customers.binary_search(&customer).ok()?)
+    }
+}
+
+impl Archive {
+    /// A member's store that is not in `stores` is taken to lie beside the bank's, under its own name.
+    pub fn open(config: &OperatorConfig, stores: &BTreeMap<String, StoreConfig>) -> Result<Self> {
+        let operator = Operator::new(config)?;
+        let (charter, banks) = (&operator.charter, &config.store);
+        for name in stores.keys() {
+            charter.member(name).with_context(|| format!("the charter has no member called {name}"))?;
+        }
+        let parent = banks.url.trim_end_matches('/').rsplit_once('/').unwrap_or_default().0;
+        let open = |name: &String| match stores.get(name) {
+            Some(named) => Store::open(named),
+            None if *name == charter.label_holder => Store::open(banks),
+            None => Store::open(&StoreConfig { url: format!("{parent}/{name}"), ..banks.clone() }),
+        };
+        let stores = charter.names(charter.everyone()).iter().map(open).collect::<Result<_, _>>()?;
+        Ok(Self { operator, stores, preserved: BTreeMap::new() })
+    }
+
+    /// Works out every customer's risks under the served version, and keeps them in memory. Its answers
+    /// can then be checked after it has been retired.
+    pub async fn preserve(&mut self) -> Result<()> {
+        let served = self.operator.record().await?.serving.active.context("no version is served")?;
+        let loaded = self.load(served).await?;
+        let everyone = loaded.roster.customers().collect();
+        self.preserved.insert(loaded.publication.version, self.recompute(loaded, everyone).await?);
+        Ok(())
+    }
+
+    pub(super) async fn newest(&self) -> Result<Option<Version>> {
+        Ok(self.operator.record().await?.serving.version())
+    }
+
+    /// `None` if the version is neither preserved nor kept by the cluster.
+    pub(super) async fn reference(
+        &self,
+        version: Version,
+        customers: Vec<CustomerId>,
+    ) -> Result<Option<Arc<Reference>>> {
+        if let Some(preserved) = self.preserved.get(&version) {
+            return Ok(Some(preserved.clone()));
+        }
+        let serving = self.operator.record().await?.serving;
+        let mut served = serving.past.into_iter().chain(serving.active);
+        let Some(publication) = served.find(|served| served.version == version) else { return Ok(None) };
+        let recomputed = async { self.recompute(self.load(publication).await?, customers).await };
+        recomputed.await.map(Some).with_context(|| format!("cannot recompute version {version}"))
+    }
+
+    async fn load(&self, publication: Publication) -> Result<Arc<Loaded>> {
+        let (charter, disk) = (&self.operator.charter, tempfile::tempdir()?);
+        let cache = Cache::open(disk.path(), self.stores[charter.bank().index()].clone())?;
+        Ok(Arc::new(Loaded::load(&cache, charter, publication).await?))
+    }
+
+    /// Goes shard by shard, so that memory grows with the customers in question and not with the roster.
+    async fn recompute(&self, loaded: Arc<Loaded>, mut customers: Vec<CustomerId>) -> Result<Arc<Reference>> {
+        customers.par_sort_unstable();
+        customers.dedup();
+        let asked: Vec<_> = customers.iter().filter_map(|&id| Some((id, loaded.roster.row(id)?))).collect();
+        let folder = &SealIndex::folder(loaded.publication.manifest.contents.run);
+        let mut indexes = Vec::new();
+        for (store, seal) in self.stores.iter().zip(&loaded.seals) {
+            indexes
+                .push((store, serde_json::from_slice::<SealIndex>(&store.load(folder, seal.index).await?)?));
+        }
+
+        let shard_of = |(_, row): &(CustomerId, Row)| row.0 as usize / SHARD_ROWS;
+        let of_one_shard = async |asked: Vec<(CustomerId, Row)>| {
+            let shard = shard_of(&asked[0]);
+            let mut loads = Vec::new();
+            for (store, index) in &indexes {
+                loads.push(store.load(folder, *index.shards.get(shard).context("a seal lacks a shard")?));
+            }
+            let (loaded, shards) = (loaded.clone(), try_join_all(loads).await?);
+            blocking(move || risks(&loaded, &asked, &shards)).await
+        };
+        let by_shard = asked.chunk_by(|a, b| shard_of(a) == shard_of(b));
+        let parts: Vec<_> = by_shard.map(|asked| of_one_shard(asked.to_vec())).collect();
+        let risks = stream::iter(parts).buffered(PARALLEL_SHARDS).try_concat().await?;
+        Ok(Arc::new(Reference {
+            charter: loaded.charter.clone(),
+            panels: loaded.layout.panels().to_vec(),
+            customers: asked.iter().map(|&(customer, _)| customer).collect(),
+            risks,
+        }))
+    }
+}
+
+/// `shards` holds, for each member, the one shard that all these rows lie in.
+fn risks(loaded: &Loaded, asked: &[(CustomerId, Row)], shards: &[Bytes]) -> Result<Vec<f32>> {
+    let mut contributions = Vec::new();
+    for (member, (seal, shard)) in loaded.charter.everyone().iter().zip(loaded.seals.iter().zip(shards)) {
+        let (pages, mut openings) =
+            (Pages { embedding_bytes: loaded.layout.embedding_bytes(member) }, Vec::new());
+        for (_, row) in asked {
+            pages.open(shard, row.0 as usize % SHARD_ROWS, &mut openings).context("a shard is too short")?;
+        }
+        let mut sealed = Contributions::none(&seal.sealing, asked.len());
+        let passed = sealed.admit(&seal.sealing, &seal.crown, asked, openings.into());
+        ensure!(passed, "the pages in the store of {} fail its seal", loaded.charter.name(member));
+        contributions.push(sealed);
+    }
+    let embeddings: Vec<_> = contributions.iter().map(|member| Some(member.embeddings())).collect();
+    Ok(loaded.heads.risks(&embeddings, asked.len()))
+}
