@@ -6,12 +6,13 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use charter::{Charter, Version};
 use clap::Args;
 use gateway::receipt::Auditor;
-use serde_json::{Deserializer, Map, Value};
+use serde_json::{Deserializer, Value};
 
+use super::strict_json::Strict;
 use crate::common::Target;
 
 #[derive(Args)]
@@ -56,8 +57,10 @@ impl Verify {
 
         let answers = BufReader::new(fs::File::open(&self.answers).with_context(|| reading(&self.answers))?);
         let (mut read, mut rejected) = (0, 0);
-        for answer in Deserializer::from_reader(answers).into_iter::<Map<String, Value>>() {
-            let answer = answer.with_context(|| reading(&self.answers))?;
+        for answer in Deserializer::from_reader(answers).into_iter() {
+            let Strict(Value::Object(answer)) = answer.with_context(|| reading(&self.answers))? else {
+                bail!("{} holds something other than answers", self.answers.display());
+            };
             let customer = answer.get("customer_id").cloned().unwrap_or_default();
             let outcome = auditor.verify(answer);
             (read, rejected) = (read + 1, rejected + usize::from(outcome.is_err()));

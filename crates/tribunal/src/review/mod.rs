@@ -3,6 +3,7 @@
 mod auditing;
 pub mod evaluate;
 mod report;
+mod strict_json;
 mod tally;
 mod towers;
 

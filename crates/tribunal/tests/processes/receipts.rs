@@ -72,6 +72,13 @@ async fn receipts_verify_offline_and_no_field_can_be_forged() {
     };
     assert_eq!(success(verify(&receipts).await).matches("verified").count(), 4);
     assert_fails_naming(verify(&receipts.replace("degraded", "certified")).await, &["1 of 4"]);
+    // A reader that takes the first of two equal keys would believe the forged one.
+    for (key, forged) in
+        [("action", "action"), ("action", r"\u0061ction"), ("kind", "kind"), ("heads", "heads")]
+    {
+        let doubled = receipts.replacen(&format!(r#""{key}":"#), &format!(r#""{forged}":"x","{key}":"#), 1);
+        assert_fails_naming(verify(&doubled).await, &[key, "twice"]);
+    }
 
     let (trusted, mut weights): (Charter, _) = (config::read(&charter).unwrap(), fs::read(&heads).unwrap());
     let accepts =
