@@ -36,9 +36,10 @@ impl Check {
         self.target.print(&report, &report)?;
         ensure!(report.violations.is_empty(), "a promise was broken");
         ensure!(
-            report.is_clean(),
+            report.retired.is_empty(),
             "some versions are gone; check sooner, or raise the charter's `keep_versions`"
         );
+        ensure!(report.has_predictions(), "no answer holds a prediction, so the histories show nothing");
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use bundle::Loaded;
 use bytes::Bytes;
-use charter::{Charter, CustomerId, Panel, Publication, Row, Version};
+use charter::{Charter, CustomerId, MemberId, Panel, Publication, Row, Version};
 use cluster::{
     blocking,
     cache::Cache,
@@ -17,8 +17,14 @@ use control::operator::Operator;
 use data::SHARD_ROWS;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use member::SealIndex;
-use model::seal::{Contributions, Pages};
+use model::{
+    Drivers,
+    alerts::Alerts,
+    seal::{Contributions, Pages},
+};
 use rayon::slice::ParallelSliceMut;
+
+use crate::client::{Alert, AlertKind};
 
 const PARALLEL_SHARDS: usize = 8;
 
@@ -29,18 +35,58 @@ pub struct Archive {
     preserved: BTreeMap<Version, Arc<Reference>>,
 }
 
-/// One version's risks, for those of the customers in question that are on its roster.
+/// What one version holds about those of the customers in question that are on its roster.
 pub struct Reference {
+    loaded: Arc<Loaded>,
     pub charter: Charter,
     /// The bench is last.
     pub panels: Vec<Panel>,
     customers: Vec<CustomerId>,
+    recomputed: Recomputed,
+}
+
+#[derive(Default)]
+struct Recomputed {
+    /// Customer by customer, and then panel by panel.
     risks: Vec<f32>,
+    /// Customer by customer, and then member by member.
+    embeddings: Vec<u8>,
+}
+
+impl Extend<Self> for Recomputed {
+    fn extend<I: IntoIterator<Item = Self>>(&mut self, parts: I) {
+        for part in parts {
+            self.risks.extend(part.risks);
+            self.embeddings.extend(part.embeddings);
+        }
+    }
 }
 
 impl Reference {
     pub fn risks(&self, customer: CustomerId) -> Option<&[f32]> {
-        self.risks.chunks(self.panels.len()).nth(self.customers.binary_search(&customer).ok()?)
+        self.recomputed.risks.chunks(self.panels.len()).nth(self.customers.binary_search(&customer).ok()?)
+    }
+
+    /// The alerts that were published with the version, in the order in which an answer lists them.
+    pub fn alerts(&self, customer: CustomerId) -> Vec<Alert> {
+        let Some(row) = self.loaded.roster.row(customer) else { return Vec::new() };
+        let Alerts { replay, anomaly } = self.loaded.alerts(row);
+        let named = |(kind, members)| {
+            self.charter.names(members).into_iter().map(move |member| Alert { member, kind })
+        };
+        [(AlertKind::Replay, replay), (AlertKind::Anomaly, anomaly)].into_iter().flat_map(named).collect()
+    }
+
+    /// How the members who are not `missing` drove this customer's `risk`.
+    pub fn drivers(&self, customer: CustomerId, missing: Option<MemberId>, risk: f64) -> Option<Drivers> {
+        let (place, all) = (self.customers.binary_search(&customer).ok()?, &self.recomputed.embeddings);
+        let mut rest = all.chunks(all.len() / self.customers.len()).nth(place)?;
+        let next = |member| {
+            let embedding = rest.split_off(..self.loaded.layout.embedding_bytes(member));
+            embedding.filter(|_| Some(member) != missing)
+        };
+        let embeddings: Vec<_> = self.charter.everyone().iter().map(next).collect();
+        Some(self.loaded.heads.drivers(&embeddings, risk))
     }
 }
 
@@ -118,22 +164,23 @@ impl Archive {
                 loads.push(store.load(folder, *index.shards.get(shard).context("a seal lacks a shard")?));
             }
             let (loaded, shards) = (loaded.clone(), try_join_all(loads).await?);
-            blocking(move || risks(&loaded, &asked, &shards)).await
+            blocking(move || recompute_shard(&loaded, &asked, &shards)).await
         };
         let by_shard = asked.chunk_by(|a, b| shard_of(a) == shard_of(b));
         let parts: Vec<_> = by_shard.map(|asked| of_one_shard(asked.to_vec())).collect();
-        let risks = stream::iter(parts).buffered(PARALLEL_SHARDS).try_concat().await?;
+        let recomputed = stream::iter(parts).buffered(PARALLEL_SHARDS).try_collect().await?;
         Ok(Arc::new(Reference {
             charter: loaded.charter.clone(),
             panels: loaded.layout.panels().to_vec(),
             customers: asked.iter().map(|&(customer, _)| customer).collect(),
-            risks,
+            recomputed,
+            loaded,
         }))
     }
 }
 
 /// `shards` holds, for each member, the one shard that all these rows lie in.
-fn risks(loaded: &Loaded, asked: &[(CustomerId, Row)], shards: &[Bytes]) -> Result<Vec<f32>> {
+fn recompute_shard(loaded: &Loaded, asked: &[(CustomerId, Row)], shards: &[Bytes]) -> Result<Recomputed> {
     let mut contributions = Vec::new();
     for (member, (seal, shard)) in loaded.charter.everyone().iter().zip(loaded.seals.iter().zip(shards)) {
         let (pages, mut openings) =
@@ -147,5 +194,7 @@ fn risks(loaded: &Loaded, asked: &[(CustomerId, Row)], shards: &[Bytes]) -> Resu
         contributions.push(sealed);
     }
     let embeddings: Vec<_> = contributions.iter().map(|member| Some(member.embeddings())).collect();
-    Ok(loaded.heads.risks(&embeddings, asked.len()))
+    let risks = loaded.heads.risks(&embeddings, asked.len());
+    let of_customer = |place| contributions.iter().filter_map(move |member| member.embedding(place));
+    Ok(Recomputed { risks, embeddings: (0..asked.len()).flat_map(of_customer).flatten().copied().collect() })
 }

@@ -21,6 +21,8 @@ use lines::{Entry, fold_lines};
 pub use report::{Promise, Report, Violations};
 use survey::Survey;
 
+use crate::client::Status;
+
 /// Times in different histories are compared by wall clocks, which may differ by up to `clock_skew`.
 pub async fn check(archive: &Archive, histories: &[PathBuf], clock_skew: Duration) -> Result<Report> {
     let paths = histories.to_vec();
@@ -78,17 +80,30 @@ impl Checker {
         let Entry { line, answer, customer } = entry;
         report.by_status.count(answer.as_ref().map(|answer| answer.status));
         report.note(Promise::Accounted, promises::has_one_outcome(line), &place);
+        report.add_evidence(Promise::Accounted, true);
         let Some(answer) = answer else { return };
         report.note(Promise::SameCustomer, promises::same_customer(line, answer), &place);
+        report.add_evidence(Promise::SameCustomer, true);
         let Some(version) = answer.version.map(Version) else {
-            return report.note(Promise::Recomputed, promises::plain_refusal(answer), &place);
+            return report.note(
+                Promise::Recomputed,
+                promises::fair_refusal(line, answer, *customer, None),
+                &place,
+            );
         };
         *report.by_version.entry(version).or_default() += 1;
         report.note(Promise::Monotonic, promises::monotonic(line, version, horizon), &place);
+        report.add_evidence(Promise::Monotonic, promises::could_go_backwards(line, horizon));
         match self.references.get(&version) {
             Some(reference) => {
-                report.note(Promise::Recomputed, promises::recomputed(answer, *customer, reference), &place);
+                report.note(
+                    Promise::Recomputed,
+                    promises::recomputed(line, answer, *customer, reference),
+                    &place,
+                );
                 report.note(Promise::Unanimous, promises::unanimous(answer, *customer, reference), &place);
+                report.add_evidence(Promise::Recomputed, answer.prediction.is_some());
+                report.add_evidence(Promise::Unanimous, answer.status == Status::Certified);
             }
             None if Some(version) < self.newest => *report.retired.entry(version).or_default() += 1,
             None => {

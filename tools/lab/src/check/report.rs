@@ -39,6 +39,8 @@ pub struct Report {
     pub by_version: BTreeMap<Version, u64>,
     /// Answers that could not be recomputed, because their version has been deleted.
     pub retired: BTreeMap<Version, u64>,
+    /// How many requests put each promise to the test. A promise with none is not called kept.
+    pub evidence: BTreeMap<Promise, u64>,
     pub violations: BTreeMap<Promise, Violations>,
 }
 
@@ -49,9 +51,19 @@ pub struct Violations {
 }
 
 impl Report {
-    /// Whether every answer was checked, and every promise kept.
+    /// Whether there were predictions to check, all of them were checked, and no promise was broken.
     pub fn is_clean(&self) -> bool {
-        self.violations.is_empty() && self.retired.is_empty()
+        self.violations.is_empty() && self.retired.is_empty() && self.has_predictions()
+    }
+
+    pub fn has_predictions(&self) -> bool {
+        self.evidence.contains_key(&Promise::Recomputed)
+    }
+
+    pub(super) fn add_evidence(&mut self, promise: Promise, is_evidence: bool) {
+        if is_evidence {
+            *self.evidence.entry(promise).or_default() += 1;
+        }
     }
 
     pub(super) fn note(&mut self, promise: Promise, kept: Kept, place: impl Fn() -> String) {
@@ -64,6 +76,9 @@ impl Report {
         self.by_status += part.by_status;
         for (whole, part) in [(&mut self.by_version, part.by_version), (&mut self.retired, part.retired)] {
             part.into_iter().for_each(|(version, count)| *whole.entry(version).or_default() += count);
+        }
+        for (promise, count) in part.evidence {
+            *self.evidence.entry(promise).or_default() += count;
         }
         part.violations.into_iter().for_each(|(promise, more)| self.add(promise, more));
     }
@@ -86,11 +101,17 @@ impl fmt::Display for Report {
             self.by_status
         )?;
         for promise in Promise::ALL {
-            match self.violations.get(&promise) {
-                None => writeln!(f, "kept    {}", promise.wording())?,
-                Some(Violations { count, examples }) => {
-                    writeln!(f, "BROKEN  {} ({count} times)", promise.wording())?;
-                    examples.iter().try_for_each(|example| writeln!(f, "        {example}"))?;
+            let wording = promise.wording();
+            let needs_stores = matches!(promise, Promise::Recomputed | Promise::Unanimous);
+            match (self.violations.get(&promise), self.evidence.get(&promise)) {
+                (None, None) => writeln!(f, "untested  {wording}")?,
+                (None, Some(count)) if needs_stores && !self.retired.is_empty() => {
+                    writeln!(f, "in part   {wording} ({count} checked)")?
+                }
+                (None, Some(count)) => writeln!(f, "kept      {wording} ({count} checked)")?,
+                (Some(Violations { count, examples }), _) => {
+                    writeln!(f, "BROKEN    {wording} ({count} times)")?;
+                    examples.iter().try_for_each(|example| writeln!(f, "          {example}"))?;
                 }
             }
         }

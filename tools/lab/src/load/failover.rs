@@ -38,6 +38,7 @@ pub struct Request {
 
 pub struct Outcome {
     pub request: Request,
+    pub explain: bool,
     pub sent: Instant,
     pub received: Instant,
     /// Who gave `reply`.
@@ -139,7 +140,7 @@ impl Failover {
         };
         // Copied, since the reply is a slice of the connection's buffer and would keep all of it alive.
         let reply = reply.map(|(status, body)| (status, body.to_vec()));
-        Outcome { request, sent, received, gateway, reply, retries, hedges }
+        Outcome { request, explain: self.explain, sent, received, gateway, reply, retries, hedges }
     }
 
     /// The least burdened of the well gateways not yet tried, or failing those, of the sick. Equals take turns.

@@ -29,6 +29,8 @@ pub struct Line {
     pub started_unix: f64,
     /// Who was asked about.
     pub customer_id: String,
+    /// Whether the request asked for the panels and the drivers.
+    pub explain: bool,
     /// Who answered or failed, as a position in the list of URLs. Null if all that were asked kept silent.
     pub gateway: Option<usize>,
     pub http_status: Option<u16>,
@@ -61,6 +63,7 @@ impl Line {
             received: clock.seconds(outcome.received),
             started_unix: clock.started_unix,
             customer_id: outcome.request.customer.to_string(),
+            explain: outcome.explain,
             gateway: outcome.gateway,
             http_status,
             retries: outcome.retries,

@@ -77,5 +77,14 @@ async fn ask(client: &Client, gateway: usize, request: Request) -> Outcome {
     let sent = Instant::now();
     let reply = client.post(gateway, SCORE_PATH, application(request.customer, true)).await;
     let reply = reply.map(|(status, body)| (status, body.to_vec())).map_err(|error| format!("{error:#}"));
-    Outcome { request, sent, received: Instant::now(), gateway: Some(gateway), reply, retries: 0, hedges: 0 }
+    Outcome {
+        request,
+        explain: true,
+        sent,
+        received: Instant::now(),
+        gateway: Some(gateway),
+        reply,
+        retries: 0,
+        hedges: 0,
+    }
 }

@@ -8,7 +8,7 @@ use lab::{
     client::{Action, Alert, AlertKind, Answer, Status},
     load::Line,
 };
-use serde_json::value::to_raw_value;
+use serde_json::{json, value::to_raw_value};
 
 use crate::support::{Consortium, assert_fails_naming, small_world, success, text};
 
@@ -19,13 +19,18 @@ struct Bench {
 
 impl Bench {
     async fn broken_by(&self, histories: &[&[Line]]) -> Vec<Promise> {
+        let files = self.write(histories);
+        check(&self.archive, &files, Duration::ZERO).await.unwrap().violations.into_keys().collect()
+    }
+
+    fn write(&self, histories: &[&[Line]]) -> Vec<PathBuf> {
         let mut files = Vec::new();
         for (at, lines) in histories.iter().enumerate() {
             let text: String = lines.iter().map(|line| serde_json::to_string(line).unwrap() + "\n").collect();
             files.push(self.file.with_extension(at.to_string()));
             fs::write(&files[at], text).unwrap();
         }
-        check(&self.archive, &files, Duration::ZERO).await.unwrap().violations.into_keys().collect()
+        files
     }
 
     /// Changes the first answer that has this status.
@@ -118,4 +123,77 @@ async fn the_checker_catches_a_planted_violation_of_each_kind() {
     {
         assert_eq!(bench.broken_by(&[lines]).await, [Accounted]);
     }
+}
+
+#[tokio::test]
+async fn the_checker_takes_no_field_on_trust_and_calls_nothing_kept_without_evidence() {
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    let archive = Archive::open(&consortium.cluster.operator_config().unwrap(), &BTreeMap::new()).unwrap();
+    let (file, lines) = record(&consortium, "history").await;
+    let bench = Bench { archive, file };
+
+    // A history of one request, about a customer whom only an alert keeps from being certified.
+    let everyone = consortium.client().score_all(&consortium.customers(), true).await.unwrap();
+    let alerted = everyone.iter().find(|it| !it.alerts.is_empty() && it.could_flip.is_empty()).unwrap();
+    let line = Line { request: 0, requests: 1, customer_id: alerted.customer_id.clone(), ..lines[0].clone() };
+    let altered = |http_status, change: &dyn Fn(&mut Answer)| {
+        let mut answer = alerted.clone();
+        change(&mut answer);
+        Line { http_status: Some(http_status), answer: to_raw_value(&answer).ok(), ..line.clone() }
+    };
+    assert_eq!(bench.broken_by(&[&[altered(200, &|_| ())]]).await, []);
+
+    let drop_alert = |answer: &mut Answer| {
+        let action = if answer.risk.unwrap() <= 0.12 { Action::Approve } else { Action::Decline };
+        (answer.status, answer.action, answer.alerts) = (Status::Certified, action, Vec::new());
+    };
+    let frame = |answer: &mut Answer| answer.alerts.push(answer.alerts[0].clone());
+    let refusal = |reason: &str| {
+        let id = &alerted.customer_id;
+        let refusal = json!({"customer_id": id, "status": "refused", "action": "refer", "reason": reason});
+        serde_json::from_value::<Answer>(refusal).unwrap()
+    };
+    let failed = Line { answer: None, http_status: None, error: Some("timed out".into()), ..line.clone() };
+    let forgeries = [
+        ("a dropped alert", altered(200, &drop_alert)),
+        ("an added alert", altered(200, &frame)),
+        ("a wrong base risk", altered(200, &|it| it.base_risk = it.base_risk.map(f64::next_up))),
+        ("a wrong driver", altered(200, &|it| it.drivers.as_mut().unwrap()[0].log_odds += 0.5)),
+        ("no explanation", altered(200, &|it| (it.panels, it.base_risk, it.drivers) = (None, None, None))),
+        ("a prediction under an HTTP error", altered(503, &|_| ())),
+        ("a refusal under HTTP 200", altered(200, &|it| *it = refusal("overload"))),
+        ("a known customer called unknown", altered(404, &|it| *it = refusal("unknown customer"))),
+        ("a refusal for the wrong reason", altered(429, &|it| *it = refusal("too few members"))),
+        (
+            "a refusal that accuses a member",
+            altered(429, &|it| *it = Answer { could_flip: vec!["bank".into()], ..refusal("overload") }),
+        ),
+        ("HTTP 200 with no answer", Line { http_status: Some(200), ..failed.clone() }),
+    ];
+    let mut missed = Vec::new();
+    for (name, forgery) in forgeries {
+        if bench.broken_by(&[&[forgery]]).await.is_empty() {
+            missed.push(name);
+        }
+    }
+
+    let refused = altered(429, &|it| *it = refusal("overload"));
+    for (name, line) in [("nothing but errors", failed), ("nothing but refusals", refused)] {
+        let file = bench.write(&[&[line]]).remove(0);
+        let checked = consortium.command(&["check", text(&file)]).await;
+        let report = String::from_utf8_lossy(&checked.stdout);
+        if checked.status.success()
+            || report.lines().any(|it| it.starts_with("kept") && it.contains("recomp"))
+        {
+            missed.push(name);
+        }
+    }
+
+    // With a single version, nothing could have gone backwards.
+    let report = success(consortium.command(&["check", text(&bench.file)]).await);
+    if report.lines().any(|it| it.starts_with("kept") && it.contains("version below")) {
+        missed.push("one version only");
+    }
+    assert!(missed.is_empty(), "the checker passed {missed:#?}");
 }
