@@ -4,6 +4,10 @@ The served risk was .012 to .015 of AUC behind pooled LightGBM (the limit is .01
 We wanted 5 points more certified at an equal default rate among certified approvals. **We missed that: nothing gained 3 points, and
 whatever gained 1 cost AUC.** We did win back a third of the AUC gap, with `leeway`.
 
+**Both dials described here, `leeway` and `agreement`, have since been removed.** Leeway changed no decision and widened what a liar could
+do to a risk. Agreement only traded accuracy for certificates. Their code is in the parent of the commit "Seed towers from their member's
+secret, and remove leeway and agreement".
+
     tribunal synth --out DATA --customers 400000 --features 200
     cargo run --release -p lab --example quality -- --data DATA --label-epsilon off
     python bench/pooled.py DATA

@@ -20,7 +20,7 @@ again, on ours.
 | **ten triples that must agree** | **.815** | **65%** |
 
 We took the last, since it gives up the least accuracy of those that certify anything. Ours gives .805 to .810 with 62% to 63%
-certified, on a world where pooled LightGBM gives .811 to .820. The `agreement` dial moves towards the second row, and
+certified, on a world where pooled LightGBM gives .811 to .820. An `agreement` dial, since removed, moved towards the second row, and
 [the frontier](frontier.md) records our attempts to do better than that trade.
 
 We reproduced the prototype's enumeration: of all 1,310,720 changes that one member can make to the votes, none flips a certified

@@ -114,7 +114,7 @@ libfuzzer_sys::fuzz_target!(|sendings: Vec<Sending>| {
         }
     }
 
-    let towers = Towers(TowerTraining::new(&layout, MemberId(0), 3, &plan, 1));
+    let towers = Towers(TowerTraining::new(&layout, MemberId(0), 3, &plan, &charter::Secret::new([1; 32])));
     let ((mut trainer, _), mut reached) = (Trainer::resume(course, widths, towers, Step(0)), Step(0));
     let committed = |floor| ToTrainer::Committed { floor: Step(floor) };
     for sending in &sendings {

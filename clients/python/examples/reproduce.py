@@ -81,24 +81,11 @@ def embed(file, weights, customers):
     return np.round(127 * outputs / np.sqrt(1 + outputs**2)).astype("int8")
 
 
-def lean(scores, panel, members, charter, base_log_odds):
-    """The `leeway`: away from the cut-off, half of the panels lean high and half lean low."""
-    if members < 4:
-        return scores
-    first, second = (member for member in range(members) if member not in panel)
-    direction = 1 if min(second - first, members - second + first) % 2 else -1
-    cutoff = np.log(charter["cutoff"] / (1 - charter["cutoff"]))
-    beyond = scores - np.clip(scores, min(cutoff, base_log_odds), max(cutoff, base_log_odds + 0.7))
-    slope = np.where(beyond * direction > 0, 3.0, 0.9)
-    return scores + direction * np.minimum(slope * np.abs(beyond), charter["leeway"])
-
-
-def judge(embeddings, heads, charter):
+def judge(embeddings, heads):
     """The served risks, and each panel's, with the bench last. `embeddings` is in the charter's order."""
     everyone = tuple(range(len(embeddings)))
     panels = list(combinations(everyone, len(everyone) - 2))
-    solos = [(member,) for member in everyone if charter["agreement"] > 0 and len(everyone) > 3]
-    trained = [*panels, everyone, *solos]
+    trained = [*panels, everyone]
 
     scores = {}
     for number, panel in enumerate(trained):
@@ -107,13 +94,8 @@ def judge(embeddings, heads, charter):
             embeddings[member][:, sum(member in earlier for earlier in trained[:number])] for member in panel
         ]
         scores[panel] = network(heads, f"head.{number:02}", np.hstack(towers) / 127).ravel()
-    for panel in panels:
-        if solos:
-            median = np.median([scores[(member,)] for member in panel], axis=0)
-            scores[panel] = scores[panel] + charter["agreement"] * (median - scores[panel])
-        scores[panel] = lean(scores[panel], panel, len(everyone), charter, heads["base_log_odds"])
 
-    risks = {panel: 1 / (1 + np.exp(-scores[panel])) for panel in [*panels, everyone]}
+    risks = {panel: 1 / (1 + np.exp(-scores[panel])) for panel in trained}
     without = np.array([[risks[panel] for panel in panels if member not in panel] for member in everyone])
     floor, ceiling = without.min(axis=1).max(axis=0), without.max(axis=1).min(axis=0)
     return np.clip(risks[everyone], floor, ceiling), np.column_stack(list(risks.values()))
@@ -123,7 +105,7 @@ def reproduce(charter_file, data, weights, customers):
     charter = tomllib.loads(charter_file.read_text())
     names = [member["name"] for member in charter["members"]]
     embeddings = [embed(data / f"{name}.parquet", weights / name, customers) for name in names]
-    return judge(embeddings, load_file(weights / "heads.safetensors"), charter)
+    return judge(embeddings, load_file(weights / "heads.safetensors"))
 
 
 if __name__ == "__main__":

@@ -13,15 +13,8 @@ pub struct Charter {
     /// Decline above this probability of default. It is policy, because a cut-off tuned on
     /// served scores would let one member move the votes of panels it is not on.
     pub cutoff: f64,
-    /// From 0 to 1: how far each panel's score is drawn towards the median of its members' solo scores.
-    /// More certifies more answers, and ranks worse. Above 0, each member trains one more tower.
-    #[serde(default)]
-    pub agreement: f64,
-    /// How far a panel may lean, in log-odds, where that cannot change its vote. More lets the served
-    /// risk rank better, and widens its bounds.
-    #[serde(default = "default_leeway")]
-    pub leeway: f64,
-    /// Seeds the first weights and the order of rows. It is public.
+    /// Seeds the order of rows and the heads' first weights. It is public, so towers start from their
+    /// members' secrets instead.
     pub seed: u64,
     /// How many past versions stay in the stores, for rollbacks.
     #[serde(default = "default_keep_versions")]
@@ -106,10 +99,6 @@ impl Default for Learning {
     }
 }
 
-fn default_leeway() -> f64 {
-    0.7
-}
-
 fn default_held_out() -> f64 {
     0.05
 }
@@ -134,8 +123,6 @@ impl Charter {
         Self {
             label_holder: label_holder.to_owned(),
             cutoff: 0.12,
-            agreement: 0.0,
-            leeway: default_leeway(),
             seed,
             keep_versions: default_keep_versions(),
             held_out: default_held_out(),
@@ -205,8 +192,6 @@ impl Charter {
         }
         require(self.member(&self.label_holder).is_some(), "label_holder", "must name one of the members")?;
         require(self.cutoff > 0.0 && self.cutoff < 1.0, "cutoff", "must lie strictly between 0 and 1")?;
-        require((0.0..=1.0).contains(&self.agreement), "agreement", "must be from 0 to 1")?;
-        require((0.0..=2.0).contains(&self.leeway), "leeway", "must be from 0 to 2")?;
         require(self.keep_versions <= 16, "keep_versions", "must be at most 16")?;
         require(self.privacy.redraw_days != Some(0), "privacy.redraw_days", "must be at least 1")?;
         require((0.0..=0.5).contains(&self.held_out), "held_out", "must be from 0 to 0.5")?;
@@ -320,8 +305,6 @@ mod tests {
         let edits = [
             ("cutoff = 0.12", "cutoff = 0.12\ncutof = 0.2", "cutof"),
             ("cutoff = 0.12", "cutoff = 1.0", "cutoff"),
-            ("agreement = 0.0", "agreement = 1.5", "agreement"),
-            ("leeway = 0.7", "leeway = nan", "leeway"),
             ("label_epsilon = 1.0", "label_epsilon = -1", "label_epsilon"),
             ("held_out = 0.05", "held_out = 0.9", "held_out"),
             ("held_out = 0.05", "held_out = 0\ngates.min_auc = 0.7", "held_out"),

@@ -59,7 +59,7 @@ counter! {
     Term
 }
 counter! {
-    /// How many updates the weights have had. Step 0 is the seed's weights.
+    /// How many updates the weights have had. Step 0 is the first weights.
     Step
 }
 

@@ -29,7 +29,7 @@ use cluster::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use found::{Settings, random};
+pub use found::{Settings, random, trial_secret};
 pub use pid_file::PidFile;
 pub use posts::{Machine, Machines};
 pub use processes::Lifetime;

@@ -22,7 +22,7 @@ fn main() {
         out.copy_from_slice(&table[range.start * INPUTS..range.end * INPUTS]);
     };
     let labels: Vec<_> = (0..rows).map(|row| row % 3 == 0).collect();
-    let mut towers = TowerTraining::new(&layout, MemberId(0), INPUTS, &plan, 1);
+    let mut towers = TowerTraining::new(&layout, MemberId(0), INPUTS, &plan, &Secret::new([0; 32]));
     let mut training = HeadTraining::new(&layout, &plan, 1, Epsilon::default());
     let embeddings = towers.forward(rows, fill);
     let gradients = training.step(&[&embeddings[..]; 5], &labels).remove(0);

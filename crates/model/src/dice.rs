@@ -1,6 +1,7 @@
 //! Seeded randomness. Only ChaCha's raw words are taken from a library, so that no upgrade can
 //! change a model's bits.
 
+use charter::Secret;
 use rand_chacha::{
     ChaCha8Rng,
     rand_core::{Rng, SeedableRng},
@@ -13,6 +14,11 @@ impl Dice {
     pub fn new(seed: u64, purpose: &str) -> Self {
         let key = blake3::Hasher::new().update(&seed.to_le_bytes()).update(purpose.as_bytes()).finalize();
         Self(ChaCha8Rng::from_seed(key.into()))
+    }
+
+    /// A stream that only the holder of the secret can repeat.
+    pub fn secret(secret: &Secret, purpose: &str) -> Self {
+        Self(ChaCha8Rng::from_seed(*secret.derive(purpose).expose()))
     }
 
     /// Uniform in `-limit..limit`.

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use charter::{Epsilon, MemberId, Panel, Step};
+use charter::{Epsilon, MemberId, Step};
 use rayon::prelude::*;
 
 use crate::{
@@ -27,7 +27,7 @@ const FIRST_LOG_ODDS: f32 = -2.0;
 
 const BASE_LOG_ODDS: &str = "base_log_odds";
 
-/// One head for each of the layout's panels and solos.
+/// One head for each of the layout's panels.
 #[derive(Clone)]
 pub struct Heads {
     layout: Layout,
@@ -43,38 +43,22 @@ impl Heads {
 
     /// Each panel's probability of default, row by row. A panel that seats a missing member gives NaN.
     pub fn risks(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<f32> {
-        let (mut scores, heads) = (self.scores(embeddings, rows), self.networks.len());
-        if let Some(reporting) = self.layout.reporting() {
-            reporting.adjust(scores.chunks_exact_mut(heads), self.base_log_odds);
-        }
-        let panels = self.layout.panels().len();
-        let mut risks = Vec::with_capacity(rows * panels);
-        scores.chunks_exact(heads).for_each(|row| risks.extend(row[..panels].iter().copied().map(sigmoid)));
-        risks
+        self.scores(embeddings, rows).into_iter().map(sigmoid).collect()
     }
 
     /// Which members drove one customer's served `risk`. At most one may be missing.
     pub fn drivers(&self, embeddings: &[Option<&[u8]>], risk: f64) -> Drivers {
         let (everyone, is_heard) =
             (self.layout.members(), |member: &MemberId| embeddings[member.index()].is_some());
-        let mut panels = self.upright_scores(embeddings, 1);
+        let mut panels =
+            self.layout.panels().iter().copied().zip(self.scores(embeddings, 1)).collect::<Vec<_>>();
         panels.retain(|&(panel, _)| panel != everyone && panel.iter().all(|member| is_heard(&member)));
         let log_odds =
             drivers::share(everyone.iter().filter(is_heard).collect(), &panels, self.base_log_odds, risk);
         Drivers { base_risk: sigmoid(self.base_log_odds).into(), log_odds }
     }
 
-    /// Each panel with its log-odds, row by row, after any blend but with no lean.
-    pub(crate) fn upright_scores(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<(Panel, f32)> {
-        let (mut scores, heads) = (self.scores(embeddings, rows), self.networks.len());
-        if let Some(reporting) = self.layout.reporting() {
-            reporting.upright().adjust(scores.chunks_exact_mut(heads), self.base_log_odds);
-        }
-        let panels = self.layout.panels().iter().copied();
-        scores.chunks_exact(heads).flat_map(|row| panels.clone().zip(row.iter().copied())).collect()
-    }
-
-    /// Each head's own log-odds, row by row, before any blend or lean.
+    /// Each panel's log-odds of default, row by row.
     pub(crate) fn scores(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<f32> {
         let embeddings = Embeddings::new(&self.layout, embeddings.iter().copied(), rows);
         let heads = self.networks.len();
@@ -138,7 +122,7 @@ impl Heads {
 
     pub fn from_bytes(layout: &Layout, bytes: &[u8]) -> Result<Self, WeightsError> {
         let reader = Reader::new(bytes)?;
-        let shapes = layout.trained().iter().map(|&panel| layout.head_shape(panel)).enumerate();
+        let shapes = layout.panels().iter().map(|&panel| layout.head_shape(panel)).enumerate();
         let networks = shapes
             .map(|(panel, shape)| Ok(Network { shape, weights: reader.weights(&prefix(panel), shape)? }));
         let networks = networks.collect::<Result<_, WeightsError>>()?;
@@ -161,7 +145,7 @@ impl HeadTraining {
             head.weights[head.shape.ranges().output_bias].fill(FIRST_LOG_ODDS);
             Learner::new(head, Pace::of_heads(plan))
         };
-        let learners = layout.trained().iter().map(learner).collect();
+        let learners = layout.panels().iter().map(learner).collect();
         Self { layout: layout.clone(), noise: Noise::of(epsilon), learners }
     }
 

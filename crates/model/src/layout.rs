@@ -1,17 +1,14 @@
 use charter::{Charter, Learning, MemberId, MemberSet, Panel};
 
-use crate::{encoding::GRADIENT_BYTES, network::Shape, reporting::Reporting};
+use crate::{encoding::GRADIENT_BYTES, network::Shape};
 
 /// Which panels there are, how large their networks are, and where each tower lies in a message.
 ///
 /// Embeddings and gradients are row-major. A member's row holds its towers in the order of the
-/// panels that seat it, and then its solo's, if the charter asks for `agreement`.
+/// panels that seat it.
 #[derive(Clone, Debug)]
 pub struct Layout {
-    /// The panels, and then any solos, which are trained like them but never reported.
-    trained: Vec<Panel>,
-    reported: usize,
-    reporting: Option<Reporting>,
+    panels: Vec<Panel>,
     seats: Vec<Vec<Seat>>,
     members: MemberSet,
     learning: Learning,
@@ -28,18 +25,11 @@ pub(crate) struct Seat {
 impl Layout {
     /// The charter's panels, with the bench last.
     pub fn of(charter: &Charter) -> Self {
-        let (everyone, reporting) = (charter.everyone(), Reporting::of(charter));
-        let mut trained = everyone.panels();
-        trained.push(everyone);
-        let reported = trained.len();
-        if reporting.needs_solos() {
-            trained.extend(everyone.iter().map(Panel::only));
-        }
-        Self { reported, reporting: Some(reporting), ..Self::new(trained, &charter.learning) }
+        let everyone = charter.everyone();
+        Self::new([everyone.panels(), vec![everyone]].concat(), &charter.learning)
     }
 
-    /// Any panels at all, as long as none is empty and every member has a seat. Each reports its
-    /// head's score as it is.
+    /// Any panels at all, as long as none is empty and every member has a seat.
     pub fn new(panels: Vec<Panel>, learning: &Learning) -> Self {
         let members: MemberSet = panels.iter().flat_map(|panel| panel.iter()).collect();
         assert!(members == MemberSet::all(members.len()) && !panels.contains(&Panel::EMPTY));
@@ -54,21 +44,20 @@ impl Layout {
             };
             panel.iter().map(seat).collect()
         });
-        let (seats, reported) = (seats.collect(), panels.len());
-        Self { trained: panels, reported, reporting: None, seats, members, learning: learning.clone() }
+        Self { seats: seats.collect(), panels, members, learning: learning.clone() }
     }
 
     pub fn panels(&self) -> &[Panel] {
-        &self.trained[..self.reported]
+        &self.panels
     }
 
     pub fn members(&self) -> MemberSet {
         self.members
     }
 
-    /// The panels that seat this member, a solo among them, in the order of its towers.
+    /// The panels that seat this member, in the order of its towers.
     pub fn panels_of(&self, member: MemberId) -> impl Iterator<Item = Panel> {
-        self.trained.iter().copied().filter(move |panel| panel.contains(member))
+        self.panels.iter().copied().filter(move |panel| panel.contains(member))
     }
 
     /// The values that one tower gives for a row.
@@ -84,15 +73,6 @@ impl Layout {
     /// For one row.
     pub fn gradient_bytes(&self, member: MemberId) -> usize {
         self.embedding_bytes(member) * GRADIENT_BYTES
-    }
-
-    /// Everything that has a head.
-    pub(crate) fn trained(&self) -> &[Panel] {
-        &self.trained
-    }
-
-    pub(crate) fn reporting(&self) -> Option<&Reporting> {
-        self.reporting.as_ref()
     }
 
     pub(crate) fn seats(&self, panel: usize) -> &[Seat] {

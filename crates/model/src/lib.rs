@@ -3,7 +3,6 @@
 //! Two rules hold throughout. The same inputs give the same bits, whatever the threads or the
 //! processor. And panels share nothing: no sum, norm, seed or decision spans two of them.
 
-mod agreement;
 pub mod alerts;
 mod dice;
 mod drivers;
@@ -13,13 +12,11 @@ mod heads;
 mod kernel;
 mod layout;
 mod learner;
-mod leeway;
 mod matrix;
 mod network;
 mod pace;
 mod plan;
 mod privacy;
-mod reporting;
 mod schedule;
 pub mod seal;
 pub mod slopes;

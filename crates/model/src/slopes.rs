@@ -28,9 +28,9 @@ pub fn of(heads: &Heads, member: MemberId) -> Vec<f32> {
         let mut probes = probes.clone();
         probes[member.index()].chunks_exact_mut(width).for_each(|row| row[at] = encode_embedding(value));
         let embeddings: Vec<_> = probes.iter().map(|rows| Some(&rows[..])).collect();
-        let scores = heads.upright_scores(&embeddings, PROBES);
-        let seated = scores.iter().filter(|(panel, _)| panel.contains(member));
-        seated.clone().map(|&(_, score)| f64::from(score)).sum::<f64>() / seated.count() as f64
+        let scores = heads.scores(&embeddings, PROBES);
+        let seated = layout.panels().iter().cycle().zip(scores).filter(|(panel, _)| panel.contains(member));
+        seated.clone().map(|(_, score)| f64::from(score)).sum::<f64>() / seated.count() as f64
     };
     (0..width).map(|at| (mean_with(at, SWING) - mean_with(at, -SWING)) as f32 / (2.0 * SWING)).collect()
 }

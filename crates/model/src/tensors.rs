@@ -18,8 +18,7 @@
 //! ```
 //!
 //! Tower `s` sends `round(127 * z / sqrt(1 + z * z))`. A head's `x` is its members' embeddings side
-//! by side, over 127, and its `z` is log-odds, which `reporting.rs` adjusts with the help of
-//! `base_log_odds`. A checkpoint adds the optimiser's tensors.
+//! by side, over 127, and its `z` is log-odds. A checkpoint adds the optimiser's tensors.
 
 use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
 

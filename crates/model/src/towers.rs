@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use charter::{Input, MemberId};
+use charter::{Input, MemberId, Secret};
 use rayon::prelude::*;
 
 use crate::{
@@ -66,8 +66,10 @@ pub struct TowerTraining {
 }
 
 impl TowerTraining {
-    pub fn new(layout: &Layout, member: MemberId, inputs: usize, plan: &Plan, seed: u64) -> Self {
-        let dice = |panel| Dice::new(seed, &format!("tower {} of {}", member.0, seed_name(panel)));
+    /// The first weights come from the member's secret. Whoever knew them could solve the first
+    /// embeddings for the member's columns.
+    pub fn new(layout: &Layout, member: MemberId, inputs: usize, plan: &Plan, secret: &Secret) -> Self {
+        let dice = |panel| Dice::secret(secret, &format!("tower of {}", seed_name(panel)));
         let network =
             Network::seeded(layout.towers_shape(member, inputs), layout.panels_of(member).map(dice));
         let learner = Learner::new(network, Pace::of_towers(plan, inputs));

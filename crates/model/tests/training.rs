@@ -58,13 +58,6 @@ impl World {
         Self::new(members, 1000, Some(4), Some(701))
     }
 
-    /// Six steps, under an amended charter.
-    fn amended(members: usize, amend: impl FnOnce(&mut Charter)) -> Self {
-        let mut charter = charter(members);
-        amend(&mut charter);
-        Self { layout: Layout::of(&charter), ..Self::brief(members) }
-    }
-
     fn fill(&self, member: usize, positions: &[u32]) -> impl Fn(Range<usize>, &mut [Input]) + Sync {
         move |range, out| {
             let cells = positions[range].iter().flat_map(|&position| &self.tables[member][position as usize]);
@@ -89,7 +82,9 @@ struct Run<'a> {
 impl<'a> Run<'a> {
     fn new(world: &'a World) -> Self {
         let World { layout, plan, .. } = world;
-        let towers = |member: MemberId| TowerTraining::new(layout, member, 3 * member.index(), plan, SEED);
+        let towers = |member: MemberId| {
+            TowerTraining::new(layout, member, 3 * member.index(), plan, &Secret::new([member.0; 32]))
+        };
         let heads = HeadTraining::new(layout, plan, SEED, Epsilon::default());
         Self { world, towers: layout.members().iter().map(towers).collect(), heads }
     }
@@ -202,8 +197,8 @@ fn a_wrong_checkpoint_is_refused_and_changes_nothing() {
 
 const POISONER: MemberId = MemberId(2);
 
-fn assert_poison_is_confined(members: usize, agreement: f64, poison: impl FnOnce(&mut World)) {
-    let honest = World::amended(members, |charter| charter.agreement = agreement);
+fn assert_poison_is_confined(members: usize, poison: impl FnOnce(&mut World)) {
+    let honest = World::brief(members);
     let mut poisoned = honest.clone();
     poison(&mut poisoned);
     let [before, after] = [&honest, &poisoned].map(|world| {
@@ -211,17 +206,15 @@ fn assert_poison_is_confined(members: usize, agreement: f64, poison: impl FnOnce
         run.risks(&run.refitted())
     });
     for (index, panel) in honest.layout.panels().iter().enumerate() {
-        let case = format!("{panel:?} of {members}, agreement {agreement}, forged {:?}", poisoned.forged);
+        let case = format!("{panel:?} of {members}, forged {:?}", poisoned.forged);
         assert_eq!(before[index] != after[index], panel.contains(POISONER), "{case}");
     }
 }
 
 #[test]
 fn poisoned_features_reach_only_the_panels_that_seat_the_poisoner() {
-    let plain = [(3, 4.0), (5, 4.0), (5, -4.0), (8, 4.0)].map(|case| (case, 0.0));
-    let blended = [(3, -4.0), (4, 4.0), (5, -4.0)].map(|case| (case, 0.5));
-    for ((members, poison), agreement) in plain.into_iter().chain(blended) {
-        assert_poison_is_confined(members, agreement, |world| {
+    for (members, poison) in [(3, 4.0), (3, -4.0), (4, 4.0), (5, 4.0), (5, -4.0), (8, 4.0)] {
+        assert_poison_is_confined(members, |world| {
             world.tables[POISONER.index()].iter_mut().step_by(3).for_each(|row| row.fill(poison));
         });
     }
@@ -229,16 +222,16 @@ fn poisoned_features_reach_only_the_panels_that_seat_the_poisoner() {
 
 #[test]
 fn forged_embeddings_reach_only_the_panels_that_seat_the_poisoner() {
-    for (members, agreement) in [(3, 0.0), (5, 0.0), (5, 0.5)] {
+    for members in [3, 5] {
         for byte in [0, 0x7f, 0x80] {
-            assert_poison_is_confined(members, agreement, |world| world.forged = Some((POISONER, byte)));
+            assert_poison_is_confined(members, |world| world.forged = Some((POISONER, byte)));
         }
     }
 }
 
 #[test]
 fn a_row_scores_the_same_alone_and_without_members_that_its_panel_lacks() {
-    let world = World::amended(5, |charter| charter.agreement = 0.5);
+    let world = World::brief(5);
     let run = Run::whole(&world);
     let (heads, embeddings, missing) = (run.heads.heads(), run.embeddings(), MemberId(3));
     let together = run.risks(&heads);
@@ -258,14 +251,6 @@ fn a_row_scores_the_same_alone_and_without_members_that_its_panel_lacks() {
             assert!(if panel.contains(missing) { risk.is_nan() } else { risk == together[row as usize] });
         }
     }
-}
-
-#[test]
-fn agreement_costs_one_tower_and_only_when_asked_for() {
-    let bytes = |members, agreement| {
-        Layout::of(&Charter { agreement, ..charter(members) }).embedding_bytes(MemberId(1))
-    };
-    assert_eq!([bytes(5, 0.0), bytes(5, 0.1), bytes(3, 0.0), bytes(3, 0.1)], [28, 32, 8, 8]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Trains on three quarters of the customers, and reports AUC and certified share on the rest.
 //!
 //!     cargo run --release -p lab --example quality -- --customers 400000 --label-epsilon off
-//!     cargo run --release -p lab --example quality -- --data DATA --agreement 0.5
+//!     cargo run --release -p lab --example quality -- --data DATA --tower-hidden 64
 //!
 //! `bench/pooled.py DATA` gives the AUC of LightGBM on the same split.
 
@@ -48,10 +48,6 @@ struct Terms {
     #[arg(long, default_value_t = 0.12)]
     cutoff: f64,
     #[arg(long)]
-    agreement: Option<f64>,
-    #[arg(long)]
-    leeway: Option<f64>,
-    #[arg(long)]
     tower_hidden: Option<usize>,
     #[arg(long)]
     embedding_width: Option<usize>,
@@ -63,8 +59,6 @@ impl Terms {
     fn amend(self, mut charter: Charter) -> Result<Charter, CharterError> {
         charter.privacy.label_epsilon = self.label_epsilon;
         charter.cutoff = self.cutoff;
-        charter.agreement = self.agreement.unwrap_or(charter.agreement);
-        charter.leeway = self.leeway.unwrap_or(charter.leeway);
         let learning = &mut charter.learning;
         learning.tower_hidden = self.tower_hidden.unwrap_or(learning.tower_hidden);
         learning.embedding_width = self.embedding_width.unwrap_or(learning.embedding_width);

@@ -27,13 +27,9 @@ fn trials(scene: &Scene, top: TopLayer) -> Vec<Trial> {
 
 #[test]
 fn no_attack_by_any_member_gets_a_flip_certified() {
-    for agreement in [0.0, 0.5] {
-        let mut scene = SCENE.clone();
-        scene.charter.agreement = agreement;
-        let tally: Tally = trials(&scene, TopLayer::Tribunal).iter().map(|trial| trial.tally).sum();
-        assert!(tally.attacked > 50_000 && tally.flipped > 10_000, "{tally:?}");
-        assert_eq!(tally.certified_flips, 0);
-    }
+    let tally: Tally = trials(&SCENE, TopLayer::Tribunal).iter().map(|trial| trial.tally).sum();
+    assert!(tally.attacked > 50_000 && tally.flipped > 10_000, "{tally:?}");
+    assert_eq!(tally.certified_flips, 0);
 }
 
 /// This is outside the promise, and shows that the count above could have been other than zero.

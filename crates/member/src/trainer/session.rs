@@ -98,11 +98,11 @@ impl Session {
         Ok(())
     }
 
-    /// The towers and their optimiser, from a checkpoint or else from the seed.
+    /// The towers and their optimiser, from a checkpoint or else from the member's secret.
     pub async fn learner(&self, from: Option<(Step, Digest)>) -> Result<TowerTraining, Setback> {
         let material = self.material()?;
         let (plan, inputs) = (material.plan(self.charter())?, material.table.inputs());
-        let mut learner = TowerTraining::new(&self.layout, self.member(), inputs, &plan, self.charter().seed);
+        let mut learner = TowerTraining::new(&self.layout, self.member(), inputs, &plan, &self.home.secret);
         if let Some((step, digest)) = from {
             learner.restore(&self.checkpoints().load(step, digest).await?)?;
         }

@@ -174,8 +174,7 @@ fn cutoff(figures: &Figures) -> Result<Markup> {
         h2 { "Against the cut-off" }
         div.pair { (PreEscaped(plots::shares(figures)?)) (PreEscaped(plots::defaults(figures)?)) }
         p.note {
-            "The panels are held as they are. Their leeway depends on the cut-off, so a charter with another would give \
-             somewhat different figures. Choosing a cut-off from these curves lets members' data sway it."
+            "Choosing a cut-off from these curves lets members' data sway it."
         }
     })
 }
@@ -188,7 +187,7 @@ fn calibration(figures: &Figures) -> Result<Markup> {
             div {
                 p { "The served risk is " b { (percent(figures.calibration_error)) } " from the default rate, on average over these groups. Chance alone puts small groups some way off." }
                 p.note {
-                    "Leeway moves risks so that they rank better, and the bounds hold them back. Check this plot before \
+                    "The bounds draw the served risk towards the middle of the panels. Check this plot before \
                      reading a served risk as a probability."
                 }
             }

@@ -24,7 +24,7 @@ pub struct Up {
     /// Label privacy: smaller hides more, and needs more rows [default: 1]
     #[arg(long, value_name = "E|off")]
     label_epsilon: Option<Epsilon>,
-    /// Derive the charter's seed and the members' secrets from this, to repeat a model exactly. Labels are then not private
+    /// Derive the charter's seed and the members' secrets from this, to repeat a model exactly. Neither labels nor columns are then private
     #[arg(long)]
     seed: Option<u64>,
     /// Amend the charter, as in --set learning.commit_steps=1

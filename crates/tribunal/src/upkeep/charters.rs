@@ -26,7 +26,7 @@ pub enum Command {
         /// The member that holds the labels and runs the hub
         #[arg(long, value_name = "MEMBER")]
         label_holder: String,
-        /// Seeds the first weights and the order of rows [default: random]
+        /// Seeds the order of rows and the heads' first weights [default: random]
         #[arg(long)]
         seed: Option<u64>,
         #[command(flatten)]

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use charter::Version;
+use charter::{Charter, Secret, Version};
+use cluster::identity::Keys;
 use control::operator::Published;
 use data::synth::{self, World};
 use lab::client::{Action, Answer, Prediction, Status};
@@ -63,24 +64,27 @@ async fn three_five_or_eight_members_learn_something_and_answer_by_the_rule() {
     }
 }
 
+/// If the charter and the data decided a member's towers, the bank could work out their first weights, and
+/// solve the first embeddings for the member's columns.
 #[tokio::test]
-async fn at_full_agreement_the_answer_is_the_majority_of_five_solos() {
-    let consortium = Consortium::up_with(small_world(), |settings| {
-        settings.replicas = 1;
-        settings.amendments.extend(["agreement=1", "leeway=0", "privacy.label_epsilon=4"].map(Into::into));
-    })
-    .await;
-    consortium.train().await;
-    let mut names: Vec<_> = consortium.world.members().collect();
-    names.sort_unstable();
-    for answer in consortium.answers().await {
-        assert_follows_from_its_panels(&answer, &names);
-        // Of the ten medians of three, three are the second of the five solos, four the third, three the fourth.
-        let mut risks: Vec<_> = answer.panels.unwrap()[..10].iter().map(|panel| panel.risk).collect();
-        risks.sort_by(f64::total_cmp);
-        assert_eq!(risks, [0, 0, 0, 3, 3, 3, 3, 7, 7, 7].map(|first| risks[first]));
-        assert_eq!(answer.risk, Some(risks[3]));
-    }
+async fn towers_cannot_be_made_without_their_members_secret() {
+    let train = async |telecom_secret: u8| {
+        let consortium = Consortium::up_with(small_world(), |settings| {
+            let card = |name: String| {
+                let root = Secret::new([if name == "telecom" { telecom_secret } else { 0 }; 32]);
+                let folder = settings.dir.join("keys").join(&name);
+                Keys::create(&folder, &name, root.derive(&name)).unwrap().card().clone()
+            };
+            let members = data::members_in(&settings.data).unwrap().into_iter().map(card).collect();
+            fs::write(settings.dir.join("charter.toml"), Charter::new(members, "bank", 7).to_toml()).unwrap();
+            (settings.seed, settings.replicas) = (None, 1);
+            // Without label noise, nothing but the telecom's secret tells the two runs apart.
+            settings.amendments.push("privacy.label_epsilon = 'off'".into());
+        })
+        .await;
+        consortium.train().await.model_digest
+    };
+    assert_ne!(train(1).await, train(2).await);
 }
 
 #[tokio::test]

@@ -50,11 +50,7 @@ async fn the_python_client_is_strictly_typed() {
 #[tokio::test]
 async fn outside_tools_get_what_the_documents_say() {
     let (python, scratch) = (cluster::blocking(Python::fetch).await.unwrap(), tempfile::tempdir().unwrap());
-    let consortium = Consortium::up_with(small_world(), |settings| {
-        settings.tls = true;
-        settings.amendments.push("agreement = 0.25".into());
-    })
-    .await;
+    let consortium = Consortium::up_with(small_world(), |settings| settings.tls = true).await;
     tokio::join!(consortium.train(), install_client(&python, scratch.path()));
 
     let mut pytest = python.module("pytest");

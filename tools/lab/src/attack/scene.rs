@@ -99,6 +99,11 @@ impl Scene {
         Ok(Self { charter, tables: tables.collect::<Result<_>>()?, roster, labelled, applicants, defaults })
     }
 
+    /// The secret that a trial cluster with this charter's seed would give the member.
+    pub fn secret(&self, member: MemberId) -> Secret {
+        local::trial_secret(self.charter.seed, self.charter.name(member))
+    }
+
     pub fn defaults(&self, row: Row) -> bool {
         self.defaults[row.0 as usize]
     }

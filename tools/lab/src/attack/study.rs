@@ -67,16 +67,15 @@ impl Study {
                 .await?;
         let mut worlds = Vec::new();
         let base = Settings { customers: self.customers, features: FEATURES, ..Settings::default() };
-        for (name, settings, agreement, epsilons) in [
-            ("ordinary", base.clone(), 0.0, &EPSILONS[..]),
-            ("little shared, agreement 0.5", Settings { shared: 0.2, seed: 1, ..base }, 0.5, &[]),
-            ("dominant bank", Settings { shared: 0.2, bank_weight: 30.0, seed: 2, ..base }, 0.0, &[]),
-            ("useless retailer", Settings { useless: 1, seed: 3, ..base }, 0.0, &[]),
+        for (name, settings, epsilons) in [
+            ("ordinary", base.clone(), &EPSILONS[..]),
+            ("little shared", Settings { shared: 0.2, seed: 1, ..base }, &[]),
+            ("dominant bank", Settings { shared: 0.2, bank_weight: 30.0, seed: 2, ..base }, &[]),
+            ("useless retailer", Settings { useless: 1, seed: 3, ..base }, &[]),
         ] {
             progress(&format!("attacking in one process: {name}"));
             let attack = move || {
-                let mut scene = Scene::synthetic(settings, tempfile::tempdir()?.path())?;
-                scene.charter.agreement = agreement;
+                let scene = Scene::synthetic(settings, tempfile::tempdir()?.path())?;
                 WorldFindings::of(name, &scene, epsilons)
             };
             worlds.push(blocking(attack).await?);

@@ -71,7 +71,13 @@ impl<'a> Trained<'a> {
         let (layout, seed, epsilon) = (&court.layout, charter.seed, charter.privacy.label_epsilon);
         let plan = Plan::new(charter, scene.labelled.len(), None);
         let begin = |member: MemberId| {
-            TowerTraining::new(layout, member, scene.tables[member.index()].inputs(), &plan, seed)
+            TowerTraining::new(
+                layout,
+                member,
+                scene.tables[member.index()].inputs(),
+                &plan,
+                &scene.secret(member),
+            )
         };
         let mut towers: Vec<_> = layout.members().iter().map(begin).collect();
         let mut heads = HeadTraining::new(layout, &plan, seed, epsilon);

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use charter::{Charter, Epsilon, Input, Learning, MemberId, MemberSet, Privacy, Row, Step};
+use charter::{Charter, Epsilon, Input, Learning, MemberId, MemberSet, Privacy, Row, Secret, Step};
 use model::{Layout, Plan, Schedule, TowerTraining, Towers, decode_embedding, encode_gradient};
 use serde::Serialize;
 
@@ -61,8 +61,13 @@ impl Spied<'_> {
         let plan =
             Plan::new(&Charter { privacy, ..scene.charter.clone() }, known.len(), Some(DECODER_EPOCHS));
         let layout = Layout::new(vec![MemberSet::only(only)], &learning);
-        let mut decoder =
-            TowerTraining::new(&layout, only, self.trained.seals[self.member.index()].sheet.width, &plan, 0);
+        let mut decoder = TowerTraining::new(
+            &layout,
+            only,
+            self.trained.seals[self.member.index()].sheet.width,
+            &plan,
+            &Secret::new([0; 32]),
+        );
         let mut schedule = Schedule::new(&plan, 0);
         for step in (0..plan.steps).map(Step) {
             let rows: Vec<_> = schedule.positions(step).into_iter().map(|at| known[at as usize]).collect();
