@@ -10,6 +10,7 @@ const ALERTS = {
   seal_mismatch: "sent something other than what it sealed for this customer",
   replay: "sealed what looks like another customer's data",
   anomaly: "sealed something implausible for this customer",
+  no_record: "Most members hold no record of this customer, so the identity may be invented",
 };
 const REFUSALS = {
   "unknown customer":
@@ -74,7 +75,9 @@ async function answerFor(customer) {
       fact("Version", answer.version ?? NOTHING),
     ),
     meaning(answer),
-    answer.alerts.map(({ member, kind }) => notice("bad", "Alert:", `${member} ${ALERTS[kind]}.`)),
+    answer.alerts.map(({ member, kind }) =>
+      notice("bad", "Alert:", `${member ? `${member} ` : ""}${ALERTS[kind]}.`),
+    ),
     status !== "refused" && explanation(answer, served, members),
   ];
 }

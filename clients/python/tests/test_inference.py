@@ -66,7 +66,7 @@ def assert_same(result, answers, outputs=OUTPUTS):
         "risk_bounds": lambda bounds: bounds or [np.nan, np.nan],
         "could_flip": ",".join,
         "missing": ",".join,
-        "alerts": lambda alerts: ",".join("{member}:{kind}".format(**alert) for alert in alerts),
+        "alerts": lambda alerts: ",".join(":".join(filter(None, [it["member"], it["kind"]])) for it in alerts),
     }
     for name in outputs:
         expected = np.array(

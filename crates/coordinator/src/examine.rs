@@ -6,7 +6,7 @@ use cluster::{Setback, blocking, wire};
 use data::Roster;
 use model::{
     Heads,
-    alerts::{self, Alerts, Examined},
+    alerts::{self, Alerts, Examined, Records},
     seal::Sealing,
 };
 use tokio::sync::Semaphore;
@@ -22,7 +22,7 @@ use super::{
 pub struct Sealed {
     pub index: Digest,
     pub crown: Bytes,
-    pub blank: Bytes,
+    pub records: Records,
 }
 
 /// What the assessment needs of all that was examined.
@@ -49,7 +49,7 @@ impl Attempt<'_> {
         let turns = Semaphore::new(2);
         let examine = self.seats.each(async |member: MemberId, mut trainer| {
             let _turn = turns.acquire().await;
-            let Sealed { index, crown, blank } = seals[member.index()].clone();
+            let Sealed { index, crown, records } = seals[member.index()].clone();
             let sealing = Sealing::new(contents.digest(), member, self.layout.embedding_bytes(member));
             let request = wire::ShowRequest { term: self.term.0, index: wire::bytes(index) };
             let chunks = trainer.show(request).await?.into_inner();
@@ -66,7 +66,7 @@ impl Attempt<'_> {
                 let seed = u64::from_le_bytes(std::array::from_fn(|at| sample.expose()[at]));
                 let [held_out, trained] =
                     samples.map(|it| it.pick(&embeddings, embeddings.len() / roster.len()));
-                Some((Examined::new(&heads, member, &embeddings, &blank, seed), held_out, trained))
+                Some((Examined::new(&heads, member, &embeddings, records, seed), held_out, trained))
             });
             examined.await.ok_or_else(|| Setback::Final("it showed embeddings that it has not sealed".into()))
         });

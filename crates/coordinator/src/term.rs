@@ -15,7 +15,7 @@ use control::{
     reports::{Report, Reports},
 };
 use futures::{Stream, StreamExt, stream};
-use model::{Heads, Layout, Plan, seal::crown_bytes};
+use model::{Heads, Layout, Plan, alerts::Records, seal::crown_bytes};
 use tonic::Status;
 
 use super::{
@@ -245,13 +245,19 @@ impl Attempt<'_> {
         let seal = self.seats.each(async |_, mut trainer| {
             let request = wire::SealRequest { term: self.term.0, contents_json: wire::json(&contents) };
             let replies = trainer.seal(request).await?.into_inner();
-            let (mut index, mut blank) = Default::default();
+            let (rows, mut index, mut records) = (pinned.roster.len(), Bytes::new(), Vec::new());
             let piece = |reply: wire::SealReply| {
-                (index, blank) = (reply.index, reply.blank);
+                index = reply.index;
+                if records.len() <= Records::bytes(rows) {
+                    records.extend_from_slice(&reply.records);
+                }
                 reply.crown
             };
-            let crown = collect(replies, piece, crown_bytes(pinned.roster.len())).await?.into();
-            Ok(Sealed { index: wire::digest(&index)?, crown, blank })
+            let crown = collect(replies, piece, crown_bytes(rows)).await?.into();
+            let records = Records::from_bytes(records, rows).ok_or_else(|| {
+                Setback::Final("its list of records is not one bit for each customer".into())
+            })?;
+            Ok(Sealed { index: wire::digest(&index)?, crown, records })
         });
         let (sealed, heads) = (seal.await?, Heads::from_bytes(&self.layout, &heads)?);
         let assessment = self.assessment(pinned).await?;

@@ -71,9 +71,9 @@ impl Table {
         }
     }
 
-    /// The inputs of a customer whom the member does not know.
-    pub fn decode_blank(&self, out: &mut [Input]) {
-        self.layout.decode(&vec![MISSING; self.columns], out);
+    /// Whether the member's file had a row for this customer, with at least one value that is not null.
+    pub fn has_record(&self, row: Row) -> bool {
+        self.cells(row).iter().any(|&cell| cell != MISSING)
     }
 
     /// One byte for each of [`Preprocessing::columns`].

@@ -34,6 +34,8 @@ pub struct Decision {
     pub seal_mismatch: MemberSet,
     pub replay: MemberSet,
     pub anomaly: MemberSet,
+    /// Whether it has the alert `no_record`, which names no member.
+    pub no_record: bool,
     pub reason: Option<&'static str>,
 }
 
@@ -58,12 +60,15 @@ pub fn table(gateway: &str, charter: &Charter, decisions: &[Decision]) -> Result
     let bounds = column(decisions, ListBuilder::new(Float64Builder::new()), |bounds, decision| {
         bounds.append_option(decision.risk_bounds.map(|bounds| bounds.map(Some)))
     });
-    let alert = ["member", "kind"].map(|name| Field::new(name, DataType::Utf8, false));
+    let alert = [Field::new("member", DataType::Utf8, true), Field::new("kind", DataType::Utf8, false)];
     let alerts = ListBuilder::new(StructBuilder::from_fields(alert.to_vec(), 0));
     let alerts = column(decisions, alerts, |lists, decision| {
         let Decision { seal_mismatch, replay, anomaly, .. } = *decision;
         for (kind, members) in [("seal_mismatch", seal_mismatch), ("replay", replay), ("anomaly", anomaly)] {
             names(members).for_each(|member| append_words(lists.values(), [member, Some(kind)]));
+        }
+        if decision.no_record {
+            append_words(lists.values(), [None, Some("no_record")]);
         }
         lists.append(true);
     });

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use bundle::Loaded;
-use charter::{Charter, CustomerId, MemberSet, Row, Version};
+use charter::{Charter, CustomerId, MemberId, MemberSet, Row, Version};
 use decisions::Decision;
 use model::{
     Drivers, Layout,
@@ -131,6 +131,12 @@ impl Answer {
         self.prediction().filter(|_| self.status() == Status::Certified).unwrap_or("refer")
     }
 
+    /// The kind of each alert, and the member that it names, if any.
+    pub fn each_alert(&self) -> impl Iterator<Item = (&'static str, Option<MemberId>)> {
+        let of_kind = |mark: Mark| mark.on(self).iter().map(move |member| (mark.name(), Some(member)));
+        Mark::ALERTS.into_iter().flat_map(of_kind).chain(self.alerts.no_record.then_some(("no_record", None)))
+    }
+
     /// What the decision log keeps.
     pub fn decision(&self, unix_us: i64) -> Decision {
         let verdict = self.verdict.ok();
@@ -148,6 +154,7 @@ impl Answer {
             seal_mismatch: self.mismatched,
             replay: self.alerts.replay,
             anomaly: self.alerts.anomaly,
+            no_record: self.alerts.no_record,
             reason: self.verdict.err().map(Refusal::reason),
         }
     }
@@ -178,6 +185,10 @@ impl Answer {
             let driver = |&(member, log_odds)| DriverJson { member: terms.charter.name(member), log_odds };
             drivers.log_odds.iter().map(driver).collect()
         });
+        let alert = |(kind, member)| {
+            let member = terms.zip(member).map(|(terms, member)| terms.charter.name(member));
+            AlertJson { member, kind }
+        };
         AnswerJson {
             customer_id: self.customer.0.to_string(),
             version: terms.map(|terms| terms.version.0),
@@ -188,12 +199,7 @@ impl Answer {
             risk_bounds: verdict.and_then(|verdict| verdict.risk_bounds),
             could_flip: names(Mark::CouldFlip.on(self)).collect(),
             missing: names(self.missing).collect(),
-            alerts: Mark::ALERTS
-                .into_iter()
-                .flat_map(|mark| {
-                    names(mark.on(self)).map(move |member| AlertJson { member, kind: mark.name() })
-                })
-                .collect(),
+            alerts: self.each_alert().map(alert).collect(),
             reason: self.verdict.err().map(Refusal::reason),
             panels,
             base_risk: self.drivers.as_ref().map(|drivers| drivers.base_risk),
@@ -240,7 +246,7 @@ struct AnswerJson<'a> {
 
 #[derive(Serialize)]
 struct AlertJson<'a> {
-    member: &'a str,
+    member: Option<&'a str>,
     kind: &'a str,
 }
 

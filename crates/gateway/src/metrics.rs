@@ -29,6 +29,7 @@ pub struct Metrics {
     batch_request_seconds: Histogram,
     pub latencies: Latencies,
     answers: Vec<Counter>,
+    no_record: Counter,
     refusals: [Counter; Refusal::ALL.len()],
     members: Vec<MemberMetrics>,
 }
@@ -82,6 +83,11 @@ impl Metrics {
             refusals: Refusal::ALL.map(|refusal| refusals(refusal.name())),
             latencies: Latencies::default(),
             answers: Status::ALL.iter().map(|status| answers(status.name())).collect(),
+            no_record: node.register(
+                "no_record",
+                "Answers about customers whom most members do not know",
+                Counter::default(),
+            ),
             members: node.charter.members.iter().map(|m| member(&m.name)).collect(),
         }
     }
@@ -97,6 +103,9 @@ impl Metrics {
         self.answers[status as usize].inc();
         if let Err(refusal) = answer.verdict {
             self.refusals[refusal as usize].inc();
+        }
+        if answer.alerts.no_record {
+            self.no_record.inc();
         }
         if status != Status::Certified {
             for mark in Mark::ALL {

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use charter::{Charter, Epsilon, Learning, MemberId, MemberSet};
 use model::{
     HeadTraining, Heads, Layout, Plan,
-    alerts::{Alerts, Examined, raise},
+    alerts::{Alerts, Examined, Records, raise},
     verdict::{Rule, Standing},
 };
 use proptest::prelude::*;
@@ -62,7 +62,8 @@ impl World {
 
     fn alerts(&self) -> Vec<Alerts> {
         let examine = |(member, rows): (u8, &Vec<[u8; WIDTH]>)| {
-            Examined::new(&HEADS, MemberId(member), rows.as_flattened(), &embed([-1.5; 4]), 1)
+            let records = Records::from_fn(rows.len(), |row| rows[row] != embed([-1.5; 4]));
+            Examined::new(&HEADS, MemberId(member), rows.as_flattened(), records, 1)
         };
         raise(&(0..).zip(&self.embeddings).map(examine).collect::<Vec<_>>())
     }
@@ -97,7 +98,9 @@ fn honest_members_raise_few_alerts_however_alike_their_customers() {
     ];
     for (name, columns) in worlds {
         for rows in [1, 2, 50, 1000, 20_000] {
-            let alerted = share(&World::new(rows, columns).alerts(), |alerts| !alerts.is_empty());
+            let alerted = share(&World::new(rows, columns).alerts(), |alerts| {
+                !(alerts.replay.is_empty() && alerts.anomaly.is_empty())
+            });
             assert!(alerted <= 0.005, "{alerted} of {rows} {name} customers");
         }
     }
@@ -154,7 +157,7 @@ fn the_threads_do_not_change_the_alerts() {
 
 proptest! {
     #[test]
-    fn an_alert_only_demotes(risks in prop::array::uniform11(0f32..0.14), missing in prop::sample::select(&[0, 0, 4, 6][..]), bytes: [u8; 2]) {
+    fn an_alert_only_demotes(risks in prop::array::uniform11(0f32..0.14), missing in prop::sample::select(&[0, 0, 4, 6][..]), bytes: [u8; Alerts::BYTES]) {
         let (rule, missing) = (Rule::new(MemberSet::all(5), 0.12), MemberSet::from_bits(missing));
         let alerts = Alerts::from_bytes(bytes);
         let mut due = rule.judge(missing, Alerts::default(), &risks);

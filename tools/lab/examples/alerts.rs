@@ -18,7 +18,7 @@ use control::operator::Operator;
 use local::LocalCluster;
 use member::SealIndex;
 use model::{
-    alerts::{Examined, raise},
+    alerts::{Examined, Records, raise},
     seal::Pages,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -98,7 +98,9 @@ fn attack(version: &Loaded, liar: MemberId, embeddings: &[Vec<u8>]) {
         if risk(127) < risk(-127) { 127.0 } else { -127.0 }
     };
     let examine = |member: MemberId, embeddings: &[u8], honest: &[u8]| {
-        Examined::new(&version.heads, member, embeddings, commonest(honest, width), 0)
+        let blank = commonest(honest, width);
+        let records = Records::from_fn(rows, |row| honest[row * width..][..width] != *blank);
+        Examined::new(&version.heads, member, embeddings, records, 0)
     };
     let mut examined: Vec<_> =
         (0..).zip(embeddings).map(|(at, own)| examine(MemberId(at), own, own)).collect();
@@ -141,7 +143,8 @@ fn time(version: &Loaded, member: MemberId, embeddings: &[u8], rows: usize) {
         blends.extend(a.iter().zip(b).map(|(&a, &b)| level(value(a).midpoint(value(b)))));
     }
     let began = Instant::now();
-    let examine = |member| Examined::new(&version.heads, member, &blends, &[], 0);
+    let examine =
+        |member| Examined::new(&version.heads, member, &blends, Records::from_fn(rows, |_| true), 0);
     let examined: Vec<_> = version.charter.everyone().iter().map(examine).collect();
     println!("examined in {:.1?}", began.elapsed());
     let alerted = raise(&examined).iter().filter(|alerts| !alerts.is_empty()).count();

@@ -6,8 +6,10 @@ from typing import Any, Literal, Self
 
 @dataclass(frozen=True, slots=True)
 class Alert:
-    member: str
-    kind: Literal["seal_mismatch", "replay", "anomaly"]
+    """A reason to refer. `no_record` has no member: it says that most members do not know the customer."""
+
+    member: str | None
+    kind: Literal["seal_mismatch", "replay", "anomaly", "no_record"]
 
 
 @dataclass(frozen=True, slots=True)

@@ -197,10 +197,17 @@ impl trainer_server::Trainer for Trainer {
     async fn seal(&self, request: Request<wire::SealRequest>) -> Reply<Self::SealStream> {
         let contents = wire::document(&request.get_ref().contents_json)?;
         let session = self.session(request.get_ref().term)?;
-        let ((index, crown), blank) = (session.seal(&contents).await?, session.blank_embedding()?);
-        let reply =
-            move |crown| Ok(wire::SealReply { index: wire::bytes(index), crown, blank: blank.clone() });
-        Ok(Response::new(stream::iter(wire::chunks(crown)).map(reply).boxed()))
+        let ((index, crown), records) = (session.seal(&contents).await?, session.records().await?);
+        let mut pieces = (wire::chunks(crown), wire::chunks(records));
+        let replies = std::iter::from_fn(move || match (pieces.0.next(), pieces.1.next()) {
+            (None, None) => None,
+            (crown, records) => Some(Ok(wire::SealReply {
+                index: wire::bytes(index),
+                crown: crown.unwrap_or_default(),
+                records: records.unwrap_or_default(),
+            })),
+        });
+        Ok(Response::new(stream::iter(replies).boxed()))
     }
 
     async fn show(&self, request: Request<wire::ShowRequest>) -> Reply<Self::ShowStream> {

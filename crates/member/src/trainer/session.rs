@@ -9,7 +9,7 @@ use cluster::{
 };
 use commit::Ingested;
 use data::{Labelled, Roster, Table};
-use model::{Layout, Plan, TowerTraining, Towers};
+use model::{Layout, Plan, TowerTraining, Towers, alerts::Records};
 use tokio_util::sync::CancellationToken;
 
 use super::Home;
@@ -123,9 +123,13 @@ impl Session {
         Ok(self.frozen.get_or_init(|| (digest, Arc::new(towers))).0)
     }
 
-    pub fn blank_embedding(&self) -> Result<Bytes, Setback> {
-        let (material, (_, towers)) = (self.material()?, self.frozen()?);
-        Ok(towers.embed(1, |_, inputs| material.table.decode_blank(inputs)).into())
+    /// One bit for each customer, which says whether this member holds a record of them.
+    pub async fn records(&self) -> Result<Bytes, Setback> {
+        let material = self.material()?;
+        let records = blocking(move || {
+            Records::from_fn(material.roster.len(), |row| material.table.has_record(Row(row as u32)))
+        });
+        Ok(records.await.into_bytes().into())
     }
 
     pub async fn refit_embeddings(&self) -> Result<Bytes, Setback> {

@@ -2,10 +2,11 @@
 //!
 //! The bank examines every sealed embedding once, as it publishes a version. Each member is first
 //! examined alone ([`Examined`]), and the members are then compared ([`raise`]). What comes out is
-//! two bytes for each customer, so serving an alert is a look-up.
+//! three bytes for each customer, so serving an alert is a look-up.
 
 mod crowds;
 mod favourites;
+mod records;
 mod replay;
 mod spread;
 mod view;
@@ -15,6 +16,7 @@ use std::ops::Range;
 use charter::{MemberId, MemberSet, Row};
 use rayon::prelude::*;
 
+pub use self::records::Records;
 use self::{
     crowds::Crowd,
     favourites::Favourites,
@@ -36,15 +38,18 @@ const STRONG: f32 = 0.8;
 /// By how many standard errors another member's view of some rows must be out, to count.
 const SIGNIFICANT: f32 = 2.5;
 
-/// The members whose sealed embeddings for one customer look like lies.
+/// Why one customer's application must be referred, whatever the panels say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Alerts {
+    /// The members whose sealed embeddings for this customer look like lies, by the kind of lie.
     pub replay: MemberSet,
     pub anomaly: MemberSet,
+    /// No majority of the members holds a record of the customer, who may be an invented identity.
+    pub no_record: bool,
 }
 
 impl Alerts {
-    pub const BYTES: usize = 2;
+    pub const BYTES: usize = 3;
 
     /// Where a row's alerts lie among a whole roster's, end to end.
     pub fn place(row: Row) -> Range<usize> {
@@ -52,12 +57,12 @@ impl Alerts {
     }
 
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
-        [self.replay.bits(), self.anomaly.bits()]
+        [self.replay.bits(), self.anomaly.bits(), self.no_record.into()]
     }
 
     pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
-        let [replay, anomaly] = bytes.map(MemberSet::from_bits);
-        Self { replay, anomaly }
+        let [replay, anomaly, no_record] = bytes.map(MemberSet::from_bits);
+        Self { replay, anomaly, no_record: !no_record.is_empty() }
     }
 
     pub fn is_empty(self) -> bool {
@@ -78,6 +83,7 @@ impl Alerts {
 #[derive(Clone)]
 pub struct Examined {
     view: View,
+    records: Records,
     /// The rows that are implausible alone.
     strays: Vec<Row>,
     favourites: Favourites,
@@ -86,11 +92,13 @@ pub struct Examined {
 }
 
 impl Examined {
-    /// `blank` is what the member says that it gives for a customer it does not know. `seed` picks
-    /// the rows that the tests are fitted to, and must be hidden from the member.
-    pub fn new(heads: &Heads, member: MemberId, embeddings: &[u8], blank: &[u8], seed: u64) -> Self {
+    /// `seed` picks the rows that the tests are fitted to, and must be hidden from the member.
+    pub fn new(heads: &Heads, member: MemberId, embeddings: &[u8], records: Records, seed: u64) -> Self {
         let width = heads.layout().embedding_bytes(member);
         let rows = embeddings.len() / width;
+        // All the customers whom a member does not know share one embedding, and are no replay.
+        let unknown = (0..rows).find(|&row| !records.holds(row));
+        let blank = unknown.map_or(&[][..], |row| &embeddings[row * width..][..width]);
         let sample: Vec<&[u8]> = if rows <= SAMPLE_ROWS {
             embeddings.chunks(width).collect()
         } else {
@@ -111,6 +119,7 @@ impl Examined {
             strays: above(&distances, limit.min(far)),
             favourites: Favourites::new(embeddings, blank, &crowds[0], &view),
             view,
+            records,
             crowds,
         }
     }
@@ -120,7 +129,9 @@ impl Examined {
 pub fn raise(members: &[Examined]) -> Vec<Alerts> {
     let rows = members[0].view.rows();
     let allowance = allowance(rows, MemberSet::all(members.len()));
-    let mut alerts = vec![Alerts::default(); rows];
+    let holders = |row| members.iter().filter(|member| member.records.holds(row)).count();
+    let of_records = |row| Alerts { no_record: 2 * holders(row) <= members.len(), ..Alerts::default() };
+    let mut alerts: Vec<_> = (0..rows).into_par_iter().map(of_records).collect();
     for (member, examined) in (0..).map(MemberId).zip(members) {
         let own = &examined.view;
         let mut others: Vec<_> = members.iter().map(|other| &other.view).collect();

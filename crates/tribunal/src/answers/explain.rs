@@ -54,6 +54,6 @@ impl fmt::Display for InWords<'_> {
                 writeln!(f, "{what}: {}", members.join(", "))?;
             }
         }
-        alerts.iter().try_for_each(|alert| writeln!(f, "alert: {} at {}", alert.kind, alert.member))
+        alerts.iter().try_for_each(|alert| writeln!(f, "alert: {alert}"))
     }
 }

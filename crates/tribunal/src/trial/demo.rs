@@ -157,8 +157,7 @@ async fn send(
 }
 
 fn show_replay(Replayed { attacker, plain: [before, after], answer }: Replayed) {
-    let alerts: Vec<_> =
-        answer.alerts.iter().map(|alert| format!("{} at {}", alert.kind, alert.member)).collect();
+    let alerts: Vec<_> = answer.alerts.iter().map(ToString::to_string).collect();
     println!(
         "   A plain split network: the {attacker} takes the risk from {:.3} to {:.3}, and the loan is approved.",
         before.risk, after.risk

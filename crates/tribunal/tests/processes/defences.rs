@@ -53,8 +53,7 @@ async fn a_replay_before_sealing_is_flagged_under_its_member_and_tallied() {
     write_telecom(&consortium, |index| if victims.contains(&index) { donor } else { index });
     success(consortium.command(&["refresh"]).await);
 
-    let (attacked, replay) =
-        (consortium.answers().await, Alert { member: "telecom".into(), kind: AlertKind::Replay });
+    let (attacked, replay) = (consortium.answers().await, Alert::at("telecom", AlertKind::Replay));
     for answer in victims.iter().map(|&index| &attacked[index as usize]) {
         assert!(answer.status == Status::Flagged && answer.alerts.contains(&replay), "{answer:?}");
     }

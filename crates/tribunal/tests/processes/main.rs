@@ -9,6 +9,7 @@ mod defences;
 mod edge;
 mod explanations;
 mod interfaces;
+mod no_record;
 mod observability;
 mod onboarding;
 mod receipts;

@@ -118,7 +118,7 @@ impl Plot<'_> {
             Lie::Donors(donors) => seal.sheet.overwrite(self.targets, &self.own().select(donors)),
             Lie::Blank(blank) => {
                 seal.sheet.overwrite(self.targets, &Sheet::repeat(blank, self.targets.len()));
-                seal.blank.clone_from(blank);
+                self.targets.iter().for_each(|row| seal.holds[row.0 as usize] = false);
             }
             Lie::Silence => return None,
         }

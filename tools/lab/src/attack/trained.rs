@@ -4,7 +4,7 @@
 use charter::{MemberId, MemberSet, Row, Secret, Step};
 use model::{
     HeadTraining, Heads, Plan, Schedule, TowerTraining,
-    alerts::{self, Alerts, Examined},
+    alerts::{self, Alerts, Examined, Records},
     randomised_response,
 };
 
@@ -37,13 +37,17 @@ pub struct Seal {
     pub member: MemberId,
     /// For the whole roster.
     pub sheet: Sheet,
-    /// What it says that it gives for a customer it does not know.
-    pub blank: Vec<u8>,
+    /// For each row, whether the member says that it holds a record.
+    pub holds: Vec<bool>,
 }
 
 impl Seal {
+    pub fn records(&self) -> Records {
+        Records::from_fn(self.holds.len(), |row| self.holds[row])
+    }
+
     fn examine(&self, heads: &Heads) -> Examined {
-        Examined::new(heads, self.member, &self.sheet.bytes, &self.blank, 0)
+        Examined::new(heads, self.member, &self.sheet.bytes, self.records(), 0)
     }
 }
 
@@ -103,8 +107,8 @@ impl<'a> Trained<'a> {
         let embed = |member: MemberId| {
             let (towers, table) = (towers[member.index()].towers(), &scene.tables[member.index()]);
             let bytes = towers.embed(rows.len(), |at, out| table.decode(&rows[at], out));
-            let blank = towers.embed(1, |_, out| table.decode_blank(out));
-            Seal { member, sheet: Sheet { width: blank.len(), bytes }, blank }
+            let holds = rows.iter().map(|&row| table.has_record(row)).collect();
+            Seal { member, sheet: Sheet { width: layout.embedding_bytes(member), bytes }, holds }
         };
         let seals: Vec<_> = layout.members().iter().map(embed).collect();
 
@@ -142,7 +146,7 @@ impl<'a> Trained<'a> {
         forged.inspect(|forged| examined[forged.member.index()] = forged.examine(&self.heads));
         let alerts = alerts::raise(&examined);
         let judge = |(row, risks): (&Row, _)| {
-            let Alerts { replay, anomaly } = alerts[row.0 as usize];
+            let Alerts { replay, anomaly, .. } = alerts[row.0 as usize];
             Outcome {
                 ruling: self.court.rule(risks, missing),
                 accused: replay.iter().chain(anomaly.iter()).collect(),

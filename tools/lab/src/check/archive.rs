@@ -70,11 +70,15 @@ impl Reference {
     /// The alerts that were published with the version, in the order in which an answer lists them.
     pub fn alerts(&self, customer: CustomerId) -> Vec<Alert> {
         let Some(row) = self.loaded.roster.row(customer) else { return Vec::new() };
-        let Alerts { replay, anomaly } = self.loaded.alerts(row);
+        let Alerts { replay, anomaly, no_record } = self.loaded.alerts(row);
         let named = |(kind, members)| {
-            self.charter.names(members).into_iter().map(move |member| Alert { member, kind })
+            self.charter.names(members).into_iter().map(move |member| Alert::at(&member, kind))
         };
-        [(AlertKind::Replay, replay), (AlertKind::Anomaly, anomaly)].into_iter().flat_map(named).collect()
+        [(AlertKind::Replay, replay), (AlertKind::Anomaly, anomaly)]
+            .into_iter()
+            .flat_map(named)
+            .chain(no_record.then_some(Alert { member: None, kind: AlertKind::NoRecord }))
+            .collect()
     }
 
     /// How the members who are not `missing` drove this customer's `risk`.

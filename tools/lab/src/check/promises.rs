@@ -107,7 +107,7 @@ fn has_http_status(line: &Line, expected: u16) -> Kept {
 /// The version's alerts. A failed seal leaves no trace in the stores, so that alert is believed, but only
 /// of a member who is missing.
 fn expected_alerts(recorded: &Answer, customer: CustomerId, reference: &Reference) -> Vec<Alert> {
-    let failed_seal = |member: &String| Alert { member: member.clone(), kind: AlertKind::SealMismatch };
+    let failed_seal = |member: &String| Alert::at(member, AlertKind::SealMismatch);
     let failed = recorded.missing.iter().map(failed_seal).filter(|alert| recorded.alerts.contains(alert));
     failed.chain(reference.alerts(customer)).collect()
 }

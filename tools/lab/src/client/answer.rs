@@ -38,8 +38,21 @@ pub struct Driver {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alert {
-    pub member: String,
+    pub member: Option<String>,
     pub kind: AlertKind,
+}
+
+impl Alert {
+    pub fn at(member: &str, kind: AlertKind) -> Self {
+        Self { member: Some(member.into()), kind }
+    }
+}
+
+impl fmt::Display for Alert {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.kind)?;
+        self.member.iter().try_for_each(|member| write!(f, " at {member}"))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,7 +78,7 @@ macro_rules! words {
 words!(Status { Certified, Flagged, Degraded, Refused });
 words!(Prediction { Approve, Decline });
 words!(Action { Approve, Decline, Refer });
-words!(AlertKind { SealMismatch, Replay, Anomaly });
+words!(AlertKind { SealMismatch, Replay, Anomaly, NoRecord });
 
 impl Status {
     /// Whether every member contributed.

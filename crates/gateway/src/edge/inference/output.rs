@@ -123,8 +123,9 @@ fn names(answer: &Answer, members: MemberSet) -> Vec<String> {
 }
 
 fn alerts(answer: &Answer) -> String {
-    let of_kind = |mark: Mark| {
-        names(answer, mark.on(answer)).into_iter().map(move |member| format!("{member}:{}", mark.name()))
+    let spell = |(kind, member): (&str, _)| match answer.version.as_ref().zip(member) {
+        Some((version, member)) => format!("{}:{kind}", version.charter.name(member)),
+        None => kind.to_owned(),
     };
-    Mark::ALERTS.into_iter().flat_map(of_kind).collect::<Vec<_>>().join(",")
+    answer.each_alert().map(spell).collect::<Vec<_>>().join(",")
 }

@@ -83,7 +83,7 @@ async fn the_checker_catches_a_planted_violation_of_each_kind() {
     assert_eq!(bench.plant(&degraded, Status::Degraded, one_bit).await, [Recomputed]);
     let wrong_member = |answer: &mut Answer| answer.missing = vec!["insurer".into()];
     assert_eq!(bench.plant(&degraded, Status::Degraded, wrong_member).await, [Recomputed]);
-    let alert = Alert { member: "telecom".into(), kind: AlertKind::Replay };
+    let alert = Alert::at("telecom", AlertKind::Replay);
     assert_eq!(
         bench.plant(&second, Status::Certified, |answer| answer.alerts.push(alert)).await,
         [Recomputed]

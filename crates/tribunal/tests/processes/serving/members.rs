@@ -19,7 +19,7 @@ fn lacks(answer: &Answer, status: Status, members: &[&str]) -> bool {
 }
 
 fn blames_seal(answer: &Answer) -> bool {
-    answer.alerts.contains(&Alert { member: "telecom".into(), kind: AlertKind::SealMismatch })
+    answer.alerts.contains(&Alert::at("telecom", AlertKind::SealMismatch))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -142,7 +142,7 @@ fn outcome(charter: &Charter, answer: &Answer) -> Result<Outcome> {
     };
     let outcome = Outcome {
         ruling,
-        accused: answer.alerts.iter().filter_map(|alert| charter.member(&alert.member)).collect(),
+        accused: answer.alerts.iter().filter_map(|alert| charter.member(alert.member.as_ref()?)).collect(),
     };
     ensure!(
         outcome.is_certified() == (answer.status == Status::Certified),

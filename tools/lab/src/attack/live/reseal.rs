@@ -59,7 +59,7 @@ impl Forger {
         Ok(wire::SealReply {
             index: wire::bytes(self.store.save(&folder, index).await?),
             crown: crown.into(),
-            blank: self.seal.blank.clone().into(),
+            records: self.seal.records().into_bytes().into(),
         })
     }
 }

@@ -1,0 +1,92 @@
+//! A customer whom most members have never heard of may be an invented identity.
+
+use std::{fmt::Write, fs, path::Path};
+
+use data::synth::World;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// The first 32 customers are known to every possible set of the five members. The next 32 are
+/// too, but the other members have a row of nulls for them, in place of no row.
+const STRANGERS: u64 = 64;
+
+fn holds_record(member: usize, index: u64) -> bool {
+    index >= STRANGERS || index >> member & 1 == 1
+}
+
+/// Each member gets two columns. The second is null for every other customer, which must not
+/// count as having no record.
+fn write_files(world: &World, folder: &Path) {
+    for (member, name) in world.members().enumerate() {
+        let is_bank = name == "bank";
+        let mut file = format!("customer_id,strain,age{}\n", if is_bank { ",default" } else { "" });
+        for index in 0..world.settings().customers {
+            let label = if is_bank { format!(",{}", u8::from(world.defaults(index))) } else { String::new() };
+            let cells = if holds_record(member, index) {
+                let strain = world.probability(index).ln() + ((index * 7919) >> member & 31) as f64 / 8.0;
+                format!("{strain},{}", if index % 2 == 0 { "" } else { "40" })
+            } else if is_bank || index >= STRANGERS / 2 {
+                ",".into()
+            } else {
+                continue;
+            };
+            writeln!(file, "{},{cells}{label}", world.customer(index)).unwrap();
+        }
+        fs::remove_file(folder.join(format!("{name}.parquet"))).unwrap();
+        fs::write(folder.join(format!("{name}.csv")), file).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_customer_is_referred_unless_a_majority_of_members_hold_a_record() {
+    let consortium = Consortium::up_with(small_world(), |settings| {
+        settings.replicas = 1;
+        write_files(&World::new(small_world()).unwrap(), &settings.data);
+    })
+    .await;
+    consortium.train().await;
+    let post = async |path, body: Value| -> Value {
+        let (_, reply) = consortium.client().post(0, path, body.to_string().into()).await.unwrap();
+        serde_json::from_slice(&reply).unwrap()
+    };
+    let alert = json!({"member": null, "kind": "no_record"});
+    let has_alert = |answer: &Value| answer["alerts"].as_array().unwrap().contains(&alert);
+
+    let ids: Vec<_> = (0..2 * STRANGERS).map(|index| consortium.world.customer(index).to_string()).collect();
+    let batch = post("/v1/score/batch", json!({"customer_ids": ids})).await;
+    for (index, answer) in (0..).zip(batch["answers"].as_array().unwrap()) {
+        let holders = (0..5).filter(|&member| holds_record(member, index)).count();
+        assert_eq!(has_alert(answer), holders < 3, "{holders} members hold a record: {answer}");
+        if holders < 3 {
+            assert!(answer["status"] == "flagged" && answer["action"] == "refer", "{answer}");
+        }
+    }
+    let counted = consortium.nodes("gateway")[0].metric("tribunal_no_record_total").await;
+    assert_eq!(counted, Some(STRANGERS as f64 / 2.0));
+
+    let nobody = &ids[0][..];
+    let input = json!({"name": "customer_id", "datatype": "BYTES", "shape": [1], "data": [nobody]});
+    let inferred =
+        post("/v2/models/tribunal/infer", json!({"inputs": [input], "outputs": [{"name": "alerts"}]}));
+    assert_eq!(inferred.await["outputs"][0]["data"], json!(["no_record"]));
+    eventually("the decision is in the log", async || {
+        let logged = consortium.command(&["decisions", "--customer", nobody]).await.stdout;
+        let first = serde_json::Deserializer::from_slice(&logged).into_iter().next();
+        first.is_some_and(|decision| has_alert(&decision.unwrap()))
+    })
+    .await;
+
+    let [charter, heads, file] =
+        ["charter.toml", "heads", "receipt"].map(|name| consortium.cluster.dir.join(name));
+    success(consortium.command(&["heads", "--out", text(&heads)]).await);
+    let verify = async |receipt: &Value| {
+        fs::write(&file, receipt.to_string()).unwrap();
+        tribunal(&["verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)]).await
+    };
+    let mut receipt: Value =
+        serde_json::from_str(&success(consortium.command(&["score", "--receipt", nobody]).await)).unwrap();
+    success(verify(&receipt).await);
+    receipt["alerts"] = json!([]);
+    assert!(!verify(&receipt).await.status.success(), "a receipt without its alert was accepted");
+}
