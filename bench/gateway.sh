@@ -14,7 +14,7 @@ cd "$(dirname "$0")/.."
 if [ -z "$BUILT" ]; then
     # Apart, since examples turn on the features that tests need, and the gateway must be the one that ships.
     cargo build --release --quiet --bin tribunal
-    cargo build --release --quiet -p lab --example constant
+    cargo build --release --quiet -p load --example constant
     BUILT=target/release
 fi
 tribunal=$BUILT/tribunal cores=$FIRST_CORE-$((FIRST_CORE + THREADS - 1))

@@ -16,8 +16,8 @@ the clock starts, if the file limit allows, and a hedge's loser is left to finis
 Two `constant` servers on loopback, runs of 4 to 6 s. **All come from a busy shared machine** (32 cores, load average 23 to 41).
 Cores include the kernel's time. No ten-minute run has been made yet.
 
-    cargo run --release -p lab --example constant -- 127.0.0.1:8081 --delay-ms 44    # and again on 8082
-    cargo run --release -p lab --example generate -- --rate 30000 http://127.0.0.1:8081 http://127.0.0.1:8082
+    cargo run --release -p load --example constant -- 127.0.0.1:8081 --delay-ms 44    # and again on 8082
+    cargo run --release -p load --example generate -- --rate 30000 http://127.0.0.1:8081 http://127.0.0.1:8082
 
 | requests a second | servers | on time | p99 | hedges | generator |
 |---|---|---|---|---|---|

@@ -8,7 +8,7 @@ backwards was ever seen, before the fixes or after. Every bug was one of availab
 
     tribunal load --dir DIR --rate 30000 --seconds 60 --history history.jsonl
     tribunal check --dir DIR history.jsonl
-    tribunal campaign --seed 2 --seconds 180 --rate 1000
+    tribunal-lab campaign --seed 2 --seconds 180 --rate 1000
 
 - The checker reads the members' sealed pages from their stores, and has its own copy of the verdict rule. It shares
   the heads' arithmetic with the gateway, and takes alerts as recorded. On a busy shared machine it checked

@@ -2,9 +2,9 @@
 
 Tests on real processes try a few dozen faults. The bugs we fear need three at once, in one order.
 
-    cargo run --release -p lab --example simulate -- --schedules 300000
-    cargo run --release -p lab --example simulate -- --protocol training --seed 6219     # every event
-    cargo run --release -p lab --example simulate -- --flaw no-leader-fence              # must fail
+    tribunal-lab simulate --schedules 300000
+    tribunal-lab simulate --protocol training --seed 6219     # every event
+    tribunal-lab simulate --flaw no-leader-fence              # must fail
     cargo test --release -p lab --lib exhaustive -- --include-ignored --nocapture
 
 ## One world, two ways to walk it

@@ -7,6 +7,7 @@ use std::{
 };
 
 use charter::{MemberId, Role};
+use client::Client;
 use cluster::{
     config::OperatorConfig,
     identity::{Identity, Peer},
@@ -14,7 +15,6 @@ use cluster::{
 };
 use control::operator::Operator;
 use futures::future::join_all;
-use lab::client::{Client, Gateways};
 use local::{LocalCluster, LocalNode};
 
 use crate::{
@@ -131,7 +131,7 @@ impl View {
 }
 
 async fn gateways(dir: &Path) -> Vec<Finding> {
-    match Gateways::in_folder(dir).and_then(|gateways| Ok((gateways.urls.clone(), Client::new(gateways)?))) {
+    match local::gateways_in(dir).and_then(|gateways| Ok((gateways.urls.clone(), Client::new(gateways)?))) {
         Ok((urls, client)) => {
             join_all(urls.iter().enumerate().map(|(index, url)| reach::gateway(&client, index, url))).await
         }

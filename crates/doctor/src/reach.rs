@@ -3,12 +3,12 @@
 use std::io::{self, ErrorKind};
 
 use charter::Charter;
+use client::Client;
 use cluster::{
     config::WatchedNode,
     identity::{Expiry, Identity, Peer},
     net::{self, Knocked, metrics_page},
 };
-use lab::client::Client;
 
 use crate::{Check, Finding, identity, report::Subject, with_grace};
 

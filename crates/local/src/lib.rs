@@ -14,6 +14,7 @@ mod pid_file;
 mod ports;
 mod posts;
 mod processes;
+mod records;
 mod signal;
 
 use std::{
@@ -23,8 +24,9 @@ use std::{
 
 use anyhow::Context;
 use charter::Role;
+use client::Gateways;
 use cluster::{
-    config::OperatorConfig,
+    config::{OperatorConfig, Tokens},
     files::{self, Readers},
 };
 use serde::{Deserialize, Serialize};
@@ -33,6 +35,7 @@ pub use found::{Settings, random, trial_secret};
 pub use pid_file::PidFile;
 pub use posts::{Machine, Machines};
 pub use processes::Lifetime;
+pub use records::Records;
 pub use signal::signal;
 
 /// What `cluster.json` holds.
@@ -110,4 +113,19 @@ impl LocalCluster {
 
 fn write(path: &Path, text: &str) -> anyhow::Result<()> {
     files::replace(path, text, Readers::Owner)
+}
+
+/// The gateways of the cluster that `up` made in `dir`, or else those in its `operator.toml`.
+pub fn gateways_in(dir: &Path) -> anyhow::Result<Gateways> {
+    let (urls, token, authority) = match LocalCluster::find(dir)? {
+        Some(LocalCluster { gateways, token, authority, .. }) => (gateways, token, authority),
+        None => {
+            let gateways = OperatorConfig::in_folder(dir)?.gateways;
+            let gateways = gateways.context("operator.toml needs `[gateways]`, with `urls` and `tokens`")?;
+            let first = Tokens::read(&gateways.tokens)?.into_iter().next();
+            let first = first.with_context(|| format!("{} lists no token", gateways.tokens.display()))?;
+            (gateways.urls, first.token, gateways.authority)
+        }
+    };
+    Ok(Gateways { urls, token, authority_pem: authority.as_deref().map(files::read).transpose()? })
 }

@@ -6,9 +6,9 @@ use std::{
 };
 
 use clap::Args;
+use client::Gateways;
 use cluster::config::{self, NodeConfig, OperatorConfig};
 use control::operator::Operator;
-use lab::client::Gateways;
 
 #[derive(Args)]
 pub struct Target {
@@ -36,7 +36,7 @@ impl Target {
     }
 
     pub fn gateways(&self) -> anyhow::Result<Gateways> {
-        Gateways::in_folder(&self.dir)
+        local::gateways_in(&self.dir)
     }
 }
 

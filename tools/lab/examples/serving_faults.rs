@@ -11,15 +11,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use check::{Archive, check};
 use cluster::{blocking, config};
 use commit::Job;
 use control::operator::Operator;
 use lab::{
     campaign::{Fault, Ground, Strike},
-    check::{Archive, check},
-    load::{ByStatus, Keys, Line, Load, Report, Traffic},
     relay::Flow,
 };
+use load::{ByStatus, Keys, Line, Load, Report, Traffic};
 
 const CUSTOMERS: u64 = 200_000;
 /// More than the rate needs, so that the load keeps up on a busy machine.

@@ -1,13 +1,11 @@
-//! The outside view of a consortium: a scoring client, load, checkers, a simulator, faults, attacks,
-//! and measures of quality and privacy. All dishonest behaviour lives here.
+//! Tools for putting a consortium to the test: a simulator, faults, attacks, and measures of quality and
+//! privacy. All dishonest behaviour lives here, and none of it is in the `tribunal` binary.
 
 pub mod attack;
 pub mod campaign;
-pub mod check;
-pub mod client;
 mod imposter;
 pub mod liar;
-pub mod load;
+pub mod patrol;
 pub mod privacy;
 pub mod proxy;
 pub mod quality;

@@ -4,7 +4,7 @@ use std::fmt;
 
 use charter::CustomerId;
 use clap::Args;
-use lab::client::{Answer, Client};
+use client::{Answer, Client};
 
 use crate::common::Reporting;
 

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use charter::CustomerId;
 use clap::Args;
-use lab::client::Client;
+use client::Client;
 
 use crate::common::Target;
 

@@ -4,8 +4,8 @@ use std::{fmt, path::PathBuf};
 
 use anyhow::ensure;
 use clap::Args;
+use client::{Answer, Client, Prediction, Status};
 use data::Source;
-use lab::client::{Answer, Client, Prediction, Status};
 use serde::Serialize;
 
 use crate::common::Reporting;
@@ -65,7 +65,7 @@ impl Quality {
             answers.iter().zip(defaults).filter_map(|(answer, default)| Some((answer.risk?, default)));
         Self {
             applicants: answers.len(),
-            auc: lab::auc(&scored.collect::<Vec<_>>()),
+            auc: report::auc(&scored.collect::<Vec<_>>()),
             approved: share(None, |answer| answer.prediction == Some(Prediction::Approve)),
             certified: share(None, certified),
             certified_of_approvals: share(Some(Prediction::Approve), certified),

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, ensure};
+use check::{Archive, check};
 use clap::Args;
 use cluster::config;
-use lab::check::{Archive, check};
 
 use crate::common::Reporting;
 

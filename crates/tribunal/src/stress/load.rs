@@ -3,10 +3,8 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use lab::{
-    client::Http,
-    load::{Keys, Traffic},
-};
+use client::Http;
+use load::{Keys, Traffic};
 
 use crate::common::Reporting;
 
@@ -64,7 +62,7 @@ impl Load {
         if !self.gateways.is_empty() {
             gateways.urls = self.gateways;
         }
-        let load = lab::load::Load { gateways, traffic, history, explain, threads };
+        let load = load::Load { gateways, traffic, history, explain, threads };
         let report = cluster::blocking(move || load.run_over(self.http)).await?;
         self.target.print(&report, &report)
     }

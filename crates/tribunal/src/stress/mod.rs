@@ -1,7 +1,5 @@
-//! The lab's commands: load, faults and attacks.
+//! Sending traffic to a cluster, and checking how it was answered.
 
-mod attack;
-mod campaign;
 mod check;
 mod load;
 
@@ -13,10 +11,6 @@ pub enum Command {
     Load(load::Load),
     /// Recompute every answer in histories of load, and hold them to the promises
     Check(check::Check),
-    /// Start a consortium, strike it with random faults under load, and check every promise
-    Campaign(campaign::Campaign),
-    /// Attack Tribunal and its rivals, measure what leaks, and write tables and plots
-    Attack(attack::Attack),
 }
 
 impl Command {
@@ -24,8 +18,6 @@ impl Command {
         match self {
             Self::Load(load) => load.run().await,
             Self::Check(check) => check.run().await,
-            Self::Campaign(campaign) => campaign.run().await,
-            Self::Attack(attack) => attack.run().await,
         }
     }
 }

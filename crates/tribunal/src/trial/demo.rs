@@ -5,19 +5,14 @@ use std::{path::Path, pin::pin};
 use anyhow::anyhow;
 use charter::CustomerId;
 use clap::Args;
+use client::{Answer, Client, Prediction, Status};
 use cluster::blocking;
 use commit::Job;
 use data::synth::{self, World};
-use lab::{
-    attack::{
-        Scene,
-        live::{Replayed, replay_once},
-    },
-    client::{Action, Answer, Client, Prediction, Status},
-    load::{Keys, Load, Report, Traffic},
-};
+use load::{Keys, Load, Report, Traffic};
 use local::{Lifetime, LocalCluster, Settings};
 
+use super::replay;
 use crate::{common::Target, review::evaluate::Quality, runs::progress};
 
 const LOAD_SECONDS: f64 = 5.0;
@@ -77,7 +72,7 @@ impl Demo {
             seed: Some(1),
             ..Default::default()
         };
-        let mut cluster = LocalCluster::up(&settings, Lifetime::Tethered).await?;
+        let cluster = LocalCluster::up(&settings, Lifetime::Tethered).await?;
         println!("2. Started {} nodes, each its own process, speaking mutual TLS.", cluster.nodes.len());
 
         let target = Target { dir: dir.into() };
@@ -96,8 +91,6 @@ impl Demo {
         println!("4. Scoring the {} applicants whose outcomes training never saw.", applicants.len());
         let client = Client::new(target.gateways()?)?;
         let answers = client.score_all(&applicants, false).await?;
-        let declined = applicants.iter().zip(&answers).filter(|(_, answer)| answer.action == Action::Decline);
-        let declined: Vec<_> = declined.map(|(&customer, _)| customer).collect();
         show_examples(&answers);
         let flagged = answers.iter().find(|answer| answer.status == Status::Flagged);
         let example = flagged.map(|answer| answer.customer_id.clone()).unwrap_or_default();
@@ -112,27 +105,23 @@ impl Demo {
             "   {on_time} of {sent} got a full answer within 150 ms. Latency: p50 {p50:.1} ms, p99 {p99:.1} ms."
         );
 
-        println!("6. One member replays its best customer's embedding for an applicant who was declined.");
-        let folder = data.to_owned();
-        let scene = blocking(move || Scene::of_world(&world, &folder)).await?;
-        show_replay(replay_once(scene, &declined, &mut cluster, &client).await?);
-        Ok(Shown { settings, cluster, applicants, example })
+        println!("6. One member files its best customer's row for applicants who were declined.");
+        replay::show(data, &operator, &client, &applicants).await?;
+        Ok(Shown { cluster, applicants, example })
     }
 }
 
 /// What is left when the story has been told.
 struct Shown {
-    settings: Settings,
     cluster: LocalCluster,
     applicants: Vec<CustomerId>,
     example: String,
 }
 
 impl Shown {
-    async fn stay(mut self) -> anyhow::Result<()> {
-        println!("7. Restarting without the liar, and sending {STAY_PER_SECOND} applications a second.");
-        self.cluster.down()?;
-        let cluster = LocalCluster::up(&self.settings, Lifetime::Tethered).await?;
+    async fn stay(self) -> anyhow::Result<()> {
+        println!("7. Sending {STAY_PER_SECOND} applications a second.");
+        let cluster = &self.cluster;
         println!("   Open {}#token={}&customer={}", cluster.console(), cluster.token, self.example);
         println!("   Try: tribunal train --dir {}", cluster.dir.display());
         println!("   Or kill some of the nodes in its cluster.json. Ctrl-C stops them all, and cleans up.");
@@ -154,20 +143,6 @@ async fn send(
     let traffic = Traffic::Rate { per_second, seconds: LOAD_SECONDS, keys: Keys::Uneven, customers, seed };
     let load = Load { gateways: target.gateways()?, traffic, history: None, explain: false, threads: None };
     blocking(|| load.run()).await
-}
-
-fn show_replay(Replayed { attacker, plain: [before, after], answer }: Replayed) {
-    let alerts: Vec<_> = answer.alerts.iter().map(ToString::to_string).collect();
-    println!(
-        "   A plain split network: the {attacker} takes the risk from {:.3} to {:.3}, and the loan is approved.",
-        before.risk, after.risk
-    );
-    println!(
-        "   This cluster: {}, so the action is {}. Alerts: {}.",
-        answer.status,
-        answer.action,
-        alerts.join(", ")
-    );
 }
 
 fn show_examples(answers: &[Answer]) {

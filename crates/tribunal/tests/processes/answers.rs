@@ -3,10 +3,10 @@
 use std::fs;
 
 use charter::{Charter, Secret, Version};
+use client::{Action, Answer, Prediction, Status};
 use cluster::identity::Keys;
 use control::operator::Published;
 use data::synth::{self, World};
-use lab::client::{Action, Answer, Prediction, Status};
 
 use crate::support::*;
 

@@ -1,17 +1,15 @@
-//! A member attacks a running cluster, with its real keys. `tribunal attack` does all this at length.
+//! A member attacks a running cluster, with its real keys. `tribunal-lab attack` does all this at length.
 
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Float32Array, Int64Array, StringArray, UInt64Array};
 use charter::Epsilon;
 use lab::{
-    attack::{
-        ATTACKS, Route,
-        live::{self, Records},
-    },
+    attack::{ATTACKS, Route, live},
     privacy::{bound, listen_nightly},
     proxy::Wiretap,
 };
+use local::Records;
 
 use crate::support::{Consortium, PROGRAM, turn};
 

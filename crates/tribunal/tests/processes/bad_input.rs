@@ -67,8 +67,8 @@ async fn a_bad_request_is_told_which_field_is_wrong() {
         let reply = String::from_utf8_lossy(&reply);
         assert!(got == status && reply.contains(word), "{got} {reply}");
     }
-    let stranger = lab::client::Gateways { token: "not the token".into(), ..consortium.gateways() };
-    let refused = lab::client::Client::new(stranger).unwrap().post(0, "/v1/score", "{}".into()).await;
+    let stranger = client::Gateways { token: "not the token".into(), ..consortium.gateways() };
+    let refused = client::Client::new(stranger).unwrap().post(0, "/v1/score", "{}".into()).await;
     assert_eq!(refused.unwrap().0, 401);
 }
 

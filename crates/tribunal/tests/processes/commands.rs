@@ -3,8 +3,8 @@
 use std::fs;
 
 use charter::Version;
+use client::{Answer, Status};
 use control::operator::State;
-use lab::client::{Answer, Status};
 use serde_json::Value;
 
 use crate::support::*;

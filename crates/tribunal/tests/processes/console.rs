@@ -3,7 +3,7 @@
 use std::fs;
 
 use charter::CustomerId;
-use lab::client::{Answer, Status};
+use client::{Answer, Status};
 use rustix::process::Signal;
 use serde_json::json;
 use servers::Browser;
@@ -113,7 +113,7 @@ fn counts_the_traffic_of_another_gateway(
 ) -> anyhow::Result<()> {
     let mut gateways = consortium.gateways();
     gateways.urls.remove(0);
-    let (client, strangers) = (lab::client::Client::new(gateways)?, [CustomerId(u64::MAX); 50]);
+    let (client, strangers) = (client::Client::new(gateways)?, [CustomerId(u64::MAX); 50]);
     let _asking = AbortOnDropHandle::new(tokio::spawn(async move {
         while client.score_all(&strangers, false).await.is_ok() {}
     }));

@@ -4,11 +4,9 @@ use std::{fmt::Write, fs};
 
 use bundle::Loaded;
 use charter::{Digest, Publication, Version};
+use client::{Alert, AlertKind, Answer, Prediction, Status};
 use cluster::{cache::Cache, store::Store};
-use lab::{
-    client::{Alert, AlertKind, Answer, Prediction, Status},
-    proxy::{GoBetween, Message},
-};
+use lab::proxy::{GoBetween, Message};
 use serde_json::{Value, json};
 
 use crate::support::*;

@@ -3,9 +3,9 @@
 use std::fs;
 
 use charter::Charter;
+use client::{Answer, Status};
 use cluster::config;
 use gateway::receipt::Auditor;
-use lab::client::{Answer, Status};
 use serde_json::{Value, json};
 
 use crate::{defences::up, support::*};

@@ -9,10 +9,10 @@ use std::{
 };
 
 use charter::CustomerId;
+use client::{Answer, Client, Gateways};
 use cluster::config::{self, Limits, NodeConfig};
 use control::operator::{Operator, Published, Status};
 use data::synth::{self, World};
-use lab::client::{Answer, Client, Gateways};
 use local::{Lifetime, LocalCluster, LocalNode, Settings};
 use rustix::process::Signal;
 use serde::de::DeserializeOwned;

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use charter::CustomerId;
+use client::Gateways;
 use data::synth::{self, World};
 use local::{Lifetime, LocalCluster, LocalNode, Settings};
 use rustix::process::Signal;
@@ -19,7 +20,7 @@ use super::{
     plan::{Fault, Strike},
     wait_until,
 };
-use crate::{client::Gateways, relay::Wiring};
+use crate::relay::Wiring;
 
 const FEATURES: usize = 40;
 
@@ -54,7 +55,7 @@ impl Ground {
             let wiring = if is_wired(name) { Some(Wiring::insert(&mut cluster, name).await?) } else { None };
             wirings.insert(name.clone(), wiring.into());
         }
-        let gateways = Gateways::in_folder(&cluster.dir)?;
+        let gateways = local::gateways_in(&cluster.dir)?;
         let ground = Self { nodes, gateways, customers, cluster: cluster.into(), wirings };
         for node in &ground.nodes {
             wait_until(&format!("{} is ready", node.name), async || node.is_ready().await).await?;

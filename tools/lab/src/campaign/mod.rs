@@ -15,6 +15,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use charter::CustomerId;
+use check::Archive;
+use client::{Client, Gateways};
 use cluster::{
     blocking,
     config::{self, Limits},
@@ -22,6 +24,7 @@ use cluster::{
 use control::operator::Operator;
 use futures::future::try_join_all;
 pub use ground::Ground;
+use load::{Keys, Load, Traffic};
 use local::Settings;
 use orders::{KEEP_VERSIONS, Orders};
 pub use plan::{Fault, Strike};
@@ -30,11 +33,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use crate::{
-    check::{self, Archive},
-    client::{Client, Gateways},
-    load::{self, Keys, Load, Patrol, Traffic},
-};
+use crate::patrol::Patrol;
 
 const CUSTOMERS: u64 = 12_000;
 const PATROL_PACE: Duration = Duration::from_millis(20);

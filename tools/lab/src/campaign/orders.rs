@@ -4,13 +4,13 @@ use std::{collections::BTreeMap, convert::Infallible};
 
 use anyhow::{Context, Result, ensure};
 use charter::{Digest, Version};
+use check::Archive;
 use commit::Job;
 use control::operator::Operator;
 use rand::{Rng, RngExt};
 use tokio::time::{sleep, timeout};
 
 use super::{PATIENCE, POLL, wait_until};
-use crate::check::Archive;
 
 /// Two models, so that an answer under the wrong version is also a wrong answer.
 const TRAININGS: [Job; 2] = [Job::Train { epochs: Some(4) }, Job::Train { epochs: Some(12) }];

@@ -11,13 +11,11 @@ use std::{
 
 use anyhow::Result;
 use charter::{Epsilon, MemberId};
+use local::Records;
 use serde::Serialize;
 
 use super::{Eavesdropper, Guesses, labels::toss};
-use crate::attack::{
-    Meddler,
-    live::{Records, Rig},
-};
+use crate::attack::{Meddler, live::Rig};
 
 /// Of this many labelled customers, one is a steady canary and one a fickle one.
 const CANARIES_IN: usize = 5;

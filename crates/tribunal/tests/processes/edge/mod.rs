@@ -7,13 +7,13 @@ mod security;
 
 use bytes::Bytes;
 use charter::CustomerId;
+use client::Client;
 use cluster::{
     config::Limits,
     identity::{Identity, Peer},
     net,
 };
 use http::StatusCode;
-use lab::client::Client;
 use serde_json::json;
 use tonic::transport::Channel;
 

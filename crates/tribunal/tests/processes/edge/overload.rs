@@ -1,7 +1,7 @@
 use std::{num::NonZeroU32, time::Instant};
 
+use client::{Answer, Status};
 use futures::future::join_all;
-use lab::client::{Answer, Status};
 use rustix::process::Signal;
 
 use super::*;

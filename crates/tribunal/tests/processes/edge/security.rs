@@ -1,6 +1,7 @@
 use std::{fs, sync::Arc};
 
 use charter::Role;
+use client::Gateways;
 use cluster::{
     config::{RoleConfig, Token, Tokens},
     ledger::Ledger,
@@ -11,7 +12,6 @@ use cluster::{
 };
 use http_body_util::Full;
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use lab::client::Gateways;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::net::TcpStream;
 

@@ -1,6 +1,6 @@
 //! `explain` names the member that holds the signal.
 
-use lab::client::{Answer, Status};
+use client::{Answer, Status};
 
 use super::planted::Planted;
 use crate::support::{Consortium, eventually, success};

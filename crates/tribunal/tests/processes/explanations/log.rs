@@ -3,11 +3,9 @@
 use std::fs;
 
 use charter::CustomerId;
-use lab::{
-    campaign::disk::{Damage, StoreOutage},
-    client::{Answer, Status},
-    load::Line,
-};
+use client::{Answer, Status};
+use lab::campaign::disk::{Damage, StoreOutage};
+use load::Line;
 use rustix::process::Signal;
 
 use crate::support::{Consortium, eventually, success, text};

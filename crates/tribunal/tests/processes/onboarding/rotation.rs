@@ -3,11 +3,11 @@
 use std::fs;
 
 use charter::Role;
+use client::{Client, Prediction};
 use cluster::{
     identity::{Credentials, Expiry, Keys},
     net,
 };
-use lab::client::{Client, Prediction};
 use local::LocalNode;
 
 use crate::{

@@ -7,10 +7,10 @@ use std::{
     process::Stdio,
 };
 
+use client::{Answer, Status};
 use cluster::{config::NodeConfig, net::metrics_page};
 use data::synth::World;
 use doctor::{Check, Report, Severity};
-use lab::client::{Answer, Status};
 use tokio::process::{Child, Command};
 
 use crate::support::*;

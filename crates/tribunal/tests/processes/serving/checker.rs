@@ -2,12 +2,10 @@
 
 use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
 
+use check::{Archive, Promise, check};
+use client::{Action, Alert, AlertKind, Answer, Status};
 use control::operator::Published;
-use lab::{
-    check::{Archive, Promise, check},
-    client::{Action, Alert, AlertKind, Answer, Status},
-    load::Line,
-};
+use load::Line;
 use serde_json::{json, value::to_raw_value};
 
 use crate::support::{Consortium, assert_fails_naming, small_world, success, text};

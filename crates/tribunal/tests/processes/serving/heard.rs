@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use lab::client::Answer;
+use client::Answer;
 
 /// For each request, its answer or why there was none.
 pub struct Heard(pub Vec<Result<Answer, String>>);

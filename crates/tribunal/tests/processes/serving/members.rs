@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use client::{Alert, AlertKind, Answer, Status};
 use lab::{
-    client::{Alert, AlertKind, Answer, Status},
     liar::{Liar, Lie},
     relay::Flow,
 };

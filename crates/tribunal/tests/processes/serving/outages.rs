@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use client::Status;
 use lab::{
     campaign::disk::StoreOutage,
-    client::Status,
     proxy::{AilingLedger, Ailment},
 };
 use rustix::process::Signal;

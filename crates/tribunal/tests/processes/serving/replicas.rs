@@ -1,9 +1,7 @@
 //! Embedders and gateways come and go, and clients do not notice.
 
-use lab::{
-    load::{Keys, Load, Traffic},
-    relay::Flow,
-};
+use lab::relay::Flow;
+use load::{Keys, Load, Traffic};
 use rustix::process::Signal;
 
 use super::scene::{BOTH, Scene};

@@ -8,14 +8,11 @@ use std::{
     time::Duration,
 };
 
+use check::{Archive, check};
+use client::{Client, Gateways};
 use cluster::config::RoleConfig;
 use control::operator::{Operator, Published};
-use lab::{
-    check::{Archive, check},
-    client::{Client, Gateways},
-    load::Patrol,
-    relay::Wiring,
-};
+use lab::{patrol::Patrol, relay::Wiring};
 use local::{LocalNode, Settings};
 
 use super::heard::Heard;

@@ -1,8 +1,8 @@
 //! A node that missed a roll-out catches up before it answers or reports ready.
 
+use client::Status;
 use lab::{
     campaign::disk::{Damage, StoreOutage, snapshot},
-    client::Status,
     relay::Flow,
 };
 use rustix::process::Signal;

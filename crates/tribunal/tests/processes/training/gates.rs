@@ -3,16 +3,14 @@
 use std::{fs, process::Output};
 
 use charter::{CustomerId, RunId, Version};
+use client::Status;
 use control::{
     operator::{Published, State},
     reports::Report,
 };
 use data::synth;
-use lab::{
-    attack::live::Records,
-    client::Status,
-    proxy::{Call, GoBetween, Message},
-};
+use lab::proxy::{Call, GoBetween, Message};
+use local::Records;
 
 use super::damage::{corrupt, empty, files};
 use crate::support::*;

@@ -8,11 +8,9 @@ use std::{
     },
 };
 
+use client::Answer;
 use cluster::wire::{Batch, FromTrainer, from_trainer::Body};
-use lab::{
-    client::Answer,
-    proxy::{Call, Message},
-};
+use lab::proxy::{Call, Message};
 
 use super::{damage::empty, trap::Trap, trial::*};
 use crate::support::*;

@@ -3,27 +3,22 @@
 //! Training is deterministic, so with label privacy off a run in this process is the cluster's
 //! twin. The attacker plans against the twin, and the cluster's answers are checked against it.
 
-mod file;
 mod reseal;
 mod rig;
-mod story;
 
 use std::{collections::HashMap, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use charter::{Charter, Epsilon, MemberId, Row};
+use client::{Answer, Prediction, Status};
 use cluster::blocking;
 use commit::Job;
+use local::Records;
 use tokio::runtime::Handle;
 
-pub use self::{
-    file::Records,
-    rig::Rig,
-    story::{Replayed, replay_once},
-};
+pub use self::rig::Rig;
 use super::{Arena, Attack, Baseline, InProcess, Lie, Meddler, Outcome, Plot, Route, Trial};
 use crate::{
-    client::{Answer, Prediction, Status},
     liar::{Fib, Liar},
     rivals::{Ruling, TopLayer},
 };

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use bytes::Bytes;
 use charter::{Epsilon, MemberId, Step};
+use client::Client;
 use cluster::{
     blocking,
     config::Limits,
@@ -19,7 +20,6 @@ use tempfile::TempDir;
 
 use crate::{
     attack::{Meddler, Scene},
-    client::{Client, Gateways},
     proxy::{GoBetween, Message},
 };
 
@@ -70,7 +70,7 @@ impl Rig {
             trainers
                 .push(GoBetween::stand_before(&mut cluster, &format!("{}-trainer-0", member.name)).await?);
         }
-        let client = Client::new(Gateways::in_folder(&cluster.dir)?)?;
+        let client = Client::new(local::gateways_in(&cluster.dir)?)?;
         let operator = Operator::new(&cluster.operator_config()?)?;
         Ok(Self { scene, cluster, client, operator, trainers, folder })
     }

@@ -1,0 +1,113 @@
+//! Holds histories of load to the system's promises.
+//!
+//! The histories are read twice and never kept. The first reading notes who was asked about under
+//! which version, and when each version was first seen. The [`Archive`] then recomputes those
+//! customers' risks from the stores, and the second reading holds each line to the [`promises`].
+
+mod archive;
+mod lines;
+mod promises;
+mod report;
+mod survey;
+
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::Result;
+pub use archive::Archive;
+use archive::Reference;
+use charter::Version;
+use client::Status;
+use cluster::blocking;
+use lines::{Entry, fold_lines};
+pub use report::{Promise, Report, Violations};
+use survey::Survey;
+
+/// Times in different histories are compared by wall clocks, which may differ by up to `clock_skew`.
+pub async fn check(archive: &Archive, histories: &[PathBuf], clock_skew: Duration) -> Result<Report> {
+    let paths = histories.to_vec();
+    let surveys = blocking(move || paths.iter().map(|path| Survey::of(path)).collect::<Result<Vec<_>>>());
+    let mut surveys = surveys.await?;
+
+    let mut asked = BTreeMap::<_, Vec<_>>::new();
+    for (version, customers) in surveys.iter_mut().flat_map(|survey| std::mem::take(&mut survey.asked)) {
+        asked.entry(version).or_default().extend(customers);
+    }
+    let mut references = BTreeMap::new();
+    for (version, customers) in asked {
+        references.extend(archive.reference(version, customers).await?.map(|found| (version, found)));
+    }
+    let newest = archive.newest().await?;
+    let checker = Checker { surveys, references, newest, clock_skew };
+    let paths = histories.to_vec();
+    blocking(move || checker.run(&paths)).await
+}
+
+struct Checker {
+    /// By history.
+    surveys: Vec<Survey>,
+    /// Lacks the versions that have been retired, or were never published.
+    references: BTreeMap<Version, Arc<Reference>>,
+    newest: Option<Version>,
+    clock_skew: Duration,
+}
+
+impl Checker {
+    fn run(&self, histories: &[PathBuf]) -> Result<Report> {
+        let mut whole = Report::default();
+        for (path, survey) in histories.iter().zip(&self.surveys) {
+            let horizon = survey.horizon(&self.surveys, self.clock_skew);
+            let judge = |report: &mut Report, number: usize, entry: Result<Entry, String>| {
+                let place = || format!("{}:{number}", path.display());
+                match entry {
+                    Ok(entry) => self.judge(&entry, &horizon, report, place),
+                    Err(error) => report.note(Promise::Accounted, Err(error), place),
+                }
+            };
+            fold_lines(path, judge, |part| whole.absorb(part))?;
+            whole.note(Promise::Accounted, survey.roll.is_complete(), || path.display().to_string());
+        }
+        Ok(whole)
+    }
+
+    fn judge(
+        &self,
+        entry: &Entry,
+        horizon: &[(Version, f64)],
+        report: &mut Report,
+        place: impl Fn() -> String,
+    ) {
+        let Entry { line, answer, customer } = entry;
+        report.by_status.count(answer.as_ref().map(|answer| answer.status));
+        report.note(Promise::Accounted, promises::has_one_outcome(line), &place);
+        report.add_evidence(Promise::Accounted, true);
+        let Some(answer) = answer else { return };
+        report.note(Promise::SameCustomer, promises::same_customer(line, answer), &place);
+        report.add_evidence(Promise::SameCustomer, true);
+        let Some(version) = answer.version.map(Version) else {
+            return report.note(
+                Promise::Recomputed,
+                promises::fair_refusal(line, answer, *customer, None),
+                &place,
+            );
+        };
+        *report.by_version.entry(version).or_default() += 1;
+        report.note(Promise::Monotonic, promises::monotonic(line, version, horizon), &place);
+        report.add_evidence(Promise::Monotonic, promises::could_go_backwards(line, horizon));
+        match self.references.get(&version) {
+            Some(reference) => {
+                report.note(
+                    Promise::Recomputed,
+                    promises::recomputed(line, answer, *customer, reference),
+                    &place,
+                );
+                report.note(Promise::Unanimous, promises::unanimous(answer, *customer, reference), &place);
+                report.add_evidence(Promise::Recomputed, answer.prediction.is_some());
+                report.add_evidence(Promise::Unanimous, answer.status == Status::Certified);
+            }
+            None if Some(version) < self.newest => *report.retired.entry(version).or_default() += 1,
+            None => {
+                report.note(Promise::Recomputed, Err(format!("version {version} was never served")), &place)
+            }
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! One checker for each promise. The verdict rule is written here a second time, from its definition
+//! and with no code of the gateway's, so that a slip in either shows up as a difference.
+
+use charter::{CustomerId, MemberId, MemberSet, Panel, Version};
+use client::{Action, Alert, AlertKind, Answer, Driver, PanelRisk, Prediction, Status};
+use load::Line;
+
+use crate::archive::Reference;
+
+pub type Kept = Result<(), String>;
+
+macro_rules! require {
+    ($holds:expr, $($otherwise:tt)+) => {
+        if $holds { Ok(()) } else { Err(format!($($otherwise)+)) }
+    };
+}
+
+pub fn has_one_outcome(line: &Line) -> Kept {
+    require!(line.answer.is_some() != line.error.is_some(), "it needs either an answer or an error")?;
+    require!(line.answer.is_some() || line.http_status != Some(200), "it got HTTP 200 and no answer")?;
+    require!(line.sent <= line.received, "it was answered before it was sent")
+}
+
+pub fn same_customer(line: &Line, answer: &Answer) -> Kept {
+    let (asked, answered) = (&line.customer_id, &answer.customer_id);
+    require!(asked == answered, "{asked} was asked about, and {answered} answered for")
+}
+
+pub fn monotonic(line: &Line, version: Version, horizon: &[(Version, f64)]) -> Kept {
+    horizon.iter().try_for_each(|&(later, seen)| {
+        let after_s = line.sent - seen;
+        require!(
+            later <= version || after_s <= 0.0,
+            "version {version}, asked {after_s:.6} s after {later} was seen"
+        )
+    })
+}
+
+/// Whether the request was sent after some client had seen a version newer than the histories' oldest.
+/// Until then there is nothing to go back from.
+pub fn could_go_backwards(line: &Line, horizon: &[(Version, f64)]) -> bool {
+    let oldest = horizon.iter().map(|&(version, _)| version).min();
+    horizon.iter().any(|&(version, seen)| Some(version) > oldest && line.sent > seen)
+}
+
+pub fn unanimous(answer: &Answer, customer: CustomerId, reference: &Reference) -> Kept {
+    let Some(hearing) = Hearing::of(customer, reference).filter(|_| answer.status == Status::Certified)
+    else {
+        return Ok(());
+    };
+    let against =
+        hearing.panels().filter(|&(_, risk)| Some(hearing.predict(risk)) != answer.prediction).count();
+    require!(
+        against == 0 && answer.missing.is_empty(),
+        "certified, with {against} panels against or a member missing"
+    )
+}
+
+/// A refusal must predict nothing, and give a reason that is true. `reference` is the version that it
+/// names, if it names one.
+pub fn fair_refusal(
+    line: &Line,
+    answer: &Answer,
+    customer: CustomerId,
+    reference: Option<&Reference>,
+) -> Kept {
+    let Answer { status, action, prediction, risk, risk_bounds, could_flip, alerts, .. } = answer;
+    let refuses = (status, action) == (&Status::Refused, &Action::Refer);
+    let silent = prediction.is_none() && risk.is_none() && risk_bounds.is_none() && could_flip.is_empty();
+    let unexplained = answer.panels.is_none() && answer.base_risk.is_none() && answer.drivers.is_none();
+    require!(refuses && silent && unexplained, "it should be a plain refusal: {answer:?}")?;
+
+    let true_alerts = reference.map(|reference| expected_alerts(answer, customer, reference));
+    require!(alerts.is_empty() || Some(alerts) == true_alerts.as_ref(), "it has false alerts: {answer:?}")?;
+
+    let is_on_roster = reference.map(|reference| reference.risks(customer).is_some());
+    let (is_true, http_status) = match answer.reason.as_deref() {
+        Some("unknown customer") => (is_on_roster == Some(false), 404),
+        Some("too few members") => (answer.missing.len() >= 2, 503),
+        Some("overload") => (reference.is_none(), 429),
+        // The rest are about the gateway's own state, which a history does not show.
+        Some(_) => (reference.is_none(), 503),
+        None => (false, 503),
+    };
+    require!(is_true, "it was refused for a reason that does not hold: {answer:?}")?;
+    has_http_status(line, http_status)
+}
+
+pub fn recomputed(line: &Line, answer: &Answer, customer: CustomerId, reference: &Reference) -> Kept {
+    let member = |name: &String| reference.charter.member(name).ok_or_else(|| format!("{name} is no member"));
+    let missing: MemberSet = answer.missing.iter().map(member).collect::<Result<_, _>>()?;
+    require!(reference.charter.names(missing) == answer.missing, "it names a missing member twice")?;
+    let Some(hearing) = Hearing::of(customer, reference).filter(|_| missing.len() < 2) else {
+        return fair_refusal(line, answer, customer, Some(reference));
+    };
+    let expected = hearing.answer(missing.iter().next(), line.explain, answer);
+    require!(*answer == expected, "{answer:?} should be {expected:?}")?;
+    has_http_status(line, 200)
+}
+
+fn has_http_status(line: &Line, expected: u16) -> Kept {
+    require!(line.http_status == Some(expected), "it came with HTTP {:?}, not {expected}", line.http_status)
+}
+
+/// The version's alerts. A failed seal leaves no trace in the stores, so that alert is believed, but only
+/// of a member who is missing.
+fn expected_alerts(recorded: &Answer, customer: CustomerId, reference: &Reference) -> Vec<Alert> {
+    let failed_seal = |member: &String| Alert::at(member, AlertKind::SealMismatch);
+    let failed = recorded.missing.iter().map(failed_seal).filter(|alert| recorded.alerts.contains(alert));
+    failed.chain(reference.alerts(customer)).collect()
+}
+
+/// What every panel says about one customer.
+struct Hearing<'a> {
+    reference: &'a Reference,
+    customer: CustomerId,
+    risks: &'a [f32],
+}
+
+impl<'a> Hearing<'a> {
+    fn of(customer: CustomerId, reference: &'a Reference) -> Option<Self> {
+        Some(Self { reference, customer, risks: reference.risks(customer)? })
+    }
+
+    /// The answer that should have been given. Every field is spelt out, so that a new one cannot pass
+    /// unchecked. The customer and the version are taken from `recorded`, because other checks cover them.
+    fn answer(&self, missing: Option<MemberId>, explain: bool, recorded: &Answer) -> Answer {
+        let charter = &self.reference.charter;
+        let alerts = expected_alerts(recorded, self.customer, self.reference);
+        let (risk, risk_bounds, could_flip) = match missing {
+            Some(member) => (median(&self.without(member)), None, MemberSet::EMPTY),
+            None => self.clamped(),
+        };
+        let prediction = self.predict(risk);
+        let (status, action) = match prediction {
+            _ if missing.is_some() => (Status::Degraded, Action::Refer),
+            _ if !could_flip.is_empty() || !alerts.is_empty() => (Status::Flagged, Action::Refer),
+            Prediction::Approve => (Status::Certified, Action::Approve),
+            Prediction::Decline => (Status::Certified, Action::Decline),
+        };
+        let heard = self.all().filter(|(panel, _)| missing.is_none_or(|member| !panel.contains(member)));
+        let panels = heard.map(|(panel, risk)| PanelRisk { members: charter.names(panel), risk });
+        let drivers = explain.then(|| self.reference.drivers(self.customer, missing, risk)).flatten();
+        let driver = |(member, log_odds)| Driver { member: charter.name(member).into(), log_odds };
+        Answer {
+            customer_id: recorded.customer_id.clone(),
+            version: recorded.version,
+            missing: charter.names(missing.into_iter().collect()),
+            alerts,
+            status,
+            action,
+            prediction: Some(prediction),
+            risk: Some(risk),
+            risk_bounds,
+            could_flip: charter.names(could_flip),
+            reason: None,
+            panels: explain.then(|| panels.collect()),
+            base_risk: drivers.as_ref().map(|drivers| drivers.base_risk),
+            drivers: drivers.map(|drivers| drivers.log_odds.into_iter().map(driver).collect()),
+        }
+    }
+
+    /// The bench's risk held between floor and ceiling, the bounds, and who could flip the prediction.
+    fn clamped(&self) -> (f64, Option<[f64; 2]>, MemberSet) {
+        let mut risk = self.all().last().map_or(1.0, |(_, bench)| bench);
+        let mut could_flip = MemberSet::EMPTY;
+        for member in self.reference.charter.everyone().iter() {
+            let untouched = self.without(member);
+            let (least, greatest) = (untouched[0], untouched[untouched.len() - 1]);
+            risk = risk.max(least).min(greatest);
+            if self.predict(least) != self.predict(greatest) {
+                could_flip = could_flip.with(member);
+            }
+        }
+        let extreme = |pick: fn(f64, f64) -> f64| self.panels().map(|(_, risk)| risk).fold(f64::NAN, pick);
+        (risk, Some([extreme(f64::min), extreme(f64::max)]), could_flip)
+    }
+
+    /// In rising order.
+    fn without(&self, member: MemberId) -> Vec<f64> {
+        let untouched = self.panels().filter(|(panel, _)| !panel.contains(member));
+        let mut risks: Vec<_> = untouched.map(|(_, risk)| risk).collect();
+        risks.sort_by(f64::total_cmp);
+        risks
+    }
+
+    fn panels(&self) -> impl Iterator<Item = (Panel, f64)> {
+        self.all().take(self.risks.len() - 1)
+    }
+
+    /// The panels, and then the bench.
+    fn all(&self) -> impl Iterator<Item = (Panel, f64)> {
+        let risks = self.risks.iter().map(|&risk| if risk.is_finite() { f64::from(risk) } else { 1.0 });
+        self.reference.panels.iter().copied().zip(risks)
+    }
+
+    fn predict(&self, risk: f64) -> Prediction {
+        if risk <= self.reference.charter.cutoff { Prediction::Approve } else { Prediction::Decline }
+    }
+}
+
+fn median(rising: &[f64]) -> f64 {
+    rising[(rising.len() - 1) / 2].midpoint(rising[rising.len() / 2])
+}

@@ -1,0 +1,103 @@
+//! The first reading of a history: all that no single line can tell.
+
+use std::{collections::BTreeMap, path::Path, time::Duration};
+
+use anyhow::Result;
+use charter::{CustomerId, Version};
+
+use crate::lines::{Entry, fold_lines};
+
+/// More than six hours at the most that a load can send.
+const MAX_REQUESTS: usize = 1 << 34;
+
+#[derive(Default)]
+pub struct Survey {
+    pub asked: BTreeMap<Version, Vec<CustomerId>>,
+    pub roll: Roll,
+    started_unix: f64,
+    /// When an answer from each version was first received.
+    first_seen: BTreeMap<Version, f64>,
+}
+
+/// What is kept of one line, until it is merged.
+struct Sighting {
+    request: usize,
+    requests: usize,
+    started_unix: f64,
+    received: f64,
+    customer: CustomerId,
+    version: Option<Version>,
+}
+
+impl Survey {
+    pub fn of(path: &Path) -> Result<Self> {
+        let sight = |part: &mut Vec<_>, _, entry: Result<Entry, String>| {
+            part.extend(entry.map(|Entry { line, customer, answer }| Sighting {
+                request: line.request,
+                requests: line.requests,
+                started_unix: line.started_unix,
+                received: line.received,
+                customer,
+                version: answer.and_then(|answer| answer.version).map(Version),
+            }));
+        };
+        let mut survey = Self::default();
+        fold_lines(path, sight, |part| part.into_iter().for_each(|sighting| survey.note(sighting)))?;
+        Ok(survey)
+    }
+
+    fn note(&mut self, sighting: Sighting) {
+        self.roll.call(sighting.request, sighting.requests);
+        self.started_unix = sighting.started_unix;
+        if let Some(version) = sighting.version {
+            self.asked.entry(version).or_default().push(sighting.customer);
+            let first = self.first_seen.entry(version).or_insert(f64::INFINITY);
+            *first = first.min(sighting.received);
+        }
+    }
+
+    /// Each version, with a time on this history's clock by which some client had surely seen it.
+    pub fn horizon(&self, all: &[Self], clock_skew: Duration) -> Vec<(Version, f64)> {
+        let mut horizon = Vec::new();
+        for other in all {
+            let doubt_s = if std::ptr::eq(self, other) { 0.0 } else { clock_skew.as_secs_f64() };
+            let offset_s = other.started_unix - self.started_unix + doubt_s;
+            horizon.extend(other.first_seen.iter().map(|(&version, seen)| (version, seen + offset_s)));
+        }
+        horizon
+    }
+}
+
+/// Which of a load's requests have a line.
+#[derive(Default)]
+pub struct Roll {
+    /// A bit for each request.
+    present: Vec<u64>,
+    requests: usize,
+    strays: usize,
+}
+
+impl Roll {
+    fn call(&mut self, request: usize, requests: usize) {
+        if self.requests == 0 && requests <= MAX_REQUESTS {
+            (self.requests, self.present) = (requests, vec![0; requests.div_ceil(64)]);
+        }
+        let (word, bit) = (request / 64, 1 << (request % 64));
+        if requests == self.requests && request < requests && self.present[word] & bit == 0 {
+            self.present[word] |= bit;
+        } else {
+            self.strays += 1;
+        }
+    }
+
+    pub fn is_complete(&self) -> Result<(), String> {
+        let present: usize = self.present.iter().map(|word| word.count_ones() as usize).sum();
+        match (self.requests, self.requests - present, self.strays) {
+            (0, _, 0) => Err("it is empty".into()),
+            (_, 0, 0) => Ok(()),
+            (requests, lacking, strays) => Err(format!(
+                "{lacking} of {requests} requests have no line, and {strays} lines are repeats or from another load"
+            )),
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! An open-loop load generator: requests fall due on a schedule that ignores how the gateways are
+//! doing, and each is timed from when it was due.
+//!
+//! The calling thread keeps the schedule and deals the requests to senders. A sender is a thread
+//! with its own connections and its own view of the gateways. One more thread keeps the record.
+
+mod failover;
+mod history;
+mod keys;
+mod link;
+mod report;
+mod sender;
+mod tally;
+mod trace;
+mod traffic;
+
+use std::{
+    iter,
+    path::PathBuf,
+    sync::mpsc::{Receiver, sync_channel},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use client::{Gateways, Http, endpoint::Endpoint};
+
+pub use failover::{Outcome, Request};
+pub use history::{Clock, History, Line};
+pub use keys::Keys;
+pub use report::{ByStatus, Report, Second};
+use sender::{Connections, MAX_ROUND, Sender};
+use tally::Tally;
+pub use traffic::Traffic;
+use traffic::{Arrival, Schedule};
+
+/// The users' deadline for an answer.
+const DEADLINE: Duration = Duration::from_millis(150);
+/// A request is given up when it has waited this long to be sent, or this long to be answered.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// The schedule's shortest sleep. Waking for every request would cost more than sending it.
+const TICK: Duration = Duration::from_micros(200);
+/// Leaves a sender room, even over TLS, for bursts, for failing over and for catching up after a stall.
+const REQUESTS_PER_THREAD_PER_S: f64 = 8_000.0;
+const MAX_UNRECORDED_BUNDLES: usize = 1 << 10;
+
+pub struct Load {
+    pub gateways: Gateways,
+    pub traffic: Traffic,
+    /// Where to write a [`Line`] of JSON for each request, in no fixed order.
+    pub history: Option<PathBuf>,
+    pub explain: bool,
+    /// How many threads send. By default, enough for the rate.
+    pub threads: Option<usize>,
+}
+
+impl Load {
+    /// Blocks until every request is answered or given up.
+    pub fn run(self) -> Result<Report> {
+        self.run_over(Http::One)
+    }
+
+    pub fn run_over(self, http: Http) -> Result<Report> {
+        let endpoints = Endpoint::all(&self.gateways, http)?;
+        let schedule = self.traffic.schedule()?;
+        let threads = self.threads.unwrap_or_else(|| threads_for(schedule.per_second()));
+        ensure!(threads > 0, "the load needs at least one thread");
+        let connections = Connections::plan(schedule.per_second(), threads * endpoints.len());
+        let tally = Tally::new(schedule.seconds)?;
+        let history = self.history.as_deref().map(History::create).transpose()?;
+
+        thread::scope(|scope| {
+            let (outcomes, unrecorded) = sync_channel(MAX_UNRECORDED_BUNDLES);
+            let start = |_| Sender::start(scope, &endpoints, connections, self.explain, outcomes.clone());
+            let senders: Vec<_> = (0..threads).map(start).collect::<Result<_>>()?;
+            drop(outcomes);
+            senders.iter().try_for_each(Sender::wait_until_warm)?;
+
+            let (requests, clock) = (schedule.arrivals.len(), Clock::start());
+            let recorder = scope.spawn(move || record(unrecorded, requests, clock, tally, history));
+            let dealt = deal(schedule, clock.started, senders);
+            let report = recorder.join().map_err(|_| anyhow!("the load's recorder panicked"))??;
+            dealt.map(|()| report)
+        })
+    }
+}
+
+fn threads_for(per_second: f64) -> usize {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    ((per_second / REQUESTS_PER_THREAD_PER_S).ceil() as usize).clamp(1, cores)
+}
+
+/// Gives all that is due to one sender. Waking a sender for each request would be too much for one thread.
+fn deal(schedule: Schedule, started: Instant, senders: Vec<Sender>) -> Result<()> {
+    let on_clock = |(number, Arrival { due_s, customer })| Request {
+        number,
+        customer,
+        due: started + Duration::from_secs_f64(due_s),
+    };
+    let mut requests = schedule.arrivals.enumerate().map(on_clock).peekable();
+    for sender in senders.iter().cycle() {
+        let Some(first) = requests.peek() else { break };
+        if let Some(early) = first.due.checked_duration_since(Instant::now()) {
+            thread::sleep(early.max(TICK));
+        }
+        let now = Instant::now();
+        let round = iter::from_fn(|| requests.next_if(|request| request.due <= now)).take(MAX_ROUND);
+        sender.send(round.collect()).context("a thread of the load stopped early")?;
+    }
+    Ok(())
+}
+
+fn record(
+    outcomes: Receiver<Vec<Outcome>>,
+    requests: usize,
+    clock: Clock,
+    mut tally: Tally,
+    mut history: Option<History>,
+) -> Result<Report> {
+    for outcome in outcomes.into_iter().flatten() {
+        let (line, status) = Line::new(outcome, requests, clock);
+        tally.add(&line, status);
+        history.iter_mut().try_for_each(|history| history.append(&line))?;
+    }
+    history.map(History::finish).transpose()?;
+    tally.report(clock.started_unix)
+}

@@ -1,0 +1,61 @@
+use std::sync::Arc;
+
+use charter::CustomerId;
+use client::{Client, Gateways, Status};
+use rustls::{ServerConfig, pki_types::PrivateKeyDer};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::gateway::{Gateway, Health, gateways};
+
+#[tokio::test]
+async fn the_client_passes_over_gateways_that_cannot_score() {
+    let [killed, behind, well] = [Health::Killed, Health::Behind, Health::Well].map(Gateway::start);
+    let client = || Client::new(gateways(&[&killed, &behind, &well])).unwrap();
+    assert_eq!(client().score(CustomerId(u64::MAX), false).await.unwrap().status, Status::Certified);
+
+    let customers: Vec<_> = (0..2_500).map(|tens| CustomerId(tens * 10)).collect();
+    let answers = client().score_all(&customers, false).await.unwrap();
+    assert!(answers.iter().map(|answer| answer.customer_id.parse::<CustomerId>().unwrap()).eq(customers));
+    assert!(answers.iter().all(|answer| answer.status == Status::Certified));
+    assert_eq!((behind.requests(), well.requests()), (2, 4));
+}
+
+#[tokio::test]
+async fn a_refusal_is_an_answer_and_a_bad_token_is_an_error() {
+    let [behind, killed] = [Health::Behind, Health::Killed].map(Gateway::start);
+    let both = gateways(&[&behind, &killed]);
+    let answer = Client::new(both.clone()).unwrap().score(CustomerId(1), false).await.unwrap();
+    assert_eq!(answer.status, Status::Refused);
+
+    let stranger = Client::new(Gateways { token: "guess".into(), ..both }).unwrap();
+    assert!(stranger.score(CustomerId(1), false).await.unwrap_err().to_string().contains("401"));
+}
+
+#[tokio::test]
+async fn https_needs_a_trusted_certificate() {
+    let gateway = Gateway::start(Health::Well);
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
+    #[allow(deprecated, reason = "the default provider is the workspace's only one")]
+    let config = ServerConfig::builder().with_no_client_auth();
+    let config = config.with_single_cert(vec![identity.cert.der().clone()], key).unwrap();
+    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls = vec![format!("https://{}", listener.local_addr().unwrap())];
+    let behind_tls = gateway.address;
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            if let Ok(mut outer) = acceptor.accept(stream).await {
+                let mut inner = TcpStream::connect(behind_tls).await.unwrap();
+                let _ = tokio::io::copy_bidirectional(&mut outer, &mut inner).await;
+            }
+        }
+    });
+
+    let score = async |authority_pem| {
+        let gateways = Gateways { urls: urls.clone(), token: "secret".into(), authority_pem };
+        Client::new(gateways).unwrap().score(CustomerId(1), false).await
+    };
+    assert!(format!("{:#}", score(None).await.unwrap_err()).contains("certificate"));
+    assert_eq!(score(Some(identity.cert.pem())).await.unwrap().status, Status::Certified);
+}
