@@ -27,6 +27,7 @@ early model in PyTorch, whose figures are marked as such.
 ## Data
 - [Ingest](ingest.md): from a file in any order to a byte a cell, in bounded memory.
 - [The synthetic world](synthetic-world.md): hard enough not to flatter the model.
+- [Broken data](broken-data.md): comparing each table with the served one, and accepting a change once.
 
 ## Training, the ledger and the stores
 - [One round trip a step](one-round-trip-a-step.md): the trainer asks, and the coordinator only answers.

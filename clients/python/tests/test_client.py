@@ -1,5 +1,6 @@
 """The Python client, as pip installed it, against real gateways over TLS."""
 
+import json
 import ssl
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
@@ -11,6 +12,7 @@ import pytest
 import urllib3
 from trial import PATIENCE_S, UNKNOWN
 from tribunal_client import Answer, Client, Rejected, Unavailable, gateways
+from tribunal_client.frames import tabulate
 
 
 def expected(cluster, customers, **flags):
@@ -79,6 +81,16 @@ def test_a_frame_keeps_its_ids_order_and_index(cluster):
         assert client.score_frame(frame.head(0)).dtypes.equals(scored.dtypes)
         with pytest.raises(TypeError):
             client.score_frame(few.astype({"customer_id": float}))
+
+
+def test_a_frame_with_alerts_can_be_saved(cluster, tmp_path):
+    answer = cluster.answers(cluster.customers[:1])[0]
+    alerts = [{"member": "telecom", "kind": "replay"}, {"member": None, "kind": "no_record"}]
+    answers = [answer | {"alerts": []}, answer | {"alerts": alerts}]
+    frame = tabulate([Answer.from_json(answer) for answer in answers], pd.RangeIndex(2))
+    frame.to_parquet(tmp_path / "scored.parquet")
+    assert [list(cell) for cell in pd.read_parquet(tmp_path / "scored.parquet")["alerts"]] == [[], alerts]
+    assert json.loads(frame.to_json(orient="records"))[1]["alerts"] == alerts
 
 
 def test_tokens_and_authorities(cluster):

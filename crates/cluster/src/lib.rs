@@ -18,7 +18,7 @@ pub mod wire;
 use std::error::Error;
 
 pub use node::Node;
-pub use setback::Setback;
+pub use setback::{Setback, quote};
 pub use threads::{blocking, on_own_thread};
 
 /// An error and all its causes on one line. Transport errors say little until their last cause.

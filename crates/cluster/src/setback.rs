@@ -27,6 +27,15 @@ impl Setback {
         }
     }
 
+    /// For data that is much worse than the served version's. The advice comes first, since the list of
+    /// `changes` may be cut short.
+    pub fn broken_data(member: &str, changes: &str) -> Self {
+        Self::Final(format!(
+            "its data looks broken beside the served version's. Mend the file or, if the change is meant, \
+             run the command once with `--accept-data-change {member}`. What changed: {changes}"
+        ))
+    }
+
     #[must_use]
     pub fn blaming(self, member: &str) -> Self {
         match self {
@@ -81,6 +90,6 @@ impl From<Setback> for Status {
 }
 
 /// Words that pass between organisations, and are bound for the ledger and a terminal.
-fn quote(text: String) -> String {
+pub fn quote(text: String) -> String {
     text.chars().take(MAX_QUOTED_CHARS).map(|c| if c.is_control() { ' ' } else { c }).collect()
 }

@@ -1,6 +1,6 @@
 use std::{collections::BTreeMap, fmt};
 
-use charter::{Digest, Manifest, RunId, Step, Version};
+use charter::{Digest, Manifest, MemberSet, RunId, Step, Version};
 use serde::{Deserialize, Serialize};
 
 /// What an operator asks of the cluster. It stays in the ledger until the next order replaces it.
@@ -8,7 +8,15 @@ use serde::{Deserialize, Serialize};
 pub struct Order {
     pub run: RunId,
     pub job: Job,
+    /// The members whose data may differ from the served version's in any way, for this run alone.
+    pub accepted_changes: MemberSet,
     pub cancelled: bool,
+}
+
+impl Order {
+    pub fn new(run: RunId, job: Job) -> Self {
+        Self { run, job, accepted_changes: MemberSet::EMPTY, cancelled: false }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,6 +32,8 @@ pub enum Job {
 pub struct Run {
     pub id: RunId,
     pub job: Job,
+    #[serde(default)]
+    pub accepted_changes: MemberSet,
     pub charter: Digest,
     pub inputs: Option<Inputs>,
     /// By member.
@@ -32,6 +42,9 @@ pub struct Run {
     pub commits: Vec<Commit>,
     pub sealed: Option<(Version, Manifest)>,
     pub outcome: Option<Outcome>,
+    /// What is doubtful about the members' data: a few lines on each, at most.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     /// By the wall clock, so for people only.
     pub reached_unix_ms: BTreeMap<Stage, u64>,
 }
@@ -108,12 +121,14 @@ impl Run {
         Self {
             id: order.run,
             job: order.job,
+            accepted_changes: order.accepted_changes,
             charter,
             inputs: None,
             ingested: vec![None; members],
             commits: Vec::new(),
             sealed: None,
             outcome: None,
+            warnings: Vec::new(),
             reached_unix_ms: BTreeMap::new(),
         }
     }
@@ -124,6 +139,21 @@ impl Run {
 
     pub fn reach(&mut self, stage: Stage, now_unix_ms: u64) {
         self.reached_unix_ms.entry(stage).or_insert(now_unix_ms);
+    }
+
+    /// Notes a warning about a member's data, unless it is empty or an earlier term has noted it.
+    pub fn warn(&mut self, member: &str, warning: &str) {
+        let line = format!("{member}: {warning}");
+        if !warning.is_empty() && !self.warnings.contains(&line) {
+            self.warnings.push(line);
+        }
+    }
+
+    /// Everything that the operator should be warned of, with a line for each.
+    pub fn warning(&self) -> Option<String> {
+        let about_labels = self.inputs.as_ref().and_then(|inputs| inputs.warning.as_ref());
+        let lines: Vec<_> = about_labels.into_iter().chain(&self.warnings).map(String::as_str).collect();
+        (!lines.is_empty()).then(|| lines.join("\n"))
     }
 
     pub fn stage(&self) -> Stage {

@@ -134,7 +134,7 @@ mod tests {
         let (run, none, mut record) = (RunId(7), Digest::default(), Record::default());
         let contents = Contents { run, ..Contents::default() };
         let manifest = Manifest { contents, customers: 1, seals: Vec::new(), alerts: none };
-        record.start(Run::new(&Order { run, job: Job::Refresh, cancelled: false }, none, 0));
+        record.start(Run::new(&Order::new(run, Job::Refresh), none, 0));
         // A member sealed twice, and only the second number was signed.
         (0..2).for_each(|_| record.number(manifest.clone()));
         record.announce(Publication { version: Version(2), manifest, signatures: Vec::new() });

@@ -14,6 +14,7 @@ use safetensors::Dtype;
 use super::{
     Hub,
     held_out::{Lots, Sample},
+    label_checks,
     leader::Leader,
 };
 
@@ -58,15 +59,18 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, Setback> {
     {
         return Ok(pinned);
     }
-    let (inputs, draw) = read(hub, run, leader.record().draw.clone()).await?;
+    let (roster, outcomes, warnings) = read_file(hub, &leader.record(), run).await?;
+    let (inputs, draw) = read(hub, run, (roster, outcomes), leader.record().draw.clone()).await?;
     if run.inputs.as_ref().is_some_and(|pinned| *pinned != inputs) {
         let reason =
             "the bank's store has lost this run's labels, and its file has changed since; start a new run";
         return Err(Setback::Final(reason.into()));
     }
     let pinned = load(hub, run, &inputs).await?;
-    let pin = |record: &mut Record| {
+    let (bank, warning) = (hub.charter().label_holder.clone(), cluster::quote(warnings.join("; ")));
+    let pin = move |record: &mut Record| {
         record.run_mut().inputs = Some(inputs);
+        record.run_mut().warn(&bank, &warning);
         record.draw = draw;
     };
     leader.update(pin).await;
@@ -90,9 +94,31 @@ async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Option<Pinned>, S
     Ok(Some(Pinned { inputs: inputs.clone(), roster, labelled, labels, held_out, trained }))
 }
 
-async fn read(hub: &Hub, run: &Run, mut draw: Option<Draw>) -> Result<(Inputs, Option<Draw>), Setback> {
-    let (charter, data, bank) = (hub.charter(), hub.data.clone(), hub.charter().label_holder.clone());
-    let (roster, outcomes) = blocking(move || Source::find(&data, &bank)?.labels()).await?;
+/// The roster, its labels, and the warnings that they draw.
+async fn read_file(
+    hub: &Hub,
+    record: &Record,
+    run: &Run,
+) -> Result<(Roster, Vec<Option<bool>>, Vec<String>), Setback> {
+    let (data, bank) = (hub.data.clone(), hub.charter().label_holder.clone());
+    let read = move || {
+        let source = Source::find(&data, &bank)?;
+        let (roster, outcomes) = source.labels()?;
+        source.label_copies(true, &roster, &outcomes).map(|copies| (roster, outcomes, copies))
+    };
+    let (roster, outcomes, copies) = blocking(read).await?;
+    let mut warnings = label_checks::check(hub, (record, run), &roster, &outcomes).await?;
+    warnings.extend(copies.iter().map(ToString::to_string));
+    Ok((roster, outcomes, warnings))
+}
+
+async fn read(
+    hub: &Hub,
+    run: &Run,
+    (roster, outcomes): (Roster, Vec<Option<bool>>),
+    mut draw: Option<Draw>,
+) -> Result<(Inputs, Option<Draw>), Setback> {
+    let charter = hub.charter();
     let (lots, share, everyone) = (Lots::new(&hub.secret), charter.held_out, roster.clone());
     let split = blocking(move || lots.split(share, &everyone, outcomes)).await;
     let (mut rows, mut labels, mut plan) = (Vec::new(), Vec::new(), None);

@@ -5,6 +5,7 @@ mod assess;
 mod desk;
 mod examine;
 mod held_out;
+mod label_checks;
 mod labels;
 mod leader;
 mod metrics;

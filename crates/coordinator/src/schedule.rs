@@ -24,8 +24,7 @@ impl Scheduler {
         if self.0.observe((night, record.last_run()), clock::now()) < STEADY {
             return;
         }
-        let order =
-            Order { run: record.last_run().next(), job: Job::Train { epochs: None }, cancelled: false };
+        let order = Order::new(record.last_run().next(), Job::Train { epochs: None });
         match record.nights.judge(night) {
             Tonight::Done => {}
             Tonight::First => drop(leader.update(move |record| record.nights.mark(night)).await),

@@ -20,6 +20,7 @@ use tonic::Status;
 
 use super::{
     examine::Sealed,
+    label_checks,
     labels::{self, Pinned},
     leader::Leader,
     seats::{Seating, Seats, Stumble},
@@ -175,7 +176,9 @@ impl Attempt<'_> {
             (inputs.labelled, pinned.labelled.to_bytes()),
         ])
         .await?;
-        let known = self.pinned(|run| run.ingested.clone());
+        let (known, accepted) = self.pinned(|run| (run.ingested.clone(), run.accepted_changes));
+        let active = self.leader.record().serving.active.clone().map(|active| active.manifest.contents);
+        let charter = self.leader.hub.charter();
         let ingest = self.seats.each(async |member, mut trainer| {
             let at = member.index();
             let request = wire::IngestRequest {
@@ -185,12 +188,19 @@ impl Attempt<'_> {
                 epochs,
                 preprocessing: served.map(|served| wire::Earlier::new(served.run, served.preprocessing[at])),
                 pinned: known[at].map(Into::into),
+                served: (active.as_ref())
+                    .and_then(|it| Some(wire::Earlier::new(it.run, *it.tables.get(at)?))),
+                accept_change: accepted.contains(member),
             };
-            let ingested = Ingested::try_from(trainer.ingest(request).await?.into_inner())?;
+            let wire::IngestReply { ingested, warning } = trainer.ingest(request).await?.into_inner();
+            let ingested = Ingested::try_from(ingested.unwrap_or_default())?;
+            let name = charter.name(member).to_owned();
+            let pin = move |record: &mut Record| {
+                record.run_mut().ingested[at] = Some(ingested);
+                record.run_mut().warn(&name, &cluster::quote(warning));
+            };
             match known[at] {
-                None => drop(
-                    self.leader.update(move |record| record.run_mut().ingested[at] = Some(ingested)).await,
-                ),
+                None => drop(self.leader.update(pin).await),
                 Some(known) if known == ingested => {}
                 Some(_) => {
                     return Err(Setback::Final("it now names other data than this run has pinned".into()));
@@ -218,10 +228,20 @@ impl Attempt<'_> {
             collect(chunks, |chunk| chunk.data, labels.len() * self.layout.embedding_bytes(member)).await
         });
         let (embeddings, seed) = (embed.await?, self.leader.hub.charter().seed);
-        Ok(blocking(move || {
-            heads.refit(&embeddings.iter().map(Vec::as_slice).collect::<Vec<_>>(), &labels, seed)
+        let (heads, suspects) = blocking(move || {
+            let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
+            let suspects: Vec<_> =
+                embeddings.iter().map(|sent| label_checks::gives_labels_away(sent, &labels)).collect();
+            (heads.refit(&embeddings, &labels, seed), suspects)
         })
-        .await)
+        .await;
+        for (member, _) in self.leader.hub.charter().members.iter().zip(suspects).filter(|&(_, is)| is) {
+            let warning =
+                "its data alone all but predicts the label, so one of its columns probably copies it";
+            let name = member.name.clone();
+            self.leader.update(move |record| record.run_mut().warn(&name, warning)).await;
+        }
+        Ok(heads)
     }
 
     async fn seal(

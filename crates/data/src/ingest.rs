@@ -9,7 +9,8 @@ use charter::{CustomerId, Row};
 use rayon::prelude::*;
 
 use crate::{
-    DataError, Preprocessing, Problem, Roster, Source, preprocessing::Binner, spill::Spill, table::SHARD,
+    DataError, Doubt, Preprocessing, Problem, Roster, Source, preprocessing::Binner, spill::Spill,
+    table::SHARD,
 };
 
 /// IDs outside the roster cannot affect the model, so only this many are checked for duplicates.
@@ -26,7 +27,7 @@ pub fn ingest(
     scratch: &Path,
     cancelled: &AtomicBool,
     mut emit: impl FnMut(Bytes) -> io::Result<()>,
-) -> Result<(), DataError> {
+) -> Result<Vec<Doubt>, DataError> {
     let carry_on = || if cancelled.load(Ordering::Relaxed) { Err(DataError::Cancelled) } else { Ok(()) };
     let names: Vec<&str> = preprocessing.columns().collect();
     let width = names.len();
@@ -46,14 +47,14 @@ pub fn ingest(
         }
         Ok(())
     })?;
-    seen.finish().and(binner.finish()).map_err(|problem| source.error(problem))?;
+    let doubts = seen.finish().and(binner.finish()).map_err(|problem| source.error(problem))?;
 
     for shard in spill.into_shards() {
         carry_on()?;
         let (rows, cells) = shard.map_err(DataError::disk(scratch))?;
         emit(SHARD.write(&[rows, width], &cells)?).map_err(DataError::Emit)?;
     }
-    Ok(())
+    Ok(doubts)
 }
 
 fn transpose(columns: &[Vec<u8>], rows: usize) -> Vec<u8> {

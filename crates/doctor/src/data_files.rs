@@ -6,7 +6,7 @@ use std::{
 };
 
 use charter::Charter;
-use data::{Source, Survey};
+use data::{DataError, Doubt, Kind, Source, Survey};
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -17,12 +17,14 @@ const PATIENCE: Duration = Duration::from_secs(40);
 
 /// Takes each member's name with its folder.
 pub async fn check(charter: &Charter, folders: impl IntoIterator<Item = (String, PathBuf)>) -> Vec<Finding> {
+    let folders: Vec<_> = folders.into_iter().collect();
+    let copies = timeout(PATIENCE, label_copies(charter, folders.clone()));
     let survey = async |(member, folder): (String, PathBuf)| {
         let (name, has_labels) = (member.clone(), member == charter.label_holder);
         let read = move || Source::find(&folder, &name)?.survey(has_labels, Instant::now() + READING);
         (member, timeout(PATIENCE, cluster::blocking(read)).await)
     };
-    let surveys = join_all(folders.into_iter().map(survey)).await;
+    let (surveys, copies) = tokio::join!(join_all(folders.into_iter().map(survey)), copies);
     let roster = surveys.iter().find(|(member, _)| *member == charter.label_holder);
     let roster = roster.and_then(|(_, survey)| survey.as_ref().ok()?.as_ref().ok());
     let finding = |(member, survey): &(String, Result<Result<Survey, _>, _>)| {
@@ -35,20 +37,55 @@ pub async fn check(charter: &Charter, folders: impl IntoIterator<Item = (String,
             Err(_) => subject.failed("reading it does not return", "check the disk or mount that it is on"),
         }
     };
-    surveys.iter().map(finding).collect()
+    let mut findings: Vec<_> = surveys.iter().map(finding).collect();
+    for (member, survey) in &surveys {
+        let doubts = survey.iter().flatten().flat_map(|survey| &survey.doubts);
+        findings.extend(doubts.map(|doubt| warn(member, doubt)));
+    }
+    findings.extend(copies.unwrap_or_default());
+    findings
+}
+
+fn warn(member: &str, doubt: &Doubt) -> Finding {
+    Check::Data.of(member).warning(doubt, doubt.advice())
+}
+
+/// This takes the label holder's file. A file that cannot be read is passed over, as its survey says why.
+async fn label_copies(charter: &Charter, folders: Vec<(String, PathBuf)>) -> Vec<Finding> {
+    let bank = charter.label_holder.clone();
+    let find = move || {
+        let (_, folder) = folders.iter().find(|(member, _)| *member == bank)?;
+        let (roster, labels) = Source::find(folder, &bank).and_then(|source| source.labels()).ok()?;
+        let of_member = |(member, folder): &(String, PathBuf)| {
+            let copies = Source::find(folder, member)?.label_copies(*member == bank, &roster, &labels)?;
+            Ok::<Vec<_>, DataError>(copies.iter().map(|doubt| warn(member, doubt)).collect())
+        };
+        Some(folders.iter().flat_map(of_member).flatten().collect())
+    };
+    cluster::blocking(find).await.unwrap_or_default()
+}
+
+/// Such as "12 of numbers, 3 of categories".
+fn describe(columns: &[Kind]) -> String {
+    let count = |kind: Kind| {
+        let count = columns.iter().filter(|&&column| column == kind).count();
+        (count > 0).then(|| format!("{count} of {kind}"))
+    };
+    let counts = [Kind::Numbers, Kind::Categories, Kind::Nothing].into_iter().filter_map(count);
+    counts.reduce(|some, more| format!("{some}, {more}")).unwrap_or("none".into())
 }
 
 fn judge(member: &str, survey: &Survey, roster: Option<&Survey>) -> Finding {
     let (subject, rows) = (Check::Data.of(member), survey.customers.len());
-    let shape = format!("{rows} rows of {} features", survey.features);
+    let shape = format!("{rows} rows; columns: {}", describe(&survey.features));
     if !survey.is_whole {
-        return subject.ok(format!("the first {shape} are sound; there was no time for the rest"));
+        return subject.ok(format!("there was time only for the first {shape}"));
     }
     let is_known = |customer| survey.customers.binary_search(customer).is_ok();
     let knows_nobody = roster.is_some_and(|roster| roster.is_whole && !roster.customers.iter().any(is_known));
     match survey.labelled {
         Some(0) => subject.failed("no customer has a label", "fill `default` with 0 or 1 where it is known"),
-        Some(labelled) => subject.ok(format!("{shape}, {labelled} of them labelled")),
+        Some(labelled) => subject.ok(format!("{shape}; {labelled} labels")),
         None if knows_nobody => subject
             .failed("it holds none of the roster's customers", "use the label holder's IDs in `customer_id`"),
         None => subject.ok(shape),

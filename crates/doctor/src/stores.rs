@@ -11,6 +11,7 @@ use cluster::{
     store::{Store, StoreConfig},
     wire,
 };
+use futures::future::join_all;
 use member::SealIndex;
 use rustix::fs::{Access, access};
 use tokio::time::timeout;
@@ -21,6 +22,11 @@ use crate::{Check, Finding};
 const PATIENCE: Duration = Duration::from_secs(15);
 /// After this, a version's objects are only looked for, and no longer read.
 const READING: Duration = Duration::from_secs(5);
+const PROBES: &str = "doctor";
+/// A full disk still takes a small object, and a store spreads its objects over its disks. So each server
+/// is given several large ones. If one disk in three is full, three servers miss it once in 16,000 tries.
+const PROBE_OBJECTS: usize = 8;
+const PROBE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Need {
@@ -30,25 +36,52 @@ pub enum Need {
 
 pub async fn works(member: &str, config: &StoreConfig, need: Need) -> Finding {
     let subject = Check::Store.of(member);
-    let fix = "check its `store` settings, its servers or disk, its free space, and this user's rights to it";
-    let probe = async {
+    let fix = "check its `store` settings, its servers, the free space on each of their disks, and this user's rights to it";
+    let examine = async {
         if let Some(folder) = unmade_folder(config) {
-            return can_write(folder).map(|()| "is yet to be made");
+            return can_write(folder).map(|()| subject.ok(format!("{} is yet to be made", config.url)));
         }
-        let (store, mark) = (Store::open(config)?, local::random::<16>()?);
         if need == Need::Read {
-            return Ok(store.list("doctor").await.map(|_| "can be read")?);
+            let listed = timeout(PATIENCE, Store::open(config)?.list(PROBES)).await;
+            listed.with_context(|| format!("{} did not answer in {PATIENCE:?}", config.url))??;
+            return Ok(subject.ok(format!("{} can be read", config.url)));
         }
-        let digest = store.save("doctor", mark.to_vec().into()).await?;
-        store.load("doctor", digest).await?;
-        store.delete(&format!("doctor/{digest}")).await?;
-        Ok("can be written and read")
+        let servers = Store::open_each_server(config)?;
+        let probed =
+            join_all(servers.iter().map(|server| join_all((0..PROBE_OBJECTS).map(|_| probe(server)))));
+        let probed = probed.await;
+        // Calls pass over a server that is down, but a server that takes only some writes stalls a run.
+        let all =
+            |passes: bool| probed.iter().filter(move |server| server.iter().all(|it| it.is_ok() == passes));
+        let (sound, down) = (all(true).count(), all(false).count());
+        let failures: Vec<_> = probed.iter().flatten().filter_map(|probe| probe.as_ref().err()).collect();
+        let Some(first) = failures.first() else {
+            return Ok(subject.ok(format!("{} can be written and read", config.url)));
+        };
+        let detail =
+            format!("{} of {} test objects failed: {first:#}", failures.len(), servers.len() * PROBE_OBJECTS);
+        Ok(if sound > 0 && sound + down == servers.len() {
+            subject.warning(detail, fix)
+        } else {
+            subject.failed(detail, fix)
+        })
     };
-    match timeout(PATIENCE, probe).await {
-        Ok(Ok(how)) => subject.ok(format!("{} {how}", config.url)),
-        Ok(Err(error)) => subject.failed(error, fix),
-        Err(_) => subject.failed(format!("{} did not answer in {PATIENCE:?}", config.url), fix),
-    }
+    examine.await.unwrap_or_else(|error| subject.failed(error, fix))
+}
+
+/// Writes an object of its own, reads it back, and deletes it.
+async fn probe(store: &Store) -> anyhow::Result<()> {
+    // Some servers compress what they store, so it must look random.
+    let seed = local::random::<16>()?;
+    let blocks = std::iter::successors(Some(Digest::of(&seed)), |block| Some(Digest::of(&block.0)));
+    let object: Vec<u8> = blocks.flat_map(|block| block.0).take(PROBE_BYTES).collect();
+    let probe = async {
+        let digest = store.save(PROBES, object.into()).await?;
+        let loaded = store.load(PROBES, digest).await;
+        store.delete(&format!("{PROBES}/{digest}")).await.and(loaded)
+    };
+    timeout(PATIENCE, probe).await.with_context(|| format!("a server did not answer in {PATIENCE:?}"))??;
+    Ok(())
 }
 
 /// Opening such a store would make the folder, and perhaps as the wrong user.

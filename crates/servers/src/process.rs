@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal};
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 /// Becomes the server, and leaves behind a watcher that kills it when standard input closes. We hold
 /// the other end, and the kernel closes it however we die.
@@ -56,6 +56,13 @@ impl Process {
     pub fn signal(&self, signal: Signal) -> Result<()> {
         let child = self.child.as_ref().context("the server is not running")?;
         Ok(local::signal(Pid::from_child(child), signal)?)
+    }
+
+    /// From now on, a write fails if it would make any file longer than this.
+    pub fn limit_file_size(&self, bytes: u64) -> Result<()> {
+        let child = self.child.as_ref().context("the server is not running")?;
+        let limit = Rlimit { current: Some(bytes), maximum: Some(bytes) };
+        Ok(prlimit(Some(Pid::from_child(child)), Resource::Fsize, limit).map(drop)?)
     }
 
     /// The end of the log, for an error message: the folder is deleted when the test ends.

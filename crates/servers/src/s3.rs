@@ -134,6 +134,11 @@ impl S3 {
         self.servers[server].process.signal(Signal::CONT)
     }
 
+    /// Leaves a server room for a few small objects and no more, as on a disk that is all but full.
+    pub fn fill_disk(&self, server: usize) -> Result<()> {
+        self.servers[server].process.limit_file_size(256 << 10)
+    }
+
     /// The etcd that holds the objects' names, for faults that strike it alone.
     pub fn names(&mut self) -> &mut Etcd {
         &mut self.names

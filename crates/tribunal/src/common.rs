@@ -5,6 +5,8 @@ use std::{
     path::{Path, PathBuf, absolute},
 };
 
+use anyhow::Context;
+use charter::{Charter, MemberId};
 use clap::Args;
 use client::Gateways;
 use cluster::config::{self, NodeConfig, OperatorConfig};
@@ -57,6 +59,11 @@ pub fn print(
 ) -> anyhow::Result<()> {
     let text = if json { serde_json::to_string(report)? } else { in_words.to_string() };
     Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
+}
+
+pub fn member_named(charter: &Charter, name: &str) -> anyhow::Result<MemberId> {
+    let members = charter.names(charter.everyone()).join(", ");
+    charter.member(name).with_context(|| format!("{name} is not a member; choose one of {members}"))
 }
 
 /// Reads a node's configuration, and moves to its folder, which its paths start from.

@@ -1,6 +1,7 @@
 """Answers as a DataFrame. Only this module needs pandas."""
 
 from collections.abc import Sequence
+from dataclasses import asdict
 
 import pandas
 
@@ -16,6 +17,8 @@ def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame
             [answer.risk_bounds and answer.risk_bounds[side] for answer in answers], dtype="float64"
         )
 
+    # Plain lists and dictionaries, since Parquet and JSON writers know nothing of our classes.
+    alerts = pandas.Series([[asdict(alert) for alert in answer.alerts] for answer in answers], dtype="object")
     columns = {
         "customer_id": column("customer_id", "uint64"),
         "version": column("version", "UInt64"),
@@ -27,7 +30,7 @@ def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame
         "risk_high": bound(1),
         "could_flip": column("could_flip", "object"),
         "missing": column("missing", "object"),
-        "alerts": column("alerts", "object"),
+        "alerts": alerts,
         "reason": column("reason", "string"),
     }
     return pandas.DataFrame(columns).set_axis(index)

@@ -29,6 +29,7 @@ pub type Failure = Box<dyn Error + Send + Sync>;
 pub struct Bucket {
     servers: Rota<Server>,
     prefix: Key,
+    persistence: Duration,
 }
 
 struct Server {
@@ -65,7 +66,16 @@ impl Bucket {
             Ok(Server { endpoint: endpoint.unwrap_or("Amazon S3").to_owned(), client: builder.build()? })
         };
         let servers = endpoints.into_iter().map(server).collect::<Result<_, Failure>>()?;
-        Ok(Self { servers: Rota::new(servers).ok_or("there is no endpoint")?, prefix: Key::parse(prefix)? })
+        Ok(Self {
+            servers: Rota::new(servers).ok_or("there is no endpoint")?,
+            prefix: Key::parse(prefix)?,
+            persistence: PERSISTENCE,
+        })
+    }
+
+    /// Makes each call try every server once, and no more.
+    pub fn without_retries(self) -> Self {
+        Self { persistence: Duration::ZERO, ..self }
     }
 
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
@@ -135,7 +145,8 @@ impl Bucket {
                     Err(failure) => failures.push((endpoint, failure)),
                 }
             }
-            if began.elapsed() > PERSISTENCE || failures.iter().all(|(_, failure)| is_refusal(failure)) {
+            if began.elapsed() >= self.persistence || failures.iter().all(|(_, failure)| is_refusal(failure))
+            {
                 let reason =
                     |(endpoint, failure): (_, Failure)| format!("{endpoint}: {}", explain(&*failure));
                 return Err(failures.into_iter().map(reason).collect::<Vec<_>>().join("; ").into());

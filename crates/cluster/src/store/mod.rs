@@ -94,8 +94,27 @@ enum Place {
 impl Store {
     /// Makes a folder that is absent. A bucket must exist, but is not contacted yet.
     pub fn open(config: &StoreConfig) -> Result<Self, StoreError> {
+        Self::open_with(config, |bucket| bucket)
+    }
+
+    /// The store as each of its servers alone offers it, with no retries to hide a fault. It is for diagnosis.
+    pub fn open_each_server(config: &StoreConfig) -> Result<Vec<Self>, StoreError> {
+        let alone = |endpoints: &[String]| {
+            Self::open_with(
+                &StoreConfig { endpoints: endpoints.into(), ..config.clone() },
+                Bucket::without_retries,
+            )
+        };
+        if config.endpoints.is_empty() {
+            Ok(vec![alone(&[])?])
+        } else {
+            config.endpoints.chunks(1).map(alone).collect()
+        }
+    }
+
+    fn open_with(config: &StoreConfig, adjust: fn(Bucket) -> Bucket) -> Result<Self, StoreError> {
         let url = &config.url;
-        let place = Place::open(config)
+        let place = Place::open(config, adjust)
             .map_err(|reason| StoreError::Config { store: url.clone(), reason: crate::explain(&*reason) })?;
         Ok(Self { url: url.as_str().into(), place })
     }
@@ -183,14 +202,14 @@ impl Store {
 }
 
 impl Place {
-    fn open(config: &StoreConfig) -> Result<Self, Failure> {
+    fn open(config: &StoreConfig, adjust: fn(Bucket) -> Bucket) -> Result<Self, Failure> {
         let url_alone = StoreConfig { url: config.url.clone(), ..StoreConfig::default() };
         match config.url.split_once("://") {
             Some(("file", _)) if *config != url_alone => Err("a folder takes no setting but `url`".into()),
             Some(("file", path)) if path.starts_with('/') => {
                 Ok(Self::Folder(Folder::open(Path::new(path), Durability::Synced)?))
             }
-            Some(("s3", location)) => Ok(Self::Bucket(Arc::new(Bucket::open(location, config)?))),
+            Some(("s3", location)) => Ok(Self::Bucket(Arc::new(adjust(Bucket::open(location, config)?)))),
             _ => Err("`url` must be file:///path or s3://bucket/prefix".into()),
         }
     }

@@ -29,7 +29,7 @@ fn announced() -> Record {
         let (run, none) = (RunId(number), Digest::default());
         let contents = Contents { run, ..Contents::default() };
         let manifest = Manifest { contents, customers: 0, seals: Vec::new(), alerts: Digest::default() };
-        record.start(Run::new(&Order { run, job: Job::Refresh, cancelled: false }, none, 0));
+        record.start(Run::new(&Order::new(run, Job::Refresh), none, 0));
         record.announce(Publication { version: Version(number), manifest, signatures: Vec::new() });
         if number == 1 {
             record.activate(1);

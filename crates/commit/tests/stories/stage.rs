@@ -88,7 +88,7 @@ impl Consortium {
     pub fn new(steps: u64, commit_steps: u64, batches: usize) -> Self {
         let run = RunId(1);
         let mut record = Record::default();
-        let order = Order { run, job: Job::Train { epochs: None }, cancelled: false };
+        let order = Order::new(run, Job::Train { epochs: None });
         record.start(Run::new(&order, Digest::default(), MEMBERS));
         let course = Course { run, term: Term(0), last_step: Step(steps), commit_steps };
         Self {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use charter::{Digest, RunId, Version};
+use charter::{Digest, MemberSet, RunId, Version};
 use cluster::wire;
 use commit::{Job, Order, Outcome, Record, Stage};
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,16 @@ impl Operator {
         job: Job,
         report: impl Fn(Result<&Training, &ReadError>),
     ) -> anyhow::Result<Published> {
+        self.run_accepting(job, MemberSet::EMPTY, report).await
+    }
+
+    /// Like [`Self::run`], but the run that it orders does not stop at changes in these members' data.
+    pub async fn run_accepting(
+        &self,
+        job: Job,
+        accepted_changes: MemberSet,
+        report: impl Fn(Result<&Training, &ReadError>),
+    ) -> anyhow::Result<Published> {
         let (mut ordered, mut following) = (None, None);
         loop {
             match self.look().await {
@@ -56,7 +66,9 @@ impl Operator {
                             timeout(UPTAKE_PATIENCE, self.taken_up(published.version)).await.ok();
                             return Ok(published);
                         }
-                        None if seen.active().is_none() => ordered = Some(self.order(job, &seen).await?),
+                        None if seen.active().is_none() => {
+                            ordered = Some(self.order(job, accepted_changes, &seen).await?)
+                        }
                         _ => report(Ok(&status.training)),
                     }
                 }
@@ -74,7 +86,7 @@ impl Operator {
     }
 
     /// Returns the number that the run will have, if this order is the one that the ledger took.
-    async fn order(&self, job: Job, seen: &Seen) -> anyhow::Result<RunId> {
+    async fn order(&self, job: Job, accepted_changes: MemberSet, seen: &Seen) -> anyhow::Result<RunId> {
         let serving = &seen.record.serving;
         match job {
             Job::Train { .. } => {}
@@ -86,7 +98,7 @@ impl Operator {
                 ensure!(kept.contains(&to.0), "version {to} is not kept; choose one of {kept:?}");
             }
         }
-        let order = Order { run: seen.record.last_run().next(), job, cancelled: false };
+        let order = Order { accepted_changes, ..Order::new(seen.record.last_run().next(), job) };
         // Whether this was written shows in the next look.
         self.ledger.put(ORDER, wire::json(&order), &[(ORDER, seen.order_revision)]).await.ok();
         Ok(order.run)
@@ -102,7 +114,7 @@ impl Operator {
             {
                 return Ok((run, outcome));
             }
-            let cancellation = Order { run, job, cancelled: true };
+            let cancellation = Order { cancelled: true, ..Order::new(run, job) };
             if seen.order.as_ref() != Some(&cancellation) {
                 self.ledger.put(ORDER, wire::json(&cancellation), &[(ORDER, seen.order_revision)]).await?;
             }
@@ -139,6 +151,6 @@ fn published(record: &Record, id: RunId) -> anyhow::Result<Published> {
         seconds: (stage_seconds.values().sum::<f64>() * 1000.0).round() / 1000.0,
         model_digest: manifest.contents.model_digest(),
         stage_seconds,
-        warning: inputs.and_then(|inputs| inputs.warning.clone()),
+        warning: run.warning(),
     })
 }

@@ -106,7 +106,7 @@ impl Operator {
             committed_step,
             step: committed_step,
             steps: inputs.map_or(0, |inputs| inputs.steps),
-            warning: inputs.and_then(|inputs| inputs.warning.clone()),
+            warning: run.and_then(Run::warning),
             stage: seen.active().map(|_| run.map_or(Stage::Ingest, Run::stage)),
             ..Training::default()
         };

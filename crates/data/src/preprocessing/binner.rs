@@ -2,12 +2,12 @@ use rayon::prelude::*;
 
 use super::{Bins, Column, MISSING, Preprocessing, categories::OTHER};
 use crate::{
-    Problem,
-    source::{Batch, Cells, Misfit},
+    Doubt, Problem,
+    source::{Batch, Cells, Misfit, Mixture},
 };
 
 /// Bins one file's batches, and refuses a column that is no longer of the kind it was fitted on.
-pub(crate) struct Binner<'a>(Vec<(&'a Column, Evidence)>);
+pub(crate) struct Binner<'a>(Vec<(&'a Column, Evidence, Mixture)>);
 
 /// What a column of categories has held so far. In CSV a number may just be a category's name, so only the
 /// whole file can show that the column has turned into numbers.
@@ -20,31 +20,42 @@ enum Evidence {
 
 impl<'a> Binner<'a> {
     pub fn new(preprocessing: &'a Preprocessing) -> Self {
-        Self(preprocessing.columns.iter().map(|column| (column, Evidence::Nothing)).collect())
+        Self(
+            preprocessing
+                .columns
+                .iter()
+                .map(|column| (column, Evidence::Nothing, Mixture::default()))
+                .collect(),
+        )
     }
 
     /// The bytes of each column of a batch that was read by [`Preprocessing::columns`].
     pub fn bin(&mut self, batch: &Batch) -> Result<Vec<Vec<u8>>, Problem> {
         let rows = batch.customers.len();
-        let columns = self.0.par_iter_mut().zip(&batch.columns).map(|((column, evidence), cells)| {
-            let bytes = match &column.bins {
-                Bins::Numbers(bins) => cells.numbers().map(|numbers| bins.bin(&numbers)),
-                Bins::Categories(bins) => (cells.categories(0..rows))
-                    .map(|categories| bins.bin(&categories))
-                    .inspect(|bytes| evidence.weigh(batch, cells, bytes)),
-                Bins::Nothing => Ok(vec![MISSING; rows]),
-            };
-            bytes.map_err(|Misfit(position)| kind_changed(column, batch.row_number(position)))
-        });
+        let columns =
+            self.0.par_iter_mut().zip(&batch.columns).map(|((column, evidence, mixture), cells)| {
+                let bytes = match &column.bins {
+                    Bins::Numbers(bins) => cells.numbers().map(|numbers| bins.bin(&numbers)),
+                    Bins::Categories(bins) => {
+                        (cells.categories(0..rows)).map(|categories| bins.bin(&categories)).inspect(|bytes| {
+                            evidence.weigh(batch, cells, bytes);
+                            mixture.add(cells, batch.row_number(0));
+                        })
+                    }
+                    Bins::Nothing => Ok(vec![MISSING; rows]),
+                };
+                bytes.map_err(|Misfit(position)| kind_changed(column, batch.row_number(position)))
+            });
         // Collected twice, so that the error is the first column's whichever thread finishes first.
         columns.collect::<Vec<_>>().into_iter().collect()
     }
 
-    pub fn finish(self) -> Result<(), Problem> {
-        self.0.into_iter().try_for_each(|(column, evidence)| match evidence {
-            Evidence::OnlyNewNumbers { first_row } => Err(kind_changed(column, first_row)),
-            Evidence::Nothing | Evidence::Categories => Ok(()),
-        })
+    pub fn finish(self) -> Result<Vec<Doubt>, Problem> {
+        let verdict = |(column, evidence, mixture): (&Column, Evidence, Mixture)| match evidence {
+            Evidence::OnlyNewNumbers { first_row } => Some(Err(kind_changed(column, first_row))),
+            Evidence::Nothing | Evidence::Categories => mixture.doubt(&column.name).map(Ok),
+        };
+        self.0.into_iter().filter_map(verdict).collect()
     }
 }
 

@@ -8,7 +8,7 @@ use super::{MISSING, is_common};
 use crate::source::Category;
 
 const MAX_FREQUENT: usize = 24;
-pub(super) const OTHER: u8 = 1;
+pub(crate) const OTHER: u8 = 1;
 const FIRST_FREQUENT: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -12,13 +12,13 @@ use charter::Input;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::{binner::Binner, layout::Layout};
+pub(crate) use self::{binner::Binner, categories::OTHER, layout::Layout};
 use self::{
     categories::CategoryBins,
     numbers::NumberBins,
     sample::{ColumnSample, Sample},
 };
-use crate::{DataError, Roster, Source};
+use crate::{DataError, Kind, Roster, Source};
 
 /// The byte of a null in any column, and so of every column of a customer that the member lacks.
 pub const MISSING: u8 = 0;
@@ -79,6 +79,15 @@ impl Preprocessing {
     /// The names of the columns, one for each byte of a shard's row.
     pub fn columns(&self) -> impl ExactSizeIterator<Item = &str> {
         self.columns.iter().map(|column| column.name.as_str())
+    }
+
+    /// What each of the [`Self::columns`] is read as.
+    pub fn kinds(&self) -> impl Iterator<Item = Kind> {
+        self.columns.iter().map(|column| match column.bins {
+            Bins::Numbers(_) => Kind::Numbers,
+            Bins::Categories(_) => Kind::Categories,
+            Bins::Nothing => Kind::Nothing,
+        })
     }
 
     /// Like [`Table::decode`](crate::Table::decode), for rows of cells that need not be any customer's.

@@ -19,6 +19,12 @@ use crate::Problem;
 
 /// How CSV writers spell null.
 const NULLS: [&[u8]; 9] = [b"", b"NA", b"N/A", b"#N/A", b"NULL", b"null", b"NaN", b"nan", b"\\N"];
+/// These too stand for a null among numbers, in upper or lower case. Among categories they are names
+/// like any other, since "none" may well mean something else than an empty cell does.
+const NO_NUMBER: [&str; 16] = [
+    "na", "n/a", "n.a.", "#n/a", "#na", "<na>", "nat", "null", "(null)", "none", "nil", "missing", "unknown",
+    "?", "-", ".",
+];
 
 /// The hash of a string, so that a category costs eight bytes however long its name is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,6 +80,15 @@ impl Cells {
         }
     }
 
+    /// Keys that put numbers in order, and bring equal categories together, and nulls too.
+    pub(super) fn sort_keys(&self) -> Vec<u64> {
+        let ordered = |number: f64| if number < 0.0 { !number.to_bits() } else { number.to_bits() | 1 << 63 };
+        match self.numbers() {
+            Ok(numbers) => numbers.into_iter().map(ordered).collect(),
+            Err(_) => self.text().iter().flatten().map(|cell| xxh3_64(cell.unwrap_or_default())).collect(),
+        }
+    }
+
     /// One cell, as people write it.
     pub fn value(&self, at: usize) -> String {
         match self {
@@ -111,7 +126,7 @@ impl Cells {
         (first_row..).zip(ids).map(|(row, id)| id.map(CustomerId).ok_or(Problem::BadId { row })).collect()
     }
 
-    fn text(&self) -> Option<BinaryArray> {
+    pub(super) fn text(&self) -> Option<BinaryArray> {
         match self {
             Self::Text(cells) => Some(cells.clone()),
             Self::Typed(cells) => strings(cells),
@@ -170,6 +185,14 @@ fn unless_null(cell: &[u8]) -> Option<&[u8]> {
     Some(cell.trim_ascii()).filter(|cell| !NULLS.contains(cell))
 }
 
+/// `None` for a cell that stands for a null among numbers.
+pub(super) fn is_number(cell: &[u8]) -> Option<bool> {
+    match parse_number(unless_null(cell)?) {
+        Some(number) if number.is_nan() => None,
+        number => Some(number.is_some()),
+    }
+}
+
 fn parse_numbers(cells: &BinaryArray) -> Result<Vec<f64>, Misfit> {
     let number = |cell: Option<&[u8]>| cell.and_then(unless_null).map_or(Some(f64::NAN), parse_number);
     cells.iter().enumerate().map(|(position, cell)| number(cell).ok_or(Misfit(position))).collect()
@@ -181,6 +204,9 @@ fn parse_number(cell: &[u8]) -> Option<f64> {
         "true" | "True" | "TRUE" => Some(1.0),
         "false" | "False" | "FALSE" => Some(0.0),
         text => text.parse().ok().or_else(|| {
+            if NO_NUMBER.iter().any(|spelling| spelling.eq_ignore_ascii_case(text)) {
+                return Some(f64::NAN);
+            }
             let time = string_to_datetime(UTC.as_ref()?, text).ok()?;
             Some(time.timestamp_micros() as f64 / 1e6)
         }),

@@ -2,6 +2,7 @@
 
 mod cells;
 mod csv;
+mod doubts;
 mod parquet;
 mod snapshot;
 mod survey;
@@ -17,8 +18,12 @@ use charter::{CustomerId, Row};
 use rayon::prelude::*;
 
 pub(crate) use self::cells::{Category, Cells, Misfit};
-pub use self::survey::Survey;
+pub(crate) use self::doubts::Mixture;
 use self::{csv::CsvReader, parquet::Footer, snapshot::Snapshot, world::Recipe};
+pub use self::{
+    doubts::{Doubt, Kind},
+    survey::Survey,
+};
 use crate::{DataError, Problem, Roster};
 
 pub(crate) const ID_COLUMN: &str = "customer_id";

@@ -3,14 +3,16 @@ use std::time::Instant;
 use charter::CustomerId;
 use rayon::prelude::*;
 
-use super::{LABEL_COLUMN, Misfit, Source};
+use super::{Doubt, Kind, LABEL_COLUMN, Misfit, Mixture, Source};
 use crate::{DataError, Problem};
 
 /// What reading a file showed, short of training on it.
 pub struct Survey {
     /// In rising order.
     pub customers: Vec<CustomerId>,
-    pub features: usize,
+    /// What each feature is read as.
+    pub features: Vec<Kind>,
+    pub doubts: Vec<Doubt>,
     /// For the label holder's file.
     pub labelled: Option<usize>,
     /// Whether there was time to read to the end.
@@ -26,7 +28,10 @@ impl Source {
         let mut names = self.features(is_label_holder);
         let (features, mut labelled, mut rows) = (names.len(), 0, Vec::new());
         names.extend(is_label_holder.then_some(LABEL_COLUMN));
+        let mut mixtures = vec![Mixture::default(); features];
         let scanned = self.scan(&names, |batch| {
+            let columns = mixtures.par_iter_mut().zip(&batch.columns);
+            columns.for_each(|(mixture, cells)| mixture.add(cells, batch.row_number(0)));
             if let Some(labels) = batch.columns.get(features) {
                 let bad = |Misfit(at)| self.error(Problem::BadLabel { row: batch.row_number(at) });
                 labelled += labels.labels().map_err(bad)?.iter().flatten().count();
@@ -43,6 +48,8 @@ impl Source {
             return Err(self.error(Problem::DuplicateId { row, customer }));
         }
         let customers = rows.into_iter().map(|(customer, _)| customer).collect();
-        Ok(Survey { customers, features, labelled: is_label_holder.then_some(labelled), is_whole })
+        let doubts = mixtures.iter().zip(names).filter_map(|(mixture, name)| mixture.doubt(name)).collect();
+        let features = mixtures.iter().map(Mixture::kind).collect();
+        Ok(Survey { customers, features, doubts, labelled: is_label_holder.then_some(labelled), is_whole })
     }
 }

@@ -151,3 +151,15 @@ fn members_are_the_stems_of_the_data_files() {
     }
     assert_eq!(members_in(export.0.path()).unwrap(), ["bank", "insurer", "telecom"]);
 }
+
+#[test]
+fn common_spellings_of_missing_leave_a_column_numeric() {
+    let inputs = |missing: &str| {
+        let cell = |row: u64| if row == 7 { missing.to_owned() } else { format!("{row}.5") };
+        let rows: String = (0..50).map(|row| format!("{row},{}\n", cell(row))).collect();
+        Export::csv(format!("customer_id,x\n{rows}")).inputs(&roster(50)).unwrap()
+    };
+    for spelling in ["n/a", "na", "Null", "None", "<NA>", "NaT", "?", "-", ".", " unknown "] {
+        assert_eq!(inputs(spelling), inputs(""), "{spelling}");
+    }
+}

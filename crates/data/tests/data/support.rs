@@ -81,7 +81,7 @@ pub fn shards_of(source: &Source, roster: &Roster, fitted: &Preprocessing) -> Re
     });
     assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0, "scratch must be left empty");
     assert!(outcome.is_ok() || shards.is_empty(), "a bad file must emit nothing");
-    outcome.map(|()| shards)
+    outcome.map(|_| shards)
 }
 
 pub fn decode(table: &Table) -> Vec<Vec<f32>> {

@@ -12,7 +12,7 @@ use std::{
 use charter::{Digest, RunId};
 use cluster::{Setback, blocking, folders, store::unless_lost, wire};
 use commit::Ingested;
-use data::{Labelled, Preprocessing, Roster, Source, Table};
+use data::{Doubt, Labelled, Preprocessing, Roster, Source, Table};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
 
@@ -26,6 +26,9 @@ pub struct Order {
     /// An earlier version's, to use instead of fitting anew.
     pub preprocessing: Option<(RunId, Digest)>,
     pub pinned: Option<Ingested>,
+    /// The served version's table, to compare the data with.
+    pub served: Option<(RunId, Digest)>,
+    pub accept_change: bool,
 }
 
 /// Stops the reading of a file once nobody waits for it.
@@ -39,36 +42,51 @@ impl Drop for CancelOnDrop {
 }
 
 impl Session {
-    pub async fn ingest(&self, order: Order) -> Result<Ingested, Setback> {
+    /// Also returns the warnings that the data draws.
+    pub async fn ingest(&self, order: Order) -> Result<(Ingested, Vec<String>), Setback> {
         let roster = Roster::from_bytes(self.input(order.roster).await?)?;
         self.store().save(&folders::sealed(self.run, "roster"), roster.to_bytes()).await?;
         let labelled = Labelled::from_bytes(self.input(order.labelled).await?, &roster)?;
         let kept = match order.pinned {
-            Some(pinned) => self.load_table(pinned).await?.map(|table| (pinned, table)),
+            Some(pinned) => self.load_table(pinned).await?.map(|table| (pinned, table, Vec::new())),
             None => None,
         };
-        let (ingested, table) = match kept {
+        let (ingested, (preprocessing, table), doubts) = match kept {
             Some(kept) => kept,
             None => self.make_table(&roster, &order).await?,
         };
         let (roster_digest, epochs) = (order.roster, order.epochs);
-        let material = Material { roster_digest, roster, labelled, epochs, ingested, table };
-        Ok(self.material.get_or_init(|| Arc::new(material)).ingested)
+        let material =
+            Arc::new(Material { roster_digest, roster, labelled, epochs, ingested, preprocessing, table });
+        let mut warnings = self.check(material.clone(), &order).await?;
+        for doubt in doubts {
+            tracing::warn!(run = self.run.0, %doubt, "a column is doubtful");
+            warnings.push(doubt.to_string());
+        }
+        Ok((self.material.get_or_init(|| material).ingested, warnings))
     }
 
-    async fn make_table(&self, roster: &Roster, order: &Order) -> Result<(Ingested, Table), Setback> {
-        let ingested = self.read_file(roster.clone(), order.preprocessing).await?;
+    async fn make_table(
+        &self,
+        roster: &Roster,
+        order: &Order,
+    ) -> Result<(Ingested, (Preprocessing, Table), Vec<Doubt>), Setback> {
+        let (ingested, doubts) = self.read_file(roster.clone(), order.preprocessing).await?;
         if order.pinned.is_some_and(|pinned| pinned != ingested) {
             let reason =
                 "its store has lost this run's table, and its file has changed since; start a new run";
             return Err(Setback::Final(reason.into()));
         }
         let table = self.load_table(ingested).await?;
-        Ok((ingested, table.ok_or_else(|| Setback::Passing("its store lost a table at once".into()))?))
+        Ok((
+            ingested,
+            table.ok_or_else(|| Setback::Passing("its store lost a table at once".into()))?,
+            doubts,
+        ))
     }
 
     /// `None` if any part of the table is lost.
-    async fn load_table(&self, ingested: Ingested) -> Result<Option<Table>, Setback> {
+    async fn load_table(&self, ingested: Ingested) -> Result<Option<(Preprocessing, Table)>, Setback> {
         let (cache, folder) = (&self.home.cache, folders::sealed(self.run, "table"));
         let Some(list) = unless_lost(cache.load(&folder, ingested.table).await)? else { return Ok(None) };
         let shards = unless_lost(load_shards(cache, &folder, wire::document(&list)?).await)?;
@@ -76,10 +94,15 @@ impl Session {
         let Some((shards, preprocessing)) = shards.zip(preprocessing) else { return Ok(None) };
         // A refresh starts from this copy.
         self.store().save(&folders::sealed(self.run, "preprocessing"), preprocessing.clone()).await?;
-        Ok(Some(Table::new(wire::document(&preprocessing)?, shards)?))
+        let preprocessing: Preprocessing = wire::document(&preprocessing)?;
+        Ok(Some((preprocessing.clone(), Table::new(preprocessing, shards)?)))
     }
 
-    async fn read_file(&self, roster: Roster, earlier: Option<(RunId, Digest)>) -> Result<Ingested, Setback> {
+    async fn read_file(
+        &self,
+        roster: Roster,
+        earlier: Option<(RunId, Digest)>,
+    ) -> Result<(Ingested, Vec<Doubt>), Setback> {
         let earlier: Option<Preprocessing> = match earlier {
             Some((run, digest)) => {
                 let json = self.store().load(&folders::sealed(run, "preprocessing"), digest).await;
@@ -96,8 +119,9 @@ impl Session {
             let preprocessing =
                 earlier.map_or_else(|| Preprocessing::fit(&source, &roster, is_label_holder), Ok)?;
             let emit = |shard| sender.blocking_send(shard).map_err(|_| io::ErrorKind::Interrupted.into());
-            data::ingest(&source, &roster, &preprocessing, &home.node.data_dir, &cancelled, emit)?;
-            Ok::<_, Setback>(preprocessing)
+            let doubts =
+                data::ingest(&source, &roster, &preprocessing, &home.node.data_dir, &cancelled, emit)?;
+            Ok::<_, Setback>((preprocessing, doubts))
         });
 
         let (cache, folder) = (&self.home.cache, folders::sealed(self.run, "table"));
@@ -105,10 +129,11 @@ impl Session {
             .map(|shard| cache.save(&folder, shard))
             .buffered(PARALLEL_SHARDS)
             .err_into();
-        let (preprocessing, shards) = tokio::try_join!(read, saved.try_collect::<Vec<Digest>>())?;
-        Ok(Ingested {
+        let ((preprocessing, doubts), shards) = tokio::try_join!(read, saved.try_collect::<Vec<Digest>>())?;
+        let ingested = Ingested {
             preprocessing: cache.save(&folder, wire::json(&preprocessing)).await?,
             table: cache.save(&folder, wire::json(&shards)).await?,
-        })
+        };
+        Ok((ingested, doubts))
     }
 }

@@ -1,6 +1,7 @@
 //! Does one member's share of each run, as the coordinator asks. It remembers nothing between
 //! terms but what is in the member's store, so any of a member's trainers can take over.
 
+mod check;
 mod ingest;
 mod seal;
 mod session;
@@ -144,7 +145,7 @@ impl trainer_server::Trainer for Trainer {
         Ok(Response::new(wire::Empty {}))
     }
 
-    async fn ingest(&self, request: Request<wire::IngestRequest>) -> Reply<wire::Ingested> {
+    async fn ingest(&self, request: Request<wire::IngestRequest>) -> Reply<wire::IngestReply> {
         let request = request.into_inner();
         let order = ingest::Order {
             roster: wire::digest(&request.roster)?,
@@ -152,8 +153,14 @@ impl trainer_server::Trainer for Trainer {
             epochs: request.epochs,
             preprocessing: request.preprocessing.as_ref().map(wire::Earlier::parse).transpose()?,
             pinned: request.pinned.map(TryInto::try_into).transpose()?,
+            served: request.served.as_ref().map(wire::Earlier::parse).transpose()?,
+            accept_change: request.accept_change,
         };
-        Ok(Response::new(self.session(request.term)?.ingest(order).await?.into()))
+        let (ingested, warnings) = self.session(request.term)?.ingest(order).await?;
+        Ok(Response::new(wire::IngestReply {
+            ingested: Some(ingested.into()),
+            warning: check::summarise(&warnings),
+        }))
     }
 
     async fn survey(&self, request: Request<wire::SurveyRequest>) -> Reply<wire::SurveyReply> {

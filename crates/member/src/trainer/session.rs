@@ -8,7 +8,7 @@ use cluster::{
     store::Store,
 };
 use commit::Ingested;
-use data::{Labelled, Roster, Table};
+use data::{Labelled, Preprocessing, Roster, Table};
 use model::{Layout, Plan, TowerTraining, Towers, alerts::Records};
 use tokio_util::sync::CancellationToken;
 
@@ -32,6 +32,7 @@ pub struct Material {
     pub labelled: Labelled,
     pub epochs: Option<u32>,
     pub ingested: Ingested,
+    pub preprocessing: Preprocessing,
     pub table: Table,
 }
 

@@ -6,13 +6,13 @@ use std::{convert::Infallible, time::Duration};
 
 use anyhow::Context;
 use charter::Version;
-use clap::Subcommand;
+use clap::{Args, Subcommand};
 use commit::{Job, Outcome};
 use control::operator::Operator;
 use tokio::time::sleep;
 
 use self::progress::{describe, follow, summary};
-use crate::common::{Reporting, Target};
+use crate::common::{Reporting, Target, member_named};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -23,9 +23,16 @@ pub enum Command {
         /// Passes over the data [default: chosen from its size]
         #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100_000))]
         epochs: Option<u32>,
+        #[command(flatten)]
+        accepted: Accepted,
     },
     /// Publish the members' current data under the served weights
-    Refresh(Reporting),
+    Refresh {
+        #[command(flatten)]
+        target: Reporting,
+        #[command(flatten)]
+        accepted: Accepted,
+    },
     /// Publish an earlier version's contents under a new, higher number
     Rollback {
         #[command(flatten)]
@@ -40,11 +47,21 @@ pub enum Command {
     Status(Reporting),
 }
 
+#[derive(Args, Default)]
+pub struct Accepted {
+    /// For this run alone, go on although MEMBER's data has lost customers, values or columns, or a
+    /// column has changed its type. Repeat it for each member
+    #[arg(long = "accept-data-change", value_name = "MEMBER")]
+    members: Vec<String>,
+}
+
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Train { target, epochs } => publish(&target, Job::Train { epochs }).await,
-            Self::Refresh(target) => publish(&target, Job::Refresh).await,
+            Self::Train { target, epochs, accepted } => {
+                publish(&target, Job::Train { epochs }, accepted).await
+            }
+            Self::Refresh { target, accepted } => publish(&target, Job::Refresh, accepted).await,
             Self::Rollback { target, to } => roll_back(&target, to).await,
             Self::Cancel(target) => cancel(&target).await,
             Self::Status(target) => status(&target).await,
@@ -52,8 +69,10 @@ impl Command {
     }
 }
 
-async fn publish(target: &Reporting, job: Job) -> anyhow::Result<()> {
-    let published = follow(&target.cluster.operator()?, job).await?;
+async fn publish(target: &Reporting, job: Job, accepted: Accepted) -> anyhow::Result<()> {
+    let operator = target.cluster.operator()?;
+    let accepted = accepted.members.iter().map(|name| member_named(&operator.charter, name));
+    let published = follow(&operator, job, accepted.collect::<anyhow::Result<_>>()?).await?;
     target.print(&published, summary(&published))
 }
 
@@ -65,7 +84,7 @@ async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Result<()
             previous.context("there is no earlier version to return to")?
         }
     };
-    publish(target, Job::Rollback { to }).await
+    publish(target, Job::Rollback { to }, Accepted::default()).await
 }
 
 async fn cancel(target: &Target) -> anyhow::Result<()> {
@@ -110,6 +129,8 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
     let mut lines = vec![served, format!("{run} {committed}")];
     let earlier = status.rejected.as_ref().filter(|rejected| Some(rejected.run) != training.run);
     lines.extend(earlier.map(|it| format!("The candidate of run {} was rejected: {}.", it.run, it.reason)));
+    let warnings = training.warning.iter().flat_map(|warning| warning.lines());
+    lines.extend(warnings.map(|line| format!("warning: {line}")));
     lines.extend(status.next_night.map(|night| format!("The next scheduled run is due at {night}.")));
     lines.retain(|line| !line.trim().is_empty());
     target.print(&status, lines.join("\n"))

@@ -2,9 +2,11 @@
 
 use std::{
     cell::{Cell, RefCell},
+    collections::BTreeSet,
     time::{Duration, Instant},
 };
 
+use charter::MemberSet;
 use commit::{Job, Stage};
 use control::operator::{Operator, Published, State, Training};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -15,15 +17,17 @@ const ADVICE: &str = "This waits until the fault is mended. `tribunal doctor`, w
     down and how to fix it. Ctrl-C stops the waiting, but not a run that has been ordered.";
 
 /// Carries `job` through, with a progress bar on a terminal and a line for each change elsewhere.
-pub async fn follow(operator: &Operator, job: Job) -> anyhow::Result<Published> {
-    let (bar, said, warned) = (progress_bar(), RefCell::new(String::new()), RefCell::new(None));
+pub async fn follow(operator: &Operator, job: Job, accepted_changes: MemberSet) -> anyhow::Result<Published> {
+    let (bar, said, warned) = (progress_bar(), RefCell::new(String::new()), RefCell::new(BTreeSet::new()));
     let warn = |warning: &Option<String>| {
-        if let Some(warning) = warning.as_ref().filter(|_| warned.replace(warning.clone()).is_none()) {
-            bar.suspend(|| eprintln!("warning: {warning}"));
+        for line in warning.iter().flat_map(|warning| warning.lines()) {
+            if warned.borrow_mut().insert(line.to_owned()) {
+                bar.suspend(|| eprintln!("warning: {line}"));
+            }
         }
     };
     let advise_at = Cell::new(Some(Instant::now() + ADVISE_AFTER));
-    let published = operator.run(job, |training| {
+    let published = operator.run_accepting(job, accepted_changes, |training| {
         if training.is_ok_and(|training| training.state != State::Paused) {
             advise_at.set(Some(Instant::now() + ADVISE_AFTER));
         } else if advise_at.get().is_some_and(|at| at < Instant::now()) {

@@ -83,7 +83,9 @@ impl Demo {
         );
         println!(
             "   {}",
-            progress::summary(&progress::follow(&operator, Job::Train { epochs: None }).await?)
+            progress::summary(
+                &progress::follow(&operator, Job::Train { epochs: None }, charter::MemberSet::EMPTY).await?
+            )
         );
 
         let unseen: Vec<_> = (0..self.customers).filter(|&index| !world.is_labelled(index)).collect();

@@ -135,7 +135,7 @@ async fn a_poisoned_file_changes_no_bit_of_the_panels_without_its_member() {
     }
     fs::remove_file(consortium.file("telecom")).unwrap();
     fs::write(consortium.file("telecom").with_extension("csv"), poison).unwrap();
-    consortium.train().await;
+    consortium.train_accepting(&["telecom"]).await;
 
     let poisoned = consortium.answers().await;
     assert_only_its_panels_moved("telecom", &honest, &poisoned);

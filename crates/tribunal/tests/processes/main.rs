@@ -3,6 +3,7 @@
 mod answers;
 mod attacks;
 mod bad_input;
+mod broken_data;
 mod commands;
 mod console;
 mod defences;

@@ -93,6 +93,12 @@ impl Consortium {
         self.json(&["train"])
     }
 
+    /// Trains although these members' files have changed beyond recognition.
+    pub async fn train_accepting(&self, members: &[&str]) -> Published {
+        let flags = members.iter().flat_map(|&member| ["--accept-data-change", member]);
+        self.json(&["train"].into_iter().chain(flags).collect::<Vec<_>>()).await
+    }
+
     pub async fn status(&self) -> Status {
         self.json(&["status"]).await
     }

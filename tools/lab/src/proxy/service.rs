@@ -74,7 +74,7 @@ impl Trainer for Service {
         self.pass(Call::Supply, self.trainer.clone().supply(stream::iter(pieces))).await
     }
 
-    async fn ingest(&self, request: Request<wire::IngestRequest>) -> Reply<wire::Ingested> {
+    async fn ingest(&self, request: Request<wire::IngestRequest>) -> Reply<wire::IngestReply> {
         self.pass(Call::Ingest, self.trainer.clone().ingest(request.into_inner())).await
     }
 

@@ -150,8 +150,9 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
     let (contents, at) =
         (&mut manifest.contents, identity(&consortium, "telecom-trainer").peer().member.index());
     let preprocessing = Some(wire::Earlier::new(contents.run, contents.preprocessing[at]));
-    let ingest = wire::IngestRequest { term, roster, labelled, epochs: Some(1), preprocessing, pinned: None };
-    let ingested = trainer.ingest(ingest.clone()).await.unwrap().into_inner();
+    let ingest =
+        wire::IngestRequest { term, roster, labelled, epochs: Some(1), preprocessing, ..Default::default() };
+    let ingested = trainer.ingest(ingest.clone()).await.unwrap().into_inner().ingested.unwrap();
     harass(
         "Ingest",
         &[wire::IngestRequest { pinned: Some(ingested.clone()), ..ingest.clone() }.encode_to_vec()],

@@ -128,6 +128,24 @@ async fn doctor_passes_a_healthy_cluster_and_names_all_that_is_broken_in_it() {
     assert_fails_naming(started, &["lacks a valid signature from bank, insurer", "charter sign"]);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn doctor_finds_one_full_disk_among_a_stores_servers() {
+    let mut s3 = None;
+    let consortium = Consortium::up_with(small_world(), |settings| {
+        let config = s3.insert(servers::S3::start(&["stores"]).unwrap()).config("stores");
+        (settings.replicas, settings.store) = (1, Some(config));
+    })
+    .await;
+    let trainer = consortium.nodes("telecom-trainer").remove(0);
+    let examine = || doctor(tribunal(&["doctor", "--json", "--config", text(&trainer.config)]));
+    let report = examine().await;
+    assert!(report.findings.iter().all(|it| it.severity == Severity::Ok), "{report}");
+
+    s3.as_ref().unwrap().fill_disk(1).unwrap();
+    let report = examine().await;
+    assert_finds(&report, Severity::Failed, &[(Check::Store, "telecom", "cannot write")]);
+}
+
 async fn train_points_to_doctor(consortium: &Consortium) {
     let mut train = tokio::process::Command::new(PROGRAM);
     train.args(["train", "--dir", text(&consortium.cluster.dir)]).stderr(Stdio::piped()).kill_on_drop(true);

@@ -65,7 +65,7 @@ async fn lost_noisy_labels_are_never_drawn_again_unnoticed() {
     settings.amendments.push("privacy.label_epsilon = 2".into());
     trial.cluster.down().unwrap();
     trial.cluster = local::LocalCluster::up(&settings, Lifetime::Tethered).await.unwrap();
-    trial.train().await;
+    trial.train_accepting(&["bank", "insurer", "payroll", "retailer", "telecom"]).await;
     assert_eq!(trial.status().await.label_epsilons, ["1", "2"]);
 }
 

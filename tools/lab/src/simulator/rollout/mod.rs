@@ -61,7 +61,7 @@ impl World for Serving {
 impl Serving {
     /// Version 1 is active, and the next is on order.
     pub fn new(coordinators: [Clock; COORDINATORS], flaw: Option<Flaw>) -> Self {
-        let mut order = Order { run: RunId(1), job: Job::Refresh, cancelled: false };
+        let mut order = Order::new(RunId(1), Job::Refresh);
         let mut record = Record::default();
         coordinator::announce(&mut record, &order);
         record.activate(coordinator::KEPT_VERSIONS);
@@ -92,7 +92,7 @@ impl Serving {
             Event::Order { rollback } if self.is_idle() => {
                 let past = self.ledger.record.serving.past.last().filter(|_| rollback);
                 let job = past.map_or(Job::Refresh, |past| Job::Rollback { to: past.version });
-                self.order = Order { run: self.order.run.next(), job, cancelled: false };
+                self.order = Order::new(self.order.run.next(), job);
             }
             Event::Cancel => self.order.cancelled = true,
             _ => {}

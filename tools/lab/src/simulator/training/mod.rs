@@ -88,7 +88,7 @@ impl World for Training {
 
 impl Training {
     pub fn new(shape: Shape, liar: Option<Liar>, flaw: Option<Flaw>) -> Self {
-        let order = Order { run: RunId(1), job: Job::Train { epochs: None }, cancelled: false };
+        let order = Order::new(RunId(1), Job::Train { epochs: None });
         let mut record = Record::default();
         record.start(Run::new(&order, Digest::default(), shape.members));
         Self {

@@ -1,0 +1,98 @@
+//! Noticing that the bank's roster or labels are broken, or that a member's data gives the labels away.
+
+use charter::{Digest, RunId};
+use cluster::{Setback, folders, wire};
+use commit::{Record, Run};
+use data::{Fall, Roster};
+use serde::{Deserialize, Serialize};
+
+use super::Hub;
+
+/// No honest predictor of default comes near this.
+const SUSPECT_AUC: f64 = 0.98;
+const MIN_PER_OUTCOME: usize = 30;
+const MAX_EXAMINED_ROWS: usize = 16_384;
+
+/// What the bank's file held. It is kept beside each version, as each member keeps a [`data::Profile`].
+#[derive(Serialize, Deserialize)]
+struct Counts {
+    customers: u64,
+    repaid: u64,
+    defaulted: u64,
+}
+
+impl Counts {
+    fn of(labels: &[Option<bool>]) -> Self {
+        let count = |outcome| labels.iter().filter(|&&label| label == Some(outcome)).count() as u64;
+        Self { customers: labels.len() as u64, repaid: count(false), defaulted: count(true) }
+    }
+
+    fn name(run: RunId, roster: Digest) -> String {
+        format!("{}/{roster}", folders::sealed(run, "label-counts"))
+    }
+
+    /// Each count that has fallen, in words. One that only fell in step with a wider one is left out.
+    fn falls_since(&self, served: &Self) -> Vec<(Fall, String)> {
+        let [before, now] = [served, self].map(|counts| {
+            let labelled = counts.repaid + counts.defaulted;
+            [
+                ("customers", (counts.customers, 1)),
+                ("labels in `default`", (labelled, counts.customers)),
+                ("defaults in `default`", (counts.defaulted, labelled)),
+                ("repaid loans in `default`", (counts.repaid, labelled)),
+            ]
+        });
+        before
+            .into_iter()
+            .zip(now)
+            .filter_map(|((what, before), (_, now))| {
+                Some((
+                    Fall::of_part(before, now)?,
+                    format!("it has {} {what}, down from {}", now.0, before.0),
+                ))
+            })
+            .collect()
+    }
+}
+
+/// Files the counts for later runs, and compares them with the served version's. Returns the warnings,
+/// or halts the run on a collapse that it does not accept. This must come before any noisy label is
+/// drawn, since a draw made from a broken file would be kept.
+pub async fn check(
+    hub: &Hub,
+    (record, run): (&Record, &Run),
+    roster: &Roster,
+    labels: &[Option<bool>],
+) -> Result<Vec<String>, Setback> {
+    let (charter, counts) = (hub.charter(), Counts::of(labels));
+    let file = roster.to_bytes();
+    let roster = cluster::blocking(move || Digest::of(&file)).await;
+    hub.store().put(&Counts::name(run.id, roster), wire::json(&counts)).await?;
+    let Some(served) = &record.serving.active else { return Ok(Vec::new()) };
+    let served = &served.manifest.contents;
+    let served = hub.store().get(&Counts::name(served.run, served.roster)).await?;
+    let Some(served) = served.and_then(|json| wire::document(&json).ok()) else {
+        return Ok(vec![
+            "its labels were not checked, as its store has lost the served version's counts".into(),
+        ]);
+    };
+    let (falls, words): (Vec<_>, Vec<_>) = counts.falls_since(&served).into_iter().unzip();
+    if falls.contains(&Fall::Collapse) && !run.accepted_changes.contains(charter.bank()) {
+        let bank = &charter.label_holder;
+        return Err(Setback::broken_data(bank, &words.join("; ")).blaming(bank));
+    }
+    Ok(words)
+}
+
+/// Whether any one value of a member's embeddings ranks these labels almost perfectly. Members do not
+/// have the labels, so this is the only way to notice that one of their columns copies them.
+pub fn gives_labels_away(embeddings: &[u8], labels: &[bool]) -> bool {
+    let (width, stride) = (embeddings.len() / labels.len(), labels.len().div_ceil(MAX_EXAMINED_ROWS));
+    let rows = || embeddings.chunks_exact(width).zip(labels).step_by(stride);
+    let is_suspect = |at: usize| {
+        let scored: Vec<_> = rows().map(|(row, &label)| (f64::from(row[at] as i8), label)).collect();
+        (report::auc(&scored) - 0.5).abs() >= SUSPECT_AUC - 0.5
+    };
+    let is_common = |outcome| rows().filter(|&(_, &label)| label == outcome).count() >= MIN_PER_OUTCOME;
+    is_common(false) && is_common(true) && (0..width).any(is_suspect)
+}

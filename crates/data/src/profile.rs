@@ -1,0 +1,194 @@
+//! Noticing a file that can be read but is broken, by comparing it with the served version's.
+//!
+//! A [`Change`] is told to the bank, so it names a column but gives no value of it, and no count either:
+//! the bank chooses the roster, and could learn from counts whose cells are null.
+
+use charter::Row;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::{Kind, MISSING, Preprocessing, SHARD_ROWS, Table, preprocessing::OTHER};
+
+/// Counts of what a member's table holds. They stay in the member's store, beside each version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Profile {
+    roster: u64,
+    /// The customers for whom any column has a value.
+    customers: u64,
+    columns: Vec<ColumnProfile>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ColumnProfile {
+    name: String,
+    kind: Kind,
+    present: u64,
+    /// The values that the towers can tell apart, which leaves out rare and unseen categories.
+    recognised: u64,
+    varies: bool,
+}
+
+/// How a table differs from the served version's.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Change {
+    #[error("it has data on {now} of the roster's customers, down from {before}")]
+    FewerCustomers { before: u64, now: u64, fall: Fall },
+    #[error("column `{0}` is gone")]
+    ColumnGone(String),
+    #[error("column `{0}` has lost {1} of its values")]
+    FewerValues(String, Fall),
+    #[error("column `{0}` has lost {1} of its values to categories that the model was not trained on")]
+    NewCategories(String, Fall),
+    #[error("column `{column}` held {before} and now holds {now}")]
+    OtherKind { column: String, before: Kind, now: Kind },
+    #[error("column `{0}` now has one value for everyone")]
+    Constant(String),
+}
+
+/// A count that is lower than chance explains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fall {
+    #[error("more than a tenth")]
+    Notable,
+    #[error("more than a third")]
+    Collapse,
+}
+
+impl Fall {
+    pub fn of(expected: u64, found: u64) -> Option<Self> {
+        let lost = expected.saturating_sub(found);
+        // Four standard deviations of a Poisson count, so that a rare column may come and go.
+        if lost <= 4 * expected.isqrt() || lost <= expected / 10 {
+            None
+        } else {
+            Some(if lost > expected / 3 { Self::Collapse } else { Self::Notable })
+        }
+    }
+
+    /// For a part of a whole, each given as `(part, whole)`. The part may shrink in step with the whole,
+    /// and need not grow with it.
+    pub fn of_part((before, whole_before): (u64, u64), (now, whole_now): (u64, u64)) -> Option<Self> {
+        Self::of(before * whole_now.min(whole_before) / whole_before.max(1), now)
+    }
+}
+
+impl Change {
+    /// Whether the run must stop unless the change is accepted. The others only draw a warning.
+    pub fn is_breaking(&self) -> bool {
+        match self {
+            Self::FewerCustomers { fall, .. } | Self::FewerValues(_, fall) | Self::NewCategories(_, fall) => {
+                *fall == Fall::Collapse
+            }
+            Self::ColumnGone(_) | Self::OtherKind { .. } => true,
+            Self::Constant(_) => false,
+        }
+    }
+}
+
+impl Profile {
+    pub fn of(preprocessing: &Preprocessing, table: &Table) -> Self {
+        let width = preprocessing.columns().len();
+        let counts = (0..table.rows())
+            .into_par_iter()
+            .step_by(SHARD_ROWS)
+            .map(|first| Counts::of(table, first..table.rows().min(first + SHARD_ROWS), width))
+            .reduce(|| Counts::new(width), Counts::merge);
+        let column = |(at, (name, kind)): (usize, (&str, Kind))| {
+            let unrecognised = if kind == Kind::Categories { counts.other[at] } else { 0 };
+            ColumnProfile {
+                name: name.into(),
+                kind,
+                present: counts.present[at].into(),
+                recognised: (counts.present[at] - unrecognised).into(),
+                varies: counts.lowest[at] < counts.highest[at].saturating_sub(1),
+            }
+        };
+        let columns = preprocessing.columns().zip(preprocessing.kinds()).enumerate().map(column).collect();
+        Self { roster: table.rows() as u64, customers: counts.customers, columns }
+    }
+
+    /// What has changed for the worse, with the breaking changes first. `same_preprocessing` is for a
+    /// refresh, which cannot learn new categories.
+    pub fn changes_since(&self, served: &Self, same_preprocessing: bool) -> Vec<Change> {
+        let (before, now) = (served.customers, self.customers);
+        let fewer_customers = Fall::of_part((before, served.roster), (now, self.roster))
+            .map(|fall| Change::FewerCustomers { before, now, fall });
+        let of_column = |old: &ColumnProfile| {
+            let column = old.name.clone();
+            let Some(new) = self.columns.iter().find(|new| new.name == old.name) else {
+                return Some(Change::ColumnGone(column));
+            };
+            let unrecognised = Fall::of_part((old.recognised, old.present), (new.recognised, new.present));
+            if old.kind != new.kind && ![old.kind, new.kind].contains(&Kind::Nothing) {
+                Some(Change::OtherKind { column, before: old.kind, now: new.kind })
+            } else if let Some(fall) = Fall::of_part((old.present, before), (new.present, now)) {
+                Some(Change::FewerValues(column, fall))
+            } else if let Some(fall) = unrecognised.filter(|_| same_preprocessing) {
+                Some(Change::NewCategories(column, fall))
+            } else {
+                (old.varies && !new.varies && new.present > 1).then_some(Change::Constant(column))
+            }
+        };
+        let mut changes: Vec<_> =
+            fewer_customers.into_iter().chain(served.columns.iter().filter_map(of_column)).collect();
+        changes.sort_by_key(|change| !change.is_breaking());
+        changes
+    }
+}
+
+/// The counts for some rows, with one entry for each column so that the loops over a row vectorise.
+struct Counts {
+    customers: u64,
+    present: Vec<u32>,
+    other: Vec<u32>,
+    /// One less than the lowest byte. That wraps [`MISSING`] round, so that it is never the lowest.
+    lowest: Vec<u8>,
+    highest: Vec<u8>,
+}
+
+impl Counts {
+    fn new(width: usize) -> Self {
+        let (present, other) = (vec![0; width], vec![0; width]);
+        Self { customers: 0, present, other, lowest: vec![u8::MAX; width], highest: vec![0; width] }
+    }
+
+    fn of(table: &Table, rows: std::ops::Range<usize>, width: usize) -> Self {
+        let mut counts = Self::new(width);
+        for cells in rows.map(|row| table.cells(Row(row as u32))) {
+            counts.customers += u64::from(cells.iter().any(|&cell| cell != MISSING));
+            update(&mut counts.present, cells, |count, cell| count + u32::from(cell != MISSING));
+            update(&mut counts.other, cells, |count, cell| count + u32::from(cell == OTHER));
+            update(&mut counts.lowest, cells, |lowest, cell| lowest.min(cell.wrapping_sub(1)));
+            update(&mut counts.highest, cells, u8::max);
+        }
+        counts
+    }
+
+    fn merge(mut self, more: Self) -> Self {
+        self.customers += more.customers;
+        update(&mut self.present, &more.present, |a, b| a + b);
+        update(&mut self.other, &more.other, |a, b| a + b);
+        update(&mut self.lowest, &more.lowest, u8::min);
+        update(&mut self.highest, &more.highest, u8::max);
+        self
+    }
+}
+
+fn update<T: Copy, U: Copy>(totals: &mut [T], with: &[U], combine: impl Fn(T, U) -> T) {
+    totals.iter_mut().zip(with).for_each(|(total, &more)| *total = combine(*total, more));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fall_must_be_large_and_beyond_chance() {
+        let falls = [9500, 8000, 6000, 0].map(|found| Fall::of(10_000, found));
+        assert_eq!(falls, [None, Some(Fall::Notable), Some(Fall::Collapse), Some(Fall::Collapse)]);
+        assert_eq!(Fall::of(12, 0), None);
+        assert_eq!(Fall::of_part((900, 1000), (900, 5000)), None);
+        assert_eq!(Fall::of_part((900, 1000), (450, 500)), None);
+        assert_eq!(Fall::of_part((900, 1000), (450, 1000)), Some(Fall::Collapse));
+    }
+}

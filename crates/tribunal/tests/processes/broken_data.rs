@@ -1,0 +1,154 @@
+//! Files that can be read but are broken: each member compares its data with the served version's.
+
+use std::{fs, process::Output};
+
+use charter::Version;
+use control::operator::{Published, State};
+
+use crate::support::*;
+
+const CUSTOMERS: u64 = 3000;
+/// Every value of `minutes` begins with these digits, which no message may repeat.
+const RAW_VALUE: &str = "31337";
+
+fn defaults(customer: u64) -> bool {
+    customer.is_multiple_of(7)
+}
+
+fn bank(customer: u64) -> String {
+    format!("{},{}", customer * 37 % 101, u8::from(defaults(customer)))
+}
+
+fn telecom(customer: u64) -> String {
+    format!("{RAW_VALUE}.{},{}", customer * 13 % 997, ["prepaid", "contract"][customer as usize % 2])
+}
+
+/// Writes a member's file, with `cells` giving all of a customer's row but the ID.
+fn write(data: &std::path::Path, member: &str, header: &str, rows: u64, cells: impl Fn(u64) -> String) {
+    let rows: String = (0..rows).map(|customer| format!("{customer},{}\n", cells(customer))).collect();
+    fs::write(data.join(format!("{member}.csv")), format!("customer_id,{header}\n{rows}")).unwrap();
+}
+
+fn write_sound_files(data: &std::path::Path) {
+    write(data, "bank", "debt,default", CUSTOMERS, bank);
+    write(data, "telecom", "minutes,plan", CUSTOMERS, telecom);
+    write(data, "insurer", "claims", CUSTOMERS, |customer| (customer % 11).to_string());
+}
+
+async fn consortium(amendments: &[&str]) -> Consortium {
+    let replace_the_world = |settings: &mut local::Settings| {
+        fs::remove_dir_all(&settings.data).unwrap();
+        fs::create_dir(&settings.data).unwrap();
+        write_sound_files(&settings.data);
+        settings.replicas = 1;
+        settings.amendments.extend(amendments.iter().map(|&amendment| amendment.to_owned()));
+    };
+    Consortium::up_with(small_world(), replace_the_world).await
+}
+
+#[track_caller]
+fn assert_stops(output: Output, words: &[&str]) {
+    assert!(!format!("{output:?}").contains(RAW_VALUE), "{output:?}");
+    assert_fails_naming(output, words);
+}
+
+#[track_caller]
+fn assert_warns(output: Output, words: &[&str]) {
+    let said = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text)).concat();
+    let warns = |line: &str| line.starts_with("warning") && words.iter().all(|word| line.contains(word));
+    assert!(output.status.success() && said.lines().any(warns), "expected a warning of {words:?}: {said}");
+    assert!(!said.contains(RAW_VALUE), "{said}");
+}
+
+#[tokio::test]
+async fn a_collapse_stops_the_run_unless_that_one_run_accepts_it() {
+    let consortium = consortium(&[]).await;
+    let data = &consortium.settings.data;
+    assert_eq!(consortium.train().await.warning.filter(|warning| warning.contains("column")), None);
+
+    let no_minutes = |customer| if customer < 100 { telecom(customer) } else { ",prepaid".into() };
+    let stray_text = |customer| if customer == 9 { "oops,prepaid".into() } else { telecom(customer) };
+    let few_labels = |customer| if customer < 500 { bank(customer) } else { "1,".into() };
+    type Cells<'a> = &'a dyn Fn(u64) -> String;
+    let cases: [(&str, &str, u64, Cells, &str); 7] = [
+        ("telecom", "minutes,plan", 50, &telecom, "customers"),
+        ("telecom", "minutes,plan", CUSTOMERS, &no_minutes, "`minutes`"),
+        ("telecom", "minutes,plan", CUSTOMERS, &stray_text, "`minutes`"),
+        ("telecom", "minuets,plan", CUSTOMERS, &telecom, "`minutes`"),
+        ("bank", "debt,default", 1000, &bank, "customers"),
+        ("bank", "debt,default", CUSTOMERS, &few_labels, "labels"),
+        ("bank", "debt,default", CUSTOMERS, &|customer| format!("{customer},0"), "defaults"),
+    ];
+    for (member, header, rows, cells, word) in cases {
+        write(data, member, header, rows, cells);
+        for job in ["refresh", "train"] {
+            assert_stops(consortium.command(&[job]).await, &[member, word]);
+        }
+        write_sound_files(data);
+    }
+    // The served towers know nothing of categories with new names.
+    write(data, "telecom", "minutes,plan", CUSTOMERS, |customer| telecom(customer).to_uppercase());
+    assert_stops(consortium.command(&["refresh"]).await, &["telecom", "`plan`"]);
+    assert_eq!(consortium.status().await.version, Some(Version(1)));
+
+    write(data, "telecom", "minutes,plan", 1000, telecom);
+    let accepting = |member| ["refresh", "--accept-data-change", member];
+    assert_stops(consortium.command(&accepting("insurer")).await, &["--accept-data-change telecom"]);
+    assert_stops(consortium.command(&accepting("nobody")).await, &["nobody", "bank, insurer, telecom"]);
+    assert_warns(consortium.command(&accepting("telecom")).await, &["telecom", "accepted"]);
+    // The accepted data is what later runs are compared with, and they accept nothing.
+    assert_eq!(consortium.json::<Published>(&["refresh"]).await.version, Version(3));
+    write(data, "telecom", "minutes,plan", 50, telecom);
+    assert_stops(consortium.command(&["refresh"]).await, &["telecom"]);
+
+    // A member that has yet to hear of the bank's new customers has lost nobody.
+    write(data, "telecom", "minutes,plan", 1000, telecom);
+    write(data, "bank", "debt,default", 2 * CUSTOMERS, bank);
+    assert_eq!(consortium.train().await.version, Version(4));
+}
+
+#[tokio::test]
+async fn a_scheduled_night_stops_too() {
+    let consortium = consortium(&["schedule.every_seconds = 2"]).await;
+    consortium.train().await;
+    // Written aside and renamed, since a night may be reading the file.
+    let (data, aside) = (&consortium.settings.data, tempfile::tempdir_in(&consortium.settings.data).unwrap());
+    write(aside.path(), "telecom", "minutes,plan", 50, telecom);
+    fs::rename(aside.path().join("telecom.csv"), data.join("telecom.csv")).unwrap();
+    let (operator, began) = (consortium.operator(), consortium.status().await.version.unwrap());
+    let halts = async || {
+        let status = operator.status().await.unwrap();
+        assert!(status.version.unwrap().0 <= began.0 + 1, "a night published the broken file");
+        status.training.state == State::Halted && status.training.reason.unwrap().contains("telecom")
+    };
+    eventually("a night halts", halts).await;
+}
+
+#[tokio::test]
+async fn doubtful_columns_draw_warnings_from_doctor_and_from_the_first_run() {
+    let consortium = consortium(&[]).await;
+    let data = &consortium.settings.data;
+    let with_minutes = |cell: &'static str| {
+        move |customer| if customer == 9 { format!("{cell},prepaid") } else { telecom(customer) }
+    };
+    write(data, "telecom", "minutes,plan", CUSTOMERS, with_minutes("n/a"));
+    let seen = success(consortium.command(&["doctor"]).await);
+    assert!(seen.contains("telecom: 3000 rows; columns: 1 of numbers, 1 of categories"), "{seen}");
+
+    write(data, "telecom", "minutes,plan", CUSTOMERS, with_minutes("oops"));
+    let outcome = |customer| ["repaid", "written off"][usize::from(defaults(customer))];
+    write(data, "bank", "debt,default,outcome", CUSTOMERS, |id| format!("{},{}", bank(id), outcome(id)));
+    let arrears = |customer| if defaults(customer) { 90 + customer % 50 } else { customer % 30 };
+    write(data, "insurer", "arrears", CUSTOMERS, |customer| arrears(customer).to_string());
+    let (doctor, train) = (consortium.command(&["doctor"]).await, consortium.command(&["train"]).await);
+    for output in [&doctor, &train] {
+        assert_warns(output.clone(), &["telecom", "`minutes`", "row 10"]);
+        assert_warns(output.clone(), &["bank", "`outcome`", "label"]);
+    }
+    assert_warns(doctor, &["insurer", "`arrears`", "label"]);
+    // The bank does not see another member's columns, but it sees what their embeddings predict.
+    assert_warns(train, &["insurer", "label"]);
+
+    write(data, "insurer", "arrears", CUSTOMERS, |_| "0".into());
+    assert_warns(consortium.command(&["refresh"]).await, &["insurer", "`arrears`", "one value"]);
+}
