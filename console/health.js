@@ -128,6 +128,8 @@ function summary({ nodes, served, status }, members) {
   const named =
     down.length > MAX_NAMED + 1 ? [...down.slice(0, MAX_NAMED), `${down.length - MAX_NAMED} more`] : down;
   const training = status?.training;
+  const overQuota = Object.entries(Object.groupBy(status?.quota_breaches ?? [], (breach) => breach.member));
+  const resources = (breaches) => [...new Set(breaches.map((breach) => breach.resource.replaceAll("_", " ")))];
   const troubles = [
     !status &&
       notice(
@@ -158,6 +160,9 @@ function summary({ nodes, served, status }, members) {
       notice("bad", "Applications are refused.", `No embedder of ${list(absent)} is serving.`),
     lapsing.length > 0 &&
       notice("degraded", "Some recent answers were degraded.", `They lacked ${list(lapsing)}.`),
+    ...overQuota.map(([member, breaches]) =>
+      notice("warn", `${member} has exceeded its quota.`, `It was held back on ${list(resources(breaches))}.`),
+    ),
     training?.state === "halted" && notice("bad", "Training has halted."),
     status?.rejected && notice("warn", "The last candidate was rejected."),
     training?.state === "paused" &&

@@ -188,6 +188,16 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tribunal_quota_breaches_total{member="telecom"}', values: 0x4 9x35}
+      - {series: 'tribunal_quota_breaches_total{member="insurer"}', values: 0x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="QuotaExceeded"}', exp_samples: []}
+      - eval_time: 10m
+        expr: sum without (alertname, severity) (ALERTS{alertname="QuotaExceeded"})
+        exp_samples: [{labels: '{alertstate="firing", member="telecom"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'tribunal_node_info{instance="a", charter="1"}', values: 1x40}
       - {series: 'tribunal_node_info{instance="b", charter="1"}', values: 1x4 stale}
       - {series: 'tribunal_node_info{instance="b", charter="2"}', values: _x5 1x35}

@@ -156,6 +156,13 @@ groups:
           summary: "The disk of {{ $labels.instance }} is full or broken."
           runbook: docs/observability.md#diskfailing
 
+      - alert: QuotaExceeded
+        expr: increase(tribunal_quota_breaches_total[15m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.member }} has exceeded its quota of {{ $labels.resource }} at {{ $labels.instance }}."
+          runbook: docs/observability.md#quotaexceeded
+
       - alert: ChartersDiffer
         expr: count(count by (charter) (tribunal_node_info)) > 1
         for: 15m

@@ -64,6 +64,11 @@ impl Node {
         ];
         registry.register("tribunal_node", "Whose node this is, and under which charter", Info::new(who));
         registry.register("tribunal_ready", "1 while `/readyz` answers 200", ready_gauge.clone());
+        registry.register(
+            "tribunal_quota_breaches",
+            "Times that a member was refused or slowed down for exceeding its quota",
+            identity.accounts().counters.clone(),
+        );
         let certificate_expiry = Gauge::default();
         registry.register(
             "tribunal_certificate_expiry_timestamp_seconds",

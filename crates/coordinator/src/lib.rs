@@ -2,7 +2,6 @@
 //! and the others take over when its pulse stops.
 
 mod assess;
-mod desk;
 mod examine;
 mod held_out;
 mod label_checks;
@@ -11,6 +10,7 @@ mod leader;
 mod metrics;
 mod progress;
 mod reach;
+mod registry;
 mod rollout;
 mod runs;
 mod schedule;
@@ -39,7 +39,7 @@ use control::ledger::{
 use tokio::{net::TcpListener, sync::watch};
 use tonic::service::Routes;
 
-use self::{desk::Desk, metrics::Metrics};
+use self::{metrics::Metrics, registry::Registry};
 
 pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
@@ -55,12 +55,12 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         node: node.clone(),
     });
     let admit = |peer: Peer| matches!(peer.role, Role::Trainer | Role::Embedder);
-    let desk = Arc::new(Desk::new(directory));
-    let routes = Routes::new(DirectoryServer::from_arc(desk.clone()));
+    let registry = Arc::new(Registry::start(&node, directory));
+    let routes = Routes::new(DirectoryServer::from_arc(registry.clone()));
     tokio::select! {
         served = net::serve(listener, &node.identity, admit, routes, node.stopping.clone()) => Ok(served?),
         never = leader::stand(hub.clone()) => match never {},
-        never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(desk.attendance())) => match never {},
+        never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(registry.attendance())) => match never {},
         never = reach::keep(&hub) => match never {},
     }
 }

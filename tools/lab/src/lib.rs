@@ -3,6 +3,7 @@
 
 pub mod attack;
 pub mod campaign;
+pub mod flood;
 mod imposter;
 pub mod liar;
 pub mod patrol;

@@ -22,6 +22,8 @@ use rustls::{
 pub use tls::{Key, provider};
 use webpki::{EndEntityCert, KeyUsage};
 
+use crate::net::quota::Accounts;
+
 /// For one member: the authority in use, and during a rotation its predecessor.
 const MAX_AUTHORITIES: usize = 2;
 
@@ -67,13 +69,14 @@ impl IdentityError {
     }
 }
 
-/// A node's own credentials, and the charter by which it recognises others.
+/// A node's own credentials, the charter by which it recognises others, and their accounts with it.
 #[derive(Clone)]
 pub struct Identity {
     peer: Peer,
     charter: Arc<Charter>,
     authorities: Arc<Authorities>,
     key: Key,
+    accounts: Arc<Accounts>,
 }
 
 impl Identity {
@@ -83,7 +86,9 @@ impl Identity {
         if key.expiry().has_passed() {
             return Err(IdentityError::Expired(key.expiry()));
         }
-        Ok(Self { peer: authorities.recognise(key.current().chain())?, charter, authorities, key })
+        let peer = authorities.recognise(key.current().chain())?;
+        let accounts = Arc::new(Accounts::new(&charter, peer.role));
+        Ok(Self { peer, charter, authorities, key, accounts })
     }
 
     /// Checks that the charter gives our own member its true signing key.
@@ -104,6 +109,11 @@ impl Identity {
         &self.charter
     }
 
+    /// What each member has made this node spend. All clones of an identity share them.
+    pub fn accounts(&self) -> &Accounts {
+        &self.accounts
+    }
+
     /// Names a peer for people: "telecom's trainer".
     pub fn describe(&self, peer: Peer) -> String {
         format!("{}'s {}", self.charter.name(peer.member), peer.role)
@@ -114,12 +124,12 @@ impl Identity {
     }
 
     /// TLS that completes only with a certificate from `member`'s authority.
-    pub(crate) fn client_tls(&self, member: MemberId) -> Result<ClientConfig, IdentityError> {
+    pub fn client_tls(&self, member: MemberId) -> Result<ClientConfig, IdentityError> {
         self.key.client(self.authorities.anchors(|owner| owner == member))
     }
 
     /// TLS that completes only with a certificate from some member's authority.
-    pub(crate) fn server_tls(&self) -> Result<ServerConfig, IdentityError> {
+    pub fn server_tls(&self) -> Result<ServerConfig, IdentityError> {
         self.key.server(self.authorities.anchors(|_| true))
     }
 }

@@ -64,7 +64,7 @@ impl LedgerConfig {
         let host = endpoint.uri().host().unwrap_or_default().to_owned();
         match &self.tls {
             Some(files) => {
-                Ok(net::client::over_tls(endpoint, files.client()?, host.trim_matches(['[', ']']))?)
+                Ok(net::client::over_tls(endpoint, files.client()?, host.trim_matches(['[', ']']), None)?)
             }
             None if net::is_loopback(&host) => Ok(endpoint.connect_lazy()),
             None => Err(invalid(format!("etcd at {address} is not on loopback, so it needs `tls`"))),

@@ -1,5 +1,6 @@
 use std::{io, sync::Arc};
 
+use charter::Role;
 use http::uri::Authority;
 use hyper_util::rt::TokioIo;
 use rustls::{ClientConfig, pki_types::ServerName};
@@ -7,14 +8,22 @@ use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::TlsConnector;
 use tonic::transport::{Channel, Endpoint};
 
-use super::*;
+use super::{
+    quota::{
+        Account,
+        meter::{MeteredSocket, Opener},
+    },
+    *,
+};
 use crate::identity::{Identity, Peer, role_name};
 
 /// A channel that talks only to `expected`. It connects on the first call, and again on the
 /// first call after a failure. Call this inside the runtime.
 pub fn channel(identity: &Identity, address: &str, expected: Peer) -> Result<Channel, NetError> {
     let endpoint = endpoint(address)?.http2_keep_alive_interval(PING_INTERVAL).keep_alive_while_idle(true);
-    over_tls(endpoint, identity.client_tls(expected.member)?, &role_name(expected.role))
+    // Only the bank calls the ledger, and the ledger is its own.
+    let account = (expected.role != Role::Ledger).then(|| identity.accounts().of(expected.member).clone());
+    over_tls(endpoint, identity.client_tls(expected.member)?, &role_name(expected.role), account)
 }
 
 pub(crate) fn endpoint(address: &str) -> Result<Endpoint, NetError> {
@@ -27,22 +36,35 @@ pub(crate) fn endpoint(address: &str) -> Result<Endpoint, NetError> {
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)
-        .http2_max_concurrent_reset_streams(MAX_STREAMS)
-        .http2_max_local_error_reset_streams(None))
+        .http2_max_concurrent_reset_streams(MAX_RESET_STREAMS)
+        .http2_max_local_error_reset_streams(MAX_RESET_STREAMS))
 }
 
-/// Connects lazily to a server whose certificate is valid for `name`.
-pub(crate) fn over_tls(endpoint: Endpoint, tls: ClientConfig, name: &str) -> Result<Channel, NetError> {
+/// Connects lazily to a server whose certificate is valid for `name`. The handshakes, and all that
+/// the server sends, are charged to `account`.
+pub(crate) fn over_tls(
+    endpoint: Endpoint,
+    tls: ClientConfig,
+    name: &str,
+    account: Option<Arc<Account>>,
+) -> Result<Channel, NetError> {
     let name = ServerName::try_from(name.to_owned()).map_err(|_| NetError::Address(name.to_owned()))?;
     let connector = TlsConnector::from(Arc::new(tls));
     let connect = tower::service_fn(move |uri: http::Uri| {
-        let (connector, name) = (connector.clone(), name.clone());
+        let (connector, name, account) = (connector.clone(), name.clone(), account.clone());
         async move {
             let address = uri.authority().map_or("", Authority::as_str);
             let connected = timeout(CONNECT_TIMEOUT, async {
                 let socket = TcpStream::connect(address).await?;
                 socket.set_nodelay(true)?;
-                connector.connect(name, socket).await.map(TokioIo::new)
+                if account.as_ref().is_some_and(|account| !account.may_dial()) {
+                    return Err(io::Error::other("its member's addresses have been dialled too often"));
+                }
+                let mut stream = connector.connect(name, MeteredSocket::new(socket)).await?;
+                if let Some(account) = account {
+                    stream.get_mut().0.charge_to(account, Opener::ThisNode);
+                }
+                Ok(TokioIo::new(stream))
             });
             let connected = connected.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
             connected

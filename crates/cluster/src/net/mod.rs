@@ -5,6 +5,7 @@ mod crowd;
 mod knock;
 mod page;
 mod public;
+pub mod quota;
 mod server;
 
 use std::{net::IpAddr, time::Duration};
@@ -32,9 +33,9 @@ const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 const FRAME_BYTES: u32 = 256 << 10;
 
-/// Calls in flight on one connection. When a peer pauses, all of them may be cancelled at once,
-/// which HTTP/2's default limits would take for an attack and answer by hanging up.
-const MAX_STREAMS: usize = 16_384;
+/// When a peer pauses, every call in flight may be cancelled at once, which HTTP/2's default limits
+/// would take for an attack and answer by hanging up.
+const MAX_RESET_STREAMS: usize = 16_384;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {

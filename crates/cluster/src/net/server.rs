@@ -1,26 +1,44 @@
-use std::{collections::VecDeque, error::Error, io, net::SocketAddr, pin::pin, sync::Arc};
+//! Serves gRPC to the nodes of other members, each within its member's quota.
 
+use std::{
+    collections::{HashMap, VecDeque},
+    error::Error,
+    io,
+    net::{IpAddr, SocketAddr},
+    pin::pin,
+    sync::Arc,
+};
+
+use futures::{
+    StreamExt,
+    future::{AbortHandle, abortable},
+    stream::FuturesUnordered,
+};
 use hyper::{body::Incoming, server::conn::http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream},
-    task::{AbortHandle, JoinSet},
+    sync::OwnedSemaphorePermit,
+    task::JoinSet,
     time::{sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::service::Routes;
-use tower::ServiceExt;
 
-use super::*;
+use super::{
+    quota::{
+        Account,
+        meter::{self, MeteredSocket, Opener},
+    },
+    *,
+};
 use crate::identity::{Identity, Peer};
 
 const BACKLOG: u32 = 4096;
-/// Sockets that have not yet proved who they are. One more evicts the oldest, so that idle
-/// sockets cannot keep a real peer waiting.
+/// Sockets that have not yet proved who they are, and so cannot be charged to any member.
 const MAX_HANDSHAKES: usize = 256;
-const MAX_CONNECTIONS: usize = 4096;
 
 /// Binds an address, even one that a killed node held a moment ago. Call this inside the runtime.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -45,64 +63,87 @@ pub async fn serve(
     let mut tls = identity.server_tls()?;
     tls.alpn_protocols.extend(knock::protocols(identity.charter()));
     let acceptor = TlsAcceptor::from(Arc::new(tls));
-    let door = Arc::new(Door { acceptor, identity: identity.clone(), admit: Box::new(admit) });
-    let routes = routes.prepare();
-    let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
-    let mut oldest_first = VecDeque::<AbortHandle>::new();
-    loop {
-        tokio::select! {
-            () = shutdown.cancelled() => break,
-            accepted = listener.accept() => {
-                oldest_first.retain(|handshake| !handshake.is_finished());
-                // Accepting fails when descriptors run out, and a stranger's is the first to go.
-                if (accepted.is_err() || oldest_first.len() == MAX_HANDSHAKES)
-                    && let Some(oldest) = oldest_first.pop_front()
-                {
-                    oldest.abort();
-                }
-                match accepted {
-                    Ok((socket, from)) => oldest_first.push_back(handshakes.spawn(door.clone().greet(socket, from))),
-                    Err(error) => {
-                        tracing::warn!("cannot accept a connection: {error}");
-                        sleep(ACCEPT_PAUSE).await;
-                    }
-                }
-            }
-            Some(greeted) = handshakes.join_next() => {
-                if let Ok(Some((stream, peer))) = greeted && connections.len() < MAX_CONNECTIONS {
-                    connections.spawn(converse(stream, peer, routes.clone(), shutdown.clone()));
-                }
-            }
-            Some(_) = connections.join_next() => {}
-        }
-    }
-    drop((listener, handshakes));
-    let drained = async { while connections.join_next().await.is_some() {} };
-    if timeout(DRAIN_TIMEOUT, drained).await.is_err() {
-        tracing::info!("closing {} connections that did not drain", connections.len());
+    let (identity, admit, routes) = (identity.clone(), Box::new(admit), routes.prepare());
+    let server = Server { acceptor, identity, admit, routes, shutdown };
+    if let Err(error) = AbortOnDropHandle::new(tokio::spawn(server.run(listener))).await
+        && let Ok(panic) = error.try_into_panic()
+    {
+        std::panic::resume_unwind(panic);
     }
     Ok(())
 }
 
-type Admitted = (TlsStream<TcpStream>, Peer);
-
-/// Decides, once for each connection, who is calling and whether they may.
-struct Door {
+struct Server {
     acceptor: TlsAcceptor,
     identity: Identity,
     admit: Box<dyn Fn(Peer) -> bool + Send + Sync>,
+    routes: Routes,
+    shutdown: CancellationToken,
 }
 
-impl Door {
-    async fn greet(self: Arc<Self>, socket: TcpStream, from: SocketAddr) -> Option<Admitted> {
-        let checked = timeout(CONNECT_TIMEOUT, self.check(socket)).await.ok()?;
+/// A connection whose peer is known, may call this node, and is within its member's quota.
+struct Connection {
+    stream: TlsStream<MeteredSocket>,
+    peer: Peer,
+    account: Arc<Account>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Server {
+    /// Every handshake is part of this one task, so a flood of them occupies one thread at most.
+    async fn run(self, listener: TcpListener) {
+        let (mut handshakes, mut connections) = (FuturesUnordered::new(), JoinSet::new());
+        let mut pending = PendingHandshakes::default();
+        loop {
+            tokio::select! {
+                () = self.shutdown.cancelled() => break,
+                accepted = listener.accept() => match accepted {
+                    Ok((socket, from)) => {
+                        let (handshake, handle) = abortable(self.handshake(socket, from));
+                        pending.add(from, handle);
+                        handshakes.push(async move { (from, handshake.await) });
+                    }
+                    // Accepting fails when descriptors run out, and a stranger's is the first to go.
+                    Err(error) => {
+                        tracing::warn!("cannot accept a connection: {error}");
+                        pending.evict();
+                        sleep(ACCEPT_PAUSE).await;
+                    }
+                },
+                Some((from, ended)) = handshakes.next() => {
+                    pending.remove(from);
+                    if let Ok(Some(connection)) = ended {
+                        connections.spawn(connection.serve(self.routes.clone(), self.shutdown.clone()));
+                    }
+                }
+                Some(_) = connections.join_next() => {}
+            }
+        }
+        drop((listener, handshakes));
+        let drained = async { while connections.join_next().await.is_some() {} };
+        if timeout(DRAIN_TIMEOUT, drained).await.is_err() {
+            tracing::info!("closing {} connections that did not drain", connections.len());
+        }
+    }
+
+    async fn handshake(&self, socket: TcpStream, from: SocketAddr) -> Option<Connection> {
+        let checked = timeout(CONNECT_TIMEOUT, self.authenticate(socket)).await.ok()?;
         checked.inspect_err(|error| tracing::warn!("turned away {from}: {error}")).ok()?
     }
 
-    async fn check(&self, socket: TcpStream) -> Result<Option<Admitted>, Box<dyn Error + Send + Sync>> {
+    /// `None` if the peer was only probing, or is over its quota, which its account has logged.
+    async fn authenticate(
+        &self,
+        socket: TcpStream,
+    ) -> Result<Option<Connection>, Box<dyn Error + Send + Sync>> {
         socket.set_nodelay(true)?;
-        let mut stream = self.acceptor.accept(socket).await?;
+        let mut stream = self.acceptor.accept(MeteredSocket::new(socket)).await?;
         let peer = self.identity.recognise(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
+        let account = self.identity.accounts().of(peer.member).clone();
+        let Ok(_permit) = account.admit_handshake().and_then(|()| account.admit_connection()) else {
+            return Ok(None);
+        };
+        stream.get_mut().0.charge_to(account.clone(), Opener::Member);
         if knock::is_knock(stream.get_ref().1.alpn_protocol()) {
             return Ok(stream.shutdown().await.map(|()| None)?);
         }
@@ -111,35 +152,86 @@ impl Door {
         }
         // Pings begin only once the client has spoken, so until then the handshake's timeout applies.
         stream.fill_buf().await?;
-        Ok(Some((stream, peer)))
+        Ok(Some(Connection { stream, peer, account, _permit }))
     }
 }
 
-async fn converse(stream: TlsStream<TcpStream>, peer: Peer, routes: Routes, shutdown: CancellationToken) {
-    let service = hyper::service::service_fn(move |mut request: http::Request<Incoming>| {
-        request.extensions_mut().insert(peer);
-        routes.clone().oneshot(request)
-    });
-    let connection = http2::Builder::new(TokioExecutor::new())
-        .timer(TokioTimer::new())
-        .keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(PING_TIMEOUT)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(FRAME_BYTES)
-        .max_concurrent_streams(MAX_STREAMS as u32)
-        .max_pending_accept_reset_streams(MAX_STREAMS)
-        .max_local_error_reset_streams(None)
-        .serve_connection(TokioIo::new(stream), service);
-    let mut connection = pin!(connection);
-    let ended = match shutdown.run_until_cancelled(connection.as_mut()).await {
-        Some(ended) => ended,
-        None => {
-            connection.as_mut().graceful_shutdown();
-            connection.await
+/// The handshakes under way, oldest first.
+#[derive(Default)]
+struct PendingHandshakes(VecDeque<(SocketAddr, AbortHandle)>);
+
+impl PendingHandshakes {
+    fn add(&mut self, from: SocketAddr, handshake: AbortHandle) {
+        if self.0.len() == MAX_HANDSHAKES {
+            self.evict();
         }
-    };
-    if let Err(error) = ended {
-        tracing::debug!(?peer, "lost a connection: {}", crate::explain(&error));
+        self.0.push_back((from, handshake));
+    }
+
+    fn remove(&mut self, ended: SocketAddr) {
+        self.0.retain(|&(from, _)| from != ended);
+    }
+
+    /// Ends the oldest handshake of the host that has the most, so that a flood displaces only itself.
+    fn evict(&mut self) {
+        let mut counts = HashMap::<IpAddr, usize>::new();
+        self.0.iter().for_each(|(from, _)| *counts.entry(from.ip()).or_default() += 1);
+        let most = counts.values().max();
+        let oldest = self.0.iter().position(|(from, _)| counts.get(&from.ip()) == most);
+        if let Some((_, handshake)) = oldest.and_then(|at| self.0.remove(at)) {
+            handshake.abort();
+        }
+    }
+}
+
+impl Connection {
+    async fn serve(self, routes: Routes, shutdown: CancellationToken) {
+        let Self { stream, peer, account, _permit } = self;
+        let quota = account.quota;
+        let service = hyper::service::service_fn(move |mut request: http::Request<Incoming>| {
+            request.extensions_mut().insert(peer);
+            meter::call(account.clone(), routes.clone(), request)
+        });
+        let connection = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .initial_stream_window_size(quota.window_bytes / 2)
+            .initial_connection_window_size(quota.window_bytes)
+            .max_frame_size(FRAME_BYTES.min(quota.window_bytes))
+            .max_concurrent_streams(quota.calls_in_flight as u32)
+            .max_pending_accept_reset_streams(MAX_RESET_STREAMS.min(quota.calls_in_flight * 4))
+            .max_local_error_reset_streams(MAX_RESET_STREAMS)
+            .serve_connection(TokioIo::new(stream), service);
+        let mut connection = pin!(connection);
+        let ended = match shutdown.run_until_cancelled(connection.as_mut()).await {
+            Some(ended) => ended,
+            None => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        };
+        if let Err(error) = ended {
+            tracing::debug!(?peer, "lost a connection: {}", crate::explain(&error));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_handshakes_from_one_host_displaces_only_its_own() {
+        let mut pending = PendingHandshakes::default();
+        let mut begin = |host, port| {
+            let (handle, _) = AbortHandle::new_pair();
+            pending.add(([10, 0, 0, host], port).into(), handle.clone());
+            handle
+        };
+        let honest = begin(1, 1);
+        let flood: Vec<_> = (0..1000).map(|port| begin(2, port)).collect();
+        assert!(!honest.is_aborted());
+        assert_eq!(flood.iter().filter(|handshake| !handshake.is_aborted()).count(), MAX_HANDSHAKES - 1);
     }
 }

@@ -1,18 +1,19 @@
 //! Where the members' trainers and embedders are. An entry is only a hint: whoever answers at the
 //! address must still prove its member and role.
+//!
+//! One member's nodes of one role are a single value in the ledger, changed by compare-and-swap. So
+//! its length stays within the quota, however many coordinators change it at once.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use charter::{Charter, Role};
 use cluster::{
     identity::Peer,
-    ledger::{Entry, Ledger, LedgerError},
+    ledger::{Entry, Ledger, LedgerError, Revision},
+    wire,
 };
 
 use super::keys::NODES;
-
-/// For one member and role. Beyond it the oldest entry goes, and comes back if its node is alive.
-pub const MAX_ENTRIES: usize = 64;
 
 #[derive(Clone)]
 pub struct Directory {
@@ -27,52 +28,60 @@ pub struct Listing {
     pub name: String,
 }
 
+/// The name of each of one member's nodes of one role, by its address.
+pub type Nodes = BTreeMap<String, String>;
+
 impl Directory {
+    /// Every member and role that can enlist.
+    pub fn peers(&self) -> impl Iterator<Item = Peer> {
+        let members = self.charter.everyone().iter();
+        members.flat_map(|member| [Role::Embedder, Role::Trainer].map(|role| Peer { member, role }))
+    }
+
     /// Every trainer and embedder.
     pub async fn listings(&self) -> Result<Vec<Listing>, LedgerError> {
-        let listing = |entry: Entry| {
-            let mut peers =
-                self.charter.everyone().iter().flat_map(|member| Role::ALL.map(|role| Peer { member, role }));
-            let (peer, address) =
-                peers.find_map(|peer| Some((peer, entry.key.strip_prefix(&self.prefix(peer))?)))?;
-            Some(Listing {
-                peer,
-                address: address.into(),
-                name: String::from_utf8_lossy(&entry.value).into(),
-            })
+        let entries = self.ledger.list(NODES).await?;
+        let listings = |peer| {
+            self.find(peer, &entries).into_iter().map(move |(address, name)| Listing { peer, address, name })
         };
-        Ok(self.ledger.list(NODES).await?.into_iter().filter_map(listing).collect())
+        Ok(self.peers().flat_map(listings).collect())
     }
 
     /// The addresses of one role, by member.
     pub async fn addresses(&self, role: Role) -> Result<Vec<Vec<String>>, LedgerError> {
         let entries = self.ledger.list(&format!("{NODES}{role}/")).await?;
-        let of = |member| {
-            let prefix = self.prefix(Peer { member, role });
-            entries.iter().filter_map(|entry| entry.key.strip_prefix(&prefix)).map(str::to_owned).collect()
-        };
+        let of = |member| self.find(Peer { member, role }, &entries).into_keys().collect();
         Ok(self.charter.everyone().iter().map(of).collect())
     }
 
-    fn prefix(&self, Peer { member, role }: Peer) -> String {
-        format!("{NODES}{role}/{}/", self.charter.name(member))
+    /// Applies `change` to the latest list of `peer`'s nodes, and writes the list back if it differs.
+    /// If another writer got there first, `change` is applied again to that writer's list.
+    pub async fn update<T>(
+        &self,
+        peer: Peer,
+        mut change: impl FnMut(&mut Nodes) -> T,
+    ) -> Result<T, LedgerError> {
+        let key = self.key(peer);
+        loop {
+            let entry = self.ledger.get(&key).await?;
+            let before = self.find(peer, entry.as_slice());
+            let mut after = before.clone();
+            let outcome = change(&mut after);
+            let unchanged = [(key.as_str(), entry.map_or(Revision::ABSENT, |entry| entry.revision))];
+            if after == before || self.ledger.put(&key, wire::json(&after), &unchanged).await?.is_some() {
+                return Ok(outcome);
+            }
+        }
     }
 
-    pub async fn strike_off(&self, peer: Peer, address: &str) -> Result<(), LedgerError> {
-        self.ledger.delete(&format!("{}{address}", self.prefix(peer)), &[]).await.map(drop)
+    /// A list that cannot be read counts as empty, since live nodes will enlist again.
+    fn find(&self, peer: Peer, entries: &[Entry]) -> Nodes {
+        let key = self.key(peer);
+        let entry = entries.iter().find(|entry| entry.key == key);
+        entry.and_then(|entry| wire::document(&entry.value).ok()).unwrap_or_default()
     }
 
-    pub async fn enter(&self, Listing { peer, address, name }: Listing) -> Result<(), LedgerError> {
-        let prefix = self.prefix(peer);
-        let key = format!("{prefix}{address}");
-        let mut entries = self.ledger.list(&prefix).await?;
-        if entries.iter().any(|entry| entry.key == key) {
-            return Ok(());
-        }
-        entries.sort_by_key(|entry| std::cmp::Reverse(entry.revision.0));
-        for oldest in entries.iter().skip(MAX_ENTRIES - 1) {
-            self.ledger.delete(&oldest.key, &[]).await?;
-        }
-        self.ledger.put(&key, name.into(), &[]).await.map(drop)
+    fn key(&self, Peer { member, role }: Peer) -> String {
+        format!("{NODES}{role}/{}", self.charter.name(member))
     }
 }

@@ -7,6 +7,7 @@ use charter::Role;
 use cluster::{
     Node,
     ledger::{Entry, Ledger, LedgerError},
+    net::quota::Breach,
     wire,
 };
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,8 @@ pub struct Heartbeat {
     pub name: String,
     pub at_unix_ms: u64,
     pub news: News,
+    /// The quotas that members have lately exceeded at this node.
+    pub breaches: Vec<Breach>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,7 +74,9 @@ pub async fn keep(node: &Node, ledger: &Ledger, mut news: impl FnMut() -> News) 
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         beats.tick().await;
-        let beat = Heartbeat { name: node.name.clone(), at_unix_ms: clock::unix_ms(), news: news() };
+        let breaches = node.identity.accounts().breaches();
+        let beat =
+            Heartbeat { name: node.name.clone(), at_unix_ms: clock::unix_ms(), news: news(), breaches };
         let key = format!("{HEARTBEATS}{}/{}", beat.role(), beat.name);
         ledger.put(&key, wire::json(&beat), &[]).await.ok();
     }

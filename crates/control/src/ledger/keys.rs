@@ -15,7 +15,7 @@ pub const RECORD: &str = "record";
 pub const ORDER: &str = "order";
 /// Followed by a gateway process's name: its [`Bulletin`].
 pub const GATEWAYS: &str = "gateways/";
-/// Followed by `<role>/<member>/<address>`: the name of a trainer or an embedder that has enlisted.
+/// Followed by `<role>/<member>`: the [`super::directory::Nodes`] that have enlisted.
 pub const NODES: &str = "nodes/";
 /// Followed by `<role>/<name>`: a coordinator's or a gateway's [`super::heartbeat::Heartbeat`].
 pub const HEARTBEATS: &str = "heartbeats/";

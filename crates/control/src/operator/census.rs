@@ -32,7 +32,7 @@ impl Operator {
         let mut listed = self.enlisted().await?;
         listed.retain(|(_, its)| its == address);
         for &(peer, _) in &listed {
-            self.directory().strike_off(peer, address).await?;
+            self.directory().update(peer, |nodes| nodes.remove(address)).await?;
         }
         Ok(!listed.is_empty())
     }

@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 
 pub use self::{
     orders::Published,
-    status::{State, Status, Training},
+    status::{QuotaBreach, State, Status, Training},
 };
 use crate::{
     ledger::keys::{self, ReadError},

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use charter::{Digest, MemberId, MemberSet, Night, RunId, Step, Version};
-use cluster::ledger::Revision;
+use cluster::{ledger::Revision, net::quota::Breach};
 use commit::{Job, Order, Outcome, Record, Rejection, Run, Serving, Stage};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -12,7 +12,8 @@ use super::Operator;
 use crate::{
     clock,
     ledger::{
-        keys::{self, ORDER, PULSE, Pause, Pulse, ReadError},
+        heartbeat::Heartbeat,
+        keys::{self, HEARTBEATS, ORDER, PULSE, Pause, Pulse, ReadError},
         mirror,
     },
 };
@@ -34,6 +35,16 @@ pub struct Status {
     /// When the schedule's next night begins, by this machine's clock.
     pub next_night: Option<Night>,
     pub training: Training,
+    /// The quotas that members have lately exceeded at the bank's coordinators and gateways.
+    pub quota_breaches: Vec<QuotaBreach>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QuotaBreach {
+    /// The coordinator or gateway that saw it.
+    pub node: String,
+    #[serde(flatten)]
+    pub breach: Breach,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -65,7 +76,22 @@ pub enum State {
 
 impl Operator {
     pub async fn status(&self) -> Result<Status, ReadError> {
-        Ok(self.look().await?.0)
+        let quota_breaches = self.quota_breaches().await?;
+        Ok(Status { quota_breaches, ..self.look().await?.0 })
+    }
+
+    async fn quota_breaches(&self) -> Result<Vec<QuotaBreach>, ReadError> {
+        let mut found = Vec::new();
+        for beat in self.ledger.list(HEARTBEATS).await?.iter().filter_map(Heartbeat::of) {
+            // A node that has died leaves its last heartbeat behind, so what that reports must age here.
+            let age = beat.age().as_secs();
+            for mut breach in beat.breaches {
+                breach.seconds_ago += age;
+                found.push(QuotaBreach { node: beat.name.clone(), breach });
+            }
+        }
+        found.retain(|found| found.breach.seconds_ago < Breach::REMEMBERED.as_secs());
+        Ok(found)
     }
 
     pub(super) async fn look(&self) -> Result<(Status, Seen), ReadError> {
@@ -92,6 +118,7 @@ impl Operator {
             rejected: seen.record.rejected.clone(),
             next_night: self.charter.schedule.as_ref().map(|it| it.after(it.night(clock::unix_ms()))),
             training: self.training(&seen, pulse),
+            quota_breaches: Vec::new(),
         };
         Ok((status, seen))
     }

@@ -198,7 +198,7 @@ mod tests {
         let watch = |at_unix_ms, revisions: [i64; 5]| {
             let mut heart = None;
             let news = News::Gateway { ready: true, traffic: Traffic::default() };
-            let beat = Heartbeat { name: "gateway".into(), at_unix_ms, news };
+            let beat = Heartbeat { name: "gateway".into(), at_unix_ms, news, breaches: Vec::new() };
             let look = |(second, revision)| {
                 let now = Moment(Duration::from_secs(second));
                 let next = Heart::after(heart.as_ref(), beat.clone(), Revision(revision), now);

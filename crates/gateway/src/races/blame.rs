@@ -12,7 +12,7 @@ use cluster::{
     },
 };
 use commit::Link;
-use control::ledger::directory::{Directory, Listing};
+use control::ledger::directory::Directory;
 use data::Roster;
 use model::{HeadTraining, Layout, Plan, seal::Sealing, verdict::Rule};
 use tokio::{
@@ -89,8 +89,7 @@ async fn enlist(gateway: &Gateway, directory: &Directory, asked: mpsc::Sender<Lo
     let identity = Identity::new(gateway.node.charter.clone(), &credentials).unwrap();
     let socket = net::listen(([127, 0, 0, 1], 0).into()).unwrap();
     let address = socket.local_addr().unwrap().to_string();
-    let listing = Listing { peer: identity.peer(), address: address.clone(), name: String::new() };
-    directory.enter(listing).await.unwrap();
+    directory.update(identity.peer(), |nodes| nodes.insert(address.clone(), String::new())).await.unwrap();
     let routes = Routes::new(EmbedderServer::new(Puppet { address: address.clone(), asked }));
     tokio::spawn(
         async move { net::serve(socket, &identity, |_| true, routes, CancellationToken::new()).await },

@@ -7,8 +7,9 @@ use std::{convert::Infallible, time::Duration};
 use anyhow::Context;
 use charter::Version;
 use clap::{Args, Subcommand};
+use cluster::net::quota::Breach;
 use commit::{Job, Outcome};
-use control::operator::Operator;
+use control::operator::{Operator, QuotaBreach};
 use tokio::time::sleep;
 
 use self::progress::{describe, follow, summary};
@@ -132,6 +133,10 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
     let warnings = training.warning.iter().flat_map(|warning| warning.lines());
     lines.extend(warnings.map(|line| format!("warning: {line}")));
     lines.extend(status.next_night.map(|night| format!("The next scheduled run is due at {night}.")));
+    lines.extend(status.quota_breaches.iter().map(|QuotaBreach { node, breach }| {
+        let Breach { member, resource, count, seconds_ago } = breach;
+        format!("{member} has exceeded its quota of {resource} at {node}: {count} times, last {seconds_ago} s ago.")
+    }));
     lines.retain(|line| !line.trim().is_empty());
     target.print(&status, lines.join("\n"))
 }

@@ -1,38 +1,74 @@
 //! A node's log, on standard error: text for a terminal, and otherwise one JSON object a line.
 
 use std::{
+    collections::HashMap,
     fmt,
     io::{self, IsTerminal},
+    sync::{Mutex, PoisonError},
 };
 
 use charter::Role;
-use cluster::Node;
+use cluster::{
+    Node,
+    net::quota::{Rate, TokenBucket},
+};
+use prometheus_client::metrics::counter::Counter;
 use serde::Serialize;
 use serde_json::{Map, Value};
 use tracing::{
-    Event, Subscriber,
+    Event, Level, Subscriber,
+    callsite::Identifier,
     field::{Field, Visit},
 };
 use tracing_subscriber::{
-    EnvFilter,
+    EnvFilter, Layer,
     fmt::{
         FmtContext, FormatEvent, FormatFields,
         format::Writer,
         time::{FormatTime, SystemTime},
     },
+    layer::{Context, SubscriberExt},
     registry::LookupSpan,
+    util::SubscriberInitExt,
 };
+
+/// For each place in the code that logs. Other members and strangers can provoke many of those lines at will.
+const LINES: Rate = Rate::per_second(5).with_burst(200);
 
 pub fn start(node: &Node) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
     let log =
         tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false).with_writer(io::stderr);
+    let help = "Lines left out of the log because too many of their kind came at once";
+    let limit = RateLimit::new(node.register("log_lines_dropped", help, Counter::default()));
     if io::stderr().is_terminal() {
-        return log.init();
+        return log.finish().with(limit).init();
     }
     let peer = node.identity.peer();
     let member = node.charter.name(peer.member).to_owned();
-    log.event_format(Author { node: node.name.clone(), member, role: peer.role }).init();
+    log.event_format(Author { node: node.name.clone(), member, role: peer.role }).finish().with(limit).init();
+}
+
+/// Holds each kind of line to [`LINES`]. Debugging output has been asked for, and is left alone.
+struct RateLimit {
+    buckets: Mutex<HashMap<Identifier, TokenBucket>>,
+    dropped: Counter,
+}
+
+impl RateLimit {
+    fn new(dropped: Counter) -> Self {
+        Self { buckets: Mutex::default(), dropped }
+    }
+}
+
+impl<S: Subscriber> Layer<S> for RateLimit {
+    fn event_enabled(&self, event: &Event<'_>, _: Context<'_, S>) -> bool {
+        let mut buckets = self.buckets.lock().unwrap_or_else(PoisonError::into_inner);
+        let bucket = buckets.entry(event.metadata().callsite()).or_insert_with(|| TokenBucket::new(LINES));
+        let allowed = *event.metadata().level() > Level::INFO || bucket.take();
+        self.dropped.inc_by((!allowed).into());
+        allowed
+    }
 }
 
 #[derive(Serialize)]

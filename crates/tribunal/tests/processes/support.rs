@@ -40,6 +40,8 @@ pub struct Consortium {
     pub world: World,
     pub settings: Settings,
     pub cluster: LocalCluster,
+    /// The only member that may be named for exceeding a quota.
+    pub flooder: Option<&'static str>,
     _folder: TempDir,
     _turn: SemaphorePermit<'static>,
 }
@@ -76,7 +78,7 @@ impl Consortium {
         world.write(&settings.data, |_| ()).unwrap();
         adjust(&mut settings);
         let cluster = LocalCluster::up(&settings, Lifetime::Tethered).await.unwrap();
-        Self { world, settings, cluster, _folder: folder, _turn: turn }
+        Self { world, settings, cluster, flooder: None, _folder: folder, _turn: turn }
     }
 
     /// Runs `tribunal <arguments> --dir DIR`. The future borrows nothing, so it can be spawned.
@@ -187,6 +189,13 @@ impl Drop for Consortium {
             }
         }
         assert!(std::thread::panicking() || panics.is_empty(), "{} panicked", panics[0].name);
+        // Whatever faults a test has caused, they must not make an honest member look greedy.
+        let logs: String = self.cluster.nodes.iter().map(LocalNode::log).collect();
+        let mut breaches = logs.lines().filter(|line| line.contains(r#""resource":"#));
+        let is_flooder =
+            |line: &str| self.flooder.is_some_and(|it| line.contains(&format!("{it} has exceeded")));
+        let unjust = breaches.find(|line| !is_flooder(line));
+        assert!(std::thread::panicking() || unjust.is_none(), "an honest member was named: {unjust:?}");
     }
 }
 

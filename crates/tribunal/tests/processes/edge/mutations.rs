@@ -67,7 +67,9 @@ async fn record(consortium: &Consortium) -> commit::Record {
 
 #[tokio::test]
 async fn damaged_messages_do_not_disturb_scoring() {
-    let consortium = serving(|_| ()).await;
+    let mut consortium = serving(|_| ()).await;
+    // Its damaged `Enlist` calls name more addresses than a member may have.
+    consortium.flooder = Some("telecom");
     let (before, token) = (consortium.answers().await, &consortium.cluster.token);
 
     let bodies = [

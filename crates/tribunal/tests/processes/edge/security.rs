@@ -4,12 +4,13 @@ use charter::Role;
 use client::Gateways;
 use cluster::{
     config::{RoleConfig, Token, Tokens},
-    ledger::Ledger,
+    ledger::{Entry, Ledger},
     wire::{
         self, directory_client::DirectoryClient, embedder_client::EmbedderClient,
         trainer_client::TrainerClient,
     },
 };
+use control::ledger::directory::Nodes;
 use http_body_util::Full;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
@@ -136,8 +137,9 @@ async fn a_member_can_reach_only_the_directory_and_speaks_there_only_for_itself(
         directory.enlist(wire::EnlistRequest { address: address.into(), leaving, ..Default::default() }).await
     };
     let listed = async |address: &str| -> Vec<_> {
-        let keys = ledger("gateway").list("").await.unwrap().into_iter().map(|entry| entry.key);
-        keys.filter(|key| key.ends_with(address)).collect()
+        let entries = ledger("gateway").list("nodes/").await.unwrap().into_iter();
+        let lists = |entry: &Entry| wire::document::<Nodes>(&entry.value).unwrap().contains_key(address);
+        entries.filter(lists).map(|entry| entry.key).collect()
     };
     let insurers = address(&consortium, "insurer-embedder");
     eventually("the insurer has enlisted", async || listed(&insurers).await.len() == 1).await;
@@ -145,5 +147,5 @@ async fn a_member_can_reach_only_the_directory_and_speaks_there_only_for_itself(
     assert_eq!(listed(&insurers).await.len(), 1, "nobody can strike another off");
     assert!(enlist("../insurer/127.0.0.1:1", false).await.is_err());
     enlist("127.0.0.1:1", false).await.unwrap();
-    assert!(matches!(&listed("127.0.0.1:1").await[..], [key] if key.contains("embedder/telecom/")));
+    assert!(matches!(&listed("127.0.0.1:1").await[..], [key] if key.ends_with("embedder/telecom")));
 }

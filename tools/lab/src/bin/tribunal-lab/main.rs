@@ -3,6 +3,7 @@
 
 mod attack;
 mod campaign;
+mod flood;
 mod simulate;
 
 use std::path::PathBuf;
@@ -21,6 +22,8 @@ enum Command {
     Attack(attack::Attack),
     /// Start a consortium, strike it with random faults under load, and check every promise
     Campaign(campaign::Campaign),
+    /// Flood one node of a running trial cluster, using another member's keys
+    Flood(flood::Flood),
     /// Drive the training and roll-out protocols through seeded schedules of faults, with no processes
     Simulate(simulate::Simulate),
 }
@@ -52,6 +55,7 @@ async fn main() {
     let result = match Command::parse() {
         Command::Attack(attack) => attack.run().await,
         Command::Campaign(campaign) => campaign.run().await,
+        Command::Flood(flood) => flood.run().await,
         Command::Simulate(simulate) => simulate.run(),
     };
     if let Err(error) = result {

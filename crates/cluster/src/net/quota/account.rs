@@ -1,0 +1,230 @@
+//! What each member has spent at this node, and which limits it has exceeded.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use charter::{Charter, MemberId, Role};
+use prometheus_client::metrics::{counter::Counter, family::Family};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
+
+use super::{ADDRESS_CHANGES, DIALS, Quota, Resource, TokenBucket};
+
+/// A member that keeps exceeding one limit gets a line in the log this often.
+const LOG_EVERY: Duration = Duration::from_secs(10);
+
+type Counters = Family<[(&'static str, String); 2], Counter>;
+
+/// One account for each member of the charter.
+pub struct Accounts {
+    by_member: Vec<Arc<Account>>,
+    pub(crate) counters: Counters,
+}
+
+impl Accounts {
+    /// For a node of this role.
+    pub(crate) fn new(charter: &Charter, role: Role) -> Self {
+        let counters = Counters::default();
+        let open = |member| {
+            let quota = Quota::at(role, member == charter.bank());
+            Arc::new(Account::new(charter.name(member), quota, &counters))
+        };
+        Self { by_member: charter.everyone().iter().map(open).collect(), counters }
+    }
+
+    pub fn of(&self, member: MemberId) -> &Arc<Account> {
+        &self.by_member[member.index()]
+    }
+
+    /// The limits that any member has exceeded within [`Breach::REMEMBERED`].
+    pub fn breaches(&self) -> Vec<Breach> {
+        self.by_member.iter().flat_map(|account| account.breaches()).collect()
+    }
+}
+
+/// One member has exceeded one limit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Breach {
+    pub member: String,
+    pub resource: Resource,
+    /// How often it was refused or slowed down for this, since the node started.
+    pub count: u64,
+    pub seconds_ago: u64,
+}
+
+impl Breach {
+    /// How long a breach is reported after it last happened.
+    pub const REMEMBERED: Duration = Duration::from_mins(15);
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{member} has exceeded its quota of {resource}; see docs/quotas.md")]
+pub struct Exceeded {
+    member: Arc<str>,
+    resource: Resource,
+}
+
+impl From<Exceeded> for tonic::Status {
+    fn from(exceeded: Exceeded) -> Self {
+        Self::resource_exhausted(exceeded.to_string())
+    }
+}
+
+pub struct Account {
+    member: Arc<str>,
+    pub(in crate::net) quota: Quota,
+    connections: Arc<Semaphore>,
+    calls_in_flight: Arc<Semaphore>,
+    handshakes: Mutex<TokenBucket>,
+    calls: Mutex<TokenBucket>,
+    bytes: Mutex<TokenBucket>,
+    reply_bytes: Mutex<TokenBucket>,
+    dials: Mutex<TokenBucket>,
+    address_changes: Mutex<TokenBucket>,
+    history: Mutex<BTreeMap<Resource, History>>,
+}
+
+struct History {
+    count: Counter,
+    latest: Option<Instant>,
+    logged: Option<Instant>,
+}
+
+/// Who opened a connection.
+#[derive(Clone, Copy)]
+pub(in crate::net) enum Opener {
+    Member,
+    ThisNode,
+}
+
+impl Account {
+    fn new(member: &str, quota: Quota, counters: &Counters) -> Self {
+        let bucket = |rate| Mutex::new(TokenBucket::new(rate));
+        // Every counter exists from the start, or Prometheus would miss its first increase.
+        let history = |resource: Resource| {
+            let labels = [("member", member.to_owned()), ("resource", resource.label())];
+            (resource, History { count: counters.get_or_create_owned(&labels), latest: None, logged: None })
+        };
+        Self {
+            member: member.into(),
+            quota,
+            connections: Arc::new(Semaphore::new(quota.connections)),
+            calls_in_flight: Arc::new(Semaphore::new(quota.calls_in_flight)),
+            handshakes: bucket(quota.handshakes),
+            calls: bucket(quota.calls),
+            bytes: bucket(quota.bytes),
+            reply_bytes: bucket(quota.reply_bytes),
+            dials: bucket(DIALS),
+            address_changes: bucket(ADDRESS_CHANGES),
+            history: Mutex::new(Resource::ALL.map(history).into()),
+        }
+    }
+
+    pub(in crate::net) fn admit_handshake(&self) -> Result<(), Exceeded> {
+        self.require(lock(&self.handshakes).take(), Resource::Handshakes)
+    }
+
+    /// The connection counts against the member until the permit is dropped.
+    pub(in crate::net) fn admit_connection(&self) -> Result<OwnedSemaphorePermit, Exceeded> {
+        self.connections.clone().try_acquire_owned().map_err(|_| self.breach(Resource::Connections))
+    }
+
+    /// The call counts against the member until the permit is dropped.
+    pub(in crate::net) fn admit_call(&self) -> Result<OwnedSemaphorePermit, Exceeded> {
+        self.require(lock(&self.calls).take(), Resource::CallsPerSecond)?;
+        self.calls_in_flight.clone().try_acquire_owned().map_err(|_| self.breach(Resource::CallsInFlight))
+    }
+
+    pub(in crate::net) fn may_dial(&self) -> bool {
+        lock(&self.dials).take()
+    }
+
+    /// If these bytes were too many, returns how long to wait before reading more.
+    pub(in crate::net) fn charge_bytes(&self, opener: Opener, bytes: usize) -> Option<Duration> {
+        let (bucket, resource) = match opener {
+            Opener::Member => (&self.bytes, Resource::BytesPerSecond),
+            Opener::ThisNode => (&self.reply_bytes, Resource::ReplyBytesPerSecond),
+        };
+        lock(bucket).charge(bytes).inspect(|_| drop(self.breach(resource)))
+    }
+
+    /// Asking costs nothing, so that a member is not blamed for retrying while the ledger takes no writes.
+    pub fn may_change_addresses(&self) -> Result<(), Exceeded> {
+        self.require(lock(&self.address_changes).has_token(), Resource::AddressChanges)
+    }
+
+    pub fn charge_address_changes(&self, changes: usize) {
+        lock(&self.address_changes).charge(changes);
+    }
+
+    /// Records a breach unless the member is `within` its quota.
+    pub fn require(&self, within: bool, resource: Resource) -> Result<(), Exceeded> {
+        if within { Ok(()) } else { Err(self.breach(resource)) }
+    }
+
+    /// Names the member in the metrics, in the log, and in what [`Accounts::breaches`] returns.
+    pub fn breach(&self, resource: Resource) -> Exceeded {
+        let (exceeded, now) = (Exceeded { member: self.member.clone(), resource }, Instant::now());
+        let mut histories = lock(&self.history);
+        let history = histories.get_mut(&resource).expect("every resource has a history");
+        history.count.inc();
+        history.latest = Some(now);
+        if history.logged.is_none_or(|logged| now - logged >= LOG_EVERY) {
+            history.logged = Some(now);
+            let (member, count) = (&*self.member, history.count.get());
+            tracing::warn!(member, resource = resource.label(), count, "{exceeded}");
+        }
+        exceeded
+    }
+
+    fn breaches(&self) -> Vec<Breach> {
+        let recent = |(&resource, history): (_, &History)| {
+            let ago = Some(history.latest?.elapsed()).filter(|&ago| ago < Breach::REMEMBERED)?;
+            let member = self.member.to_string();
+            Some(Breach { member, resource, count: history.count.get(), seconds_ago: ago.as_secs() })
+        };
+        lock(&self.history).iter().filter_map(recent).collect()
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn sixty_four_gateways_and_the_backlog_of_a_pause_fit_an_embedders_quota() {
+        let account = Account::new("bank", Quota::SERVING, &Counters::default());
+        for _second in 0..60 {
+            assert!((0..64 * 40).all(|_| account.admit_call().is_ok()));
+            advance(Duration::from_secs(1)).await;
+        }
+        advance(Duration::from_secs(6)).await;
+        let backlog: Result<Vec<_>, _> = (0..64 * 40 * 6).map(|_| account.admit_call()).collect();
+        assert!(backlog.is_ok() && account.breaches().is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_breach_is_reported_for_a_while_after_it_last_happened() {
+        let account = Account::new("telecom", Quota::ENLISTING, &Counters::default());
+        let held: Vec<_> = (0..130).filter_map(|_| account.admit_connection().ok()).collect();
+        advance(Duration::from_secs(60)).await;
+        let [breach] = &account.breaches()[..] else { panic!("one limit was exceeded") };
+        assert_eq!((breach.resource, breach.count, breach.seconds_ago), (Resource::Connections, 2, 60));
+
+        drop(held);
+        advance(Breach::REMEMBERED).await;
+        assert!(account.admit_connection().is_ok() && account.breaches().is_empty());
+    }
+}

@@ -1,0 +1,156 @@
+//! Applies a member's account to its sockets and its calls.
+
+use std::{
+    convert::Infallible,
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use futures::StreamExt;
+use http::{Request, Response};
+use http_body_util::{BodyExt, BodyStream, StreamBody};
+use hyper::body::Incoming;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    time::{Sleep, sleep},
+};
+use tonic::{Status, body::Body, service::Routes};
+use tower::ServiceExt;
+
+pub(in crate::net) use super::account::Opener;
+use super::{Account, Resource};
+
+/// A socket that stops reading while its member has sent too much. TCP then holds the sender back,
+/// which costs this node nothing. It lies under TLS and HTTP/2, so it counts their own frames too.
+pub(in crate::net) struct MeteredSocket {
+    socket: TcpStream,
+    payer: Option<(Arc<Account>, Opener)>,
+    pause: Option<Pin<Box<Sleep>>>,
+}
+
+impl MeteredSocket {
+    /// Nobody is charged until the handshake has shown who is at the other end.
+    pub fn new(socket: TcpStream) -> Self {
+        Self { socket, payer: None, pause: None }
+    }
+
+    pub fn charge_to(&mut self, account: Arc<Account>, opener: Opener) {
+        self.payer = Some((account, opener));
+    }
+}
+
+impl AsyncRead for MeteredSocket {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if let Some(pause) = &mut self.pause {
+            ready!(pause.as_mut().poll(cx));
+            self.pause = None;
+        }
+        let before = buf.filled().len();
+        ready!(Pin::new(&mut self.socket).poll_read(cx, buf))?;
+        if let Some((account, opener)) = &self.payer {
+            self.pause = account.charge_bytes(*opener, buf.filled().len() - before).map(sleep).map(Box::pin);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for MeteredSocket {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(cx, buf)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bufs: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(cx, bufs)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
+
+/// Passes a call to its handler if the member's quota allows, and refuses it otherwise.
+pub(in crate::net) async fn call(
+    account: Arc<Account>,
+    routes: Routes,
+    request: Request<Incoming>,
+) -> Result<Response<Body>, Infallible> {
+    let permit = match account.admit_call() {
+        Ok(permit) => permit,
+        Err(exceeded) => return Ok(Status::from(exceeded).into_http()),
+    };
+    let response = routes.oneshot(request.map(|body| limit_messages(body, account))).await?;
+    // A reply that its caller does not read takes memory too, so the permit lives as long as the reply.
+    let holding_the_permit = move |frame| {
+        let _permit = &permit;
+        frame
+    };
+    Ok(response.map(|body| Body::new(body.map_frame(holding_the_permit))))
+}
+
+/// Fails the body as soon as it announces a message that is too long, before any room is set aside for it.
+fn limit_messages(body: Incoming, account: Arc<Account>) -> Body {
+    let mut messages = MessageLengths::default();
+    Body::new(StreamBody::new(BodyStream::new(body).map(move |frame| {
+        let frame = frame.map_err(|error| Status::from_error(error.into()))?;
+        let longest = frame.data_ref().map_or(0, |data| messages.longest_announced(data));
+        account.require(longest <= account.quota.message_bytes, Resource::MessageBytes)?;
+        Ok::<_, Status>(frame)
+    })))
+}
+
+/// Follows gRPC's framing, in which each message comes after a flag and its length in four bytes.
+#[derive(Default)]
+struct MessageLengths {
+    prefix: Vec<u8>,
+    /// What is still to come of the current message.
+    remaining: usize,
+}
+
+impl MessageLengths {
+    /// Takes the next bytes of the body, which may begin or end anywhere in a message.
+    fn longest_announced(&mut self, mut data: &[u8]) -> usize {
+        let mut longest = 0;
+        loop {
+            let skipped = self.remaining.min(data.len());
+            self.remaining -= skipped;
+            let Some((&byte, rest)) = data[skipped..].split_first() else { return longest };
+            data = rest;
+            self.prefix.push(byte);
+            if let [_flag, a, b, c, d] = self.prefix[..] {
+                self.prefix.clear();
+                self.remaining = u32::from_be_bytes([a, b, c, d]) as usize;
+                longest = longest.max(self.remaining);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_message_is_seen_however_the_body_is_cut() {
+        let body = [&[0, 0, 0, 0, 6][..], &[0xff; 6], &[0; 5], &[0, 0, 1, 0, 0], &[0xff; 9]].concat();
+        for piece_bytes in 1..=body.len() {
+            let mut messages = MessageLengths::default();
+            let longest = body.chunks(piece_bytes).map(|piece| messages.longest_announced(piece)).max();
+            assert_eq!(longest, Some(1 << 16), "in pieces of {piece_bytes}");
+        }
+    }
+}

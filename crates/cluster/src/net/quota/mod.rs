@@ -1,0 +1,159 @@
+//! How much one member may make a node spend.
+//!
+//! Every node keeps an [`Account`] for each member of the charter. A connection is charged to the
+//! member whose authority signed its certificate, so more certificates gain a member nothing, and no
+//! member can use another's share. A member that exceeds a limit is refused or slowed down, and the
+//! [`Breach`] is recorded under its name.
+//!
+//! This file holds the limits. [`account`] does the counting, and [`meter`] applies it to sockets
+//! and messages. `docs/quotas.md` describes the same for operators.
+
+mod account;
+pub(super) mod meter;
+mod rate;
+
+use std::fmt;
+
+pub use account::{Account, Accounts, Breach, Exceeded};
+use charter::Role;
+pub use rate::{Rate, TokenBucket};
+use serde::{Deserialize, Serialize};
+
+use crate::wire::MAX_MESSAGE_BYTES;
+
+/// The limits for one member at one node. Each is well above what honest nodes need at their worst,
+/// which is when they all retry at once, or when a node that was paused reads its backlog.
+#[derive(Clone, Copy)]
+pub(super) struct Quota {
+    /// TLS handshakes that the member completes with this node.
+    pub handshakes: Rate,
+    pub connections: usize,
+    /// Over all of the member's connections. A call counts from its first byte to its reply's last.
+    pub calls_in_flight: usize,
+    pub calls: Rate,
+    /// The size of one message, as its sender announces it. This bounds half-sent messages too.
+    pub message_bytes: usize,
+    /// What one connection may have sent that no handler has read yet.
+    pub window_bytes: u32,
+    /// Everything that arrives on the member's connections, including frames that belong to no call.
+    pub bytes: Rate,
+    /// The same, on the connections that this node opens to the member.
+    pub reply_bytes: Rate,
+}
+
+impl Quota {
+    /// At most 32 nodes, each of which calls `Enlist` every 2 s, or 10 times a second while that fails.
+    /// It also covers a member that has no business at a node, and may only probe it with a handshake.
+    const ENLISTING: Self = Self {
+        handshakes: Rate::per_second(100),
+        connections: 128,
+        calls_in_flight: 256,
+        calls: Rate::per_second(400),
+        message_bytes: 1 << 10,
+        window_bytes: 64 << 10,
+        bytes: Rate::per_second(256 << 10),
+        reply_bytes: Rate::per_second(256 << 10),
+    };
+
+    /// The bank at a trainer: a few coordinators, of which one makes a call at a time and pings.
+    const TRAINING: Self = Self {
+        connections: 64,
+        calls_in_flight: 64,
+        calls: Rate::per_second(500),
+        message_bytes: MAX_MESSAGE_BYTES,
+        window_bytes: 16 << 20,
+        bytes: Rate::UNLIMITED,
+        ..Self::ENLISTING
+    };
+
+    /// The bank at an embedder: 64 gateways, each of which asks 40 times a second. An embedder that
+    /// wakes from a pause finds up to 6 s of those calls waiting.
+    const SERVING: Self = Self {
+        handshakes: Rate::per_second(1000),
+        connections: 512,
+        calls_in_flight: 32_768,
+        calls: Rate::per_second(200_000),
+        message_bytes: 128 << 10,
+        window_bytes: 1 << 20,
+        bytes: Rate::per_second(64 << 20),
+        ..Self::ENLISTING
+    };
+
+    /// The bank's own nodes at the embedded ledger. Refusing them would protect nobody.
+    const LEDGER: Self = Self {
+        handshakes: Rate::UNLIMITED,
+        connections: 4096,
+        calls_in_flight: 65_536,
+        calls: Rate::UNLIMITED,
+        ..Self::TRAINING
+    };
+
+    /// What a node of this role allows the bank, or any other member.
+    fn at(role: Role, for_the_bank: bool) -> Self {
+        match role {
+            // Its replies are embeddings, which should arrive as fast as the line can carry them.
+            Role::Coordinator => Self { reply_bytes: Rate::UNLIMITED, ..Self::ENLISTING },
+            Role::Gateway | Role::Operator => Self { reply_bytes: Rate::UNLIMITED, ..Self::ENLISTING },
+            Role::Trainer if for_the_bank => Self::TRAINING,
+            Role::Embedder if for_the_bank => Self::SERVING,
+            Role::Ledger if for_the_bank => Self::LEDGER,
+            Role::Trainer | Role::Embedder | Role::Ledger => Self::ENLISTING,
+        }
+    }
+}
+
+/// The addresses that one member may have in the directory, for each of its two roles.
+pub const MAX_ADDRESSES: usize = 16;
+
+/// Additions to the directory and removals from it. The burst lets every node restart twice in a row.
+const ADDRESS_CHANGES: Rate = Rate::per_second(4).with_burst(8 * MAX_ADDRESSES as u64);
+
+/// The TLS handshakes that this node begins with one member's addresses, whatever those turn out to be.
+/// Exceeding it is no breach, because a proxy in front of an honest member's dead nodes has the same effect.
+const DIALS: Rate = Rate::per_second(100).with_burst(256);
+
+/// Something of which each member has a limited share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    Handshakes,
+    Connections,
+    CallsInFlight,
+    CallsPerSecond,
+    MessageBytes,
+    BytesPerSecond,
+    ReplyBytesPerSecond,
+    Addresses,
+    AddressChanges,
+    /// Messages in a training stream beyond those that its steps and its retries account for.
+    TrainingMessages,
+    /// What the bank's calls make a trainer keep in its member's store.
+    StoreSpace,
+}
+
+impl Resource {
+    const ALL: [Self; 11] = [
+        Self::Handshakes,
+        Self::Connections,
+        Self::CallsInFlight,
+        Self::CallsPerSecond,
+        Self::MessageBytes,
+        Self::BytesPerSecond,
+        Self::ReplyBytesPerSecond,
+        Self::Addresses,
+        Self::AddressChanges,
+        Self::TrainingMessages,
+        Self::StoreSpace,
+    ];
+
+    /// The name that it has in JSON, in metrics and in the log.
+    pub fn label(self) -> String {
+        serde_json::to_value(self).ok().and_then(|name| name.as_str().map(str::to_owned)).unwrap_or_default()
+    }
+}
+
+impl fmt::Display for Resource {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.label().replace('_', " "))
+    }
+}

@@ -1,0 +1,182 @@
+//! Where the members' nodes enlist. They do so every two seconds, so the registry also learns which
+//! trainers are alive, standbys too, without asking them.
+//!
+//! No call touches the ledger itself. Each member and role has one [`Writer`], which gathers the calls
+//! that are waiting and serves them all with one read and at most one write. So the load that a
+//! member puts on the ledger does not grow with the number of its calls.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use charter::{Charter, Role};
+use cluster::{
+    Node,
+    identity::Peer,
+    net::quota::{Account, Exceeded, MAX_ADDRESSES, Resource},
+    wire::{self, EnlistRequest, directory_server},
+};
+use control::ledger::{
+    directory::{Directory, Nodes},
+    heartbeat::Attendance,
+};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::sleep,
+};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Request, Response, Status};
+
+/// A node that has not called for this long is taken to be down.
+const ABSENCE: Duration = Duration::from_millis(3500);
+/// The least time between one writer's uses of the ledger.
+const SPACING: Duration = Duration::from_millis(50);
+const MAX_BATCH: usize = 4 * MAX_ADDRESSES;
+const MAX_NAME_CHARS: usize = 64;
+
+/// When each listed node last called this coordinator, by its address.
+type Heard = BTreeMap<String, Instant>;
+type Call = (EnlistRequest, oneshot::Sender<Result<(), Status>>);
+
+pub struct Registry {
+    charter: Arc<Charter>,
+    opened: Instant,
+    writers: BTreeMap<Peer, WriterHandle>,
+}
+
+struct WriterHandle {
+    calls: mpsc::Sender<Call>,
+    heard: watch::Receiver<Heard>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Registry {
+    pub fn start(node: &Node, directory: Directory) -> Self {
+        let start = |peer: Peer| {
+            let ((calls, queue), (hear, heard)) = (mpsc::channel(MAX_BATCH), watch::channel(Heard::new()));
+            let account = node.identity.accounts().of(peer.member).clone();
+            let writer = Writer { directory: directory.clone(), peer, account, heard: hear };
+            (
+                peer,
+                WriterHandle { calls, heard, _task: AbortOnDropHandle::new(tokio::spawn(writer.run(queue))) },
+            )
+        };
+        Self {
+            charter: node.charter.clone(),
+            opened: Instant::now(),
+            writers: directory.peers().map(start).collect(),
+        }
+    }
+
+    pub fn attendance(&self) -> Attendance {
+        let mut trainers = Vec::new();
+        for (peer, writer) in self.writers.iter().filter(|(peer, _)| peer.role == Role::Trainer) {
+            let (member, heard) = (self.charter.name(peer.member), writer.heard.borrow());
+            let alive = heard.iter().filter(|(_, last)| last.elapsed() < ABSENCE);
+            trainers.extend(alive.map(|(address, _)| (member.to_owned(), address.clone())));
+        }
+        Attendance { trainers, complete: self.opened.elapsed() > ABSENCE }
+    }
+}
+
+#[tonic::async_trait]
+impl directory_server::Directory for Registry {
+    async fn enlist(&self, request: Request<EnlistRequest>) -> Result<Response<wire::Empty>, Status> {
+        let (peer, mut request) = (Peer::of(&request)?, request.into_inner());
+        let address = &request.address;
+        let plain = address.len() <= 255
+            && address.bytes().all(|c| c.is_ascii_alphanumeric() || b".-_:[]".contains(&c));
+        if !plain || address.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err()) {
+            return Err(Status::invalid_argument("`enlist.advertise` must be host:port"));
+        }
+        request.name = request.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_CHARS).collect();
+
+        let writer = self.writers.get(&peer);
+        let writer = writer.ok_or_else(|| Status::permission_denied("only trainers and embedders enlist"))?;
+        let (reply, outcome) = oneshot::channel();
+        writer.calls.send((request, reply)).await.ok();
+        outcome.await.map_err(|_| Status::unavailable("the ledger is unavailable"))??;
+        Ok(Response::new(wire::Empty {}))
+    }
+}
+
+/// Keeps the directory's list of one member's nodes of one role.
+struct Writer {
+    directory: Directory,
+    peer: Peer,
+    account: Arc<Account>,
+    heard: watch::Sender<Heard>,
+}
+
+impl Writer {
+    async fn run(self, mut queue: mpsc::Receiver<Call>) {
+        let mut calls = Vec::new();
+        while queue.recv_many(&mut calls, MAX_BATCH).await > 0 {
+            self.serve(std::mem::take(&mut calls)).await;
+            sleep(SPACING).await;
+        }
+    }
+
+    /// If the ledger fails, the calls are dropped, which tells their callers so.
+    async fn serve(&self, calls: Vec<Call>) {
+        // A node that calls is alive, whether or not the ledger is.
+        self.heard.send_modify(|heard| {
+            for (request, _) in &calls {
+                heard.entry(request.address.clone()).and_modify(|last| *last = Instant::now());
+            }
+        });
+        let edit = |nodes: &mut Nodes| {
+            let heard = self.heard.borrow().clone();
+            let mut edit = Edit { nodes, heard, account: &self.account, changes: 0 };
+            let outcomes: Vec<_> = calls.iter().map(|(request, _)| edit.apply(request)).collect();
+            edit.heard.retain(|address, _| edit.nodes.contains_key(address));
+            (outcomes, edit.heard, edit.changes)
+        };
+        let Ok((outcomes, heard, changes)) = self.directory.update(self.peer, edit).await else { return };
+        self.account.charge_address_changes(changes);
+        self.heard.send_replace(heard);
+        for ((_, reply), outcome) in calls.into_iter().zip(outcomes) {
+            reply.send(outcome.map_err(Status::from)).ok();
+        }
+    }
+}
+
+/// One batch's changes to a list. They count only once the ledger has taken them.
+struct Edit<'a> {
+    nodes: &'a mut Nodes,
+    heard: Heard,
+    account: &'a Account,
+    changes: usize,
+}
+
+impl Edit<'_> {
+    fn apply(&mut self, EnlistRequest { address, leaving, name }: &EnlistRequest) -> Result<(), Exceeded> {
+        let is_change = self.nodes.contains_key(address) == *leaving;
+        if is_change {
+            self.account.may_change_addresses()?;
+            if *leaving {
+                self.nodes.remove(address);
+            } else {
+                self.make_room()?;
+                self.nodes.insert(address.clone(), name.clone());
+            }
+            self.changes += 1;
+        }
+        self.heard.insert(address.clone(), Instant::now());
+        Ok(())
+    }
+
+    /// A node that died for good never takes its leave, so a full list drops the one that has been silent
+    /// longest. If every listed node is alive, the member has too many.
+    fn make_room(&mut self) -> Result<(), Exceeded> {
+        if self.nodes.len() >= MAX_ADDRESSES
+            && let Some((last, address)) = self.nodes.keys().map(|it| (self.heard.get(it), it.clone())).min()
+        {
+            self.account.require(last.is_none_or(|last| last.elapsed() >= ABSENCE), Resource::Addresses)?;
+            self.nodes.remove(&address);
+        }
+        Ok(())
+    }
+}

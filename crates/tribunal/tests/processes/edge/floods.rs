@@ -1,0 +1,101 @@
+//! One member floods the bank. Scoring and training go on, the bank's spending stays bounded, and
+//! that member alone is named.
+
+use std::time::{Duration, Instant};
+
+use cluster::{ledger::Ledger, net::quota::MAX_ADDRESSES};
+use control::ledger::directory::Directory;
+use lab::flood::{Attack, Flood};
+use serde_json::Value;
+use servers::Etcd;
+
+use super::*;
+
+/// How long each flood is watched, at the least.
+const WATCH: Duration = Duration::from_secs(3);
+const MAX_GROWTH_BYTES: f64 = 100e6;
+
+/// Floods the coordinator with the telecom's keys, until `status` names it for `resource`.
+async fn withstands(consortium: &mut Consortium, attack: Attack, resource: &str) {
+    consortium.flooder = Some("telecom");
+    let [from, coordinator] = ["telecom-embedder", "coordinator"].map(|it| consortium.nodes(it).remove(0));
+    let (operator, gateway) =
+        (consortium.cluster.operator_config().unwrap(), identity(consortium, "gateway"));
+    let ledger = Ledger::connect(&operator.ledger, &gateway).unwrap().patient(PATIENCE);
+    let directory = Directory { ledger, charter: gateway.charter().clone() };
+    let memory = async || coordinator.metric("process_anonymous_memory_bytes").await.unwrap();
+    let (answers, memory_before) = (consortium.answers().await, memory().await);
+    let (lines_before, began) = (coordinator.events().len(), Instant::now());
+
+    let _flood = Flood::start(attack, &from, &coordinator).unwrap();
+    eventually(&format!("{attack:?} is named for {resource}"), async || {
+        let listings = directory.listings().await.unwrap();
+        let listed = listings.iter().filter(|it| it.peer == from.identity().unwrap().peer()).count();
+        assert!(listed <= MAX_ADDRESSES, "{attack:?}: the telecom has {listed} entries");
+        let growth = memory().await - memory_before;
+        assert!(growth < MAX_GROWTH_BYTES, "{attack:?}: the coordinator has grown by {growth} bytes");
+        assert!(consortium.answers().await == answers, "{attack:?}: the answers have changed");
+
+        let status: Value = consortium.json(&["status"]).await;
+        let breaches = status["quota_breaches"].as_array().cloned().unwrap_or_default();
+        assert!(breaches.iter().all(|breach| breach["member"] == "telecom"), "{breaches:?}");
+        began.elapsed() > WATCH && breaches.iter().any(|breach| breach["resource"] == resource)
+    })
+    .await;
+
+    let lines = coordinator.events().len() - lines_before;
+    assert!(lines as u64 <= 250 + 10 * began.elapsed().as_secs(), "{attack:?}: {lines} lines were logged");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ten_thousand_enlist_calls_disturb_nobody_and_the_member_is_named_everywhere() {
+    let mut consortium = serving(|_| ()).await;
+    withstands(&mut consortium, Attack::Enlist, "calls_per_second").await;
+
+    let [from, coordinator] = ["telecom-embedder", "coordinator"].map(|it| consortium.nodes(it).remove(0));
+    assert!(success(consortium.command(&["status"]).await).contains("telecom has exceeded its quota"));
+    assert!(coordinator.events().iter().any(|event| event["fields"]["member"] == "telecom"));
+    for (member, breached) in [("telecom", true), ("insurer", false)] {
+        let metric =
+            format!(r#"tribunal_quota_breaches_total{{member="{member}",resource="calls_per_second"}}"#);
+        assert_eq!(coordinator.metric(&metric).await.unwrap() > 0.0, breached, "{member}");
+    }
+
+    // The other members' shares are whole: their nodes come and go, and a run finishes.
+    let _flood = Flood::start(Attack::Enlist, &from, &coordinator).unwrap();
+    consortium.kill("insurer").await;
+    consortium.start("insurer");
+    consortium.ready("insurer").await;
+    consortium.train().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_members_list_of_addresses_stays_within_its_cap_on_etcd() {
+    let mut etcd = None;
+    let mut consortium = Consortium::up_with(small_world(), |settings| {
+        settings.ledger = Some(etcd.insert(Etcd::start().unwrap()).config());
+    })
+    .await;
+    consortium.train().await;
+    let (from, standby) = (&consortium.nodes("telecom-embedder")[1], &consortium.nodes("coordinator")[1]);
+    let _at_the_other_coordinator = Flood::start(Attack::Enlist, from, standby).unwrap();
+    withstands(&mut consortium, Attack::Enlist, "addresses").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn messages_left_one_byte_short_take_no_memory() {
+    withstands(&mut serving(|_| ()).await, Attack::HalfSent, "message_bytes").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_other_flood_is_bounded_and_named() {
+    let mut consortium = serving(|_| ()).await;
+    for (attack, resource) in [
+        (Attack::Churn, "address_changes"),
+        (Attack::Connections, "connections"),
+        (Attack::Frames, "bytes_per_second"),
+        (Attack::Handshakes, "handshakes"),
+    ] {
+        withstands(&mut consortium, attack, resource).await;
+    }
+}

@@ -1,0 +1,189 @@
+//! A member that tries to make another node spend more than its share, using its own valid keys.
+
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use cluster::{
+    identity::{Identity, Peer},
+    net,
+    wire::{EnlistRequest, directory_client::DirectoryClient},
+};
+use futures::{StreamExt, stream};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use local::LocalNode;
+use tokio::{
+    io::{self, AsyncRead, AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
+    task::JoinSet,
+    time::sleep,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client::TlsStream};
+use tonic::transport::Channel;
+use tower::ServiceExt;
+
+const ENLIST: &str = "/tribunal.Directory/Enlist";
+const CLIENT_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const EMPTY_SETTINGS: &[u8] = b"\0\0\0\x04\0\0\0\0\0";
+const PING: &[u8] = b"\0\0\x08\x06\0\0\0\0\0flooding";
+/// How long the attacker rests after a failure, so that it does not spin while its victim is away.
+const REST: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Attack {
+    /// Keeps 10,000 `Enlist` calls in flight, each with a new address
+    Enlist,
+    /// Enlists an address and withdraws it, again and again
+    Churn,
+    /// Opens 750 calls of 4 MB, and leaves each one byte short
+    HalfSent,
+    /// Holds 1,000 connections open
+    Connections,
+    /// Completes TLS handshakes as fast as it can
+    Handshakes,
+    /// Sends HTTP/2 pings, which never become a call
+    Frames,
+    /// Enlists an embedder that answers each gateway with endless HTTP/2 pings
+    Replies,
+}
+
+/// An attack that goes on until this is dropped.
+pub struct Flood {
+    attacker: Attacker,
+    _tasks: JoinSet<()>,
+}
+
+#[derive(Clone)]
+struct Attacker {
+    identity: Identity,
+    address: String,
+    victim: Peer,
+    attempts: Arc<AtomicU64>,
+}
+
+impl Flood {
+    /// Attacks `victim`, which is usually a coordinator, with the keys of `from`.
+    pub fn start(attack: Attack, from: &LocalNode, victim: &LocalNode) -> Result<Self> {
+        let attacker = Attacker {
+            identity: from.identity()?,
+            address: victim.address.clone(),
+            victim: victim.identity()?.peer(),
+            attempts: Arc::default(),
+        };
+        let (workers, connections) = match attack {
+            Attack::Enlist => (10_000, 4),
+            Attack::HalfSent => (750, 4),
+            Attack::Connections => (1000, 1000),
+            Attack::Handshakes | Attack::Frames => (32, 1),
+            Attack::Churn | Attack::Replies => (1, 1),
+        };
+        let channels = (0..connections).map(|_| attacker.channel()).collect::<Result<Vec<_>>>()?;
+        let mut tasks = JoinSet::new();
+        for channel in channels.into_iter().cycle().take(workers) {
+            let attacker = attacker.clone();
+            tasks.spawn(async move {
+                loop {
+                    if attacker.attempt(attack, channel.clone()).await.is_err() {
+                        sleep(REST).await;
+                    }
+                }
+            });
+        }
+        Ok(Self { attacker, _tasks: tasks })
+    }
+
+    /// How many calls or connections the attacker has begun.
+    pub fn attempts(&self) -> u64 {
+        self.attacker.attempts.load(Relaxed)
+    }
+}
+
+impl Attacker {
+    async fn attempt(&self, attack: Attack, channel: Channel) -> Result<()> {
+        let number = self.attempts.fetch_add(1, Relaxed);
+        let [.., b, c, d] = number.to_be_bytes();
+        let new_address = format!("127.{b}.{c}.{d}:1");
+        match attack {
+            Attack::Enlist => enlist(channel, new_address, false).await,
+            Attack::Churn => {
+                enlist(channel.clone(), new_address.clone(), false).await?;
+                enlist(channel, new_address, true).await
+            }
+            Attack::HalfSent => send_all_but_one_byte(channel, ENLIST, 4_000_000).await,
+            Attack::Connections => {
+                channel.oneshot(http::Request::new(tonic::body::Body::empty())).await?;
+                std::future::pending().await
+            }
+            Attack::Handshakes => Ok(self.connect().await?.write_all(CLIENT_PREFACE).await?),
+            Attack::Frames => {
+                let mut stream = self.connect().await?;
+                stream.write_all(CLIENT_PREFACE).await?;
+                ping_for_ever(stream).await
+            }
+            Attack::Replies => self.answer_with_pings(channel).await,
+        }
+    }
+
+    fn channel(&self) -> Result<Channel> {
+        Ok(net::channel(&self.identity, &self.address, self.victim)?)
+    }
+
+    async fn connect(&self) -> Result<TlsStream<TcpStream>> {
+        let connector = TlsConnector::from(Arc::new(self.identity.client_tls(self.victim.member)?));
+        let name = format!("{}.tribunal", self.victim.role).try_into()?;
+        Ok(connector.connect(name, TcpStream::connect(&self.address).await?).await?)
+    }
+
+    async fn answer_with_pings(&self, coordinator: Channel) -> Result<()> {
+        let listener = net::listen(([127, 0, 0, 1], 0).into())?;
+        let acceptor = TlsAcceptor::from(Arc::new(self.identity.server_tls()?));
+        enlist(coordinator, listener.local_addr()?.to_string(), false).await?;
+        let mut connections = JoinSet::new();
+        loop {
+            let handshake = acceptor.accept(listener.accept().await?.0);
+            connections.spawn(async move { ping_for_ever(handshake.await?).await });
+            while connections.try_join_next().is_some() {}
+        }
+    }
+}
+
+async fn enlist(channel: Channel, address: String, leaving: bool) -> Result<()> {
+    DirectoryClient::new(channel).enlist(EnlistRequest { address, leaving, name: "flood".into() }).await?;
+    Ok(())
+}
+
+/// Announces a message of this many bytes, and never sends the last.
+async fn send_all_but_one_byte(channel: Channel, method: &str, bytes: usize) -> Result<()> {
+    static FILLER: [u8; 1 << 16] = [1; _];
+    let prefix = Bytes::from([&[0][..], &(bytes as u32).to_be_bytes()].concat());
+    let filler =
+        (1..bytes).step_by(FILLER.len()).map(move |at| FILLER[..FILLER.len().min(bytes - at)].into());
+    let frames = stream::iter([prefix]).chain(stream::iter(filler)).chain(stream::pending());
+    let body = StreamBody::new(frames.map(|data| Ok::<_, Infallible>(Frame::data(data))));
+    let request = http::Request::post(method).header("content-type", "application/grpc");
+    channel.oneshot(request.body(tonic::body::Body::new(body))?).await?;
+    anyhow::bail!("the call was refused")
+}
+
+async fn ping_for_ever(stream: impl AsyncRead + AsyncWrite) -> Result<()> {
+    let (mut acknowledgements, mut out) = io::split(stream);
+    let (pings, mut sink) = (PING.repeat(1000), io::sink());
+    let send = async {
+        out.write_all(EMPTY_SETTINGS).await?;
+        loop {
+            out.write_all(&pings).await?;
+        }
+    };
+    tokio::select! {
+        failed = send => failed,
+        read = io::copy(&mut acknowledgements, &mut sink) => Ok(read.map(drop)?),
+    }
+}
