@@ -5,7 +5,7 @@ import { byId, code, empty, fact, html, notice, show } from "./dom.js";
 import { NOTHING, list, percent, range } from "./format.js";
 import { drawMembers, drawPanels } from "./panels.js";
 
-const MAX_CUSTOMER = 2n ** 64n - 1n;
+const MAX_ID_BYTES = 128;
 const ALERTS = {
   seal_mismatch: "sent something other than what it sealed for this customer",
   replay: "sealed what looks like another customer's data",
@@ -35,7 +35,7 @@ export function startLookUp({ explain }) {
   );
   byId("lookup").addEventListener("submit", (event) => {
     event.preventDefault();
-    lookUp(byId("customer").value.trim());
+    lookUp(byId("customer").value);
   });
   addEventListener("keydown", (event) => {
     if (event.key !== "/") return;
@@ -44,7 +44,7 @@ export function startLookUp({ explain }) {
   });
 }
 
-/** An ID stays a string throughout, since a number would lose its last digits. */
+/** An ID is sent exactly as it is typed: "042" and "42" are different customers. */
 export async function lookUp(customer) {
   const turn = ++lookUps;
   byId("customer").value = customer;
@@ -56,13 +56,10 @@ export async function lookUp(customer) {
 }
 
 async function answerFor(customer) {
-  if (!/^\d+$/.test(customer) || BigInt(customer) > MAX_CUSTOMER) {
-    return notice("warn", "That is not a customer ID.", `An ID is a whole number from 0 to ${MAX_CUSTOMER}.`);
+  if (!customer || new TextEncoder().encode(customer).length > MAX_ID_BYTES) {
+    return notice("warn", "That is not a customer ID.", `An ID has from 1 to ${MAX_ID_BYTES} bytes.`);
   }
-  const [answer, { served, members }] = await Promise.all([
-    api.score(BigInt(customer).toString(), mayExplain),
-    api.overview(),
-  ]);
+  const [answer, { served, members }] = await Promise.all([api.score(customer, mayExplain), api.overview()]);
   const { action, status, risk, risk_bounds: bounds } = answer;
   return [
     html(

@@ -3,7 +3,7 @@
 
 use std::sync::LazyLock;
 
-use charter::{CustomerId, Digest, MemberId, Row, Secret};
+use charter::{Digest, Fingerprint, MemberId, Row, Secret};
 use model::seal::{Contributions, Pages, Sealing};
 
 const ROWS: u8 = 37;
@@ -11,7 +11,7 @@ const WIDTH: usize = 28;
 
 static SEALED: LazyLock<(Sealing, Vec<u8>, Vec<u8>)> = LazyLock::new(|| {
     let sealing = Sealing::new(Digest::default(), MemberId(1), WIDTH);
-    let customers: Vec<_> = (0..ROWS).map(|row| CustomerId(row.into())).collect();
+    let customers: Vec<_> = (0..ROWS).map(|row| Fingerprint([row; 16])).collect();
     let embeddings: Vec<_> = (0..ROWS).flat_map(|row| [row; WIDTH]).collect();
     let (pages, crown) = sealing.seal(&Secret::new([7; 32]), &customers, &embeddings);
     (sealing, pages, crown)
@@ -36,7 +36,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     openings.extend(input.tail);
 
     let asked: Vec<_> =
-        input.rows.iter().map(|&(row, _)| (CustomerId(row.into()), Row(row.into()))).collect();
+        input.rows.iter().map(|&(row, _)| (Fingerprint([row; 16]), Row(row.into()))).collect();
     let mut contributions = Contributions::none(sealing, asked.len());
     contributions.admit(sealing, crown, &asked, openings.into());
     for (at, embedding) in contributions.embeddings().chunks(WIDTH).enumerate() {

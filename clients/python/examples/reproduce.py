@@ -75,7 +75,8 @@ def network(tensors, prefix, inputs):
 
 def embed(file, weights, customers):
     """What one member seals: (customers, towers, width), in signed bytes."""
-    rows = pd.read_parquet(file).set_index("customer_id").reindex(pd.Index(customers, dtype="uint64"))
+    rows = pd.read_parquet(file).astype({"customer_id": str}).set_index("customer_id")
+    rows = rows.reindex([str(customer) for customer in customers])
     inputs = preprocess(rows, json.loads((weights / "preprocessing.json").read_text()))
     outputs = network(load_file(weights / "towers.safetensors"), "towers", inputs.astype("float64"))
     return np.round(127 * outputs / np.sqrt(1 + outputs**2)).astype("int8")
@@ -109,6 +110,6 @@ def reproduce(charter_file, data, weights, customers):
 
 
 if __name__ == "__main__":
-    customers = [int(customer) for customer in sys.argv[4:]]
+    customers = sys.argv[4:]
     for customer, risk in zip(customers, reproduce(*map(Path, sys.argv[1:4]), customers)[0]):
         print(customer, risk)

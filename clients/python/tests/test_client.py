@@ -42,16 +42,18 @@ def test_an_answer_has_what_the_gateway_said(cluster):
     said = cluster.answers([customer], explain=True)[0]
     with patient(cluster) as client:
         answer = client.score(np.uint64(customer), explain=True)
-        assert (answer.customer_id, answer.risk, answer.action) == (customer, said["risk"], said["action"])
+        assert (answer.customer_id, answer.risk, answer.action) == (str(customer), said["risk"], said["action"])
         assert [panel.risk for panel in answer.panels] == [panel["risk"] for panel in said["panels"]]
         assert [asdict(driver) for driver in answer.drivers] == said["drivers"]
         assert client.score(str(UNKNOWN)).reason == "unknown customer"
+        for other in [f"0{customer}", f"+{customer}", customer - 2**64, 'a "quoted" é']:
+            stranger = client.score(other)
+            assert (stranger.customer_id, stranger.reason) == (str(other), "unknown customer")
         for bad, error in [
             (42.0, TypeError),
             (True, TypeError),
-            ("4e2", TypeError),
-            (-1, ValueError),
-            (2**64, ValueError),
+            ("", ValueError),
+            ("é" * 65, ValueError),
         ]:
             with pytest.raises(error):
                 client.score(bad)
@@ -67,7 +69,7 @@ def test_a_frame_keeps_its_ids_order_and_index(cluster):
     }
     with patient(cluster) as client:
         scored = client.score_frame(frame)
-        pd.testing.assert_series_equal(scored["customer_id"], frame["customer_id"])
+        pd.testing.assert_series_equal(scored["customer_id"], frame["customer_id"].astype("string"))
         np.testing.assert_array_equal(
             scored["risk"], np.array([risks[customer] for customer in customers], dtype=float)
         )
@@ -77,7 +79,7 @@ def test_a_frame_keeps_its_ids_order_and_index(cluster):
             few.astype({"customer_id": "UInt64"}),
             few.set_index("customer_id"),
         ]:
-            assert client.score_frame(same)["customer_id"].tolist() == customers[:20]
+            assert client.score_frame(same)["customer_id"].tolist() == list(map(str, customers[:20]))
         assert client.score_frame(frame.head(0)).dtypes.equals(scored.dtypes)
         with pytest.raises(TypeError):
             client.score_frame(few.astype({"customer_id": float}))

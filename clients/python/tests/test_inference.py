@@ -85,7 +85,7 @@ def test_health_and_metadata(cluster, module):
     asked = [("tribunal", ""), ("tribunal", "2"), ("tribunal", "1"), ("other", "")]
     assert [client.is_model_ready(*model, headers=headers) for model in asked] == [True, True, False, False]
     model = client.get_model_metadata("tribunal", headers=headers, **as_json)
-    assert (model["versions"], model["inputs"][0]["datatype"]) == (["2"], "UINT64")
+    assert (model["versions"], model["inputs"][0]["datatype"]) == (["2"], "BYTES")
     assert [output["name"] for output in model["outputs"]] == OUTPUTS
     for without_a_token in [client.get_server_metadata, lambda: client.get_model_metadata("tribunal")]:
         with triton.fails(401):
@@ -128,7 +128,7 @@ def test_errors(cluster, module):
         (404, dict(ids=ids, model_version="latest")),
         (400, dict(ids=ids.astype("float64"), datatype="FP64")),
         (400, dict(ids=ids.reshape(1, 2))),
-        (400, dict(ids=strings([2**64]), datatype="BYTES")),
+        (400, dict(ids=strings(["1" * 129]), datatype="BYTES")),
         (400, dict(ids=ids, outputs=[secret])),
         (400, dict(ids=ids, outputs=[risk, risk])),
         (413, dict(ids=numbers([1] * 10_001))),
@@ -164,6 +164,8 @@ def test_raw_tensors_that_do_not_fit(cluster):
     url = f"{cluster.urls[0]}/v2/models/tribunal/infer"
     for datatype, raw, declared, status in [
         ("UINT64", bytes(8), 8, 200),
+        ("INT64", b"\xff" * 8, 8, 200),
+        ("BYTES", b"\x01\0\0\0\xff", 5, 400),
         ("UINT64", bytes(8), 9, 400),
         ("UINT64", bytes(7), 7, 400),
         ("UINT64", bytes(16), 16, 400),

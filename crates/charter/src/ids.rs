@@ -39,10 +39,6 @@ macro_rules! counter {
 }
 
 number! {
-    /// A customer, as every member knows them. All 64 bits are in use.
-    CustomerId(u64)
-}
-number! {
     /// A customer's position in one roster. It means nothing in any other.
     Row(u32)
 }

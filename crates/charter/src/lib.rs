@@ -2,6 +2,7 @@
 
 mod amendment;
 mod charter;
+mod customer;
 mod digest;
 mod ids;
 mod input;
@@ -12,8 +13,9 @@ mod signatures;
 mod slopes;
 
 pub use charter::{Charter, CharterError, Epsilon, Learning, Member, Privacy};
+pub use customer::{CustomerId, CustomerKey, Fingerprint, InvalidId, RosterSalt};
 pub use digest::{Digest, Secret};
-pub use ids::{CustomerId, Role, Row, RunId, Step, Term, Version};
+pub use ids::{Role, Row, RunId, Step, Term, Version};
 pub use input::Input;
 pub use manifest::{Contents, Manifest, Publication, Seal, Unsigned};
 pub use members::{MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Panel};

@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, Digest, PublicKey, RunId, Secret, Signature, Version};
+use crate::{Charter, Digest, PublicKey, RosterSalt, RunId, Secret, Signature, Version};
 
 /// Everything that a version's embeddings were computed from. Every sealed leaf binds its digest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -10,6 +10,8 @@ pub struct Contents {
     pub run: RunId,
     pub charter: Digest,
     pub roster: Digest,
+    /// The roster's own, repeated so that an auditor can work out a customer's fingerprint without it.
+    pub salt: RosterSalt,
     pub heads: Digest,
     /// Each member's weights, in the charter's order, as are the lists below.
     pub towers: Vec<Digest>,

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use bundle::Loaded;
 use bytes::Bytes;
-use charter::{Charter, CustomerId, MemberId, Panel, Publication, Row, Version};
+use charter::{Charter, CustomerId, CustomerKey, Fingerprint, MemberId, Panel, Publication, Row, Version};
 use client::{Alert, AlertKind};
 use cluster::{
     blocking,
@@ -23,7 +23,7 @@ use model::{
     alerts::Alerts,
     seal::{Contributions, Pages},
 };
-use rayon::slice::ParallelSliceMut;
+use rayon::prelude::*;
 
 const PARALLEL_SHARDS: usize = 8;
 
@@ -40,7 +40,8 @@ pub struct Reference {
     pub charter: Charter,
     /// The bench is last.
     pub panels: Vec<Panel>,
-    customers: Vec<CustomerId>,
+    /// In rising order.
+    rows: Vec<Row>,
     recomputed: Recomputed,
 }
 
@@ -62,8 +63,12 @@ impl Extend<Self> for Recomputed {
 }
 
 impl Reference {
+    fn place(&self, customer: CustomerId) -> Option<usize> {
+        self.rows.binary_search(&self.loaded.roster.row(customer)?).ok()
+    }
+
     pub fn risks(&self, customer: CustomerId) -> Option<&[f32]> {
-        self.recomputed.risks.chunks(self.panels.len()).nth(self.customers.binary_search(&customer).ok()?)
+        self.recomputed.risks.chunks(self.panels.len()).nth(self.place(customer)?)
     }
 
     /// The alerts that were published with the version, in the order in which an answer lists them.
@@ -82,8 +87,8 @@ impl Reference {
 
     /// How the members who are not `missing` drove this customer's `risk`.
     pub fn drivers(&self, customer: CustomerId, missing: Option<MemberId>, risk: f64) -> Option<Drivers> {
-        let (place, all) = (self.customers.binary_search(&customer).ok()?, &self.recomputed.embeddings);
-        let mut rest = all.chunks(all.len() / self.customers.len()).nth(place)?;
+        let (place, all) = (self.place(customer)?, &self.recomputed.embeddings);
+        let mut rest = all.chunks(all.len() / self.rows.len()).nth(place)?;
         let next = |member| {
             let embedding = rest.split_off(..self.loaded.layout.embedding_bytes(member));
             embedding.filter(|_| Some(member) != missing)
@@ -116,7 +121,7 @@ impl Archive {
     pub async fn preserve(&mut self) -> Result<()> {
         let served = self.operator.record().await?.serving.active.context("no version is served")?;
         let loaded = self.load(served).await?;
-        let everyone = loaded.roster.customers().collect();
+        let everyone = (0..loaded.roster.len() as u32).map(Row).collect();
         self.preserved.insert(loaded.publication.version, self.recompute(loaded, everyone).await?);
         Ok(())
     }
@@ -129,7 +134,7 @@ impl Archive {
     pub(crate) async fn reference(
         &self,
         version: Version,
-        customers: Vec<CustomerId>,
+        customers: Vec<CustomerKey>,
     ) -> Result<Option<Arc<Reference>>> {
         if let Some(preserved) = self.preserved.get(&version) {
             return Ok(Some(preserved.clone()));
@@ -137,7 +142,11 @@ impl Archive {
         let serving = self.operator.record().await?.serving;
         let mut served = serving.past.into_iter().chain(serving.active);
         let Some(publication) = served.find(|served| served.version == version) else { return Ok(None) };
-        let recomputed = async { self.recompute(self.load(publication).await?, customers).await };
+        let recomputed = async {
+            let loaded = self.load(publication).await?;
+            let rows = customers.par_iter().filter_map(|key| loaded.roster.row_of_key(key)).collect();
+            self.recompute(loaded, rows).await
+        };
         recomputed.await.map(Some).with_context(|| format!("cannot recompute version {version}"))
     }
 
@@ -148,10 +157,10 @@ impl Archive {
     }
 
     /// Goes shard by shard, so that memory grows with the customers in question and not with the roster.
-    async fn recompute(&self, loaded: Arc<Loaded>, mut customers: Vec<CustomerId>) -> Result<Arc<Reference>> {
-        customers.par_sort_unstable();
-        customers.dedup();
-        let asked: Vec<_> = customers.iter().filter_map(|&id| Some((id, loaded.roster.row(id)?))).collect();
+    async fn recompute(&self, loaded: Arc<Loaded>, mut rows: Vec<Row>) -> Result<Arc<Reference>> {
+        rows.par_sort_unstable();
+        rows.dedup();
+        let asked: Vec<_> = rows.iter().map(|&row| (loaded.roster.fingerprint(row), row)).collect();
         let folder = &SealIndex::folder(loaded.publication.manifest.contents.run);
         let mut indexes = Vec::new();
         for (store, seal) in self.stores.iter().zip(&loaded.seals) {
@@ -159,8 +168,8 @@ impl Archive {
                 .push((store, serde_json::from_slice::<SealIndex>(&store.load(folder, seal.index).await?)?));
         }
 
-        let shard_of = |(_, row): &(CustomerId, Row)| row.0 as usize / SHARD_ROWS;
-        let of_one_shard = async |asked: Vec<(CustomerId, Row)>| {
+        let shard_of = |(_, row): &(Fingerprint, Row)| row.0 as usize / SHARD_ROWS;
+        let of_one_shard = async |asked: Vec<(Fingerprint, Row)>| {
             let shard = shard_of(&asked[0]);
             let mut loads = Vec::new();
             for (store, index) in &indexes {
@@ -175,7 +184,7 @@ impl Archive {
         Ok(Arc::new(Reference {
             charter: loaded.charter.clone(),
             panels: loaded.layout.panels().to_vec(),
-            customers: asked.iter().map(|&(customer, _)| customer).collect(),
+            rows,
             recomputed,
             loaded,
         }))
@@ -183,7 +192,7 @@ impl Archive {
 }
 
 /// `shards` holds, for each member, the one shard that all these rows lie in.
-fn recompute_shard(loaded: &Loaded, asked: &[(CustomerId, Row)], shards: &[Bytes]) -> Result<Recomputed> {
+fn recompute_shard(loaded: &Loaded, asked: &[(Fingerprint, Row)], shards: &[Bytes]) -> Result<Recomputed> {
     let mut contributions = Vec::new();
     for (member, (seal, shard)) in loaded.charter.everyone().iter().zip(loaded.seals.iter().zip(shards)) {
         let (pages, mut openings) =

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anyhow::Result;
-use charter::{CustomerId, Version};
+use charter::{CustomerKey, Version};
 
 use crate::lines::{Entry, fold_lines};
 
@@ -12,7 +12,7 @@ const MAX_REQUESTS: usize = 1 << 34;
 
 #[derive(Default)]
 pub struct Survey {
-    pub asked: BTreeMap<Version, Vec<CustomerId>>,
+    pub asked: BTreeMap<Version, Vec<CustomerKey>>,
     pub roll: Roll,
     started_unix: f64,
     /// When an answer from each version was first received.
@@ -25,7 +25,7 @@ struct Sighting {
     requests: usize,
     started_unix: f64,
     received: f64,
-    customer: CustomerId,
+    customer: CustomerKey,
     version: Option<Version>,
 }
 
@@ -37,7 +37,7 @@ impl Survey {
                 requests: line.requests,
                 started_unix: line.started_unix,
                 received: line.received,
-                customer,
+                customer: customer.key(),
                 version: answer.and_then(|answer| answer.version).map(Version),
             }));
         };

@@ -114,7 +114,7 @@ impl Client {
 }
 
 pub fn application(customer: CustomerId, explain: bool) -> Bytes {
-    format!(r#"{{"customer_id":"{customer}","explain":{explain}}}"#).into()
+    format!(r#"{{"customer_id":{},"explain":{explain}}}"#, json!(customer)).into()
 }
 
 pub fn not_an_answer(status: StatusCode, body: &[u8]) -> String {

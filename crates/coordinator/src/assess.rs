@@ -1,14 +1,14 @@
 //! Measuring a candidate on the held-out customers, beside the served version and against the gates.
 
 use bytes::Bytes;
-use charter::{CustomerId, Digest, Manifest, Version};
+use charter::{CustomerKey, Digest, Manifest, Version};
 use cluster::{
     Setback, blocking, folders,
     store::{Store, unless_lost},
 };
 use commit::Job;
 use control::clock;
-use data::{Roster, Tensor};
+use data::{CustomerList, Tensor};
 use model::Heads;
 use report::{Answer, Comparison, Evidence, Report};
 use safetensors::Dtype;
@@ -20,20 +20,20 @@ use super::{
     term::Attempt,
 };
 
-/// A row for each held-out customer: eight bytes of ID, four of risk, and whether it is certified.
+/// A row for each held-out customer: 32 bytes of key, four of risk, and whether it is certified.
 const ANSWERS: Tensor = Tensor { name: "answers", dtype: Dtype::U8 };
 
 /// Whom a candidate is measured on, and against what.
 pub struct Assessment {
     pub held_out: Sample,
     pub trained: Sample,
-    roster: Roster,
+    customers: CustomerList,
     served: Option<(Version, Vec<Answer>)>,
 }
 
 impl Attempt<'_> {
     pub async fn assessment(&self, pinned: &Pinned) -> Result<Assessment, Setback> {
-        let (hub, roster) = (&self.leader.hub, pinned.roster.clone());
+        let (hub, customers) = (&self.leader.hub, pinned.customers.clone());
         let served = match &self.leader.record().serving.active {
             Some(active) => {
                 load(hub.store(), &active.manifest).await?.map(|answers| (active.version, answers))
@@ -45,11 +45,11 @@ impl Attempt<'_> {
             Some((_, answers)) if self.pinned(|run| run.job) == Job::Refresh => {
                 let lots = Lots::new(&hub.secret);
                 let highest = answers.iter().map(|answer| lots.of(answer.customer)).max();
-                pinned.held_out.filter(|row| Some(lots.of(roster.customer(row))) <= highest)
+                pinned.held_out.filter(|row| Some(lots.of(customers.customer(row).key())) <= highest)
             }
             _ => pinned.held_out.clone(),
         };
-        Ok(Assessment { held_out, trained: pinned.trained.clone(), roster, served })
+        Ok(Assessment { held_out, trained: pinned.trained.clone(), customers, served })
     }
 
     /// Also stores the candidate's answers, for its successors to be compared with.
@@ -62,11 +62,11 @@ impl Attempt<'_> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
         self.allow_one_try(manifest)?;
         let (answers, figures, comparison) = blocking(move || {
-            let Assessment { held_out, trained, roster, served } = assessment;
+            let Assessment { held_out, trained, customers, served } = assessment;
             let evidence = Evidence {
                 charter: &charter,
                 heads: &heads,
-                customers: held_out.rows.iter().map(|&row| roster.customer(row)).collect(),
+                customers: held_out.rows.iter().map(|&row| customers.customer(row).key()).collect(),
                 defaulted: &held_out.labels,
                 alerts: &exhibits.alerts,
                 embeddings: &exhibits.held_out,
@@ -116,10 +116,9 @@ fn folder(manifest: &Manifest) -> String {
 
 fn write(answers: &[Answer]) -> Result<Bytes, Setback> {
     let entry = |answer: &Answer| {
-        let (id, risk) = (answer.customer.0.to_le_bytes(), answer.risk.to_le_bytes());
-        id.into_iter().chain(risk).chain([answer.certified.into()])
+        answer.customer.0.into_iter().chain(answer.risk.to_le_bytes()).chain([answer.certified.into()])
     };
-    Ok(ANSWERS.write(&[answers.len(), 13], &answers.iter().flat_map(entry).collect::<Vec<_>>())?)
+    Ok(ANSWERS.write(&[answers.len(), 37], &answers.iter().flat_map(entry).collect::<Vec<_>>())?)
 }
 
 /// Their loss must not stop every later version, so it is no error.
@@ -129,8 +128,8 @@ async fn load(store: &Store, manifest: &Manifest) -> Result<Option<Vec<Answer>>,
         store.list(&folder).await?.into_iter().filter_map(|name| name.rsplit('/').next()?.parse().ok());
     for digest in digests {
         if let Some(file) = unless_lost(store.load(&folder, digest).await)? {
-            let answer = |&[id @ .., a, b, c, d, certified]: &[u8; 13]| Answer {
-                customer: CustomerId(u64::from_le_bytes(id)),
+            let answer = |&[key @ .., a, b, c, d, certified]: &[u8; 37]| Answer {
+                customer: CustomerKey(key),
                 risk: f32::from_le_bytes([a, b, c, d]),
                 certified: certified == 1,
             };

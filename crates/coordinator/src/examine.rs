@@ -60,7 +60,7 @@ impl Attempt<'_> {
             let samples = [assessment.held_out.clone(), assessment.trained.filter(|_| is_bank)];
             let examined = blocking(move || {
                 let embeddings =
-                    sealing.check_all(&crown, roster.len(), |row| roster.customer(row), entries)?;
+                    sealing.check_all(&crown, roster.len(), |row| roster.fingerprint(row), entries)?;
                 // The member has committed itself, and cannot work this out in any case.
                 let sample = secret.derive(&format!("alerts on {}", Digest::of(&embeddings)));
                 let seed = u64::from_le_bytes(std::array::from_fn(|at| sample.expose()[at]));

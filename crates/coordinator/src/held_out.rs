@@ -1,8 +1,8 @@
 //! The customers that training never sees, so that every candidate can be measured on them.
 
 use bytes::Bytes;
-use charter::{CustomerId, Row, Secret};
-use data::{DataError, Roster, Tensor};
+use charter::{CustomerKey, Row, Secret};
+use data::{CustomerList, DataError, Tensor};
 use rayon::prelude::*;
 use safetensors::Dtype;
 
@@ -41,16 +41,16 @@ impl Lots {
         Self(bank_secret.derive("held out"))
     }
 
-    pub fn of(&self, customer: CustomerId) -> u64 {
-        let hash = blake3::keyed_hash(self.0.expose(), &customer.0.to_le_bytes());
+    pub fn of(&self, customer: CustomerKey) -> u64 {
+        let hash = blake3::keyed_hash(self.0.expose(), &customer.0);
         u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 
-    pub fn split(&self, share: f64, roster: &Roster, mut labels: Vec<Option<bool>>) -> Split {
+    pub fn split(&self, share: f64, customers: &CustomerList, mut labels: Vec<Option<bool>>) -> Split {
         let limit = (share * u64::MAX as f64) as u64;
-        let lots = (0..roster.len() as u32)
+        let lots = (0..customers.len() as u32)
             .into_par_iter()
-            .map(|row| (self.of(roster.customer(Row(row))), Row(row)));
+            .map(|row| (self.of(customers.customer(Row(row)).key()), Row(row)));
         let mut held: Vec<_> = lots.filter(|&(lot, _)| lot < limit).collect();
         let labelled =
             |held: &[(u64, Row)]| held.iter().filter(|(_, row)| labels[row.0 as usize].is_some()).count();
@@ -107,14 +107,16 @@ impl Sample {
 mod tests {
     use std::{collections::BTreeSet, ops::Range};
 
+    use charter::CustomerId;
+
     use super::*;
 
     /// One customer in four has no label. Returns those who are assessed, too.
     fn split(secret: u8, share: f64, customers: Range<u64>) -> (Split, BTreeSet<u64>) {
-        let roster = Roster::from_sorted(customers.clone().map(CustomerId)).unwrap();
-        let labels = customers.map(|id| (id % 4 > 0).then_some(id % 4 == 1)).collect();
-        let split = Lots::new(&Secret::new([secret; 32])).split(share, &roster, labels);
-        let assessed = split.held_out.rows.iter().map(|&row| roster.customer(row).0).collect();
+        let list = customers.clone().map(CustomerId::from).collect();
+        let labels = customers.clone().map(|id| (id % 4 > 0).then_some(id % 4 == 1)).collect();
+        let split = Lots::new(&Secret::new([secret; 32])).split(share, &list, labels);
+        let assessed = split.held_out.rows.iter().map(|row| customers.start + u64::from(row.0)).collect();
         (split, assessed)
     }
 

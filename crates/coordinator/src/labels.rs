@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{CustomerId, Digest, Epsilon, Row, Secret};
+use charter::{CustomerKey, Digest, Epsilon, Row, Secret};
 use cluster::{Setback, blocking, folders, store::unless_lost};
 use commit::{Draw, Inputs, Job, Record, Run};
 use control::clock;
-use data::{Labelled, Roster, Source, Tensor};
+use data::{CustomerList, Labelled, Roster, Source, Tensor};
 use model::{Plan, randomised_response};
+use rayon::prelude::*;
 use safetensors::Dtype;
 
 use super::{
@@ -24,7 +25,7 @@ const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// A row for each labelled customer: the true label, then the noisy one.
 const LABELS: Tensor = Tensor { name: "labels", dtype: Dtype::U8 };
-/// A row for each customer ever drawn for, in order: the eight bytes of the ID, then the noisy label.
+/// A row for each customer ever drawn for, in order: the 32 bytes of their key, then the noisy label.
 const DRAW: Tensor = Tensor { name: "draw", dtype: Dtype::U8 };
 
 /// The labels of the labelled rows, by position. They have no wire encoding.
@@ -45,6 +46,7 @@ impl Labels {
 pub struct Pinned {
     pub inputs: Inputs,
     pub roster: Roster,
+    pub customers: CustomerList,
     pub labelled: Labelled,
     pub labels: Labels,
     pub held_out: Sample,
@@ -59,8 +61,8 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, Setback> {
     {
         return Ok(pinned);
     }
-    let (roster, outcomes, warnings) = read_file(hub, &leader.record(), run).await?;
-    let (inputs, draw) = read(hub, run, (roster, outcomes), leader.record().draw.clone()).await?;
+    let (file, warnings) = read_file(hub, &leader.record(), run).await?;
+    let (inputs, draw) = read(hub, run, file, leader.record().draw.clone()).await?;
     if run.inputs.as_ref().is_some_and(|pinned| *pinned != inputs) {
         let reason =
             "the bank's store has lost this run's labels, and its file has changed since; start a new run";
@@ -89,46 +91,56 @@ async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Option<Pinned>, S
     ))?;
     let Some((roster, labelled, labels, held_out, trained)) = loaded else { return Ok(None) };
     let roster = Roster::from_bytes(roster)?;
+    let Some(customers) = unless_lost(load(roster.list_digest()).await)? else { return Ok(None) };
+    let customers = blocking(|| CustomerList::from_bytes(customers)).await?;
     let (labelled, labels) = (Labelled::from_bytes(labelled, &roster)?, Labels(LABELS.read::<2>(&labels)?.1));
     let (held_out, trained) = (Sample::from_bytes(&held_out)?, Sample::from_bytes(&trained)?);
-    Ok(Some(Pinned { inputs: inputs.clone(), roster, labelled, labels, held_out, trained }))
+    Ok(Some(Pinned { inputs: inputs.clone(), roster, customers, labelled, labels, held_out, trained }))
 }
 
-/// The roster, its labels, and the warnings that they draw.
-async fn read_file(
-    hub: &Hub,
-    record: &Record,
-    run: &Run,
-) -> Result<(Roster, Vec<Option<bool>>, Vec<String>), Setback> {
-    let (data, bank) = (hub.data.clone(), hub.charter().label_holder.clone());
+/// What a run takes from the bank's file.
+struct BankFile {
+    roster: Roster,
+    customers: CustomerList,
+    /// By row.
+    outcomes: Vec<Option<bool>>,
+}
+
+/// Also returns the warnings that the file draws.
+async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, Vec<String>), Setback> {
+    let (data, bank, secret) = (hub.data.clone(), hub.charter().label_holder.clone(), hub.secret.clone());
     let read = move || {
         let source = Source::find(&data, &bank)?;
-        let (roster, outcomes) = source.labels()?;
-        source.label_copies(true, &roster, &outcomes).map(|copies| (roster, outcomes, copies))
+        let (customers, outcomes) = source.labels()?;
+        let roster = Roster::new(&customers, &secret)?;
+        source
+            .label_copies(true, &roster, &outcomes)
+            .map(|copies| (BankFile { roster, customers, outcomes }, copies))
     };
-    let (roster, outcomes, copies) = blocking(read).await?;
-    let mut warnings = label_checks::check(hub, (record, run), &roster, &outcomes).await?;
+    let (file, copies) = blocking(read).await?;
+    let mut warnings = label_checks::check(hub, (record, run), &file.roster, &file.outcomes).await?;
     warnings.extend(copies.iter().map(ToString::to_string));
-    Ok((roster, outcomes, warnings))
+    Ok((file, warnings))
 }
 
 async fn read(
     hub: &Hub,
     run: &Run,
-    (roster, outcomes): (Roster, Vec<Option<bool>>),
+    BankFile { roster, customers, outcomes }: BankFile,
     mut draw: Option<Draw>,
 ) -> Result<(Inputs, Option<Draw>), Setback> {
     let charter = hub.charter();
-    let (lots, share, everyone) = (Lots::new(&hub.secret), charter.held_out, roster.clone());
+    let (lots, share, everyone) = (Lots::new(&hub.secret), charter.held_out, customers.clone());
     let split = blocking(move || lots.split(share, &everyone, outcomes)).await;
     let (mut rows, mut labels, mut plan) = (Vec::new(), Vec::new(), None);
     if let Job::Train { epochs } = run.job {
-        let mut known = Vec::new();
-        for (row, label) in (0..).map(Row).zip(split.training).filter_map(|(row, label)| Some((row, label?)))
-        {
-            rows.push(row);
-            known.push((roster.customer(row), label));
-        }
+        let (everyone, training) = (customers.clone(), split.training);
+        rows = (0..).map(Row).zip(&training).filter_map(|(row, label)| label.map(|_| row)).collect();
+        let keyed = move |(row, label): (usize, Option<bool>)| {
+            label.map(|label| (everyone.customer(Row(row as u32)).key(), label))
+        };
+        let known: Vec<_> =
+            blocking(|| training.into_par_iter().enumerate().filter_map(keyed).collect()).await;
         if known.is_empty() {
             let bank = &charter.label_holder;
             return Err(Setback::Final(format!(
@@ -141,6 +153,7 @@ async fn read(
     }
 
     let folder = folders::scratch(run.id, "labels");
+    hub.cache.save(&folder, customers.to_bytes()).await?;
     let inputs = Inputs {
         roster: hub.cache.save(&folder, roster.to_bytes()).await?,
         labelled: hub.cache.save(&folder, Labelled::new(&rows, &roster)?.to_bytes()).await?,
@@ -162,7 +175,7 @@ async fn add_noise(
     hub: &Hub,
     run: &Run,
     last: Option<Draw>,
-    known: Vec<(CustomerId, bool)>,
+    known: Vec<(CustomerKey, bool)>,
 ) -> Result<(Draw, Vec<u8>), Setback> {
     let (privacy, now) = (&hub.charter().privacy, clock::unix_ms());
     let epsilon = privacy.label_epsilon;
@@ -184,7 +197,7 @@ async fn add_noise(
     let stored = stored.map(|file| DRAW.read::<2>(&file)).transpose()?.unwrap_or_default().1;
     let coins = hub.secret.derive(&format!("label draw {}", epsilons.len()));
     let (drawn, labels) = blocking(move || extend(stored.as_chunks().0, &known, &coins, epsilon)).await;
-    let file = DRAW.write(&[drawn.len(), 9], drawn.as_flattened())?;
+    let file = DRAW.write(&[drawn.len(), 33], drawn.as_flattened())?;
     // The same coins give a lost draw back, but only while no label has changed.
     if let Some(lost) = lost.filter(|lost| lost.digest != Digest::of(&file)) {
         return Err(Setback::Final(format!(
@@ -202,24 +215,24 @@ async fn add_noise(
 
 /// Merges newcomers into a draw. Returns it, and the rows of [`LABELS`].
 fn extend(
-    stored: &[[u8; 9]],
-    known: &[(CustomerId, bool)],
+    stored: &[[u8; 33]],
+    known: &[(CustomerKey, bool)],
     coins: &Secret,
     epsilon: Epsilon,
-) -> (Vec<[u8; 9]>, Vec<u8>) {
-    let customer_of = |&[id @ .., _]: &[u8; 9]| CustomerId(u64::from_le_bytes(id));
+) -> (Vec<[u8; 33]>, Vec<u8>) {
+    let customer_of = |&[key @ .., _]: &[u8; 33]| CustomerKey(key);
     let mut stored = stored.iter().copied().peekable();
     let (mut drawn, mut labels) = (Vec::with_capacity(known.len()), Vec::with_capacity(2 * known.len()));
     for &(customer, label) in known {
         // Those who have left keep their draw, in case they come back.
         drawn.extend(std::iter::from_fn(|| stored.next_if(|entry| customer_of(entry) < customer)));
         let entry = stored.next_if(|entry| customer_of(entry) == customer).unwrap_or_else(|| {
-            let mut entry = [randomised_response(coins, epsilon, customer, label).into(); 9];
-            entry[..8].copy_from_slice(&customer.0.to_le_bytes());
+            let mut entry = [randomised_response(coins, epsilon, customer, label).into(); 33];
+            entry[..32].copy_from_slice(&customer.0);
             entry
         });
         drawn.push(entry);
-        labels.extend([label.into(), entry[8]]);
+        labels.extend([label.into(), entry[32]]);
     }
     drawn.extend(stored);
     (drawn, labels)
@@ -227,12 +240,15 @@ fn extend(
 
 #[cfg(test)]
 mod tests {
+    use charter::CustomerId;
+
     use super::*;
 
     #[test]
     fn a_noisy_label_outlasts_a_changed_outcome_and_an_absence() {
-        let night = |stored: &[[u8; 9]], customers: std::ops::Range<u64>, label| {
-            let known: Vec<_> = customers.map(|id| (CustomerId(id), label)).collect();
+        let night = |stored: &[[u8; 33]], customers: std::ops::Range<u64>, label| {
+            let mut known: Vec<_> = customers.map(|id| (CustomerId::from(id).key(), label)).collect();
+            known.sort();
             let (drawn, labels) = extend(stored, &known, &Secret::new([1; 32]), Epsilon::Of(1.0));
             let positions: Vec<_> = (0..known.len() as u32).collect();
             let labels = Labels(labels.into());

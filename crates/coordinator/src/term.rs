@@ -253,10 +253,12 @@ impl Attempt<'_> {
     ) -> Result<Candidate, Stumble> {
         self.reach(Stage::Sealing).await;
         let (store, folder) = (self.leader.hub.store(), bundle::folder(self.run));
+        store.save(&folder, pinned.customers.to_bytes()).await?;
         let contents = Contents {
             run: self.run,
             charter: store.save(&folder, self.leader.hub.charter().to_toml().into()).await?,
             roster: store.save(&folder, pinned.roster.to_bytes()).await?,
+            salt: pinned.roster.salt(),
             heads: store.save(&folder, heads.clone()).await?,
             towers,
             preprocessing: ingested.iter().map(|member| member.preprocessing).collect(),

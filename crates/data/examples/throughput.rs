@@ -8,7 +8,7 @@ use std::{env, error::Error, fs, hint::black_box, path::Path, sync::atomic::Atom
 
 use charter::Row;
 use data::{
-    Preprocessing, Source, Table, ingest,
+    Preprocessing, Roster, Source, Table, ingest,
     synth::{Settings, World},
 };
 
@@ -27,7 +27,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let source = Source::find(folder, "bank")?;
     let rows = source.labels()?.0.len();
-    let (roster, _) = timed("labels", rows, || source.labels())?;
+    let (list, _) = timed("labels", rows, || source.labels())?;
+    let roster = timed("roster", rows, || Roster::for_inspection(&list))?;
     let preprocessing = timed("fit", rows, || Preprocessing::fit(&source, &roster, true))?;
     println!("{} columns, {} inputs", preprocessing.columns().len(), preprocessing.inputs());
     let mut shards = Vec::new();
@@ -40,7 +41,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     })?;
 
     let scattered = |rows: usize| (0..SAMPLES).map(move |index| Row((index * 2_654_435_761 % rows) as u32));
-    let customers: Vec<_> = scattered(rows).map(|row| roster.customer(row)).collect();
+    let customers: Vec<_> = scattered(rows).map(|row| list.customer(row)).collect();
     timed("look up", SAMPLES, || black_box(customers.iter().filter_map(|&id| roster.row(id)).count()));
 
     let table = Table::new(preprocessing, shards)?;

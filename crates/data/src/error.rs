@@ -1,9 +1,10 @@
-//! Errors cross the network to the operator, so they may hold names, row numbers and customer IDs, but
-//! never a cell. That is why no parser's message is passed on: parsers quote what they choke on.
+//! Errors cross the network to the operator, so they may hold names, row numbers and the IDs of the
+//! roster's customers. They never hold a cell, or an ID that the bank does not have already. That is why no
+//! parser's message is passed on: parsers quote what they choke on.
 
 use std::{io, path::PathBuf};
 
-use charter::CustomerId;
+use charter::{CustomerId, InvalidId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DataError {
@@ -65,13 +66,19 @@ pub enum Problem {
     DuplicateColumn(String),
     #[error("column `{column}` has the unsupported type {found}; export it as {wanted}")]
     Unsupported { column: String, found: String, wanted: &'static str },
-    #[error("column `customer_id`, row {row}: null, or not a whole number from 0 to 2^64 - 1; correct it")]
-    BadId { row: u64 },
-    #[error("column `customer_id`, row {row}: duplicate ID {customer}; keep one row for each customer")]
-    DuplicateId { row: u64, customer: CustomerId },
+    #[error("column `customer_id`, row {row}: {cause}; correct it")]
+    BadId { row: u64, cause: InvalidId },
+    #[error("column `customer_id`, row {row}: duplicate ID {customer:?}; keep one row for each customer")]
+    DuplicateId { row: u64, customer: Box<CustomerId> },
+    #[error(
+        "column `customer_id`, row {row}: duplicate of the ID in row {first}; keep one row for each customer"
+    )]
+    DuplicateStranger { row: u64, first: u64 },
     #[error("column `default`, row {row}: the label is not 0 or 1; correct it, or make it null")]
     BadLabel { row: u64 },
-    #[error("column `customer_id` holds none of the roster's customers; use the label holder's IDs")]
+    #[error(
+        "column `customer_id` holds none of the roster's customers; use the label holder's IDs, with the same case, spaces and leading zeros"
+    )]
     Strangers,
     #[error("column `{0}` is gone, but the model was trained on it; restore it, or train afresh")]
     ColumnGone(String),
@@ -79,4 +86,10 @@ pub enum Problem {
         "column `{column}`, row {row}: the model was trained on {trained_on} here; restore them, or train afresh"
     )]
     KindChanged { column: String, row: u64, trained_on: &'static str },
+}
+
+impl Problem {
+    pub(crate) fn duplicate_id(row: u64, customer: CustomerId) -> Self {
+        Self::DuplicateId { row, customer: Box::new(customer) }
+    }
 }

@@ -5,11 +5,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use charter::{CustomerId, Row};
+use charter::Row;
 use rayon::prelude::*;
 
 use crate::{
-    DataError, Doubt, Preprocessing, Problem, Roster, Source, preprocessing::Binner, spill::Spill,
+    DataError, Doubt, Preprocessing, Problem, Roster, Source,
+    preprocessing::Binner,
+    source::{Batch, FileIds},
+    spill::Spill,
     table::SHARD,
 };
 
@@ -33,14 +36,15 @@ pub fn ingest(
     let width = names.len();
     let mut spill = Spill::new(scratch, roster.len(), width).map_err(DataError::disk(scratch))?;
     let mut binner = Binner::new(preprocessing);
-    let mut seen = Seen { rows: vec![false; roster.len()], strangers: Vec::new() };
+    let mut seen =
+        Seen { rows: vec![false; roster.len()], strangers: FileIds::default(), stranger_rows: Vec::new() };
 
     source.scan(&names, |batch| {
         carry_on()?;
         let (rows, columns) = rayon::join(|| batch.rows_in(roster), || binner.bin(&batch));
         let cells = transpose(&columns.map_err(|problem| source.error(problem))?, rows.len());
-        for (at, (&customer, row)) in batch.customers.iter().zip(rows).enumerate() {
-            seen.note(customer, row, batch.row_number(at)).map_err(|problem| source.error(problem))?;
+        for (at, row) in rows.into_iter().enumerate() {
+            seen.note(&batch, at, row).map_err(|problem| source.error(problem))?;
             if let Some(row) = row {
                 spill.put(row, &cells[at * width..][..width]).map_err(DataError::disk(scratch))?;
             }
@@ -73,28 +77,31 @@ fn transpose(columns: &[Vec<u8>], rows: usize) -> Vec<u8> {
 /// The IDs met so far.
 struct Seen {
     rows: Vec<bool>,
-    /// IDs outside the roster, with their row numbers in the file.
-    strangers: Vec<(CustomerId, u64)>,
+    /// IDs outside the roster, and their row numbers in the file.
+    strangers: FileIds,
+    stranger_rows: Vec<u64>,
 }
 
 impl Seen {
-    fn note(&mut self, customer: CustomerId, row: Option<Row>, row_number: u64) -> Result<(), Problem> {
+    fn note(&mut self, batch: &Batch, at: usize, row: Option<Row>) -> Result<(), Problem> {
         match row {
             Some(row) if std::mem::replace(&mut self.rows[row.0 as usize], true) => {
-                return Err(Problem::DuplicateId { row: row_number, customer });
+                return Err(Problem::duplicate_id(batch.row_number(at), batch.ids.customer(at)));
             }
-            None if self.strangers.len() < MAX_STRANGERS => self.strangers.push((customer, row_number)),
+            None if self.stranger_rows.len() < MAX_STRANGERS => {
+                self.strangers.push(&batch.ids, at);
+                self.stranger_rows.push(batch.row_number(at));
+            }
             _ => {}
         }
         Ok(())
     }
 
     fn finish(mut self) -> Result<(), Problem> {
-        self.strangers.par_sort_unstable();
-        match self.strangers.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            Some(&[_, (customer, row)]) => Err(Problem::DuplicateId { row, customer }),
-            _ if !self.rows.contains(&true) => Err(Problem::Strangers),
-            _ => Ok(()),
+        if let Err(positions) = self.strangers.sort() {
+            let [first, row] = positions.map(|position| self.stranger_rows[position]);
+            return Err(Problem::DuplicateStranger { row, first });
         }
+        if self.rows.contains(&true) { Ok(()) } else { Err(Problem::Strangers) }
     }
 }

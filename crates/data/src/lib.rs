@@ -6,6 +6,7 @@
 //! Everything here blocks, and runs on rayon's ambient pool. The bytes that come out depend on the data
 //! alone: not on threads, the processor, or the order of the file's rows and columns.
 
+mod customer_list;
 mod error;
 mod ingest;
 mod labelled;
@@ -19,6 +20,7 @@ pub mod synth;
 mod table;
 mod tensor;
 
+pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use error::{DataError, Problem};
 pub use ingest::ingest;
 pub use labelled::Labelled;

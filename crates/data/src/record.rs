@@ -21,16 +21,20 @@ impl Record {
         preprocessing: &Preprocessing,
         customers: &[CustomerId],
     ) -> Result<BTreeMap<CustomerId, Self>, DataError> {
-        let mut wanted = customers.to_vec();
+        let mut wanted: Vec<_> = customers.iter().map(CustomerId::key).collect();
         wanted.sort_unstable();
         let (mut binner, mut records) = (Binner::new(preprocessing), BTreeMap::new());
         source.scan(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
-            let found = batch.customers.iter().enumerate().filter(|(_, id)| wanted.binary_search(id).is_ok());
+            let found =
+                batch.ids.keys.iter().enumerate().filter(|(_, key)| wanted.binary_search(key).is_ok());
             if found.clone().next().is_some() {
                 let columns = binner.bin(&batch).map_err(|problem| source.error(problem))?;
-                records.extend(found.map(|(at, &customer)| {
+                records.extend(found.map(|(at, _)| {
                     let values = batch.columns.iter().map(|cells| cells.value(at)).collect();
-                    (customer, Self { cells: columns.iter().map(|cells| cells[at]).collect(), values })
+                    (
+                        batch.ids.customer(at),
+                        Self { cells: columns.iter().map(|cells| cells[at]).collect(), values },
+                    )
                 }));
             }
             Ok(())

@@ -1,51 +1,98 @@
-use std::{fmt, sync::Arc};
+use std::fmt;
 
 use bytes::Bytes;
-use charter::{CustomerId, Row};
+use charter::{CustomerId, CustomerKey, Digest, Fingerprint, RosterSalt, Row, Secret};
+use rayon::prelude::*;
 use safetensors::Dtype;
 
-use crate::{DataError, tensor::Tensor};
+use crate::{CustomerList, DataError, tensor::Tensor};
 
-const ROSTER: Tensor = Tensor { name: "roster", dtype: Dtype::U64 };
-/// Two cache lines of IDs.
-const FANOUT: usize = 16;
+/// A fingerprint for each row.
+const ROSTER: Tensor = Tensor { name: "roster", dtype: Dtype::U8 };
+/// The first row of each bucket, and then the number of rows.
+const BUCKETS: Tensor = Tensor { name: "roster's buckets", dtype: Dtype::U32 };
+const SALT: Tensor = Tensor { name: "roster's salt", dtype: Dtype::U8 };
+const LIST_DIGEST: Tensor = Tensor { name: "roster's list digest", dtype: Dtype::U8 };
+/// On average. It makes the buckets cost half a byte a customer.
+const ROWS_PER_BUCKET: usize = 8;
 
-/// An ID as it is stored: little-endian, and at any alignment.
-type Key = [u8; 8];
-
-/// The label holder's customers in rising order. A customer's position is their [`Row`] at every member.
+/// The label holder's customers, in the order of their keys. A customer's position is their [`Row`] at
+/// every member.
+///
+/// It holds a [`Fingerprint`] for each, and no ID. Keys are spread evenly, so the start of a key says which
+/// bucket of a few rows to search. The file is used as it lies, and loading it reads only its header.
 #[derive(Clone)]
 pub struct Roster {
     file: Bytes,
-    keys: Bytes,
-    /// A static B-tree, root first: each level holds every 16th key of the one below.
-    index: Arc<[Vec<Key>]>,
+    fingerprints: Bytes,
+    buckets: Bytes,
+    salt: RosterSalt,
+    list_digest: Digest,
 }
 
 impl Roster {
     pub(crate) const MAX_ROWS: usize = u32::MAX as usize;
 
-    /// The customers must be in strictly rising order.
-    pub fn from_sorted(customers: impl IntoIterator<Item = CustomerId>) -> Result<Self, DataError> {
-        let keys: Vec<Key> = customers.into_iter().map(|customer| customer.0.to_le_bytes()).collect();
-        Self::from_bytes(ROSTER.write(&[keys.len()], keys.as_flattened())?)
+    /// The list must be in strictly rising order of [`CustomerId::key`], as
+    /// [`Source::labels`](crate::Source::labels) gives it.
+    pub fn new(list: &CustomerList, bank_secret: &Secret) -> Result<Self, DataError> {
+        let list_digest = Digest::of(&list.to_bytes());
+        let salt = RosterSalt::derive(bank_secret, list_digest);
+        let key = |row: usize| list.customer(Row(row as u32)).key();
+        let fingerprints: Vec<_> =
+            (0..list.len()).into_par_iter().map(|row| key(row).fingerprint(&salt)).collect();
+        let rises = |(row, pair): (usize, &[Fingerprint])| {
+            pair[0].stable().cmp(&pair[1].stable()).then_with(|| key(row).cmp(&key(row + 1))).is_lt()
+        };
+        if !fingerprints.par_windows(2).enumerate().all(rises) {
+            return Err(ROSTER.damaged("its keys do not rise"));
+        }
+        Self::of_fingerprints(&fingerprints, salt, list_digest)
     }
 
+    /// A roster for a tool that reads the bank's file, but has no part in a run and so no secret.
+    pub fn for_inspection(list: &CustomerList) -> Result<Self, DataError> {
+        Self::new(list, &Secret::new([0; 32]))
+    }
+
+    fn of_fingerprints(
+        rows: &[Fingerprint],
+        salt: RosterSalt,
+        list_digest: Digest,
+    ) -> Result<Self, DataError> {
+        // Even two IDs that were made to share a prefix have only one chance in 2^64 of this.
+        let repeats = |run: &[Fingerprint]| (1..run.len()).any(|at| run[..at].contains(&run[at]));
+        if rows.chunk_by(|a, b| a.stable() == b.stable()).any(repeats) {
+            return Err(ROSTER.damaged("two of its customers have one fingerprint"));
+        }
+        let count = rows.len().div_ceil(ROWS_PER_BUCKET);
+        let mut starts = Vec::with_capacity(count + 1);
+        for (row, fingerprint) in (0u32..).zip(rows) {
+            starts.resize(bucket(fingerprint, count) + 1, row.to_le_bytes());
+        }
+        starts.resize(count + 1, (rows.len() as u32).to_le_bytes());
+        Self::from_bytes(Tensor::write_all(&[
+            (&ROSTER, &[rows.len(), Fingerprint::BYTES], bytemuck::cast_slice(rows)),
+            (&BUCKETS, &[starts.len()], starts.as_flattened()),
+            (&SALT, &[salt.0.len()], &salt.0),
+            (&LIST_DIGEST, &[list_digest.0.len()], &list_digest.0),
+        ])?)
+    }
+
+    /// Checks the shapes alone. Whatever else a damaged file holds, a look-up gives no row but one that has
+    /// the customer's fingerprint.
     pub fn from_bytes(file: Bytes) -> Result<Self, DataError> {
-        let ([rows], keys) = ROSTER.read(&file)?;
-        let leaves: &[Key] = keys.as_chunks().0;
+        let ([rows, width], fingerprints) = ROSTER.read(&file)?;
+        let ([starts], buckets) = BUCKETS.read(&file)?;
         if !(1..=Self::MAX_ROWS).contains(&rows) {
             return Err(ROSTER.damaged(format!("it has {rows} customers")));
         }
-        if !leaves.iter().map(id).is_sorted_by(|a, b| a < b) {
-            return Err(ROSTER.damaged("its IDs do not rise"));
+        if width != Fingerprint::BYTES || starts != rows.div_ceil(ROWS_PER_BUCKET) + 1 {
+            return Err(ROSTER.damaged("its tensors have the wrong shapes"));
         }
-        let above = |level: &[Key]| -> Option<Vec<Key>> {
-            (level.len() > FANOUT).then(|| level.iter().step_by(FANOUT).copied().collect())
-        };
-        let mut index: Vec<_> = std::iter::successors(above(leaves), |level| above(level)).collect();
-        index.reverse();
-        Ok(Self { file, keys, index: index.into() })
+        let (salt, list_digest) =
+            (RosterSalt(SALT.read_array(&file)?), Digest(LIST_DIGEST.read_array(&file)?));
+        Ok(Self { file, fingerprints, buckets, salt, list_digest })
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -54,41 +101,85 @@ impl Roster {
 
     #[expect(clippy::len_without_is_empty, reason = "a roster is never empty")]
     pub fn len(&self) -> usize {
-        self.leaves().len()
+        self.fingerprints().len()
+    }
+
+    pub fn salt(&self) -> RosterSalt {
+        self.salt
+    }
+
+    /// The digest of the [`CustomerList`] that has each row's ID.
+    pub fn list_digest(&self) -> Digest {
+        self.list_digest
     }
 
     pub fn row(&self, customer: CustomerId) -> Option<Row> {
-        let mut position = 0;
-        for level in self.index.iter().map(Vec::as_slice).chain([self.leaves()]) {
-            let first = position * FANOUT;
-            // Counting, unlike bisecting, loads both cache lines at once and has no branch to mispredict.
-            let node = &level[first..level.len().min(first + FANOUT)];
-            position = first + node.iter().filter(|key| id(key) <= customer).count().checked_sub(1)?;
-        }
-        (id(&self.leaves()[position]) == customer).then_some(Row(position as u32))
+        self.row_of_key(&customer.key())
+    }
+
+    pub fn row_of_key(&self, key: &CustomerKey) -> Option<Row> {
+        let (wanted, starts) = (key.fingerprint(&self.salt), self.buckets.as_chunks().0);
+        let bucket = bucket(&wanted, starts.len() - 1);
+        let [start, end] = [bucket, bucket + 1].map(|at| u32::from_le_bytes(starts[at]) as usize);
+        let rows = self.fingerprints().get(start..end)?;
+        // Anyone can choose IDs that crowd one bucket, but a binary search makes little of that.
+        let first = rows.partition_point(|row| row.stable() < wanted.stable());
+        let mut same_prefix = rows[first..].iter().take_while(|row| row.stable() == wanted.stable());
+        Some(Row((start + first + same_prefix.position(|row| *row == wanted)?) as u32))
     }
 
     /// # Panics
     /// If the row is not of this roster.
-    pub fn customer(&self, row: Row) -> CustomerId {
-        id(&self.leaves()[row.0 as usize])
+    pub fn fingerprint(&self, row: Row) -> Fingerprint {
+        self.fingerprints()[row.0 as usize]
     }
 
-    pub fn customers(&self) -> impl ExactSizeIterator<Item = CustomerId> {
-        self.leaves().iter().map(id)
-    }
-
-    fn leaves(&self) -> &[Key] {
-        self.keys.as_chunks().0
+    /// By row.
+    pub fn fingerprints(&self) -> &[Fingerprint] {
+        bytemuck::cast_slice(&self.fingerprints)
     }
 }
 
-fn id(key: &Key) -> CustomerId {
-    CustomerId(u64::from_le_bytes(*key))
+/// Divides the range of prefixes into `count` equal parts.
+fn bucket(fingerprint: &Fingerprint, count: usize) -> usize {
+    ((u128::from(fingerprint.stable()) * count as u128) >> u64::BITS) as usize
 }
 
 impl fmt::Debug for Roster {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Roster({} customers)", self.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Real IDs whose keys agree in 31 bytes cannot be found, so these keys are made by hand.
+    fn near_twin(number: u8) -> CustomerKey {
+        let mut key = CustomerId::from(42).key();
+        key.0[31] = number;
+        key
+    }
+
+    fn roster(keys: impl Iterator<Item = CustomerKey>) -> Result<Roster, DataError> {
+        let salt = RosterSalt([1; 16]);
+        let fingerprints: Vec<_> = keys.map(|key| key.fingerprint(&salt)).collect();
+        Roster::of_fingerprints(&fingerprints, salt, Digest::default())
+    }
+
+    #[test]
+    fn keys_that_were_chosen_to_collide_are_told_apart() {
+        let evens = roster((0..=u8::MAX).step_by(2).map(near_twin)).unwrap();
+        for number in 0..=u8::MAX {
+            let row = (number % 2 == 0).then_some(Row(u32::from(number) / 2));
+            assert_eq!(evens.row_of_key(&near_twin(number)), row);
+        }
+    }
+
+    #[test]
+    fn no_two_rows_may_have_one_fingerprint() {
+        let error = roster([1, 2, 1].into_iter().map(near_twin)).unwrap_err();
+        assert!(error.to_string().contains("one fingerprint"));
     }
 }

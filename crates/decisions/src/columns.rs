@@ -77,7 +77,7 @@ pub fn table(gateway: &str, charter: &Charter, decisions: &[Decision]) -> Result
     RecordBatch::try_from_iter_with_nullable([
         ("time", times, required),
         ("gateway", gateways, required),
-        (CUSTOMER_ID, numbers(|decision| Some(decision.customer.0)), required),
+        (CUSTOMER_ID, words(|decision| Some(decision.customer.as_str())), required),
         ("version", numbers(|decision| decision.version.map(|version| version.0)), nullable),
         ("status", words(|decision| Some(decision.status)), required),
         ("prediction", words(|decision| decision.prediction), nullable),

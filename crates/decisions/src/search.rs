@@ -1,9 +1,9 @@
 //! Reading the log back, a file at a time.
 
-use std::{io::Write, sync::Arc};
+use std::io::Write;
 
 use anyhow::{Context, Result, ensure};
-use arrow_array::{BooleanArray, RecordBatch, StringArray, UInt64Array, cast::AsArray, types::UInt64Type};
+use arrow_array::{BooleanArray, RecordBatch, StringArray, cast::AsArray};
 use arrow_json::{WriterBuilder, writer::LineDelimited};
 use arrow_select::filter::filter_record_batch;
 use charter::CustomerId;
@@ -31,7 +31,7 @@ impl Search {
     /// Writes one JSON object a line.
     pub async fn print(self, store: &Store, out: impl Write) -> Result<()> {
         let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(out);
-        self.each(store, |table| Ok(writer.write(&with_ids_as_strings(&table)?)?)).await?;
+        self.each(store, |table| Ok(writer.write(&table)?)).await?;
         Ok(writer.finish()?)
     }
 
@@ -69,24 +69,15 @@ impl Search {
 
     fn within(self, file: File) -> Result<Vec<RecordBatch>> {
         let wanted = |table: RecordBatch| {
-            let Some(CustomerId(customer)) = self.customer else { return Ok(table) };
-            let theirs = BooleanArray::from_unary(ids(&table)?, |id| id == customer);
+            let Some(customer) = self.customer else { return Ok(table) };
+            let theirs = BooleanArray::from_unary(ids(&table)?, |id| id == customer.as_str());
             Ok(filter_record_batch(&table, &theirs)?)
         };
         ParquetRecordBatchReaderBuilder::try_new(file.bytes)?.build()?.map(|table| wanted(table?)).collect()
     }
 }
 
-fn ids(table: &RecordBatch) -> Result<&UInt64Array> {
-    let ids = table.column_by_name(CUSTOMER_ID).and_then(|ids| ids.as_primitive_opt::<UInt64Type>());
+fn ids(table: &RecordBatch) -> Result<&StringArray> {
+    let ids = table.column_by_name(CUSTOMER_ID).and_then(|ids| ids.as_string_opt());
     ids.context("it has no customers' IDs")
-}
-
-/// Many readers of JSON would round an ID of 64 bits.
-fn with_ids_as_strings(table: &RecordBatch) -> Result<RecordBatch> {
-    let strings = Arc::new(StringArray::from_iter_values(ids(table)?.values().iter().map(u64::to_string)));
-    let columns = table.schema_ref().fields().iter().zip(table.columns()).map(|(field, column)| {
-        (field.name(), if field.name() == CUSTOMER_ID { strings.clone() } else { column.clone() })
-    });
-    Ok(RecordBatch::try_from_iter(columns)?)
 }

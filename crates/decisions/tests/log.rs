@@ -19,7 +19,7 @@ fn files(decisions: Vec<Decision>) -> Vec<File> {
 }
 
 fn at(unix_us: i64, customer: u64) -> Decision {
-    Decision { unix_us, customer: CustomerId(customer), ..Decision::default() }
+    Decision { unix_us, customer: CustomerId::from(customer), ..Decision::default() }
 }
 
 async fn open(folder: &Path) -> (Outbox, Store, Counts) {
@@ -49,7 +49,7 @@ async fn decisions_are_found_by_their_day_and_customer_with_every_alert() {
     post(&outbox, vec![alerted, at(MIDNIGHT_US - 1, u64::MAX), at(MIDNIGHT_US + 1, 7)]).await;
     outbox.send().await.unwrap();
 
-    let (day, customer) = ("2027-01-02".parse().ok(), Some(CustomerId(u64::MAX)));
+    let (day, customer) = ("2027-01-02".parse().ok(), Some(CustomerId::from(u64::MAX)));
     assert_eq!(found(&store, Search { day, customer: None }).await.len(), 2);
     assert_eq!(found(&store, Search { day: None, customer }).await.len(), 2);
     let [only] = &found(&store, Search { day, customer }).await[..] else { panic!("there must be one") };

@@ -6,7 +6,7 @@ use std::{
 };
 
 use charter::Charter;
-use data::{DataError, Doubt, Kind, Source, Survey};
+use data::{DataError, Doubt, Kind, Roster, Source, Survey};
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -55,7 +55,8 @@ async fn label_copies(charter: &Charter, folders: Vec<(String, PathBuf)>) -> Vec
     let bank = charter.label_holder.clone();
     let find = move || {
         let (_, folder) = folders.iter().find(|(member, _)| *member == bank)?;
-        let (roster, labels) = Source::find(folder, &bank).and_then(|source| source.labels()).ok()?;
+        let (customers, labels) = Source::find(folder, &bank).and_then(|source| source.labels()).ok()?;
+        let roster = Roster::for_inspection(&customers).ok()?;
         let of_member = |(member, folder): &(String, PathBuf)| {
             let copies = Source::find(folder, member)?.label_copies(*member == bank, &roster, &labels)?;
             Ok::<Vec<_>, DataError>(copies.iter().map(|doubt| warn(member, doubt)).collect())
@@ -81,8 +82,7 @@ fn judge(member: &str, survey: &Survey, roster: Option<&Survey>) -> Finding {
     if !survey.is_whole {
         return subject.ok(format!("there was time only for the first {shape}"));
     }
-    let is_known = |customer| survey.customers.binary_search(customer).is_ok();
-    let knows_nobody = roster.is_some_and(|roster| roster.is_whole && !roster.customers.iter().any(is_known));
+    let knows_nobody = roster.is_some_and(|roster| roster.is_whole && !roster.overlaps(survey));
     match survey.labelled {
         Some(0) => subject.failed("no customer has a label", "fill `default` with 0 or 1 where it is known"),
         Some(labelled) => subject.ok(format!("{shape}; {labelled} labels")),

@@ -190,7 +190,7 @@ impl Answer {
             AlertJson { member, kind }
         };
         AnswerJson {
-            customer_id: self.customer.0.to_string(),
+            customer_id: self.customer,
             version: terms.map(|terms| terms.version.0),
             status: self.status().name(),
             prediction: self.prediction(),
@@ -222,7 +222,7 @@ impl Serialize for Answer {
 
 #[derive(Serialize)]
 struct AnswerJson<'a> {
-    customer_id: String,
+    customer_id: CustomerId,
     version: Option<u64>,
     status: &'a str,
     prediction: Option<&'a str>,

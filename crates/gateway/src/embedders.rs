@@ -11,7 +11,7 @@ use std::{
 };
 
 use bundle::Loaded;
-use charter::{CustomerId, Digest, MemberId, MemberSet, Publication, Role, Row};
+use charter::{Digest, Fingerprint, MemberId, MemberSet, Publication, Role, Row};
 use cluster::{Node, identity::Peer, wire};
 use commit::{Moment, Record};
 use control::ledger::directory::Directory;
@@ -78,7 +78,7 @@ impl Embedders {
         &self,
         member: MemberId,
         version: &Loaded,
-        asked: &[(CustomerId, Row)],
+        asked: &[(Fingerprint, Row)],
         deadline: Instant,
     ) -> Contributions {
         let (pool, seal, metrics) =

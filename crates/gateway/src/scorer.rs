@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bundle::Loaded;
-use charter::{CustomerId, MemberId, MemberSet, Row};
+use charter::{CustomerId, Fingerprint, MemberId, MemberSet, Row};
 use control::clock;
 use futures::future::join_all;
 use model::seal::Contributions;
@@ -76,9 +76,10 @@ impl Scorer {
     }
 
     async fn hear_under(&self, version: Arc<Loaded>, customers: &[CustomerId], deadline: Instant) -> Hearing {
-        let mut asked: Vec<(CustomerId, Row)> = Vec::with_capacity(customers.len());
+        let mut asked: Vec<(Fingerprint, Row)> = Vec::with_capacity(customers.len());
         let place = |&customer| {
-            asked.push((customer, version.roster.row(customer)?));
+            let row = version.roster.row(customer)?;
+            asked.push((version.roster.fingerprint(row), row));
             Some(asked.len() - 1)
         };
         let places = customers.iter().map(place).collect();
@@ -94,7 +95,7 @@ impl Scorer {
 /// All that the members and the heads have said about one batch.
 struct Hearing {
     version: Arc<Loaded>,
-    asked: Vec<(CustomerId, Row)>,
+    asked: Vec<(Fingerprint, Row)>,
     /// For each customer on the roster, their position in what follows.
     places: Vec<Option<usize>>,
     /// By member.

@@ -25,7 +25,7 @@ struct Arguments {
 fn main() -> anyhow::Result<()> {
     let Arguments { rate, seconds, threads, history, urls } = Arguments::parse();
     let gateways = Gateways { urls, token: "unchecked".into(), authority_pem: None };
-    let customers = (0..1_000_000).map(CustomerId).collect();
+    let customers = (0..1_000_000).map(CustomerId::from).collect();
     let traffic = Traffic::Rate { per_second: rate, seconds, keys: Keys::Uneven, customers, seed: 0 };
     println!("{}", Load { gateways, traffic, history, explain: false, threads }.run()?);
     Ok(())

@@ -1,6 +1,7 @@
 //! Which customer each request asks about.
 
-use charter::CustomerId;
+use charter::{CustomerId, Row};
+use data::CustomerList;
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -23,15 +24,17 @@ pub enum Keys {
 
 pub struct Picker {
     keys: Keys,
+    customers: CustomerList,
     /// Shuffled, so that customers who are popular together are not neighbours in an embedder's memory.
-    customers: Vec<CustomerId>,
+    order: Vec<Row>,
     picked: usize,
 }
 
 impl Picker {
-    pub fn new(keys: Keys, mut customers: Vec<CustomerId>, rng: &mut ChaCha8Rng) -> Self {
-        customers.shuffle(rng);
-        Self { keys, customers, picked: 0 }
+    pub fn new(keys: Keys, customers: CustomerList, rng: &mut ChaCha8Rng) -> Self {
+        let mut order: Vec<_> = (0..customers.len() as u32).map(Row).collect();
+        order.shuffle(rng);
+        Self { keys, customers, order, picked: 0 }
     }
 
     pub fn pick(&mut self, due_s: f64, rng: &mut ChaCha8Rng) -> CustomerId {
@@ -47,6 +50,6 @@ impl Picker {
             Keys::Unique => self.picked,
         };
         self.picked += 1;
-        self.customers[position % count]
+        self.customers.customer(self.order[position % count])
     }
 }

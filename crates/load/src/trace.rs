@@ -3,15 +3,20 @@
 use std::{fs::File, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use charter::CustomerId;
+use charter::{CustomerId, Row};
+use data::{CustomerList, CustomerListBuilder};
 use parquet::{
     file::reader::{FileReader, SerializedFileReader},
     record::Field,
 };
 
-use crate::traffic::Arrival;
+pub struct Trace {
+    /// Each request's time in seconds, and where its customer is in the list.
+    pub requests: Vec<(f64, Row)>,
+    pub customers: CustomerList,
+}
 
-pub fn read(path: &Path) -> Result<Vec<Arrival>> {
+pub fn read(path: &Path) -> Result<Trace> {
     let reader = SerializedFileReader::new(File::open(path)?).context("this is not a Parquet file")?;
     let columns = reader.metadata().file_metadata().schema().get_fields();
     let position = |name| {
@@ -20,20 +25,19 @@ pub fn read(path: &Path) -> Result<Vec<Arrival>> {
     };
     let (time_at, customer_at) = (position("time")?, position("customer_id")?);
 
-    let mut arrivals = Vec::new();
-    for (row, number) in reader.get_row_iter(None)?.zip(1u64..) {
+    let (mut requests, mut customers) = (Vec::new(), CustomerListBuilder::default());
+    for (row, number) in reader.get_row_iter(None)?.zip(1u32..) {
         let fields = row?.into_columns();
         let (time, customer) = (&fields[time_at].1, &fields[customer_at].1);
-        arrivals.push(Arrival {
-            due_s: seconds(time)
-                .with_context(|| format!("row {number}: `time` is {time}, not a number of seconds"))?,
-            customer: customer_id(customer).with_context(|| {
-                format!("row {number}: `customer_id` is {customer}, not an unsigned 64-bit integer")
-            })?,
-        });
+        let time = seconds(time)
+            .with_context(|| format!("row {number}: `time` is {time}, not a number of seconds"))?;
+        requests.push((time, Row(number - 1)));
+        customers.push(
+            &customer_id(customer).with_context(|| format!("row {number}: `customer_id` is {customer}"))?,
+        );
     }
-    ensure!(!arrivals.is_empty(), "it has no rows");
-    Ok(arrivals)
+    ensure!(!requests.is_empty(), "it has no rows");
+    Ok(Trace { requests, customers: customers.finish() })
 }
 
 fn seconds(field: &Field) -> Option<f64> {
@@ -45,15 +49,20 @@ fn seconds(field: &Field) -> Option<f64> {
     seconds.is_finite().then_some(seconds)
 }
 
-fn customer_id(field: &Field) -> Option<CustomerId> {
-    match field {
-        Field::Str(text) => text.parse().ok(),
-        _ => integer(field)?.try_into().ok().map(CustomerId),
-    }
+fn customer_id(field: &Field) -> Result<CustomerId> {
+    Ok(match field {
+        Field::Str(text) => text.parse()?,
+        Field::Bytes(text) => CustomerId::from_utf8(text.data())?,
+        _ => CustomerId::from_integer(integer(field).context("an ID must be an integer or a string")?),
+    })
 }
 
 fn integer(field: &Field) -> Option<i128> {
     match *field {
+        Field::Byte(value) => Some(value.into()),
+        Field::UByte(value) => Some(value.into()),
+        Field::Short(value) => Some(value.into()),
+        Field::UShort(value) => Some(value.into()),
         Field::Int(value) => Some(value.into()),
         Field::UInt(value) => Some(value.into()),
         Field::Long(value) => Some(value.into()),
@@ -71,14 +80,14 @@ mod tests {
 
     use crate::Traffic;
 
-    fn replay(columns: Vec<(&str, ArrayRef)>) -> Result<Vec<(f64, u64)>, String> {
+    fn replay(columns: Vec<(&str, ArrayRef)>) -> Result<Vec<(f64, String)>, String> {
         let file = tempfile::NamedTempFile::new().unwrap();
         let batch = RecordBatch::try_from_iter(columns).unwrap();
         let mut writer = ArrowWriter::try_new(file.as_file(), batch.schema(), None).unwrap();
         writer.write(&batch).unwrap();
         writer.close().unwrap();
         let schedule = Traffic::Trace(file.path().into()).schedule().map_err(|error| format!("{error:#}"))?;
-        Ok(schedule.arrivals.map(|arrival| (arrival.due_s, arrival.customer.0)).collect())
+        Ok(schedule.arrivals.map(|arrival| (arrival.due_s, arrival.customer.to_string())).collect())
     }
 
     fn floats(values: &[f64]) -> ArrayRef {
@@ -95,11 +104,11 @@ mod tests {
         let text: ArrayRef = Arc::new(StringArray::from(vec!["18446744073709551615", "7"]));
         for ids in [unsigned, text] {
             let replayed = replay(vec![("customer_id", ids), ("time", floats(&[1.5, 0.25]))]);
-            assert_eq!(replayed, Ok(vec![(0.25, 7), (1.5, u64::MAX)]));
+            assert_eq!(replayed, Ok(vec![(0.25, "7".into()), (1.5, u64::MAX.to_string())]));
         }
         let unix_times = integers(&[1_700_000_002, 1_700_000_000]);
-        let replayed = replay(vec![("time", unix_times), ("customer_id", integers(&[1, 2]))]);
-        assert_eq!(replayed, Ok(vec![(0.0, 2), (2.0, 1)]));
+        let replayed = replay(vec![("time", unix_times), ("customer_id", integers(&[1, -2]))]);
+        assert_eq!(replayed, Ok(vec![(0.0, "-2".into()), (2.0, "1".into())]));
     }
 
     #[test]
@@ -109,7 +118,8 @@ mod tests {
         };
         assert!(error("when", &[0.0], &[1]).contains("no column `time`"));
         assert!(error("time", &[0.0, f64::NAN], &[1, 2]).contains("row 2: `time` is NaN"));
-        assert!(error("time", &[0.0], &[-1]).contains("row 1: `customer_id` is -1"));
+        let rounded = replay(vec![("time", floats(&[0.0])), ("customer_id", floats(&[1.5]))]);
+        assert!(rounded.unwrap_err().contains("row 1: `customer_id` is 1.5"));
         assert!(error("time", &[], &[]).contains("no rows"));
         assert!(error("time", &[0.0, 1e9], &[1, 2]).contains("would last"));
     }

@@ -4,12 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use charter::CustomerId;
+use data::CustomerList;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
     keys::{Keys, Picker},
-    trace,
+    trace::{self, Trace},
 };
 
 /// The tally takes up to 40 kB for each second.
@@ -21,9 +22,9 @@ const BURST_RATE: f64 = 2.0;
 
 pub enum Traffic {
     /// Poisson arrivals: exactly `per_second * seconds` of them, rounded. The seed fixes them all.
-    Rate { per_second: f64, seconds: f64, keys: Keys, customers: Vec<CustomerId>, seed: u64 },
+    Rate { per_second: f64, seconds: f64, keys: Keys, customers: CustomerList, seed: u64 },
     /// A Parquet file with `time` in seconds and `customer_id`, in any order. It is replayed from
-    /// the whole second in which it starts, and takes 16 bytes of memory a request.
+    /// the whole second in which it starts, and takes 24 bytes of memory a request, besides the ID's text.
     Trace(PathBuf),
 }
 
@@ -68,7 +69,7 @@ impl Schedule {
 
     /// Given their number, Poisson arrivals are sorted uniform draws. Each is the least of those that
     /// remain, so they can be drawn in order and none need be kept.
-    fn drawn(count: usize, seconds: f64, keys: Keys, customers: Vec<CustomerId>, seed: u64) -> Self {
+    fn drawn(count: usize, seconds: f64, keys: Keys, customers: CustomerList, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut picker = Picker::new(keys, customers, &mut rng);
         let mut left_s = seconds;
@@ -81,12 +82,12 @@ impl Schedule {
         Self { seconds, arrivals: Box::new(arrivals) }
     }
 
-    fn replayed(mut arrivals: Vec<Arrival>) -> Self {
-        arrivals.sort_by(|a, b| a.due_s.total_cmp(&b.due_s));
-        let start_s = arrivals.first().map_or(0.0, |first| first.due_s.floor());
-        arrivals.iter_mut().for_each(|arrival| arrival.due_s -= start_s);
-        let seconds = arrivals.last().map_or(0.0, |last| last.due_s).max(1.0);
-        Self { seconds, arrivals: Box::new(arrivals.into_iter()) }
+    fn replayed(Trace { mut requests, customers }: Trace) -> Self {
+        requests.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let start_s = requests.first().map_or(0.0, |first| first.0.floor());
+        let seconds = requests.last().map_or(0.0, |last| last.0 - start_s).max(1.0);
+        let arrival = move |(time, row)| Arrival { due_s: time - start_s, customer: customers.customer(row) };
+        Self { seconds, arrivals: Box::new(requests.into_iter().map(arrival)) }
     }
 }
 
@@ -110,7 +111,7 @@ mod tests {
 
     /// 10,000 a second for 6.5 s, over 10,000 customers.
     fn arrivals(keys: Keys, seed: u64) -> Vec<Arrival> {
-        let customers = (0..10_000).map(CustomerId).collect();
+        let customers = (0..10_000).map(CustomerId::from).collect();
         let traffic = Traffic::Rate { per_second: 10_000.0, seconds: 6.5, keys, customers, seed };
         traffic.schedule().unwrap().arrivals.collect()
     }

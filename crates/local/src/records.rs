@@ -4,8 +4,10 @@ use std::{collections::HashMap, fs::File, path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
 use arrow_array::{
-    ArrayRef, Int8Array, RecordBatch, RecordBatchReader, UInt64Array, cast::AsArray, types::UInt64Type,
+    ArrayRef, Int8Array, RecordBatch, RecordBatchReader, StringArray, UInt64Array, cast::AsArray,
 };
+use arrow_cast::cast;
+use arrow_schema::DataType;
 use arrow_select::{
     concat::concat_batches,
     take::{take, take_record_batch},
@@ -33,8 +35,9 @@ impl Records {
     }
 
     pub fn customers(&self) -> Result<Vec<CustomerId>> {
-        let ids = self.0.column_by_name(ID_COLUMN).and_then(|ids| ids.as_primitive_opt::<UInt64Type>());
-        Ok(ids.context("the file has no IDs")?.values().iter().copied().map(CustomerId).collect())
+        let ids = self.0.column_by_name(ID_COLUMN).context("the file has no IDs")?;
+        let ids = cast(ids, &DataType::Utf8)?;
+        ids.as_string::<i32>().iter().map(|id| Ok(id.unwrap_or_default().parse()?)).collect()
     }
 
     /// Replaces or adds a column.
@@ -56,7 +59,7 @@ impl Records {
         let places: HashMap<_, _> = self.customers()?.into_iter().zip(0u64..).collect();
         let (customers, sources): (Vec<_>, Vec<_>) =
             pairs.filter_map(|(customer, source)| Some((customer, *places.get(&source)?))).unzip();
-        let ids = UInt64Array::from_iter_values(customers.iter().map(|customer| customer.0));
+        let ids = StringArray::from_iter_values(customers.iter().map(CustomerId::as_str));
         let borrowed = Self(take_record_batch(&self.0, &UInt64Array::from(sources))?);
         let borrowed = borrowed.with(ID_COLUMN, Arc::new(ids))?;
         let Some(labels) = self.0.column_by_name(LABEL_COLUMN) else { return Ok(borrowed) };

@@ -1,11 +1,11 @@
 //! Randomised response: how labels are blurred, and how the loss allows for it.
 
-use charter::{CustomerId, Epsilon, Secret};
+use charter::{CustomerKey, Epsilon, Secret};
 
 /// The label that training may see. The same coins always give a customer the same toss.
-pub fn randomised_response(coins: &Secret, epsilon: Epsilon, customer: CustomerId, label: bool) -> bool {
+pub fn randomised_response(coins: &Secret, epsilon: Epsilon, customer: CustomerKey, label: bool) -> bool {
     let mut toss = [0; 8];
-    toss.copy_from_slice(&blake3::keyed_hash(coins.expose(), &customer.0.to_le_bytes()).as_bytes()[..8]);
+    toss.copy_from_slice(&blake3::keyed_hash(coins.expose(), &customer.0).as_bytes()[..8]);
     label ^ (u64::from_le_bytes(toss) < (Noise::of(epsilon).flip * u64::MAX as f64) as u64)
 }
 
@@ -54,6 +54,8 @@ pub fn log_odds(risk: f64) -> f32 {
 
 #[cfg(test)]
 mod tests {
+    use charter::CustomerId;
+
     use super::*;
 
     #[test]
@@ -63,7 +65,9 @@ mod tests {
             [(Epsilon::Of(0.1), 0.525), (Epsilon::Of(1.0), 0.731), (Epsilon::Of(3.0), 0.953)]
         {
             for label in [false, true] {
-                let kept = |&id: &u64| randomised_response(&coins, epsilon, CustomerId(id), label) == label;
+                let kept = |&id: &u64| {
+                    randomised_response(&coins, epsilon, CustomerId::from(id).key(), label) == label
+                };
                 let rate = (0..100_000).filter(kept).count() as f64 / 100_000.0;
                 assert!((rate - promised).abs() < 0.005, "{rate} at {epsilon}");
             }
@@ -73,6 +77,11 @@ mod tests {
     #[test]
     fn nothing_is_flipped_when_privacy_is_off() {
         let coins = Secret::new([7; 32]);
-        assert!((0..10_000).all(|id| randomised_response(&coins, Epsilon::Off, CustomerId(id), true)));
+        assert!((0..10_000).all(|id| randomised_response(
+            &coins,
+            Epsilon::Off,
+            CustomerId::from(id).key(),
+            true
+        )));
     }
 }

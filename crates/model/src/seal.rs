@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use charter::{CustomerId, Digest, MemberId, Row, Secret};
+use charter::{Digest, Fingerprint, MemberId, Row, Secret};
 use rayon::prelude::*;
 
 const PAGE_HEIGHT: usize = 4;
@@ -81,7 +81,7 @@ impl Sealing {
 
     /// Seals a stretch of the roster that starts on a page boundary. Returns its pages, and its
     /// part of the crown.
-    pub fn seal(&self, secret: &Secret, customers: &[CustomerId], embeddings: &[u8]) -> (Vec<u8>, Vec<u8>) {
+    pub fn seal(&self, secret: &Secret, customers: &[Fingerprint], embeddings: &[u8]) -> (Vec<u8>, Vec<u8>) {
         let salt_key = secret.derive("salts");
         let mut pages = vec![0; customers.len().div_ceil(PAGE_ROWS) * self.pages.page_bytes()];
         let crown: Vec<Hash> = pages
@@ -93,10 +93,10 @@ impl Sealing {
         (pages, crown.into_flattened())
     }
 
-    fn fill(&self, page: &mut [u8], salt_key: &Secret, customers: &[CustomerId], embeddings: &[u8]) -> Hash {
+    fn fill(&self, page: &mut [u8], salt_key: &Secret, customers: &[Fingerprint], embeddings: &[u8]) -> Hash {
         let mut salts = [[0; SALT_BYTES]; PAGE_ROWS];
         let mut hasher = blake3::Hasher::new_keyed(salt_key.expose());
-        hasher.update(&self.leaf_key).update(&customers[0].0.to_le_bytes());
+        hasher.update(&self.leaf_key).update(&customers[0].0);
         hasher.finalize_xof().fill(salts.as_flattened_mut());
 
         let (entries, tree) = page.split_at_mut(self.pages.node_at(2));
@@ -111,7 +111,7 @@ impl Sealing {
         nodes[1]
     }
 
-    fn tree(&self, customers: impl Iterator<Item = CustomerId>, entries: &[u8]) -> [Hash; 2 * PAGE_ROWS] {
+    fn tree(&self, customers: impl Iterator<Item = Fingerprint>, entries: &[u8]) -> [Hash; 2 * PAGE_ROWS] {
         // The last page's spare leaves stay zero, which no opening hashes to.
         let mut nodes = [Hash::default(); 2 * PAGE_ROWS];
         for (slot, (customer, entry)) in customers.zip(entries.chunks(self.pages.entry_bytes())).enumerate() {
@@ -133,7 +133,7 @@ impl Sealing {
         &self,
         crown: &[u8],
         rows: usize,
-        customer: impl Fn(Row) -> CustomerId + Sync,
+        customer: impl Fn(Row) -> Fingerprint + Sync,
         mut entries: Vec<u8>,
     ) -> Option<Vec<u8>> {
         let (entry_bytes, width) = (self.pages.entry_bytes(), self.pages.embedding_bytes);
@@ -158,7 +158,7 @@ impl Sealing {
     pub fn check<'a>(
         &self,
         top: &[u8],
-        (customer, row): (CustomerId, Row),
+        (customer, row): (Fingerprint, Row),
         opening: &'a [u8],
     ) -> Option<&'a [u8]> {
         if opening.len() != self.pages.opening_bytes() {
@@ -175,9 +175,9 @@ impl Sealing {
         (reached == top).then(|| &entry[SALT_BYTES..])
     }
 
-    fn leaf(&self, customer: CustomerId, entry: &[u8]) -> Hash {
+    fn leaf(&self, customer: Fingerprint, entry: &[u8]) -> Hash {
         let mut hasher = blake3::Hasher::new_keyed(&self.leaf_key);
-        hasher.update(&customer.0.to_le_bytes()).update(entry).finalize().into()
+        hasher.update(&customer.0).update(entry).finalize().into()
     }
 
     fn parent(&self, children: [Hash; 2]) -> Hash {
@@ -220,7 +220,7 @@ impl Contributions {
         &mut self,
         sealing: &Sealing,
         crown: &[u8],
-        asked: &[(CustomerId, Row)],
+        asked: &[(Fingerprint, Row)],
         openings: Bytes,
     ) -> bool {
         let pages = sealing.pages;
@@ -279,8 +279,8 @@ mod tests {
         Sealing::new(Digest::of(contents), MemberId(member), WIDTH)
     }
 
-    fn asked(row: usize) -> (CustomerId, Row) {
-        (CustomerId(u64::MAX - row as u64), Row(row as u32))
+    fn asked(row: usize) -> (Fingerprint, Row) {
+        (Fingerprint([row as u8; 16]), Row(row as u32))
     }
 
     /// Every row's opening, and the crown.
@@ -297,7 +297,7 @@ mod tests {
         ((0..ROWS).map(open).collect(), crown)
     }
 
-    fn passes(sealing: &Sealing, crown: &[u8], asked: (CustomerId, Row), opening: &[u8]) -> bool {
+    fn passes(sealing: &Sealing, crown: &[u8], asked: (Fingerprint, Row), opening: &[u8]) -> bool {
         Contributions::none(sealing, 1).admit(sealing, crown, &[asked], opening.to_vec().into())
     }
 
@@ -309,7 +309,7 @@ mod tests {
             for other in 0..ROWS {
                 assert_eq!(passes(&sealing(b"v1", 2), &crown, asked(other), opening), other == row);
             }
-            assert!(!passes(&sealing(b"v1", 2), &crown, (CustomerId(1), asked(row).1), opening));
+            assert!(!passes(&sealing(b"v1", 2), &crown, (Fingerprint([99; 16]), asked(row).1), opening));
             assert!(!passes(&sealing(b"v1", 3), &crown, asked(row), opening));
             assert!(!passes(&sealing(b"v2", 2), &crown, asked(row), opening));
         }

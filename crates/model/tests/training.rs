@@ -102,7 +102,7 @@ impl<'a> Run<'a> {
                 randomised_response(
                     &Secret::new([1; 32]),
                     Epsilon::default(),
-                    CustomerId(position.into()),
+                    CustomerId::from(u64::from(position)).key(),
                     label,
                 )
             };

@@ -1,6 +1,6 @@
 //! A candidate beside the version that is served.
 
-use charter::{CustomerId, Version};
+use charter::{CustomerKey, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Ranking, share};
@@ -12,7 +12,7 @@ const LEAST_SHARE: f64 = 1e-4;
 /// What a version says of one held-out customer. It is sealed, so it never changes.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Answer {
-    pub customer: CustomerId,
+    pub customer: CustomerKey,
     pub risk: f32,
     pub certified: bool,
 }
@@ -98,8 +98,11 @@ mod tests {
     use super::*;
 
     fn answers(customers: std::ops::Range<u64>, risk: fn(f32) -> f32) -> Vec<Answer> {
-        let answer =
-            |id| Answer { customer: CustomerId(id), risk: risk(id as f32 / 256.0), certified: id < 75 };
+        let answer = |id| Answer {
+            customer: CustomerKey([id as u8; 32]),
+            risk: risk(id as f32 / 256.0),
+            certified: id < 75,
+        };
         customers.map(answer).collect()
     }
 

@@ -1,6 +1,6 @@
 //! From the held-out customers' sealed embeddings to a candidate's figures.
 
-use charter::{Charter, CustomerId, Epsilon, Learning, MemberId, MemberSet};
+use charter::{Charter, CustomerKey, Epsilon, Learning, MemberId, MemberSet};
 use model::{
     HeadTraining, Heads, Layout, Plan,
     alerts::Alerts,
@@ -16,7 +16,7 @@ const CUTOFFS: u32 = 40;
 pub struct Evidence<'a> {
     pub charter: &'a Charter,
     pub heads: &'a Heads,
-    pub customers: Vec<CustomerId>,
+    pub customers: Vec<CustomerKey>,
     pub defaulted: &'a [Option<bool>],
     pub alerts: &'a [Alerts],
     /// By member.

@@ -63,7 +63,8 @@ async fn load(dir: &Path) -> Result<(Loaded, Vec<Vec<u8>>)> {
             entries.extend(pages.entries(&store.load(&folder, shard).await?));
         }
         let roster = &version.roster;
-        let sealed = seal.sealing.check_all(&seal.crown, roster.len(), |row| roster.customer(row), entries);
+        let sealed =
+            seal.sealing.check_all(&seal.crown, roster.len(), |row| roster.fingerprint(row), entries);
         embeddings.push(sealed.context("a store does not hold what was sealed")?);
     }
     Ok((version, embeddings))

@@ -99,7 +99,7 @@ impl Trial<'_> {
             per_second: *per_second,
             seconds: LOAD_S,
             keys: Keys::Uniform,
-            customers,
+            customers: customers.into_iter().collect(),
             seed: 0,
         };
         let gateways = ground.gateways.clone();

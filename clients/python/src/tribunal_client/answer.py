@@ -28,7 +28,7 @@ class Driver:
 class Answer:
     """Act on `action`, which is the prediction only if that is certified."""
 
-    customer_id: int
+    customer_id: str
     version: int | None
     status: Literal["certified", "flagged", "degraded", "refused"]
     prediction: Literal["approve", "decline"] | None
@@ -48,7 +48,7 @@ class Answer:
     @classmethod
     def from_json(cls, answer: dict[str, Any]) -> Self:
         return cls(
-            customer_id=int(answer["customer_id"]),
+            customer_id=answer["customer_id"],
             version=answer["version"],
             status=answer["status"],
             prediction=answer["prediction"],

@@ -68,14 +68,14 @@ class Client:
 
     def score(self, customer: CustomerId, *, explain: bool = False) -> Answer:
         return self._ask(
-            "/v1/score", {"customer_id": _digits(customer), "explain": explain}, self._timeout_s
+            "/v1/score", {"customer_id": _id_text(customer), "explain": explain}, self._timeout_s
         )[0]
 
     def score_many(self, customers: Iterable[CustomerId], *, explain: bool = False) -> list[Answer]:
         """One answer for each, in order. A roll-out during a long call raises `version` part of the way."""
         if isinstance(customers, (str, bytes)):
             raise TypeError("give `score_many` a list of IDs, or give this one to `score`")
-        ids = [_digits(customer) for customer in customers]
+        ids = [_id_text(customer) for customer in customers]
         answers: list[Answer] = []
         for start in range(0, len(ids), CHUNK):
             request = {"customer_ids": ids[start : start + CHUNK], "explain": explain}
@@ -147,12 +147,15 @@ class Client:
         raise Unavailable(f"HTTP {response.status}: {response.data[:200].decode(errors='replace')}")
 
 
-def _digits(customer: CustomerId) -> str:
-    """A float is refused, because it may already have lost digits, and so name someone else."""
-    if isinstance(customer, str) and customer.isascii() and customer.isdigit():
-        customer = int(customer)
+def _id_text(customer: CustomerId) -> str:
+    """A string is sent as it is, and an integer in decimal.
+
+    A float is refused, because it may already have lost digits, and so name someone else.
+    """
+    if isinstance(customer, str):
+        if not 1 <= len(customer.encode()) <= 128:
+            raise ValueError(f"a customer's ID must have from 1 to 128 bytes, not {customer!r}")
+        return customer
     if isinstance(customer, bool) or not hasattr(customer, "__index__"):
-        raise TypeError(f"a customer's ID must be an integer or a string of digits, not {customer!r}")
-    if not 0 <= (number := operator.index(customer)) < 1 << 64:
-        raise ValueError(f"a customer's ID must be an unsigned 64-bit integer, not {number}")
-    return str(number)
+        raise TypeError(f"a customer's ID must be an integer or a string, not {customer!r}")
+    return str(operator.index(customer))

@@ -20,7 +20,7 @@ def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame
     # Plain lists and dictionaries, since Parquet and JSON writers know nothing of our classes.
     alerts = pandas.Series([[asdict(alert) for alert in answer.alerts] for answer in answers], dtype="object")
     columns = {
-        "customer_id": column("customer_id", "uint64"),
+        "customer_id": column("customer_id", "string"),
         "version": column("version", "UInt64"),
         "status": column("status", "string"),
         "prediction": column("prediction", "string"),

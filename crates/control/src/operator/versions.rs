@@ -1,8 +1,8 @@
 //! What the bank's store holds of the versions that are kept.
 
 use anyhow::Context;
-use charter::{Charter, Publication, Slopes, Version};
-use data::Roster;
+use charter::{Charter, Contents, Publication, Slopes, Version};
+use data::{CustomerList, Roster};
 use model::{Heads, Layout};
 
 use super::Operator;
@@ -14,9 +14,19 @@ impl Operator {
         self.record().await?.serving.version().context(NO_VERSION)
     }
 
-    /// The customers of the served version.
+    /// The roster of the served version.
     pub async fn roster(&self) -> anyhow::Result<Roster> {
+        self.roster_of(&self.kept(None).await?.manifest.contents).await
+    }
+
+    /// The IDs on the served version's roster, by row.
+    pub async fn customers(&self) -> anyhow::Result<CustomerList> {
         let contents = self.kept(None).await?.manifest.contents;
+        let list = self.roster_of(&contents).await?.list_digest();
+        Ok(CustomerList::from_bytes(self.store.load(&bundle::folder(contents.run), list).await?)?)
+    }
+
+    async fn roster_of(&self, contents: &Contents) -> anyhow::Result<Roster> {
         Ok(Roster::from_bytes(self.store.load(&bundle::folder(contents.run), contents.roster).await?)?)
     }
 

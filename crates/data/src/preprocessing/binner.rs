@@ -31,7 +31,7 @@ impl<'a> Binner<'a> {
 
     /// The bytes of each column of a batch that was read by [`Preprocessing::columns`].
     pub fn bin(&mut self, batch: &Batch) -> Result<Vec<Vec<u8>>, Problem> {
-        let rows = batch.customers.len();
+        let rows = batch.ids.keys.len();
         let columns =
             self.0.par_iter_mut().zip(&batch.columns).map(|((column, evidence, mixture), cells)| {
                 let bytes = match &column.bins {

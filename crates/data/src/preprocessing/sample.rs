@@ -3,9 +3,7 @@
 
 use std::collections::BinaryHeap;
 
-use charter::CustomerId;
 use rayon::prelude::*;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     DataError, Problem, Roster, Source,
@@ -51,10 +49,10 @@ impl Sample {
         let mut columns = vec![ColumnSample::new(); names.len()];
         let mut rows = 0;
         source.scan(names, |batch| {
-            let picks: Vec<Pick> = (batch.customers.iter().enumerate())
-                .map(|(position, &customer)| Pick { position, hash: hash(customer) })
+            let picks: Vec<Pick> = (batch.ids.keys.iter().enumerate())
+                .map(|(position, key)| Pick { position, hash: key.prefix() })
                 .filter(|pick| {
-                    pick.hash <= highest_hash && roster.row(batch.customers[pick.position]).is_some()
+                    pick.hash <= highest_hash && roster.row_of_key(&batch.ids.keys[pick.position]).is_some()
                 })
                 // Only duplicate IDs, which ingest will refuse, could overfill the sample.
                 .take(SAMPLE_ROWS - rows)
@@ -72,23 +70,17 @@ fn survey(source: &Source, roster: &Roster) -> Result<(u64, usize), DataError> {
     let mut lowest = BinaryHeap::with_capacity(SAMPLE_ROWS);
     let mut held = 0;
     source.scan(&[], |batch| {
-        for (&customer, _) in
-            batch.customers.iter().zip(batch.rows_in(roster)).filter(|(_, row)| row.is_some())
-        {
+        for (key, _) in batch.ids.keys.iter().zip(batch.rows_in(roster)).filter(|(_, row)| row.is_some()) {
             held += 1;
             if lowest.len() < SAMPLE_ROWS {
-                lowest.push(hash(customer));
-            } else if let Some(mut highest) = lowest.peek_mut().filter(|highest| hash(customer) < **highest) {
-                *highest = hash(customer);
+                lowest.push(key.prefix());
+            } else if let Some(mut highest) = lowest.peek_mut().filter(|highest| key.prefix() < **highest) {
+                *highest = key.prefix();
             }
         }
         Ok(())
     })?;
     Ok((lowest.pop().ok_or_else(|| source.error(Problem::Strangers))?, held))
-}
-
-fn hash(customer: CustomerId) -> u64 {
-    xxh3_64(&customer.0.to_le_bytes())
 }
 
 impl ColumnSample {

@@ -1,21 +1,12 @@
-//! What a column's cells mean: IDs, labels, numbers or categories.
+//! What a column's cells mean: labels, numbers or categories.
 
 use std::sync::LazyLock;
 
-use arrow_array::{
-    Array, ArrayRef, BinaryArray,
-    cast::AsArray,
-    timezone::Tz,
-    types::{Float64Type, UInt64Type},
-};
+use arrow_array::{Array, ArrayRef, BinaryArray, cast::AsArray, timezone::Tz, types::Float64Type};
 use arrow_cast::{cast, display::array_value_to_string, parse::string_to_datetime};
 use arrow_schema::{DataType, TimeUnit};
-use charter::CustomerId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
-
-use super::ID_COLUMN;
-use crate::Problem;
 
 /// How CSV writers spell null.
 const NULLS: [&[u8]; 9] = [b"", b"NA", b"N/A", b"#N/A", b"NULL", b"null", b"NaN", b"nan", b"\\N"];
@@ -114,18 +105,6 @@ impl Cells {
         numbers.into_iter().enumerate().map(label).collect()
     }
 
-    pub(super) fn customers(&self, first_row: u64) -> Result<Vec<CustomerId>, Problem> {
-        let parse = |cell: Option<&[u8]>| str::from_utf8(cell?.trim_ascii()).ok()?.parse().ok();
-        let ids: Vec<Option<u64>> = match self {
-            Self::Text(cells) => cells.iter().map(parse).collect(),
-            Self::Typed(cells) => match strings(cells) {
-                Some(cells) => cells.iter().map(parse).collect(),
-                None => cast_ids(cells)?,
-            },
-        };
-        (first_row..).zip(ids).map(|(row, id)| id.map(CustomerId).ok_or(Problem::BadId { row })).collect()
-    }
-
     pub(super) fn text(&self) -> Option<BinaryArray> {
         match self {
             Self::Text(cells) => Some(cells.clone()),
@@ -141,20 +120,6 @@ fn is_string(kind: &DataType) -> bool {
 fn strings(cells: &ArrayRef) -> Option<BinaryArray> {
     let cells = is_string(cells.data_type()).then(|| cast(cells, &DataType::Binary))?.ok()?;
     cells.as_binary_opt().cloned()
-}
-
-/// A negative or oversized ID becomes `None`. Floats are refused, because they have already lost digits.
-fn cast_ids(cells: &ArrayRef) -> Result<Vec<Option<u64>>, Problem> {
-    let kind = cells.data_type();
-    let whole = kind.is_integer() || matches!(kind, DataType::Decimal128(_, 0));
-    match cast(cells, &DataType::UInt64) {
-        Ok(ids) if whole => Ok(ids.as_primitive::<UInt64Type>().iter().collect()),
-        _ => Err(Problem::Unsupported {
-            column: ID_COLUMN.into(),
-            found: kind.to_string(),
-            wanted: "integers or strings of digits",
-        }),
-    }
 }
 
 fn cast_numbers(cells: &ArrayRef) -> Option<Vec<f64>> {

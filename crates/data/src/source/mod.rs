@@ -3,6 +3,7 @@
 mod cells;
 mod csv;
 mod doubts;
+mod ids;
 mod parquet;
 mod snapshot;
 mod survey;
@@ -14,17 +15,26 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use charter::{CustomerId, Row};
+use charter::Row;
 use rayon::prelude::*;
 
-pub(crate) use self::cells::{Category, Cells, Misfit};
-pub(crate) use self::doubts::Mixture;
-use self::{csv::CsvReader, parquet::Footer, snapshot::Snapshot, world::Recipe};
+pub(crate) use self::{
+    cells::{Category, Cells, Misfit},
+    doubts::Mixture,
+    ids::FileIds,
+};
+use self::{
+    csv::CsvReader,
+    ids::{Ids, ROWS_PER_TASK},
+    parquet::Footer,
+    snapshot::Snapshot,
+    world::Recipe,
+};
 pub use self::{
     doubts::{Doubt, Kind},
     survey::Survey,
 };
-use crate::{DataError, Problem, Roster};
+use crate::{CustomerList, DataError, Problem, Roster};
 
 pub(crate) const ID_COLUMN: &str = "customer_id";
 pub(crate) const LABEL_COLUMN: &str = "default";
@@ -70,7 +80,7 @@ trait Reader: Send {
 /// Consecutive rows of the file.
 pub(crate) struct Batch {
     first_row: u64,
-    pub customers: Vec<CustomerId>,
+    pub ids: Ids,
     pub columns: Vec<Cells>,
 }
 
@@ -81,7 +91,7 @@ impl Batch {
     }
 
     pub fn rows_in(&self, roster: &Roster) -> Vec<Option<Row>> {
-        self.customers.par_iter().with_min_len(1_024).map(|&customer| roster.row(customer)).collect()
+        self.ids.keys.par_iter().with_min_len(ROWS_PER_TASK).map(|key| roster.row_of_key(key)).collect()
     }
 }
 
@@ -132,28 +142,19 @@ impl Source {
         self.columns.contains_key(LABEL_COLUMN)
     }
 
-    /// The label holder's customers as a roster, and their labels in its order.
-    pub fn labels(&self) -> Result<(Roster, Vec<Option<bool>>), DataError> {
+    /// The label holder's customers in a roster's order, and their labels.
+    pub fn labels(&self) -> Result<(CustomerList, Vec<Option<bool>>), DataError> {
         if !self.has_labels() {
             return Err(self.error(Problem::NoLabels));
         }
-        let mut rows: Vec<(CustomerId, u32, Option<bool>)> = Vec::new();
+        let (mut ids, mut labels) = (FileIds::default(), Vec::new());
         self.scan(&[LABEL_COLUMN], |batch| {
-            let labels = (batch.columns[0].labels())
-                .map_err(|Misfit(at)| self.error(Problem::BadLabel { row: batch.row_number(at) }))?;
-            if rows.len() + labels.len() > Roster::MAX_ROWS {
-                return Err(self.error(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS }));
-            }
-            let row = |(at, label)| (batch.customers[at], batch.row_number(at) as u32, label);
-            rows.extend(labels.into_iter().enumerate().map(row));
-            Ok(())
+            let bad = |Misfit(at)| self.error(Problem::BadLabel { row: batch.row_number(at) });
+            labels.extend(batch.columns[0].labels().map_err(bad)?);
+            ids.extend(&batch.ids).map_err(|problem| self.error(problem))
         })?;
-        rows.par_sort_unstable();
-        if let Some(&[_, (customer, row, _)]) = rows.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            return Err(self.error(Problem::DuplicateId { row: row.into(), customer }));
-        }
-        let labels = rows.iter().map(|&(_, _, label)| label).collect();
-        Ok((Roster::from_sorted(rows.into_iter().map(|(customer, ..)| customer))?, labels))
+        let (customers, positions) = ids.into_sorted().map_err(|problem| self.error(problem))?;
+        Ok((customers, positions.par_iter().map(|&position| labels[position as usize]).collect()))
     }
 
     /// The names of the feature columns, sorted.
@@ -174,7 +175,7 @@ impl Source {
             let mut read = |row| next_batch(reader.as_mut(), row).map_err(|problem| self.error(problem));
             let mut next = Some(read(1)?.ok_or_else(|| self.error(Problem::Empty))?);
             while let Some(batch) = next {
-                let next_row = batch.row_number(batch.customers.len());
+                let next_row = batch.row_number(batch.ids.keys.len());
                 let (ahead, visited) = rayon::join(|| read(next_row), || visit(batch));
                 next = visited.and(ahead)?;
             }
@@ -207,6 +208,6 @@ impl Source {
 
 fn next_batch(reader: &mut dyn Reader, first_row: u64) -> Result<Option<Batch>, Problem> {
     let Some(mut columns) = reader.read(first_row)? else { return Ok(None) };
-    let customers = columns.pop().ok_or(Problem::NoIds)?.customers(first_row)?;
-    Ok(Some(Batch { first_row, customers, columns }))
+    let ids = Ids::read(&columns.pop().ok_or(Problem::NoIds)?, first_row)?;
+    Ok(Some(Batch { first_row, ids, columns }))
 }

@@ -1,15 +1,14 @@
 use std::time::Instant;
 
-use charter::CustomerId;
 use rayon::prelude::*;
 
-use super::{Doubt, Kind, LABEL_COLUMN, Misfit, Mixture, Source};
-use crate::{DataError, Problem};
+use super::{Doubt, FileIds, Kind, LABEL_COLUMN, Misfit, Mixture, Source};
+use crate::{CustomerList, DataError, Problem};
 
 /// What reading a file showed, short of training on it.
 pub struct Survey {
-    /// In rising order.
-    pub customers: Vec<CustomerId>,
+    /// In the order of their keys.
+    pub customers: CustomerList,
     /// What each feature is read as.
     pub features: Vec<Kind>,
     pub doubts: Vec<Doubt>,
@@ -19,6 +18,17 @@ pub struct Survey {
     pub is_whole: bool,
 }
 
+impl Survey {
+    /// Whether any customer is in both files.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let mut theirs = other.customers.iter().map(|customer| customer.key()).peekable();
+        self.customers.iter().map(|customer| customer.key()).any(|key| {
+            while theirs.next_if(|their| *their < key).is_some() {}
+            theirs.peek() == Some(&key)
+        })
+    }
+}
+
 impl Source {
     /// Decodes every column until the end or the `deadline`, and checks the IDs and the labels.
     pub fn survey(&self, is_label_holder: bool, deadline: Instant) -> Result<Survey, DataError> {
@@ -26,7 +36,7 @@ impl Source {
             return Err(self.error(Problem::NoLabels));
         }
         let mut names = self.features(is_label_holder);
-        let (features, mut labelled, mut rows) = (names.len(), 0, Vec::new());
+        let (features, mut labelled, mut ids) = (names.len(), 0, FileIds::default());
         names.extend(is_label_holder.then_some(LABEL_COLUMN));
         let mut mixtures = vec![Mixture::default(); features];
         let scanned = self.scan(&names, |batch| {
@@ -36,18 +46,14 @@ impl Source {
                 let bad = |Misfit(at)| self.error(Problem::BadLabel { row: batch.row_number(at) });
                 labelled += labels.labels().map_err(bad)?.iter().flatten().count();
             }
-            rows.extend(batch.customers.iter().copied().zip(batch.row_number(0)..));
+            ids.extend(&batch.ids).map_err(|problem| self.error(problem))?;
             if Instant::now() < deadline { Ok(()) } else { Err(DataError::Cancelled) }
         });
         let is_whole = match scanned {
             Err(DataError::Cancelled) => false,
             scanned => scanned.map(|()| true)?,
         };
-        rows.par_sort_unstable();
-        if let Some(&[_, (customer, row)]) = rows.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            return Err(self.error(Problem::DuplicateId { row, customer }));
-        }
-        let customers = rows.into_iter().map(|(customer, _)| customer).collect();
+        let (customers, _) = ids.into_sorted().map_err(|problem| self.error(problem))?;
         let doubts = mixtures.iter().zip(names).filter_map(|(mixture, name)| mixture.doubt(name)).collect();
         let features = mixtures.iter().map(Mixture::kind).collect();
         Ok(Survey { customers, features, doubts, labelled: is_label_holder.then_some(labelled), is_whole })

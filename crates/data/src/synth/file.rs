@@ -91,9 +91,9 @@ impl<'a> MemberFile<'a> {
     fn cells(&self, position: usize, indices: &[u64], habits: &[Vec<f32>], dice: Dice) -> ArrayRef {
         let world = self.world;
         match position.checked_sub(1).map(|column| self.columns.get(column)) {
-            None => {
-                Arc::new(UInt64Array::from_iter_values(indices.iter().map(|&index| world.customer(index).0)))
-            }
+            None => Arc::new(UInt64Array::from_iter_values(
+                indices.iter().map(|&index| world.customer_number(index)),
+            )),
             Some(Some(column)) => column.cells(&habits[column.habit], dice),
             Some(None) => {
                 let label = |&index: &u64| world.is_labelled(index).then(|| i8::from(world.defaults(index)));

@@ -193,7 +193,12 @@ impl World {
 
     /// No two indices have the same ID.
     pub fn customer(&self, index: u64) -> CustomerId {
-        CustomerId(self.dice(Purpose::Id, index).bits())
+        CustomerId::from(self.customer_number(index))
+    }
+
+    /// The ID as the world's files hold it.
+    pub fn customer_number(&self, index: u64) -> u64 {
+        self.dice(Purpose::Id, index).bits()
     }
 
     /// The true probability of default, which no model can beat.

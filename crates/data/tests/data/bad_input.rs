@@ -1,13 +1,17 @@
 use std::{fs, io, path::Path, sync::atomic::AtomicBool};
 
 use arrow_array::{Float64Array, Int64Array, ListArray, StringArray, types::Int32Type};
-use data::{DataError, Source, ingest};
+use data::{DataError, Source, Table, ingest};
 
-use crate::support::{Export, assert_refused, column, ids, parquet_bytes, roster, shards_of};
+use crate::support::{
+    Export, assert_refused, column, decode, ids, parquet_bytes, roster, roster_of, shards_of,
+};
 
 /// All that the label holder does with its file.
 fn read(export: &Export) -> Result<Vec<Vec<f32>>, DataError> {
-    export.inputs(&export.source()?.labels()?.0)
+    let roster = roster_of(&export.source()?.labels()?.0);
+    let fitted = export.fit(&roster)?;
+    Ok(decode(&Table::new(fitted.clone(), export.shards(&roster, &fitted)?)?))
 }
 
 #[test]
@@ -22,9 +26,7 @@ fn a_bad_csv_file_is_refused_by_row_and_column() {
         ("customer_id,default\n1,0.5", "`default`, row 1"),
         ("customer_id,default\n1,yes31337", "`default`, row 1"),
         ("customer_id,default\n1,0\n,1", "`customer_id`, row 2"),
-        ("customer_id,default\n-31337,0", "`customer_id`, row 1"),
-        ("customer_id,default\n18446744073709551616,0", "`customer_id`, row 1"),
-        ("customer_id,default\n77,0\n5,1\n77,0", "row 3: duplicate ID 77"),
+        ("customer_id,default\n77,0\n5,1\n77,0", "row 3: duplicate ID \"77\""),
         ("customer_id,default\n1,0\n2,1,31337", "row 2 has 3 cells"),
         ("customer_id,default,x\n1,0,2\n2,1", "row 2 has 2 cells"),
         ("customer_id,default,x\n1,0,a\n2,1,\"31337\n3,0,b\n", "row 2 never ends"),
@@ -32,6 +34,9 @@ fn a_bad_csv_file_is_refused_by_row_and_column() {
     for (text, phrase) in cases {
         assert_refused(read(&Export::csv(text)), &["bank.csv", phrase]);
     }
+    let long = format!("customer_id,default\n1,0\n{},1", "31337".repeat(26));
+    assert_refused(read(&Export::csv(long)), &["`customer_id`, row 2", "at most 128 bytes"]);
+    assert_refused(read(&Export::csv(b"customer_id,default\n\xff,0")), &["`customer_id`, row 1", "UTF-8"]);
     let huge = format!("customer_id,default\n1,{}\n2,0", "0".repeat(17 << 20));
     assert_refused(read(&Export::csv(huge)), &["row 1 never ends"]);
 }
@@ -42,7 +47,10 @@ fn a_bad_parquet_file_is_refused_by_row_and_column() {
     let lists = ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(31337)]), None]);
     let with_ids = |cells| vec![column("customer_id", Int64Array::from(cells)), labels()];
     let cases = [
-        (with_ids(vec![Some(1), Some(-31337)]), "`customer_id`, row 2"),
+        (
+            vec![column("customer_id", StringArray::from(vec!["a", ""])), labels()],
+            "row 2: a customer's ID cannot",
+        ),
         (with_ids(vec![None, Some(1)]), "`customer_id`, row 1"),
         (vec![column("customer_id", Float64Array::from(vec![1.0, 2.0])), labels()], "type Float64"),
         (vec![ids(0..2), column("default", Float64Array::from(vec![0.0, 31337.0]))], "`default`, row 2"),
@@ -58,8 +66,8 @@ fn a_bad_parquet_file_is_refused_by_row_and_column() {
 #[test]
 fn a_member_may_not_repeat_an_id_or_hold_only_strangers() {
     let inputs = |customers: [u64; 3]| Export::parquet(vec![ids(customers)]).inputs(&roster(10));
-    assert_refused(inputs([4, 5, 4]), &["row 3: duplicate ID 4"]);
-    assert_refused(inputs([99, 99, 4]), &["row 2: duplicate ID 99"]);
+    assert_refused(inputs([4, 5, 4]), &["row 3: duplicate ID \"4\""]);
+    assert_refused(inputs([31337, 4, 31337]), &["row 3: duplicate of the ID in row 1"]);
     assert_refused(inputs([97, 98, 99]), &["none of the roster's customers"]);
 }
 

@@ -10,7 +10,7 @@ use arrow_schema::{DataType, TimeUnit};
 use charter::CustomerId;
 use data::{SHARD_ROWS, Table, members_in};
 
-use crate::support::{Export, column, decode, ids, on_threads, parquet_bytes, roster};
+use crate::support::{Export, by_id, column, decode, ids, on_threads, parquet_bytes, roster};
 
 #[test]
 fn the_bytes_do_not_depend_on_format_order_row_groups_or_threads() {
@@ -57,7 +57,7 @@ fn rows_that_were_spilled_to_disk_come_back_in_roster_order() {
     let fitted = export.fit(&roster).unwrap();
     let table = Table::new(fitted.clone(), export.shards(&roster, &fitted).unwrap()).unwrap();
     assert_eq!((table.rows(), table.inputs()), (rows, width));
-    for (id, inputs) in decode(&table).iter().enumerate() {
+    for (id, inputs) in by_id(&roster, &decode(&table)).iter().enumerate() {
         assert!((0..width).all(|column| (inputs[column] > 0.0) == (bit(id, column) == 1)), "row {id}");
     }
 }
@@ -137,9 +137,11 @@ fn ids_and_labels_of_any_type_come_out_sorted() {
             ("customer_id", cast(&ids([highest, 0, 5]).1, &id_kind).unwrap()),
             ("default", cast(&labels, &label_kind).unwrap()),
         ]);
-        let (roster, labels) = export.source().unwrap().labels().unwrap();
-        assert!(roster.customers().eq([0, 5, highest].map(CustomerId)), "{id_kind}");
-        assert_eq!(labels, [None, Some(false), Some(true)], "{label_kind}");
+        let (customers, labels) = export.source().unwrap().labels().unwrap();
+        let mut due =
+            [(0, None), (5, Some(false)), (highest, Some(true))].map(|(id, label)| (id.into(), label));
+        due.sort_by_key(|(id, _)| CustomerId::key(id));
+        assert!(customers.iter().zip(labels).eq(due), "{id_kind}, {label_kind}");
     }
 }
 

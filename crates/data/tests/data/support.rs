@@ -2,8 +2,8 @@ use std::{fs, sync::Arc, sync::atomic::AtomicBool};
 
 use arrow_array::{Array, ArrayRef, RecordBatch, UInt64Array};
 use bytes::Bytes;
-use charter::{CustomerId, Input, Row};
-use data::{DataError, Preprocessing, Roster, Source, Table, ingest};
+use charter::{CustomerId, Input, Row, Secret};
+use data::{CustomerList, DataError, Preprocessing, Roster, Source, Table, ingest};
 use parquet::{arrow::ArrowWriter, file::properties::WriterProperties};
 use tempfile::TempDir;
 
@@ -17,9 +17,19 @@ pub fn ids(ids: impl IntoIterator<Item = u64>) -> Column {
     column("customer_id", UInt64Array::from_iter_values(ids))
 }
 
-/// Customers 0, 1, 2 and so on, so that an ID is also a row.
+/// Customers 0, 1, 2 and so on.
 pub fn roster(customers: u64) -> Roster {
-    Roster::from_sorted((0..customers).map(CustomerId)).unwrap()
+    roster_of(&CustomerList::sorted((0..customers).map(CustomerId::from)))
+}
+
+pub fn roster_of(list: &CustomerList) -> Roster {
+    Roster::new(list, &Secret::new([1; 32])).unwrap()
+}
+
+/// Takes something for each row of a [`roster`], and puts it in the order of the IDs.
+pub fn by_id<T: Clone>(roster: &Roster, by_row: &[T]) -> Vec<T> {
+    let row = |id| roster.row(CustomerId::from(id)).unwrap().0 as usize;
+    (0..by_row.len() as u64).map(|id| by_row[row(id)].clone()).collect()
 }
 
 pub fn parquet_bytes(columns: Vec<Column>, group_rows: usize) -> Vec<u8> {
@@ -63,9 +73,9 @@ impl Export {
         shards_of(&self.source()?, roster, preprocessing)
     }
 
-    /// Every customer's inputs, under a preprocessing fitted earlier.
+    /// The inputs of customers 0, 1, 2 and so on, under a preprocessing fitted earlier.
     pub fn refresh(&self, roster: &Roster, fitted: &Preprocessing) -> Result<Vec<Vec<f32>>, DataError> {
-        Ok(decode(&Table::new(fitted.clone(), self.shards(roster, fitted)?)?))
+        Ok(by_id(roster, &decode(&Table::new(fitted.clone(), self.shards(roster, fitted)?)?)))
     }
 
     pub fn inputs(&self, roster: &Roster) -> Result<Vec<Vec<f32>>, DataError> {

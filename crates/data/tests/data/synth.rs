@@ -8,13 +8,13 @@ use std::{
 use arrow_array::{RecordBatch, cast::AsArray, types::UInt64Type};
 use arrow_schema::DataType;
 use data::{
-    Preprocessing, Source, Table, members_in,
+    Preprocessing, Roster, Source, Table, members_in,
     synth::{Settings, World},
 };
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use tempfile::TempDir;
 
-use crate::support::{assert_refused, decode, on_threads, shards_of};
+use crate::support::{assert_refused, decode, on_threads, roster_of, shards_of};
 
 fn written(settings: Settings) -> (World, TempDir) {
     let (world, folder, rows) = (World::new(settings).unwrap(), TempDir::new().unwrap(), AtomicU64::new(0));
@@ -41,12 +41,17 @@ fn the_seed_alone_decides_the_files() {
     assert!(files(2, 2).iter().zip(&expected).all(|(file, other)| file != other));
 }
 
+fn roster_and_labels(folder: &Path) -> (Roster, Vec<Option<bool>>) {
+    let (customers, labels) = Source::find(folder, "bank").unwrap().labels().unwrap();
+    (roster_of(&customers), labels)
+}
+
 #[test]
 fn the_banks_file_holds_the_worlds_outcomes() {
     let customers = 140_000;
     let (world, folder) =
         written(Settings { customers, features: 5, unlabelled: 0.25, ..Settings::default() });
-    let (roster, labels) = Source::find(folder.path(), "bank").unwrap().labels().unwrap();
+    let (roster, labels) = roster_and_labels(folder.path());
     assert_eq!(roster.len() as u64, customers);
     for index in 0..customers {
         let label = labels[roster.row(world.customer(index)).unwrap().0 as usize];
@@ -54,7 +59,7 @@ fn the_banks_file_holds_the_worlds_outcomes() {
     }
     let share = |label| labels.iter().filter(|&&other| other == label).count() as f64 / customers as f64;
     assert!((share(None) - 0.25).abs() < 0.01 && (share(Some(true)) / 0.75 - 0.08).abs() < 0.004);
-    assert!(roster.customers().any(|customer| customer.0 >> 63 == 1));
+    assert!((0..customers).any(|index| world.customer_number(index) >> 63 == 1));
 }
 
 #[test]
@@ -83,7 +88,7 @@ fn the_files_follow_the_settings() {
 fn solo_scores(shared: f64) -> (Vec<Vec<f32>>, Vec<f32>) {
     let (world, folder) =
         written(Settings { customers: 30_000, features: 100, shared, ..Settings::default() });
-    let (roster, labels) = Source::find(folder.path(), "bank").unwrap().labels().unwrap();
+    let (roster, labels) = roster_and_labels(folder.path());
     let labels: Vec<f32> = labels.iter().map(|&label| f32::from(label == Some(true))).collect();
     let scores = |member: &str| {
         let source = Source::find(folder.path(), member).unwrap();
@@ -132,7 +137,7 @@ fn a_streamed_world_ingests_as_its_files_do() {
     let streamed = TempDir::new().unwrap();
     world.write_streamed(streamed.path()).unwrap();
     let ingest = |folder: &Path| {
-        let (roster, labels) = Source::find(folder, "bank").unwrap().labels().unwrap();
+        let (roster, labels) = roster_and_labels(folder);
         let source = Source::find(folder, "telecom").unwrap();
         (labels, shards_of(&source, &roster, &Preprocessing::fit(&source, &roster, false).unwrap()).unwrap())
     };

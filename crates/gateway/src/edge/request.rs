@@ -67,11 +67,7 @@ pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Rejection> {
 }
 
 fn customer(id: &Value) -> Option<CustomerId> {
-    self::id(id.as_str()?)
-}
-
-pub fn id(digits: &str) -> Option<CustomerId> {
-    digits.parse().ok().filter(|_| !digits.starts_with('+'))
+    id.as_str()?.parse().ok()
 }
 
 /// Panels and receipts both show what lies behind an answer, so they take the same permission.
@@ -109,7 +105,7 @@ pub enum Rejection {
     NotAnObject,
     #[error("the body is not a valid request: {0}")]
     Json(#[from] serde_json::Error),
-    #[error("`{0}` must be an unsigned 64-bit integer written as a string, such as \"42\"")]
+    #[error("`{0}` must be a string of 1 to {max} bytes, such as \"42\"", max = CustomerId::MAX_BYTES)]
     NotAnId(String),
     #[error("`customer_ids` must be a list")]
     NotAList,

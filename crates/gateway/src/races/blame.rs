@@ -13,7 +13,7 @@ use cluster::{
 };
 use commit::Link;
 use control::ledger::directory::Directory;
-use data::Roster;
+use data::{CustomerList, Roster};
 use model::{HeadTraining, Layout, Plan, seal::Sealing, verdict::Rule};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -66,7 +66,7 @@ async fn the_first_fails_while_the_second_is_asked(failure: Result<Bytes, Status
     let version = version(&charter);
     tokio::select! {
         () = story => {}
-        _ = embedders.ask(BANK, &version, &[(CustomerId(1), Row(0))], Instant::now() + DEADLINE) => {
+        _ = embedders.ask(BANK, &version, &[(charter::Fingerprint([0; 16]), Row(0))], Instant::now() + DEADLINE) => {
             panic!("the gateway gave up before its deadline");
         }
     }
@@ -121,7 +121,8 @@ fn version(charter: &Charter) -> Loaded {
     Loaded {
         publication: Publication { version: Version(1), manifest, signatures: Vec::new() },
         charter: charter.clone(),
-        roster: Roster::from_sorted([CustomerId(1)]).unwrap(),
+        roster: Roster::new(&CustomerList::sorted([CustomerId::from(1)]), &charter::Secret::new([1; 32]))
+            .unwrap(),
         heads: HeadTraining::new(&layout, &Plan::new(charter, 1, None), 0, charter.privacy.label_epsilon)
             .heads(),
         rule: Rule::new(charter.everyone(), charter.cutoff),

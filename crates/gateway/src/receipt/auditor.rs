@@ -136,6 +136,6 @@ impl Auditor {
         let crown = (manifest.seals.get(member.index())?.root, crown_bytes(manifest.customers as usize));
         let top = excerpt::check(crown, place_in_crown(row), &contribution.proof)?;
         let sealing = Sealing::new(manifest.contents.digest(), member, self.layout.embedding_bytes(member));
-        sealing.check(&top, (customer, row), &contribution.opening)
+        sealing.check(&top, (customer.key().fingerprint(&manifest.contents.salt), row), &contribution.opening)
     }
 }

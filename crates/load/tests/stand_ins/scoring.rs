@@ -11,9 +11,9 @@ use crate::gateway::{Gateway, Health, gateways};
 async fn the_client_passes_over_gateways_that_cannot_score() {
     let [killed, behind, well] = [Health::Killed, Health::Behind, Health::Well].map(Gateway::start);
     let client = || Client::new(gateways(&[&killed, &behind, &well])).unwrap();
-    assert_eq!(client().score(CustomerId(u64::MAX), false).await.unwrap().status, Status::Certified);
+    assert_eq!(client().score(CustomerId::from(u64::MAX), false).await.unwrap().status, Status::Certified);
 
-    let customers: Vec<_> = (0..2_500).map(|tens| CustomerId(tens * 10)).collect();
+    let customers: Vec<_> = (0..2_500).map(|tens| CustomerId::from(tens * 10)).collect();
     let answers = client().score_all(&customers, false).await.unwrap();
     assert!(answers.iter().map(|answer| answer.customer_id.parse::<CustomerId>().unwrap()).eq(customers));
     assert!(answers.iter().all(|answer| answer.status == Status::Certified));
@@ -24,11 +24,11 @@ async fn the_client_passes_over_gateways_that_cannot_score() {
 async fn a_refusal_is_an_answer_and_a_bad_token_is_an_error() {
     let [behind, killed] = [Health::Behind, Health::Killed].map(Gateway::start);
     let both = gateways(&[&behind, &killed]);
-    let answer = Client::new(both.clone()).unwrap().score(CustomerId(1), false).await.unwrap();
+    let answer = Client::new(both.clone()).unwrap().score(CustomerId::from(1), false).await.unwrap();
     assert_eq!(answer.status, Status::Refused);
 
     let stranger = Client::new(Gateways { token: "guess".into(), ..both }).unwrap();
-    assert!(stranger.score(CustomerId(1), false).await.unwrap_err().to_string().contains("401"));
+    assert!(stranger.score(CustomerId::from(1), false).await.unwrap_err().to_string().contains("401"));
 }
 
 #[tokio::test]
@@ -54,7 +54,7 @@ async fn https_needs_a_trusted_certificate() {
 
     let score = async |authority_pem| {
         let gateways = Gateways { urls: urls.clone(), token: "secret".into(), authority_pem };
-        Client::new(gateways).unwrap().score(CustomerId(1), false).await
+        Client::new(gateways).unwrap().score(CustomerId::from(1), false).await
     };
     assert!(format!("{:#}", score(None).await.unwrap_err()).contains("certificate"));
     assert_eq!(score(Some(identity.cert.pem())).await.unwrap().status, Status::Certified);

@@ -8,7 +8,7 @@ use crate::gateway::{Gateway, Health, gateways};
 
 /// 200 requests a second, for a hundred customers in turn.
 fn load(gateways: Gateways, seconds: f64) -> Load {
-    let customers = (0..100).map(CustomerId).collect();
+    let customers = (0..100).map(CustomerId::from).collect();
     let traffic = Traffic::Rate { per_second: 200.0, seconds, keys: Keys::Unique, customers, seed: 1 };
     Load { gateways, traffic, history: None, explain: false, threads: Some(2) }
 }

@@ -24,6 +24,7 @@ impl Session {
         let at = self.member().index();
         let as_made = (contents.run, contents.charter, contents.roster)
             == (self.run, self.charter().digest(), material.roster_digest)
+            && contents.salt == material.roster.salt()
             && contents.towers.get(at) == Some(&towers_digest)
             && contents.preprocessing.get(at) == Some(&material.ingested.preprocessing)
             && contents.tables.get(at) == Some(&material.ingested.table);
@@ -40,8 +41,11 @@ impl Session {
             let (pages, crown) = blocking(move || {
                 let end = material.roster.len().min(start + SHARD_ROWS);
                 let rows: Vec<_> = (start as u32..end as u32).map(Row).collect();
-                let customers: Vec<_> = rows.iter().map(|&row| material.roster.customer(row)).collect();
-                sealing.seal(&home.secret, &customers, &material.embed(&towers, &rows))
+                sealing.seal(
+                    &home.secret,
+                    &material.roster.fingerprints()[start..end],
+                    &material.embed(&towers, &rows),
+                )
             })
             .await;
             self.store().save(&folder, pages.into()).await.map(|shard| (shard, crown))
@@ -127,8 +131,7 @@ mod tests {
     use super::*;
 
     fn manifest(name: &str) -> Manifest {
-        let (charter, roster, heads, towers, preprocessing, tables) = Default::default();
-        let contents = Contents { run: RunId(1), charter, roster, heads, towers, preprocessing, tables };
+        let contents = Contents { run: RunId(1), ..Contents::default() };
         Manifest { contents, customers: 0, seals: Vec::new(), alerts: Digest::of(name.as_bytes()) }
     }
 

@@ -19,7 +19,7 @@ pub struct Customers {
 
 impl Customers {
     pub async fn run(self) -> anyhow::Result<()> {
-        for customer in self.cluster.operator()?.roster().await?.customers().take(self.count) {
+        for customer in self.cluster.operator()?.customers().await?.iter().take(self.count) {
             writeln!(std::io::stdout(), "{customer}")?;
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::{fmt, path::PathBuf};
 use anyhow::ensure;
 use clap::Args;
 use client::{Answer, Client, Prediction, Status};
-use data::Source;
+use data::{Roster, Source};
 use serde::Serialize;
 
 use crate::common::Reporting;
@@ -25,9 +25,10 @@ pub struct Evaluate {
 impl Evaluate {
     pub async fn run(self) -> anyhow::Result<()> {
         let bank = self.target.cluster.operator()?.charter.label_holder.clone();
-        let (roster, seen) = Source::find(&self.data, &bank)?.labels()?;
+        let (earlier, seen) = Source::find(&self.data, &bank)?.labels()?;
         let (later, outcomes) = Source::find(&self.outcomes, &bank)?.labels()?;
-        let unseen = roster.customers().zip(seen).filter(|(_, label)| label.is_none());
+        let later = Roster::for_inspection(&later)?;
+        let unseen = earlier.iter().zip(seen).filter(|(_, label)| label.is_none());
         let (customers, defaults): (Vec<_>, Vec<_>) = unseen
             .filter_map(|(customer, _)| Some((customer, outcomes[later.row(customer)?.0 as usize]?)))
             .unzip();

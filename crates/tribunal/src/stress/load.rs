@@ -53,7 +53,7 @@ impl Load {
                 per_second: self.rate.unwrap_or_default(),
                 seconds: self.seconds.unwrap_or_default(),
                 keys: self.keys,
-                customers: cluster.operator()?.roster().await?.customers().collect(),
+                customers: cluster.operator()?.customers().await?,
                 seed: self.seed,
             },
         };

@@ -141,7 +141,7 @@ async fn send(
     applicants: &[CustomerId],
     seed: u64,
 ) -> anyhow::Result<Report> {
-    let customers = applicants.to_vec();
+    let customers = applicants.iter().copied().collect();
     let traffic = Traffic::Rate { per_second, seconds: LOAD_SECONDS, keys: Keys::Uneven, customers, seed };
     let load = Load { gateways: target.gateways()?, traffic, history: None, explain: false, threads: None };
     blocking(|| load.run()).await

@@ -58,7 +58,7 @@ async fn no_planted_value_shows_in_traffic_logs_errors_or_metrics() {
     let mut said = serde_json::to_vec(&consortium.answers().await).unwrap();
 
     // A value is most tempting to quote when it is wrong.
-    let twice = consortium.world.customer(0).0;
+    let twice = consortium.world.customer_number(0);
     for (member, column) in
         [("telecom", "float"), ("bank", "default"), ("insurer", "customer_id"), ("payroll", "")]
     {
@@ -83,8 +83,8 @@ async fn no_planted_value_shows_in_traffic_logs_errors_or_metrics() {
     let traffic = wiretap.heard();
     let holds =
         |haystack: &[u8], needle: &[u8]| haystack.windows(needle.len()).any(|window| window == needle);
-    // IDs may cross, in the roster and in errors. Finding one shows that the search would find a value.
-    assert!(holds(&traffic, &twice.to_le_bytes()));
+    // Fingerprints may cross, in the roster, and IDs in errors. Finding one shows that the search would find a value.
+    assert!(holds(&traffic, &consortium.world.customer(0).key().0[..8]));
     assert!(
         [&traffic, &said, logs.as_bytes()].iter().all(|place| holds(place, twice.to_string().as_bytes()))
     );

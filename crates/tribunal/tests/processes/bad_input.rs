@@ -47,17 +47,18 @@ async fn a_bad_file_halts_the_run_by_name_and_leaves_the_version_served() {
 async fn a_bad_request_is_told_which_field_is_wrong() {
     let consortium = Consortium::without_standbys().await;
     let too_many = format!(r#"{{"customer_ids": {:?}}}"#, vec!["1"; 10_001]);
+    let too_long = format!(r#"{{"customer_id": "{}"}}"#, "1".repeat(129));
     let huge = format!(r#"{{"customer_id": "{}"}}"#, "1".repeat(20 << 20));
     let cases = [
         ("/v1/score", "{", 400, "line 1"),
         ("/v1/score", r#"["42"]"#, 400, "object"),
         ("/v1/score", "{}", 400, "customer_id"),
         ("/v1/score", r#"{"customer_id": 42}"#, 400, "customer_id"),
-        ("/v1/score", r#"{"customer_id": "18446744073709551616"}"#, 400, "customer_id"),
+        ("/v1/score", &too_long, 400, "customer_id"),
         ("/v1/score", r#"{"customer_id": "42", "explain": "yes"}"#, 400, "explain"),
         ("/v1/score", r#"{"customer_id": "42", "explian": true}"#, 400, "explian"),
         ("/v1/score", &huge, 413, "bytes"),
-        ("/v1/score/batch", r#"{"customer_ids": ["42", "-1"]}"#, 400, "customer_ids[1]"),
+        ("/v1/score/batch", r#"{"customer_ids": ["42", ""]}"#, 400, "customer_ids[1]"),
         ("/v1/score/batch", &too_many, 413, "customer_ids"),
         ("/v1/score/batch", r#"{"customer_ids": []}"#, 200, "answers"),
         ("/v1/score", r#"{"customer_id": "42"}"#, 503, "no version"),

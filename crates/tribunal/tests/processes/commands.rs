@@ -49,7 +49,7 @@ async fn the_customers_listed_are_the_first_on_the_served_roster() {
     assert_fails_naming(consortium.command(&["customers"]).await, &["tribunal train"]);
     consortium.train().await;
     let mut roster = consortium.customers();
-    roster.sort_unstable();
+    roster.sort_by_cached_key(|customer| customer.key());
     let listed = success(consortium.command(&["customers", "--count", "2"]).await);
     assert_eq!(listed, format!("{}\n{}\n", roster[0], roster[1]));
 }

@@ -78,7 +78,7 @@ async fn looks_up_as_the_api_does(
     browser.sees("#status", "flagged")?;
     assert_draws(browser, answer)?;
 
-    browser.submit("#customer", "18446744073709551616")?;
+    browser.submit("#customer", &"1".repeat(129))?;
     browser.sees("#answer", "not a customer ID")?;
     browser.submit("#customer", "18446744073709551615")?;
     browser.sees("#answer", "Refused: unknown customer")?;
@@ -113,7 +113,7 @@ fn counts_the_traffic_of_another_gateway(
 ) -> anyhow::Result<()> {
     let mut gateways = consortium.gateways();
     gateways.urls.remove(0);
-    let (client, strangers) = (client::Client::new(gateways)?, [CustomerId(u64::MAX); 50]);
+    let (client, strangers) = (client::Client::new(gateways)?, [CustomerId::from(u64::MAX); 50]);
     let _asking = AbortOnDropHandle::new(tokio::spawn(async move {
         while client.score_all(&strangers, false).await.is_ok() {}
     }));

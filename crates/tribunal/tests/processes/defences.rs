@@ -23,7 +23,7 @@ pub async fn up() -> Consortium {
 fn write_telecom(consortium: &Consortium, source: impl Fn(u64) -> u64) {
     let (world, mut file) = (&consortium.world, String::from("customer_id,strain,calls,texts\n"));
     for index in (0..world.settings().customers).filter(|index| index % 5 != 0) {
-        let [a, b, c, ..] = world.customer(source(index)).0.to_le_bytes();
+        let [a, b, c, ..] = world.customer_number(source(index)).to_le_bytes();
         let strain = world.probability(source(index)).ln() + f64::from(a) / 64.0;
         writeln!(file, "{},{strain},{b},{c}", world.customer(index)).unwrap();
     }

@@ -31,7 +31,7 @@ async fn every_node_tells_what_it_is_doing_and_what_is_wrong() {
     let mut consortium = Consortium::without_standbys().await;
     consortium.train().await;
     let [gateway, coordinator] = ["gateway", "coordinator"].map(|role| consortium.nodes(role).remove(0));
-    for customer in [consortium.customers()[0], CustomerId(1)] {
+    for customer in [consortium.customers()[0], CustomerId::from(1)] {
         consortium.client().score(customer, false).await.unwrap();
     }
     reads(&gateway, "tribunal_request_seconds_count", 2.0).await;

@@ -7,9 +7,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use charter::{Charter, CustomerId, Digest, Member, MemberId, PublicKey, Row, Secret};
+use charter::{Charter, CustomerId, Member, MemberId, PublicKey, Row, Secret};
 use data::{
-    Preprocessing, Roster, Source, Table,
+    CustomerList, Preprocessing, Roster, Source, Table,
     synth::{Settings, World},
 };
 
@@ -27,6 +27,8 @@ const MIN_LABELLED: usize = 1000;
 pub struct Scene {
     pub charter: Charter,
     pub roster: Roster,
+    /// By row.
+    pub ids: CustomerList,
     /// By member.
     pub tables: Arc<[Table]>,
     /// The rows that training learns from, by position.
@@ -54,33 +56,39 @@ impl Scene {
 
     /// Hides some of the bank's labels, to have applicants whose outcomes are known.
     pub fn of_files(folder: &Path) -> Result<Self> {
-        let applies = |id: CustomerId| Digest::of(&id.0.to_le_bytes()).0[0].is_multiple_of(APPLICANT_IN);
+        let applies = |id: CustomerId| id.key().0[31].is_multiple_of(APPLICANT_IN);
         Self::read(folder, |_, customer, label| label.filter(|_| applies(customer)))
     }
 
-    /// Deals the roster's rows in turn to four folds, and hides the labels of one. Other tools can
+    /// Deals the customers to four folds in the order of their IDs, and hides the labels of one. Other tools can
     /// make the same split.
     pub fn of_fold(folder: &Path, fold: u8) -> Result<Self> {
-        let applies = |row: Row| row.0 % u32::from(APPLICANT_IN) == u32::from(fold);
-        let scene = Self::read(folder, |row, _, label| label.filter(|_| applies(row)))?;
+        let applies = |rank: u32| rank % u32::from(APPLICANT_IN) == u32::from(fold);
+        let scene = Self::read(folder, |rank, _, label| label.filter(|_| applies(rank)))?;
         ensure!(!scene.applicants.is_empty(), "fold {fold} has no labelled customer; the folds are 0 to 3");
         Ok(scene)
     }
 
-    /// `applicant` gives the outcomes of those who apply.
+    /// `applicant` gives the outcomes of those who apply, from the rank of the ID, the ID and the label.
     fn read(
         folder: &Path,
-        applicant: impl Fn(Row, CustomerId, Option<bool>) -> Option<bool>,
+        applicant: impl Fn(u32, CustomerId, Option<bool>) -> Option<bool>,
     ) -> Result<Self> {
         let names = data::members_in(folder)?;
         let sources = names.iter().map(|name| Source::find(folder, name)).collect::<Result<Vec<_>, _>>()?;
         let bank = sources.iter().position(Source::has_labels);
         let bank = bank.with_context(|| format!("no file in {} has a `default` column", folder.display()))?;
-        let (roster, labels) = sources[bank].labels()?;
+        let (ids, labels) = sources[bank].labels()?;
+        let roster = Roster::for_inspection(&ids)?;
+
+        let mut by_id: Vec<_> = (0..ids.len() as u32).map(Row).collect();
+        by_id.sort_by_key(|&row| ids.customer(row));
+        let mut ranks = vec![0; by_id.len()];
+        (0..).zip(by_id).for_each(|(rank, row)| ranks[row.0 as usize] = rank);
 
         let (mut labelled, mut applicants, mut defaults) = (Vec::new(), Vec::new(), Vec::new());
         for (row, label) in (0..).map(Row).zip(labels) {
-            let outcome = applicant(row, roster.customer(row), label);
+            let outcome = applicant(ranks[row.0 as usize], ids.customer(row), label);
             applicants.extend(outcome.map(|_| row));
             labelled.extend(label.filter(|_| outcome.is_none()).map(|_| row));
             defaults.push(outcome.or(label) == Some(true));
@@ -96,7 +104,15 @@ impl Scene {
         charter.validate()?;
 
         let tables = sources.iter().enumerate().map(|(at, source)| ingest(source, &roster, at == bank));
-        Ok(Self { charter, tables: tables.collect::<Result<_>>()?, roster, labelled, applicants, defaults })
+        Ok(Self {
+            charter,
+            tables: tables.collect::<Result<_>>()?,
+            roster,
+            ids,
+            labelled,
+            applicants,
+            defaults,
+        })
     }
 
     /// The secret that a trial cluster with this charter's seed would give the member.
@@ -130,7 +146,7 @@ impl Scene {
     }
 
     pub fn customers(&self, rows: &[Row]) -> Vec<CustomerId> {
-        rows.iter().map(|&row| self.roster.customer(row)).collect()
+        rows.iter().map(|&row| self.ids.customer(row)).collect()
     }
 }
 

@@ -87,7 +87,7 @@ impl<'a> Trained<'a> {
         let mut heads = HeadTraining::new(layout, &plan, seed, epsilon);
         let (mut schedule, coins) = (Schedule::new(&plan, seed), Secret::new([0; 32]));
         let noisy = |&row: &Row| {
-            randomised_response(&coins, epsilon, scene.roster.customer(row), scene.defaults(row))
+            randomised_response(&coins, epsilon, scene.ids.customer(row).key(), scene.defaults(row))
         };
 
         for step in (0..plan.steps).map(Step) {

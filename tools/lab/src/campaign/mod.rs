@@ -22,6 +22,7 @@ use cluster::{
     config::{self, Limits},
 };
 use control::operator::Operator;
+use data::CustomerList;
 use futures::future::try_join_all;
 pub use ground::Ground;
 use load::{Keys, Load, Traffic};
@@ -76,7 +77,8 @@ impl Campaign {
         let strikes = plan::draw(&mut rng, &ground.nodes, self.length);
         let histories = ["load.jsonl", "patrol.jsonl"].map(|name| self.dir.join(name));
         let patrol = Patrol::start(ground.gateways.clone(), customers.clone(), PATROL_PACE)?;
-        let load = self.load(ground.gateways.clone(), customers.clone(), histories[0].clone());
+        let load =
+            self.load(ground.gateways.clone(), customers.iter().copied().collect(), histories[0].clone());
         let (began, mut runs) = (Instant::now(), 0);
         let faults = try_join_all(strikes.iter().map(async |strike| {
             sleep(strike.at).await;
@@ -111,7 +113,7 @@ impl Campaign {
         }
     }
 
-    fn load(&self, gateways: Gateways, customers: Vec<CustomerId>, history: PathBuf) -> Load {
+    fn load(&self, gateways: Gateways, customers: CustomerList, history: PathBuf) -> Load {
         let (per_second, seconds) = (self.per_second, self.length.as_secs_f64());
         let traffic = Traffic::Rate { per_second, seconds, keys: Keys::Uniform, customers, seed: self.seed };
         Load { gateways, traffic, history: Some(history), explain: false, threads: None }

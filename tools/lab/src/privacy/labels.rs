@@ -63,7 +63,7 @@ pub fn bound(epsilon: Epsilon) -> f64 {
 }
 
 pub(super) fn toss(customer: CustomerId, round: u32) -> bool {
-    Digest::of_json(&("canary", customer.0, round)).0[0].is_multiple_of(2)
+    Digest::of_json(&("canary", customer, round)).0[0].is_multiple_of(2)
 }
 
 impl LabelLeak {
@@ -93,7 +93,7 @@ impl LabelLeak {
 fn guess_canaries(mut scene: Scene, spy: MemberId) -> Guesses {
     let canaries = (0..scene.labelled.len()).step_by(CANARY_IN);
     for row in canaries.clone().map(|at| scene.labelled[at]) {
-        scene.defaults[row.0 as usize] = toss(scene.roster.customer(row), 0);
+        scene.defaults[row.0 as usize] = toss(scene.ids.customer(row), 0);
     }
     let mut heard = Eavesdropper::new(scene.labelled.len());
     Trained::with(&scene, TopLayer::Tribunal, spy, &mut heard);

@@ -104,9 +104,14 @@ fn call(request: ModelInferRequest) -> Result<(Call, String), Failure> {
     let contents = tensor.contents.as_ref().unwrap_or(&none);
     let customers = match (&request.raw_input_contents[..], input.datatype) {
         ([], Datatype::Uint64) => {
-            input.customers(contents.uint64_contents.iter().map(|&id| Some(CustomerId(id))))
+            input.customers(contents.uint64_contents.iter().map(|&id| Some(CustomerId::from(id))))
         }
-        ([], Datatype::Bytes) => input.customers(contents.bytes_contents.iter().map(|id| input::digits(id))),
+        ([], Datatype::Int64) => {
+            input.customers(contents.int64_contents.iter().map(|&id| Some(CustomerId::from_integer(id))))
+        }
+        ([], Datatype::Bytes) => {
+            input.customers(contents.bytes_contents.iter().map(|id| CustomerId::from_utf8(id).ok()))
+        }
         ([raw], _) if *contents == none => input.raw(raw),
         _ => Err(Failure::malformed("send either the input's `contents`, or one `raw_input_contents`")),
     }?;

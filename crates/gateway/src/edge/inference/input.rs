@@ -1,15 +1,16 @@
-//! The one input tensor: customer IDs, as numbers or as strings of digits.
+//! The one input tensor: customer IDs, as integers or as strings.
 
 use charter::CustomerId;
 
 use super::Failure;
-use crate::edge::request::{self, MAX_BATCH_CUSTOMERS, Rejection};
+use crate::edge::request::{MAX_BATCH_CUSTOMERS, Rejection};
 
 pub const NAME: &str = "customer_id";
 
 #[derive(Clone, Copy)]
 pub enum Datatype {
     Uint64,
+    Int64,
     Bytes,
 }
 
@@ -34,8 +35,9 @@ impl Input {
         }
         let datatype = match datatype {
             "UINT64" => Datatype::Uint64,
+            "INT64" => Datatype::Int64,
             "BYTES" => Datatype::Bytes,
-            _ => return Err(Failure::malformed(format!("`{NAME}` must be UINT64, or BYTES of digits"))),
+            _ => return Err(Failure::malformed(format!("`{NAME}` must be BYTES, INT64 or UINT64"))),
         };
         match *shape {
             [rows] | [rows, 1] if rows > MAX_BATCH_CUSTOMERS as i64 => {
@@ -49,10 +51,15 @@ impl Input {
     /// Numbers are little-endian, and each string follows its length in four bytes.
     pub fn raw(&self, mut bytes: &[u8]) -> Result<Vec<CustomerId>, Failure> {
         let element = |bytes: &mut &[u8]| match self.datatype {
-            Datatype::Uint64 => Some(CustomerId(u64::from_le_bytes(*bytes.split_off(..8)?.as_array()?))),
+            Datatype::Uint64 => {
+                Some(CustomerId::from(u64::from_le_bytes(*bytes.split_off(..8)?.as_array()?)))
+            }
+            Datatype::Int64 => {
+                Some(CustomerId::from_integer(i64::from_le_bytes(*bytes.split_off(..8)?.as_array()?)))
+            }
             Datatype::Bytes => {
                 let length = u32::from_le_bytes(*bytes.split_off(..4)?.as_array()?);
-                digits(bytes.split_off(..length as usize)?)
+                CustomerId::from_utf8(bytes.split_off(..length as usize)?).ok()
             }
         };
         self.customers(std::iter::from_fn(|| (!bytes.is_empty()).then(|| element(&mut bytes))))
@@ -66,7 +73,7 @@ impl Input {
         let check = |(at, customer): (usize, Option<_>)| {
             customer.ok_or_else(|| {
                 Failure::malformed(format!(
-                    "`{NAME}[{at}]` is not an unsigned 64-bit integer of that datatype"
+                    "`{NAME}[{at}]` is not an ID of that datatype: a 64-bit integer, or 1 to {} bytes of UTF-8", CustomerId::MAX_BYTES
                 ))
             })
         };
@@ -80,8 +87,4 @@ impl Input {
         }
         Ok(customers)
     }
-}
-
-pub fn digits(text: &[u8]) -> Option<CustomerId> {
-    request::id(str::from_utf8(text).ok()?)
 }

@@ -57,7 +57,7 @@ pub enum Elements {
 
 /// The model's inputs and outputs, where -1 stands for any number of rows.
 pub fn signature() -> (Vec<Metadata>, Vec<Metadata>) {
-    let input = Metadata { name: super::input::NAME, datatype: "UINT64", shape: vec![-1] };
+    let input = Metadata { name: super::input::NAME, datatype: "BYTES", shape: vec![-1] };
     (vec![input], ALL.iter().map(|output| output.metadata(-1)).collect())
 }
 

@@ -174,8 +174,9 @@ impl InputJson {
                 _ => value,
             };
             match input.datatype {
-                Datatype::Uint64 => value.as_u64().map(CustomerId),
-                Datatype::Bytes => value.as_str().and_then(request::id),
+                Datatype::Uint64 => value.as_u64().map(CustomerId::from),
+                Datatype::Int64 => value.as_i64().map(CustomerId::from_integer),
+                Datatype::Bytes => value.as_str()?.parse().ok(),
             }
         };
         match (&self.data, self.parameters.and_then(|parameters| parameters.binary_data_size)) {

@@ -50,7 +50,7 @@ async fn loiterers_displace_neither_newcomers_nor_the_idle_connections_of_client
     let consortium = serving(|limits| limits.max_connections = MAX_CONNECTIONS).await;
     let (gateway, token) = (address(&consortium, "gateway"), &consortium.cluster.token);
     let body = single(consortium.customers()[0], false);
-    let unknown = post("/v1/score", token, &single(CustomerId(1), false));
+    let unknown = post("/v1/score", token, &single(CustomerId::from(1), false));
     let mut warm = loiter(&gateway, MAX_CONNECTIONS / 2, b"").await;
     for stream in &mut warm {
         assert_eq!(exchange(stream, &unknown).await, "404");

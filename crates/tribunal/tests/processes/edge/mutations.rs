@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use charter::{Digest, Row, RunId};
+use charter::{Digest, Row, RunId, Secret};
 use cluster::wire::{self, trainer_client::TrainerClient};
-use data::{Labelled, Roster};
+use data::{CustomerList, Labelled, Roster};
 use http_body_util::{BodyExt, Full};
 use prost::Message;
 use rand::{RngExt, SeedableRng};
@@ -129,9 +129,9 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
 
     // No damaged term can be later than this one, and end it.
     let (term, run, chain_json) = (u64::MAX, 9, wire::json(&record.chain));
-    let mut customers = consortium.customers()[..40].to_vec();
-    customers.sort();
-    let roster = Roster::from_sorted(customers).unwrap();
+    let customers = CustomerList::sorted(consortium.customers().into_iter().take(40));
+    let roster = Roster::new(&customers, &Secret::new([1; 32])).unwrap();
+    let salt = roster.salt();
     let inputs = [roster.to_bytes(), Labelled::new(&[Row(0), Row(7)], &roster).unwrap().to_bytes()];
     let [roster, labelled] = [0, 1].map(|at| wire::bytes(Digest::of(&inputs[at])));
     let charter = wire::bytes(identity(&consortium, "gateway").charter().digest());
@@ -173,6 +173,7 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
     harass("Freeze", &[wire::FreezeRequest { term, from }.encode_to_vec()]).await;
     harass("Embed", &[wire::EmbedRequest { term }.encode_to_vec()]).await;
     (contents.run, contents.roster) = (RunId(run), wire::digest(&ingest.roster).unwrap());
+    contents.salt = salt;
     contents.tables[at] = wire::digest(&ingested.table).unwrap();
     harass("Seal", &[wire::SealRequest { term, contents_json: wire::json(contents) }.encode_to_vec()]).await;
     harass("Sign", &[sign.encode_to_vec()]).await;

@@ -76,7 +76,7 @@ async fn tokens_rotate_without_a_restart_and_explain_is_a_permission_of_its_own(
         |token: &str| Client::new(Gateways { token: token.into(), ..consortium.gateways() }).unwrap();
     let (token, file) = ("a token for scoring alone", consortium.cluster.dir.join("tokens.toml"));
     let (old, new) = (consortium.client(), holder(token));
-    let ask = async |client, explain| status(client, "/v1/score", single(CustomerId(1), explain)).await;
+    let ask = async |client, explain| status(client, "/v1/score", single(CustomerId::from(1), explain)).await;
     let (empty, prefix) = (holder(""), holder(&consortium.cluster.token[1..]));
     assert_eq!(ask(&old, true).await, UNTRAINED);
     for stranger in [&new, &empty, &prefix] {
@@ -90,7 +90,7 @@ async fn tokens_rotate_without_a_restart_and_explain_is_a_permission_of_its_own(
     assert_eq!(ask(&old, false).await, 401, "even on a connection that it opened");
     assert_eq!(ask(&new, true).await, 403);
     assert_eq!(status(&new, "/v1/score", r#"{"customer_id": "1", "receipt": true}"#.into()).await, 403);
-    assert_eq!(status(&new, "/v1/score/batch", batch(&[CustomerId(1)], true)).await, 403);
+    assert_eq!(status(&new, "/v1/score/batch", batch(&[CustomerId::from(1)], true)).await, 403);
 
     fs::write(&file, "[[tokens]]\ntoken = \"a secret, cut sho").unwrap();
     let log = || consortium.nodes("gateway")[0].log();

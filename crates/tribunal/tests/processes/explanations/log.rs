@@ -15,12 +15,14 @@ const GATEWAY: &str = "bank-gateway-0";
 const UNDER_WAY: f64 = 100.0;
 
 pub async fn check(consortium: &mut Consortium) {
-    let (customer, mut told) = (CustomerId(0), Vec::new());
+    let (customer, mut told) = (CustomerId::from(0), Vec::new());
     // A refusal, then answers from versions that are soon retired.
     told.push(consortium.client().score(customer, false).await.unwrap());
     for command in ["train", "refresh", "refresh", "refresh"] {
         success(consortium.command(&[command]).await);
-        told.extend(consortium.client().score_all(&[customer, CustomerId(u64::MAX)], false).await.unwrap());
+        told.extend(
+            consortium.client().score_all(&[customer, CustomerId::from(u64::MAX)], false).await.unwrap(),
+        );
     }
     told.extend(strike_under_load(consortium, Signal::TERM).await.0);
     assert_same(logged(consortium, &[]).await, told.clone());
@@ -30,7 +32,7 @@ pub async fn check(consortium: &mut Consortium) {
     consortium.kill("telecom-embedder").await;
     let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
     let degraded =
-        consortium.client().score_all(&Vec::from_iter((0..50).map(CustomerId)), false).await.unwrap();
+        consortium.client().score_all(&Vec::from_iter((0..50).map(CustomerId::from)), false).await.unwrap();
     assert!(degraded.iter().all(|answer| answer.status == Status::Degraded));
     told.extend(degraded);
     eventually("they are on the disk", async || count(consortium, "waiting").await == 50.0).await;

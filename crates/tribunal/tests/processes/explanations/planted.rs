@@ -31,7 +31,7 @@ impl Planted {
     pub fn new() -> Self {
         let mut dice = ChaCha8Rng::seed_from_u64(0);
         let customer = |id| Customer {
-            id: CustomerId(id),
+            id: CustomerId::from(id),
             late_bills: dice.random_range(0..100),
             tenure: dice.random_range(0..100),
             plan: ["prepaid", "monthly", "family"][dice.random_range(0..3)],

@@ -52,7 +52,8 @@ pub async fn check(consortium: &Consortium, planted: &Planted) {
     assert_fails_naming(consortium.command(&["reasons", "--version", "1", ids[0]]).await, &["not kept"]);
 
     let mut reformed = Planted(planted.0.clone());
-    reformed.0[worst[0].id.0 as usize] = Customer { late_bills: 0, plan: "family", ..worst[0] };
+    *reformed.0.iter_mut().find(|customer| customer.id == worst[0].id).unwrap() =
+        Customer { late_bills: 0, plan: "family", ..worst[0] };
     reformed.write(&consortium.settings.data);
     let after = &telecoms(&ids[..1]).await[0];
     assert_eq!(effects(after), effects(before));

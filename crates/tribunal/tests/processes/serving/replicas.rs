@@ -90,7 +90,7 @@ async fn a_gateway_answers_what_it_has_taken_on_before_it_stops_and_a_killed_one
         per_second: 300.0,
         seconds: 3.0,
         keys: Keys::Uniform,
-        customers: scene.customers(),
+        customers: scene.customers().into_iter().collect(),
         seed: 0,
     };
     let load = Load { gateways: scene.gateways(), traffic, history: None, explain: false, threads: None };

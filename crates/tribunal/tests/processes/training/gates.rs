@@ -1,6 +1,6 @@
 //! Held-out customers, the gates and the reports, over the life of one small consortium.
 
-use std::{fs, process::Output};
+use std::{collections::HashMap, fs, process::Output};
 
 use charter::{CustomerId, RunId, Version};
 use client::Status;
@@ -24,8 +24,9 @@ const TERMS: [&str; 3] = [
 /// Those of the first version, from the end of the file of its answers.
 fn held_out(consortium: &Consortium, count: usize) -> Vec<CustomerId> {
     let file = fs::read(&files(&consortium.cluster.dir.join("stores/bank/sealed/1/answers"))[0]).unwrap();
-    let entries = file.as_rchunks::<13>().1.iter().rev().take(count);
-    entries.map(|entry| CustomerId(u64::from_le_bytes(*entry.first_chunk().unwrap()))).collect()
+    let entries = file.as_rchunks::<37>().1.iter().rev().take(count);
+    let by_key: HashMap<_, _> = consortium.customers().into_iter().map(|id| (id.key().0, id)).collect();
+    entries.map(|entry| by_key[entry.first_chunk().unwrap()]).collect()
 }
 
 async fn gauge_is(consortium: &Consortium, name: &str, holds: fn(f64) -> bool) {

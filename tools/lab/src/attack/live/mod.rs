@@ -113,7 +113,7 @@ impl Live<'_> {
         let donors: HashMap<_, _> =
             scene.customers(plot.targets).into_iter().zip(scene.customers(donors)).collect();
         let sources =
-            scene.roster.customers().map(|customer| (customer, *donors.get(&customer).unwrap_or(&customer)));
+            scene.ids.iter().map(|customer| (customer, *donors.get(&customer).unwrap_or(&customer)));
         let original = Records::read(&file)?;
         original.borrowed(sources)?.write(&file)?;
         self.rig.run(Job::Refresh).await?;

@@ -2,13 +2,14 @@
 //! store, and hands that to the bank. Its unchanged trainer then signs for it, and its embedder serves it.
 
 use anyhow::{Context, Result, bail};
-use charter::{CustomerId, Digest, RunId, Secret};
+use charter::{Digest, RunId, Secret};
 use cluster::{
     config::{self, NodeConfig, RoleConfig},
     store::Store,
     wire,
 };
 use commit::Job;
+use data::Roster;
 use member::SealIndex;
 use model::seal::Sealing;
 use tokio::{runtime::Handle, task::block_in_place};
@@ -26,7 +27,7 @@ pub async fn refresh(rig: &Rig, seal: Seal) -> Result<()> {
     let forger = Forger {
         store: Store::open(&config.store)?,
         run: rig.operator.status().await?.training.run.context("nothing is trained yet")?.next(),
-        customers: rig.scene.roster.customers().collect(),
+        roster: rig.operator.roster().await?,
         seal,
     };
     rig.trainers[attacker.index()].meddle(move |message| match message {
@@ -43,7 +44,8 @@ pub async fn refresh(rig: &Rig, seal: Seal) -> Result<()> {
 struct Forger {
     store: Store,
     run: RunId,
-    customers: Vec<CustomerId>,
+    /// A refresh keeps the served one, since the bank's customers are the same.
+    roster: Roster,
     seal: Seal,
 }
 
@@ -53,7 +55,8 @@ impl Forger {
         let honest: SealIndex =
             wire::document(&self.store.load(&folder, wire::digest(&honest.index)?).await?)?;
         let sealing = Sealing::new(honest.contents, self.seal.member, self.seal.sheet.width);
-        let (pages, crown) = sealing.seal(&Secret::new([0; 32]), &self.customers, &self.seal.sheet.bytes);
+        let (pages, crown) =
+            sealing.seal(&Secret::new([0; 32]), self.roster.fingerprints(), &self.seal.sheet.bytes);
         let shards = vec![self.store.save(&folder, pages.into()).await?];
         let index = wire::json(&SealIndex { root: Digest::of(&crown), shards, ..honest });
         Ok(wire::SealReply {

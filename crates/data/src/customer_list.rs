@@ -1,0 +1,115 @@
+use std::fmt;
+
+use bytes::Bytes;
+use charter::{CustomerId, Row};
+use safetensors::Dtype;
+
+use crate::{DataError, Tensor};
+
+/// Where each ID ends in the text.
+const ENDS: Tensor = Tensor { name: "customer list's ends", dtype: Dtype::U64 };
+/// The IDs, with nothing between them.
+const TEXT: Tensor = Tensor { name: "customer list", dtype: Dtype::U8 };
+
+/// Many IDs, packed end to end. Each [`Roster`](crate::Roster) is made from such a list, which the bank
+/// keeps for the commands that print IDs. Gateways and members have no use for it.
+#[derive(Clone)]
+pub struct CustomerList {
+    file: Bytes,
+    ends: Bytes,
+    text: Bytes,
+}
+
+impl CustomerList {
+    /// Puts a modest number of customers in a roster's order.
+    pub fn sorted(customers: impl IntoIterator<Item = CustomerId>) -> Self {
+        let mut customers = Vec::from_iter(customers);
+        customers.sort_by_cached_key(CustomerId::key);
+        customers.into_iter().collect()
+    }
+
+    /// Checks every ID, so that reading one cannot fail.
+    pub fn from_bytes(file: Bytes) -> Result<Self, DataError> {
+        let list = Self::unchecked(file)?;
+        let ends = || list.ends.as_chunks().0.iter().map(|&end| u64::from_le_bytes(end) as usize);
+        let text = str::from_utf8(&list.text).map_err(|_| TEXT.damaged("it is not text"))?;
+        let is_id = |(start, end)| {
+            text.get(start..end).is_some_and(|id: &str| (1..=CustomerId::MAX_BYTES).contains(&id.len()))
+        };
+        let sound = [0].into_iter().chain(ends()).zip(ends()).all(is_id);
+        if sound { Ok(list) } else { Err(TEXT.damaged("it holds something that is not an ID")) }
+    }
+
+    fn unchecked(file: Bytes) -> Result<Self, DataError> {
+        let (([_], ends), ([_], text)) = (ENDS.read(&file)?, TEXT.read(&file)?);
+        Ok(Self { file, ends, text })
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        self.file.clone()
+    }
+
+    pub fn len(&self) -> usize {
+        self.ends.len() / size_of::<u64>()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    /// # Panics
+    /// If the list is not that long.
+    pub fn customer(&self, row: Row) -> CustomerId {
+        packed_id(self.ends.as_chunks().0, &self.text, row.0 as usize)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = CustomerId> {
+        (0..self.len() as u32).map(|row| self.customer(Row(row)))
+    }
+}
+
+impl FromIterator<CustomerId> for CustomerList {
+    fn from_iter<I: IntoIterator<Item = CustomerId>>(customers: I) -> Self {
+        let mut builder = CustomerListBuilder::default();
+        customers.into_iter().for_each(|customer| builder.push(&customer));
+        builder.finish()
+    }
+}
+
+impl fmt::Debug for CustomerList {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "CustomerList({} customers)", self.len())
+    }
+}
+
+/// A [`CustomerList`] that is still growing.
+#[derive(Default)]
+pub struct CustomerListBuilder {
+    ends: Vec<[u8; 8]>,
+    text: Vec<u8>,
+}
+
+impl CustomerListBuilder {
+    pub fn push(&mut self, customer: &CustomerId) {
+        self.text.extend_from_slice(customer.as_str().as_bytes());
+        self.ends.push((self.text.len() as u64).to_le_bytes());
+    }
+
+    pub(crate) fn customer(&self, position: usize) -> CustomerId {
+        packed_id(&self.ends, &self.text, position)
+    }
+
+    pub fn finish(self) -> CustomerList {
+        let tensors = [
+            (&ENDS, &[self.ends.len()][..], self.ends.as_flattened()),
+            (&TEXT, &[self.text.len()], &self.text),
+        ];
+        Tensor::write_all(&tensors).and_then(CustomerList::unchecked).expect("each shape fits its elements")
+    }
+}
+
+fn packed_id(ends: &[[u8; 8]], text: &[u8], position: usize) -> CustomerId {
+    let end = |position: usize| u64::from_le_bytes(ends[position]) as usize;
+    let start = position.checked_sub(1).map_or(0, end);
+    CustomerId::from_utf8(&text[start..end(position)]).expect("a list holds only IDs")
+}

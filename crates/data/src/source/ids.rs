@@ -1,0 +1,109 @@
+//! The column of IDs: reading it, and putting a whole file's IDs in a roster's order.
+
+use arrow_array::{Array, BinaryArray, cast::AsArray};
+use arrow_cast::cast;
+use arrow_schema::DataType;
+use charter::{CustomerId, CustomerKey, InvalidId};
+use rayon::prelude::*;
+
+use super::{Cells, ID_COLUMN};
+use crate::{CustomerList, CustomerListBuilder, Problem, Roster};
+
+/// Fewer rows than this are not worth another thread's while.
+pub(super) const ROWS_PER_TASK: usize = 1_024;
+
+/// A batch's IDs. Each is taken exactly as it is written, with any spaces or leading zeros.
+pub(crate) struct Ids {
+    text: BinaryArray,
+    pub keys: Vec<CustomerKey>,
+}
+
+impl Ids {
+    pub(super) fn read(cells: &Cells, first_row: u64) -> Result<Self, Problem> {
+        let text = as_text(cells)?;
+        let id = |cell: Option<&[u8]>| cell.map_or(Err(InvalidId::Empty), CustomerId::from_utf8);
+        if let Some((row, Err(cause))) = (first_row..).zip(text.iter().map(id)).find(|(_, id)| id.is_err()) {
+            return Err(Problem::BadId { row, cause });
+        }
+        let mut ids = Self { text, keys: Vec::new() };
+        let positions = (0..ids.text.len()).into_par_iter().with_min_len(ROWS_PER_TASK);
+        ids.keys = positions.map(|position| ids.customer(position).key()).collect();
+        Ok(ids)
+    }
+
+    pub fn customer(&self, position: usize) -> CustomerId {
+        CustomerId::from_utf8(self.text.value(position)).expect("every cell was checked")
+    }
+}
+
+/// Integers are written in decimal. Floats are refused, because they may already have lost digits.
+fn as_text(cells: &Cells) -> Result<BinaryArray, Problem> {
+    let cells = match cells {
+        Cells::Text(text) => return Ok(text.clone()),
+        Cells::Typed(typed) => match cells.text() {
+            Some(text) => return Ok(text),
+            None => typed,
+        },
+    };
+    let kind = cells.data_type();
+    match cast(cells, &DataType::Utf8) {
+        Ok(text) if kind.is_integer() || matches!(kind, DataType::Decimal128(_, 0)) => {
+            Ok(text.as_string::<i32>().clone().into())
+        }
+        _ => Err(Problem::Unsupported {
+            column: ID_COLUMN.into(),
+            found: kind.to_string(),
+            wanted: "integers or strings",
+        }),
+    }
+}
+
+/// IDs from one file, gathered so that they can be sorted and checked for duplicates.
+#[derive(Default)]
+pub(crate) struct FileIds {
+    customers: CustomerListBuilder,
+    /// Each key's prefix, with the position of its ID in `customers`.
+    order: Vec<(u64, u32)>,
+}
+
+impl FileIds {
+    pub fn push(&mut self, ids: &Ids, at: usize) {
+        self.customers.push(&ids.customer(at));
+        self.order.push((ids.keys[at].prefix(), self.order.len() as u32));
+    }
+
+    pub fn extend(&mut self, ids: &Ids) -> Result<(), Problem> {
+        if self.order.len() + ids.keys.len() > Roster::MAX_ROWS {
+            return Err(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS });
+        }
+        (0..ids.keys.len()).for_each(|at| self.push(ids, at));
+        Ok(())
+    }
+
+    /// Sorts by key. If an ID comes twice, it stops, and returns the two positions.
+    pub fn sort(&mut self) -> Result<(), [usize; 2]> {
+        let customer = |&(_, position): &(u64, u32)| self.customers.customer(position as usize);
+        self.order.par_sort_unstable();
+        for tied in self.order.chunk_by_mut(|a, b| a.0 == b.0).filter(|tied| tied.len() > 1) {
+            tied.sort_by_cached_key(|entry| customer(entry).key());
+            if let Some([first, again]) =
+                tied.windows(2).find(|pair| customer(&pair[0]) == customer(&pair[1]))
+            {
+                return Err([first.1 as usize, again.1 as usize]);
+            }
+        }
+        Ok(())
+    }
+
+    /// For the IDs of every row of a file: the customers in a roster's order, and where each was read.
+    pub fn into_sorted(mut self) -> Result<(CustomerList, Vec<u32>), Problem> {
+        self.sort()
+            .map_err(|[_, again]| Problem::duplicate_id(again as u64 + 1, self.customers.customer(again)))?;
+        let positions: Vec<u32> = self.order.into_iter().map(|(_, position)| position).collect();
+        // Each ID is a cache miss away, so all threads fetch them, a stretch at a time.
+        let fetch = |stretch: &[u32]| -> Vec<_> {
+            stretch.par_iter().map(|&position| self.customers.customer(position as usize)).collect()
+        };
+        Ok((positions.chunks(64 * ROWS_PER_TASK).flat_map(fetch).collect(), positions))
+    }
+}
