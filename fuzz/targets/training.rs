@@ -48,7 +48,7 @@ impl TrainableHeads for Heads {
 
     fn update(&mut self, embeddings: &[Vec<u8>]) -> Vec<Bytes> {
         let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
-        self.0.step(&embeddings, &[false, true]).into_iter().map(Bytes::from).collect()
+        self.0.step(&[0, 1], &embeddings, &[false, true]).into_iter().map(Bytes::from).collect()
     }
 
     fn checkpoint(&self) -> Bytes {
@@ -58,7 +58,7 @@ impl TrainableHeads for Heads {
 
 impl TrainableTowers for Towers {
     fn forward(&mut self, _: Step) -> (Vec<Rows>, Bytes) {
-        (rows(), self.0.forward(2, |_, inputs| inputs.fill(charter::Input::ONE)).into())
+        (rows(), self.0.forward(&[0, 1], |_, inputs| inputs.fill(charter::Input::ONE)).into())
     }
 
     fn backward(&mut self, gradients: &[u8]) {
@@ -94,7 +94,7 @@ libfuzzer_sys::fuzz_target!(|sendings: Vec<Sending>| {
     let (layout, plan) = (Layout::of(&CHARTER), Plan::new(&CHARTER, 2, Some(6)));
     let (course, widths) = (Course::new(RUN, TERM, &plan), Widths::of(&layout, MemberId(0)));
 
-    let heads = Heads(HeadTraining::new(&layout, &plan, 1, CHARTER.privacy.label_epsilon));
+    let heads = Heads(HeadTraining::new(&layout, &plan, 1, CHARTER.privacy.label_epsilon, &charter::Secret::new([0; 32])));
     let mut coordinator = Coordinator::resume(course, vec![widths; 5], heads, Vec::new(), None);
     let stored = |number: u64| FromTrainer::Stored(Digest::of(&number.to_le_bytes()));
     'term: for sending in &sendings {

@@ -18,6 +18,8 @@ from safetensors.numpy import load_file
 from xxhash import xxh3_64_intdigest
 
 MISSING, OTHER, FIRST_FREQUENT = 0, 1, 2
+# The sealed levels on each side of zero, for each `privacy.disclosure` and for the label holder.
+LEVELS, LABEL_HOLDER_LEVELS = {"scores": 6, "rich": 3}, 127
 
 
 def binned(cells, bins):
@@ -73,13 +75,14 @@ def network(tensors, prefix, inputs):
     return outputs + tensors[f"{prefix}.output.bias"]
 
 
-def embed(file, weights, customers):
+def embed(file, weights, customers, levels):
     """What one member seals: (customers, towers, width), in signed bytes."""
     rows = pd.read_parquet(file).astype({"customer_id": str}).set_index("customer_id")
     rows = rows.reindex([str(customer) for customer in customers])
     inputs = preprocess(rows, json.loads((weights / "preprocessing.json").read_text()))
     outputs = network(load_file(weights / "towers.safetensors"), "towers", inputs.astype("float64"))
-    return np.round(127 * outputs / np.sqrt(1 + outputs**2)).astype("int8")
+    values = np.round(levels * outputs / np.sqrt(1 + outputs**2))
+    return np.round(127 * values / levels).astype("int8")
 
 
 def judge(embeddings, heads):
@@ -105,7 +108,9 @@ def judge(embeddings, heads):
 def reproduce(charter_file, data, weights, customers):
     charter = tomllib.loads(charter_file.read_text())
     names = [member["name"] for member in charter["members"]]
-    embeddings = [embed(data / f"{name}.parquet", weights / name, customers) for name in names]
+    levels = dict.fromkeys(names, LEVELS[charter.get("privacy", {}).get("disclosure", "scores")])
+    levels[charter["label_holder"]] = LABEL_HOLDER_LEVELS
+    embeddings = [embed(data / f"{name}.parquet", weights / name, customers, levels[name]) for name in names]
     return judge(embeddings, load_file(weights / "heads.safetensors"))
 
 

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, PublicKey, Schedule};
 
+/// The most values that one tower may send about a customer.
+pub const MAX_EMBEDDING_WIDTH: usize = 32;
+
 /// The configuration that all members agree on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,9 +67,22 @@ impl Member {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Privacy {
+    pub disclosure: Disclosure,
     pub label_epsilon: Epsilon,
     /// Draw everyone's noisy label afresh after this long, spending another ε. Unset means never.
     pub redraw_days: Option<u32>,
+}
+
+/// How much the members' embeddings say about each customer. `docs/disclosure.md` compares the two.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Disclosure {
+    /// Each tower sends one coarsely rounded risk score.
+    #[default]
+    Scores,
+    /// Each tower sends several values, so that heads can learn products of different members' columns.
+    /// The bank can recover much more of the columns from them.
+    Rich,
 }
 
 /// The model's shape and pace. Whatever is unset is chosen from the number of labelled rows.
@@ -74,6 +90,7 @@ pub struct Privacy {
 #[serde(default, deny_unknown_fields)]
 pub struct Learning {
     pub tower_hidden: usize,
+    /// The values that a tower sends when `privacy.disclosure` is `rich`. With `scores` it sends one.
     pub embedding_width: usize,
     pub head_hidden: usize,
     pub epochs: Option<u32>,
@@ -205,7 +222,7 @@ impl Learning {
     fn validate(&self) -> Result<(), CharterError> {
         let bounded = [
             ("learning.tower_hidden", Some(self.tower_hidden as u64), 512),
-            ("learning.embedding_width", Some(self.embedding_width as u64), 32),
+            ("learning.embedding_width", Some(self.embedding_width as u64), MAX_EMBEDDING_WIDTH as u64),
             ("learning.head_hidden", Some(self.head_hidden as u64), 512),
             ("learning.epochs", self.epochs.map(u64::from), 100_000),
             ("learning.step_rows", self.step_rows.map(|rows| rows as u64), 1 << 20),
@@ -295,7 +312,8 @@ mod tests {
     #[test]
     fn a_charter_reads_back_as_written() {
         for label_epsilon in [Epsilon::Off, Epsilon::Of(0.5)] {
-            let charter = Charter { privacy: Privacy { label_epsilon, redraw_days: Some(90) }, ..sample() };
+            let privacy = Privacy { disclosure: Disclosure::Rich, label_epsilon, redraw_days: Some(90) };
+            let charter = Charter { privacy, ..sample() };
             assert_eq!(Charter::from_toml(&charter.to_toml()).unwrap(), charter);
         }
     }
@@ -306,6 +324,7 @@ mod tests {
             ("cutoff = 0.12", "cutoff = 0.12\ncutof = 0.2", "cutof"),
             ("cutoff = 0.12", "cutoff = 1.0", "cutoff"),
             ("label_epsilon = 1.0", "label_epsilon = -1", "label_epsilon"),
+            ("disclosure = \"scores\"", "disclosure = \"all\"", "`scores` or `rich`"),
             ("held_out = 0.05", "held_out = 0.9", "held_out"),
             ("held_out = 0.05", "held_out = 0\ngates.min_auc = 0.7", "held_out"),
             ("held_out = 0.05", "gates.min_auc = 70", "gates.min_auc"),

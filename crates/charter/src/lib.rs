@@ -12,7 +12,9 @@ mod nightly;
 mod signatures;
 mod slopes;
 
-pub use charter::{Charter, CharterError, Epsilon, Learning, Member, Privacy};
+pub use charter::{
+    Charter, CharterError, Disclosure, Epsilon, Learning, MAX_EMBEDDING_WIDTH, Member, Privacy,
+};
 pub use customer::{CustomerId, CustomerKey, Fingerprint, InvalidId, RosterSalt};
 pub use digest::{Digest, Secret};
 pub use ids::{Role, Row, RunId, Step, Term, Version};

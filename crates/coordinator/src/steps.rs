@@ -17,7 +17,7 @@ use commit::{
         Coordinator, CoordinatorAction, Course, Halt, Rows, TrainableHeads, Transcript, Widths, resume_point,
     },
 };
-use data::Labelled;
+use data::{Labelled, Roster};
 use futures::{StreamExt, stream};
 use model::{HeadTraining, Heads, Plan, Schedule};
 use tokio::{
@@ -43,7 +43,8 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     let (hub, layout) = (&attempt.leader.hub, &attempt.layout);
     let (charter, checkpoints) = (hub.charter(), Checkpoints::heads(hub.store(), attempt.run));
     let learner = async |from: Option<&Commit>| {
-        let mut learner = HeadTraining::new(layout, plan, charter.seed, charter.privacy.label_epsilon);
+        let mut learner =
+            HeadTraining::new(layout, plan, charter.seed, charter.privacy.label_epsilon, &hub.secret);
         if let Some(commit) = from {
             learner.restore(&attempt.leader.promptly(checkpoints.load(commit.step, commit.heads)).await?)?;
         }
@@ -61,6 +62,8 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
         batch_rows: plan.batch_rows,
         labelled: pinned.labelled.clone(),
         labels: pinned.labels.clone(),
+        roster: pinned.roster.clone(),
+        customers: Vec::new(),
         noisy: Vec::new(),
     };
     let course = Course::new(attempt.run, attempt.term, plan);
@@ -274,6 +277,9 @@ struct HubHeads {
     batch_rows: usize,
     labelled: Labelled,
     labels: Labels,
+    roster: Roster,
+    /// The customers of the rows last asked for.
+    customers: Vec<u64>,
     /// The labels of the rows last asked for. Gradients are computed from no others.
     noisy: Vec<bool>,
 }
@@ -282,12 +288,14 @@ impl TrainableHeads for HubHeads {
     fn rows(&mut self, step: Step) -> Vec<Rows> {
         let positions = self.schedule.positions(step);
         self.noisy = self.labels.noisy(&positions);
-        Rows::cut(&self.labelled.rows(&positions), self.batch_rows)
+        let rows = self.labelled.rows(&positions);
+        self.customers = self.roster.stable_keys(&rows);
+        Rows::cut(&rows, self.batch_rows)
     }
 
     fn update(&mut self, embeddings: &[Vec<u8>]) -> Vec<Bytes> {
         let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
-        self.learner.step(&embeddings, &self.noisy).into_iter().map(Bytes::from).collect()
+        self.learner.step(&self.customers, &embeddings, &self.noisy).into_iter().map(Bytes::from).collect()
     }
 
     fn checkpoint(&self) -> Bytes {

@@ -134,6 +134,12 @@ impl Roster {
         self.fingerprints()[row.0 as usize]
     }
 
+    /// For each row, a number that stands for its customer in every roster. A member's data reaches a row
+    /// only if its ID gives that row's fingerprint, so the bank cannot give a customer another number.
+    pub fn stable_keys(&self, rows: &[Row]) -> Vec<u64> {
+        rows.iter().map(|&row| self.fingerprint(row).stable()).collect()
+    }
+
     /// By row.
     pub fn fingerprints(&self) -> &[Fingerprint] {
         bytemuck::cast_slice(&self.fingerprints)

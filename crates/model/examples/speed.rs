@@ -1,19 +1,23 @@
 //! Times the model's hot paths at the consortium's size: five members with 400 inputs each.
 //!
-//!     RAYON_NUM_THREADS=1 cargo run --release -p model --example speed
+//!     RAYON_NUM_THREADS=1 cargo run --release -p model --example speed [rich]
 
 use std::{hint::black_box, ops::Range, time::Instant};
 
-use charter::{Charter, Epsilon, Input, Member, MemberId, PublicKey, Secret};
+use charter::{Charter, Disclosure, Epsilon, Input, Member, MemberId, PublicKey, Secret};
 use model::{HeadTraining, Layout, Plan, TowerTraining};
 
 const INPUTS: usize = 400;
 const ROUNDS: usize = 31;
 
 fn main() {
-    let public_key = PublicKey::of(&Secret::new([0; 32]));
+    let secret = Secret::new([0; 32]);
+    let public_key = PublicKey::of(&secret);
     let member = Member { name: "member".into(), public_key, authority: String::new() };
-    let charter = Charter::new(vec![member; 5], "member", 1);
+    let mut charter = Charter::new(vec![member; 5], "member", 1);
+    if std::env::args().any(|argument| argument == "rich") {
+        charter.privacy.disclosure = Disclosure::Rich;
+    }
     let (layout, plan) = (Layout::of(&charter), Plan::new(&charter, 40_000_000, None));
     let rows = plan.step_rows;
 
@@ -21,28 +25,29 @@ fn main() {
     let fill = |range: Range<usize>, out: &mut [Input]| {
         out.copy_from_slice(&table[range.start * INPUTS..range.end * INPUTS]);
     };
+    let customers: Vec<_> = (0..rows as u64).collect();
     let labels: Vec<_> = (0..rows).map(|row| row % 3 == 0).collect();
-    let mut towers = TowerTraining::new(&layout, MemberId(0), INPUTS, &plan, &Secret::new([0; 32]));
-    let mut training = HeadTraining::new(&layout, &plan, 1, Epsilon::default());
-    let embeddings = towers.forward(rows, fill);
-    let gradients = training.step(&[&embeddings[..]; 5], &labels).remove(0);
+    let mut towers = TowerTraining::new(&layout, MemberId(1), INPUTS, &plan, &secret);
+    let mut training = HeadTraining::new(&layout, &plan, 1, Epsilon::default(), &secret);
+    let embeddings = towers.forward(&customers, fill);
+    let gradients = training.step(&customers, &[&embeddings[..]; 5], &labels).remove(0);
 
     println!("{} threads, steps of {rows} rows, median of {ROUNDS}", rayon::current_num_threads());
-    let first_layer_flop = 2 * INPUTS * layout.panels_of(MemberId(0)).count() * charter.learning.tower_hidden;
+    let first_layer_flop = 2 * INPUTS * layout.panels_of(MemberId(1)).count() * charter.learning.tower_hidden;
     let frozen = towers.towers();
     let embed_ns = time("towers, embed", rows, || frozen.embed(rows, fill));
     let step_ns = time("towers, step", rows, || {
-        towers.forward(rows, fill);
+        towers.forward(&customers, fill);
         towers.backward(&gradients);
     });
-    time("heads, step", rows, || training.step(&[&embeddings[..]; 5], &labels));
+    time("heads, step", rows, || training.step(&customers, &[&embeddings[..]; 5], &labels));
     let heads = training.heads();
-    for batch in [1, 10, 1000] {
-        let sent = [Some(&embeddings[..batch * layout.embedding_bytes(MemberId(0))]); 5];
-        time(&format!("risks, {batch} at once"), 100 * batch, || {
-            (0..100).for_each(|_| drop(black_box(heads.risks(&sent, batch))));
-        });
-    }
+    let mut risks = vec![0.0; layout.panels().len()];
+    time("heads, one customer", rows, || {
+        for embedding in embeddings.chunks(layout.embedding_bytes(MemberId(1))) {
+            heads.customer_risks(&[embedding; 5], black_box(&mut risks));
+        }
+    });
     println!(
         "GFLOP/s, counting only the first layer's work: {:.0} embedding, {:.0} training",
         first_layer_flop as f64 / embed_ns,

@@ -2,43 +2,45 @@
 
 use std::ops::Range;
 
+use charter::MemberId;
+
 use crate::{
-    Layout,
+    Layout, Levels,
     encoding::{GRADIENT_BYTES, decode_embedding, encode_gradient},
 };
 
-/// The default width of an embedding. Knowing it lets the compiler convert a tower's values at once.
+/// The default width of a `rich` embedding. Knowing it lets the compiler convert a tower's values at once.
 const USUAL_WIDTH: usize = 4;
 
 /// What the members sent for some rows.
 pub struct Embeddings<'a> {
     layout: &'a Layout,
-    by_member: Vec<Option<&'a [u8]>>,
+    by_member: &'a [&'a [u8]],
+    levels: fn(&Layout, MemberId) -> &Levels,
 }
 
 impl<'a> Embeddings<'a> {
-    pub fn new(layout: &'a Layout, by_member: impl Iterator<Item = Option<&'a [u8]>>, rows: usize) -> Self {
-        let by_member: Vec<_> = by_member.collect();
-        assert_eq!(by_member.len(), layout.members().len());
-        for (member, bytes) in layout.members().iter().zip(&by_member) {
-            assert!(bytes.is_none_or(|bytes| bytes.len() == rows * layout.embedding_bytes(member)));
-        }
-        Self { layout, by_member }
+    pub fn of_step(layout: &'a Layout, by_member: &'a [&'a [u8]], rows: usize) -> Self {
+        Self { levels: Layout::training_levels, ..Self::sealed(layout, by_member, rows) }
     }
 
-    /// Whether all of this panel's members are here.
-    pub fn cover(&self, panel: usize) -> bool {
-        self.layout.seats(panel).iter().all(|seat| self.by_member[seat.member.index()].is_some())
+    pub fn sealed(layout: &'a Layout, by_member: &'a [&'a [u8]], rows: usize) -> Self {
+        let due = layout.members().iter().map(|member| rows * layout.embedding_bytes(member));
+        assert!(due.eq(by_member.iter().map(|bytes| bytes.len())));
+        Self { layout, by_member, levels: Layout::sealed_levels }
     }
 
-    /// Writes the inputs of a panel that is covered.
+    /// Writes a panel's inputs, reading each byte as its nearest level.
     pub fn gather(&self, panel: usize, rows: impl Iterator<Item = usize> + Clone, inputs: &mut [f32]) {
         let (seats, width) = (self.layout.seats(panel), self.layout.embedding_width());
         for (index, seat) in seats.iter().enumerate() {
-            let bytes = self.by_member[seat.member.index()].unwrap_or_default();
+            let (bytes, levels) =
+                (self.by_member[seat.member.index()], (self.levels)(self.layout, seat.member));
             for (row, inputs) in rows.clone().zip(inputs.chunks_exact_mut(seats.len() * width)) {
                 let tower = &bytes[row * seat.stride + seat.start..][..width];
-                convert(tower, &mut inputs[index * width..][..width], decode_embedding);
+                convert(tower, &mut inputs[index * width..][..width], |byte| {
+                    decode_embedding(levels.nearest(byte))
+                });
             }
         }
     }
@@ -60,6 +62,14 @@ impl<'a> Replies<'a> {
             shards.iter_mut().zip(parts).for_each(|(shard, part)| shard.by_member.push(part));
         }
         shards
+    }
+
+    /// Writes one row's gradient for each of a panel's members, whose towers have one value each.
+    pub fn write_row(&mut self, panel: usize, row: usize, gradient: impl Fn(MemberId) -> f32) {
+        for seat in self.layout.seats(panel) {
+            self.by_member[seat.member.index()][row * seat.stride + seat.start] =
+                encode_gradient(gradient(seat.member));
+        }
     }
 
     /// Deals the gradient at a panel's inputs out to its members.

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use charter::{Epsilon, MemberId, Step};
+use charter::{Disclosure, Epsilon, MAX_MEMBERS, MemberId, Secret, Step};
 use rayon::prelude::*;
 
 use crate::{
@@ -13,12 +13,14 @@ use crate::{
     dice::Dice,
     drivers::{self, Drivers},
     embeddings::{Embeddings, Replies},
+    head_lanes::HeadLanes,
     layout::seed_name,
     learner::{Learner, TASK_WEIGHTS, shard_rows},
     matrix::cut,
     network::{BLOCK_ROWS, Block, Gradient, Network},
     pace::Pace,
     privacy::{Noise, log_odds, sigmoid},
+    sum_head::{self, GradientRounding},
     tensors::{Reader, WeightsError, Writer},
 };
 
@@ -32,13 +34,36 @@ const BASE_LOG_ODDS: &str = "base_log_odds";
 pub struct Heads {
     layout: Layout,
     networks: Vec<Network>,
+    /// The same weights, arranged for scoring.
+    lanes: HeadLanes,
     /// The log-odds of default among the refit's labels. No member has a hand in it.
     base_log_odds: f32,
 }
 
 impl Heads {
+    fn new(layout: Layout, networks: Vec<Network>, base_log_odds: f32) -> Self {
+        Self { lanes: HeadLanes::new(&layout, &networks), layout, networks, base_log_odds }
+    }
+
+    /// Heads that have learned nothing yet.
+    pub fn seeded(layout: &Layout, seed: u64) -> Self {
+        let seeded = |&panel| {
+            let dice = Dice::new(seed, &format!("head of {}", seed_name(panel)));
+            at_first_guess(Network::seeded(layout.head_shape(panel), [dice]))
+        };
+        Self::new(layout.clone(), layout.panels().iter().map(seeded).collect(), FIRST_LOG_ODDS)
+    }
+
     pub fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    /// Writes each panel's probability of default for one customer, with the bench's last. It allocates
+    /// nothing, and gives the same bits as [`Self::risks`].
+    pub fn customer_risks(&self, embeddings: &[&[u8]], risks: &mut [f32]) {
+        assert!(embeddings.len() == self.layout.members().len() && risks.len() == self.networks.len());
+        self.lanes.score(&self.layout, embeddings, risks);
+        risks.iter_mut().for_each(|score| *score = sigmoid(*score));
     }
 
     /// Each panel's probability of default, row by row. A panel that seats a missing member gives NaN.
@@ -60,19 +85,24 @@ impl Heads {
 
     /// Each panel's log-odds of default, row by row.
     pub(crate) fn scores(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<f32> {
-        let embeddings = Embeddings::new(&self.layout, embeddings.iter().copied(), rows);
-        let heads = self.networks.len();
-        let mut scores = vec![f32::NAN; rows * heads];
-        let mut block = Block::default();
-        for rows in cut(rows, BLOCK_ROWS) {
-            for (panel, head) in
-                self.networks.iter().enumerate().filter(|&(panel, _)| embeddings.cover(panel))
-            {
-                head.forward(&mut block, rows.len(), |inputs| embeddings.gather(panel, rows.clone(), inputs));
-                for (row, &score) in rows.clone().zip(block.outputs.iter()) {
-                    scores[row * heads + panel] = score;
-                }
-            }
+        let (layout, mut scores) = (&self.layout, vec![0.0; rows * self.networks.len()]);
+        let widths: Vec<_> = layout.members().iter().map(|member| layout.embedding_bytes(member)).collect();
+        assert_eq!(embeddings.len(), widths.len());
+        let tables = || embeddings.iter().zip(&widths);
+        assert!(tables().all(|(table, width)| table.is_none_or(|table| table.len() == rows * width)));
+        let zeros = vec![0; widths.iter().copied().max().unwrap_or(0)];
+        let is_heard = |member: MemberId| embeddings[member.index()].is_some();
+        let unheard: Vec<_> =
+            (0..self.networks.len()).filter(|&at| !layout.panels()[at].iter().all(is_heard)).collect();
+
+        let mut customer = Vec::new();
+        for (row, scores) in scores.chunks_mut(self.networks.len()).enumerate() {
+            customer.clear();
+            customer.extend(
+                tables().map(|(table, width)| table.map_or(&zeros[..], |table| &table[row * width..])),
+            );
+            self.lanes.score(layout, &customer, scores);
+            unheard.iter().for_each(|&panel| scores[panel] = f32::NAN);
         }
         scores
     }
@@ -84,10 +114,15 @@ impl Heads {
         if true_labels.is_empty() {
             return self;
         }
-        let embeddings =
-            Embeddings::new(&self.layout, embeddings.iter().copied().map(Some), true_labels.len());
+        let embeddings = Embeddings::sealed(&self.layout, embeddings, true_labels.len());
         let plan = Plan::refit(true_labels.len());
-        let refit = |(panel, head)| {
+        let defaults = true_labels.iter().filter(|&&defaulted| defaulted).count();
+        let base_log_odds = log_odds((defaults + 1) as f64 / (true_labels.len() + 2) as f64);
+        let refit = |(panel, mut head): (usize, Network)| {
+            if self.layout.disclosure() == Disclosure::Scores {
+                // These heads are fresh, and the true base rate is a better start than a guess.
+                head.weights[head.shape.ranges().output_bias].fill(base_log_odds);
+            }
             let mut learner = Learner::new(head, Pace::of_heads(&plan));
             let mut schedule = Schedule::new(&plan, seed);
             let (mut block, mut gradient) = (Block::default(), Gradient::default());
@@ -106,9 +141,7 @@ impl Heads {
             learner.network
         };
         let networks = self.networks.into_par_iter().enumerate().map(refit).collect();
-        let defaults = true_labels.iter().filter(|&&defaulted| defaulted).count();
-        let base_log_odds = log_odds((defaults + 1) as f64 / (true_labels.len() + 2) as f64);
-        Self { layout: self.layout, networks, base_log_odds }
+        Self::new(self.layout, networks, base_log_odds)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -126,7 +159,7 @@ impl Heads {
         let networks = shapes
             .map(|(panel, shape)| Ok(Network { shape, weights: reader.weights(&prefix(panel), shape)? }));
         let networks = networks.collect::<Result<_, WeightsError>>()?;
-        Ok(Self { layout: layout.clone(), networks, base_log_odds: reader.number(BASE_LOG_ODDS)? })
+        Ok(Self::new(layout.clone(), networks, reader.number(BASE_LOG_ODDS)?))
     }
 }
 
@@ -135,31 +168,39 @@ pub struct HeadTraining {
     layout: Layout,
     noise: Noise,
     learners: Vec<Learner>,
+    rounding: GradientRounding,
+    seed: u64,
 }
 
 impl HeadTraining {
-    pub fn new(layout: &Layout, plan: &Plan, seed: u64, epsilon: Epsilon) -> Self {
-        let learner = |&panel| {
-            let dice = Dice::new(seed, &format!("head of {}", seed_name(panel)));
-            let mut head = Network::seeded(layout.head_shape(panel), [dice]);
-            head.weights[head.shape.ranges().output_bias].fill(FIRST_LOG_ODDS);
-            Learner::new(head, Pace::of_heads(plan))
+    /// `seed` is the charter's, and `secret` the bank's.
+    pub fn new(layout: &Layout, plan: &Plan, seed: u64, epsilon: Epsilon, secret: &Secret) -> Self {
+        let heads = match layout.disclosure() {
+            Disclosure::Scores => vec![at_first_guess(sum_head::network()); layout.panels().len()],
+            Disclosure::Rich => Heads::seeded(layout, seed).networks,
         };
-        let learners = layout.panels().iter().map(learner).collect();
-        Self { layout: layout.clone(), noise: Noise::of(epsilon), learners }
+        let learners = heads.into_iter().map(|head| Learner::new(head, Pace::of_heads(plan))).collect();
+        let noise = Noise::of(epsilon);
+        let rounding = GradientRounding::new(noise, layout.bank(), secret);
+        Self { layout: layout.clone(), noise, learners, rounding, seed }
     }
 
-    /// Applies one update, and returns each member's gradients under the weights before it.
-    pub fn step(&mut self, embeddings: &[&[u8]], noisy_labels: &[bool]) -> Vec<Vec<u8>> {
+    /// Applies one update, and returns each member's gradients under the weights before it. `customers`
+    /// has a number for each row that stands for that customer in every roster.
+    pub fn step(&mut self, customers: &[u64], embeddings: &[&[u8]], noisy_labels: &[bool]) -> Vec<Vec<u8>> {
         let rows = noisy_labels.len();
-        let embeddings = Embeddings::new(&self.layout, embeddings.iter().copied().map(Some), rows);
+        assert_eq!(customers.len(), rows);
+        let embeddings = Embeddings::of_step(&self.layout, embeddings, rows);
         let blank = |member| vec![0; rows * self.layout.gradient_bytes(member)];
         let mut gradients: Vec<_> = self.layout.members().iter().map(blank).collect();
         let shard_rows = shard_rows(rows);
         let ranges: Vec<_> = cut(rows, shard_rows).collect();
         let shards = (ranges, Replies::shards(&self.layout, &mut gradients, shard_rows)).into_par_iter();
-        let shards: Vec<_> =
-            shards.map(|(rows, replies)| self.shard(&embeddings, noisy_labels, rows, replies)).collect();
+        let shard = |(rows, replies)| match self.layout.disclosure() {
+            Disclosure::Scores => self.through_sums(customers, &embeddings, noisy_labels, rows, replies),
+            Disclosure::Rich => self.through_networks(&embeddings, noisy_labels, rows, replies),
+        };
+        let shards: Vec<_> = shards.map(shard).collect();
         // Small heads are updated sooner than another thread could wake.
         let task_heads = TASK_WEIGHTS / self.learners[0].network.weights.len();
         self.learners.par_iter_mut().with_min_len(task_heads).enumerate().for_each(|(panel, learner)| {
@@ -169,7 +210,35 @@ impl HeadTraining {
     }
 
     /// Writes the members' gradients for some of a step's rows, and returns each head's own.
-    fn shard(
+    fn through_sums(
+        &self,
+        customers: &[u64],
+        embeddings: &Embeddings,
+        labels: &[bool],
+        rows: Range<usize>,
+        mut replies: Replies,
+    ) -> Vec<Gradient> {
+        let dithers: Vec<_> =
+            customers[rows.clone()].iter().map(|&customer| self.rounding.dither(customer)).collect();
+        let (labels, mut inputs) = (&labels[rows.clone()], vec![0.0; rows.len() * MAX_MEMBERS]);
+        let through = |(panel, learner): (usize, &Learner)| {
+            let (head, seats) = (&learner.network, self.layout.seats(panel).len());
+            let mut gradient = Gradient::default();
+            gradient.clear(head.shape);
+            embeddings.gather(panel, rows.clone(), &mut inputs);
+            for (row, values) in inputs.chunks(seats).take(rows.len()).enumerate() {
+                let (at_bias, by_member) =
+                    self.rounding.gradients(sum_head::log_odds(head, values), labels[row], dithers[row]);
+                gradient.at_weights[0] += at_bias;
+                replies.write_row(panel, row, by_member);
+            }
+            gradient
+        };
+        self.learners.iter().enumerate().map(through).collect()
+    }
+
+    /// Does the same with heads that have hidden units.
+    fn through_networks(
         &self,
         embeddings: &Embeddings,
         labels: &[bool],
@@ -209,10 +278,19 @@ impl HeadTraining {
         Ok(())
     }
 
+    /// The heads that the refit starts from. A plain sum is no start for a network, so with `scores` they are fresh.
     pub fn heads(&self) -> Heads {
+        if self.layout.disclosure() == Disclosure::Scores {
+            return Heads::seeded(&self.layout, self.seed);
+        }
         let networks = self.learners.iter().map(|learner| learner.network.clone()).collect();
-        Heads { layout: self.layout.clone(), networks, base_log_odds: FIRST_LOG_ODDS }
+        Heads::new(self.layout.clone(), networks, FIRST_LOG_ODDS)
     }
+}
+
+fn at_first_guess(mut head: Network) -> Network {
+    head.weights[head.shape.ranges().output_bias].fill(FIRST_LOG_ODDS);
+    head
 }
 
 /// Sends a block that has gone forward back through its head.

@@ -1,6 +1,15 @@
-use charter::{Charter, Learning, MemberId, MemberSet, Panel};
+use charter::{Charter, Disclosure, Learning, MemberId, MemberSet, Panel};
 
-use crate::{encoding::GRADIENT_BYTES, network::Shape};
+use crate::{Levels, encoding::GRADIENT_BYTES, network::Shape};
+
+/// How many levels a member rounds its values to: in training, and when they are sealed. Training can
+/// do with fewer, because it dithers. `journal/disclosure.md` has the measurements.
+fn level_counts(disclosure: Disclosure) -> [usize; 2] {
+    match disclosure {
+        Disclosure::Scores => [7, 13],
+        Disclosure::Rich => [5, 7],
+    }
+}
 
 /// Which panels there are, how large their networks are, and where each tower lies in a message.
 ///
@@ -12,6 +21,10 @@ pub struct Layout {
     seats: Vec<Vec<Seat>>,
     members: MemberSet,
     learning: Learning,
+    disclosure: Disclosure,
+    bank: Option<MemberId>,
+    /// For each member: in training, and sealed.
+    levels: Vec<[Levels; 2]>,
 }
 
 /// Where one of a panel's towers lies in its member's rows, counted in values.
@@ -25,11 +38,20 @@ pub(crate) struct Seat {
 impl Layout {
     /// The charter's panels, with the bench last.
     pub fn of(charter: &Charter) -> Self {
-        let everyone = charter.everyone();
-        Self::new([everyone.panels(), vec![everyone]].concat(), &charter.learning)
+        let (everyone, bank, disclosure) = (charter.everyone(), charter.bank(), charter.privacy.disclosure);
+        let mut learning = charter.learning.clone();
+        if disclosure == Disclosure::Scores {
+            learning.embedding_width = 1;
+        }
+        // The bank's own values never leave it, so it has nothing to gain by rounding them.
+        let counts = |member| if member == bank { [Levels::FINEST; 2] } else { level_counts(disclosure) };
+        let levels = everyone.iter().map(|member| counts(member).map(Levels::new)).collect();
+        let plain = Self::new([everyone.panels(), vec![everyone]].concat(), &learning);
+        Self { disclosure, bank: Some(bank), levels, ..plain }
     }
 
-    /// Any panels at all, as long as none is empty and every member has a seat.
+    /// Plain split networks that hide nothing, to compare ours with. Any panels will do, as long as none
+    /// is empty and every member has a seat.
     pub fn new(panels: Vec<Panel>, learning: &Learning) -> Self {
         let members: MemberSet = panels.iter().flat_map(|panel| panel.iter()).collect();
         assert!(members == MemberSet::all(members.len()) && !panels.contains(&Panel::EMPTY));
@@ -44,7 +66,15 @@ impl Layout {
             };
             panel.iter().map(seat).collect()
         });
-        Self { seats: seats.collect(), panels, members, learning: learning.clone() }
+        Self {
+            seats: seats.collect(),
+            panels,
+            members,
+            learning: learning.clone(),
+            disclosure: Disclosure::Rich,
+            bank: None,
+            levels: vec![[Levels::FINEST; 2].map(Levels::new); members.len()],
+        }
     }
 
     pub fn panels(&self) -> &[Panel] {
@@ -60,6 +90,20 @@ impl Layout {
         self.panels.iter().copied().filter(move |panel| panel.contains(member))
     }
 
+    pub fn disclosure(&self) -> Disclosure {
+        self.disclosure
+    }
+
+    /// What the member's values are rounded to in a training step, after a dither is added.
+    pub fn training_levels(&self, member: MemberId) -> &Levels {
+        &self.levels[member.index()][0]
+    }
+
+    /// What the member's values are rounded to once its towers are frozen, for the refit and the seal.
+    pub fn sealed_levels(&self, member: MemberId) -> &Levels {
+        &self.levels[member.index()][1]
+    }
+
     /// The values that one tower gives for a row.
     pub fn embedding_width(&self) -> usize {
         self.learning.embedding_width
@@ -73,6 +117,10 @@ impl Layout {
     /// For one row.
     pub fn gradient_bytes(&self, member: MemberId) -> usize {
         self.embedding_bytes(member) * GRADIENT_BYTES
+    }
+
+    pub(crate) fn bank(&self) -> Option<MemberId> {
+        self.bank
     }
 
     pub(crate) fn seats(&self, panel: usize) -> &[Seat] {

@@ -25,6 +25,15 @@ impl Noise {
         }
     }
 
+    pub fn is_some(self) -> bool {
+        self.flip > 0.0
+    }
+
+    /// The chance that a customer with this logit has a noisy label of 1.
+    pub fn noisy_rate(self, logit: f32) -> f32 {
+        self.flip as f32 + (1.0 - 2.0 * self.flip) as f32 * sigmoid(logit)
+    }
+
     /// What a noisy label tells about the risk, as a share of what the true one would (their Fisher
     /// information), for a customer of this risk.
     pub fn information(self, risk: f64) -> f64 {

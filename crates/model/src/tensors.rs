@@ -17,8 +17,9 @@
 //! h = maximum(float32(sums) * (1 / 32 / scale) + hidden.bias, 0)
 //! ```
 //!
-//! Tower `s` sends `round(127 * z / sqrt(1 + z * z))`. A head's `x` is its members' embeddings side
-//! by side, over 127, and its `z` is log-odds. A checkpoint adds the optimiser's tensors.
+//! With `n` sealed levels on each side of zero, a tower's value is `round(n * z / sqrt(1 + z * z)) / n`,
+//! and is sent as the nearest number of 127ths. A head's `x` is its members' values side by side, and its
+//! `z` is log-odds. A checkpoint adds the optimiser's tensors.
 
 use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
 

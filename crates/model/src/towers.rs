@@ -1,14 +1,15 @@
 //! A member's half of every panel that seats it.
 
-use std::ops::Range;
+use std::{iter, ops::Range};
 
-use charter::{Input, MemberId, Secret};
+use charter::{Disclosure, Input, MemberId, Secret};
 use rayon::prelude::*;
 
 use crate::{
-    Layout, Plan,
+    Layout, Levels, Plan,
     dice::Dice,
-    encoding::{GRADIENT_BYTES, decode_gradient, encode_embedding, squash, squash_slope},
+    dither::Dithers,
+    encoding::{GRADIENT_BYTES, decode_gradient, squash, squash_slope},
     kernel::{Rounded, add_input_product, add_transposed_input_product},
     layout::seed_name,
     learner::{Learner, shard_rows},
@@ -27,38 +28,48 @@ const MIN_SHARD_ROWS: usize = 2 * BLOCK_ROWS;
 /// Their inputs come from a closure, `fill(range, out)`, that writes those rows of the call into
 /// `out`, row by row. Inputs should be roughly standardised.
 #[derive(Clone)]
-pub struct Towers(Network);
+pub struct Towers {
+    network: Network,
+    sealed_levels: Levels,
+}
 
 impl Towers {
     pub fn inputs(&self) -> usize {
-        self.0.shape.inputs
+        self.network.shape.inputs
     }
 
+    /// The values to seal, one byte each, rounded to the nearest of [`Layout::sealed_levels`].
     pub fn embed(&self, rows: usize, fill: impl Fn(Range<usize>, &mut [Input]) + Sync) -> Vec<u8> {
-        let width = self.0.shape.all_outputs();
+        let width = self.network.shape.all_outputs();
         let mut embeddings = vec![0; rows * width];
-        let embedding = Embedding::by(&self.0);
+        let embedding = Embedding::by(&self.network, &self.sealed_levels);
         let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).enumerate();
-        blocks.for_each_init(Block::default, |block, (index, out)| embedding.block(block, index, &fill, out));
+        blocks.for_each_init(Block::default, |block, (index, out)| {
+            embedding.block(block, index, &fill, iter::repeat(0.0), out)
+        });
         embeddings
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut writer = Writer::default();
-        writer.weights(PREFIX, self.0.shape, &self.0.weights);
+        writer.weights(PREFIX, self.network.shape, &self.network.weights);
         writer.finish()
     }
 
     pub fn from_bytes(layout: &Layout, member: MemberId, bytes: &[u8]) -> Result<Self, WeightsError> {
         let reader = Reader::new(bytes)?;
         let shape = layout.towers_shape(member, reader.inputs(PREFIX)?);
-        Ok(Self(Network { shape, weights: reader.weights(PREFIX, shape)? }))
+        let network = Network { shape, weights: reader.weights(PREFIX, shape)? };
+        Ok(Self { network, sealed_levels: layout.sealed_levels(member).clone() })
     }
 }
 
 /// One member's towers, with their optimiser.
 pub struct TowerTraining {
     learner: Learner,
+    training_levels: Levels,
+    sealed_levels: Levels,
+    dithers: Dithers,
     /// The rows of the last `forward`, until their gradients come.
     pending_rows: Option<usize>,
     blocks: Vec<Block<Vec<Input>>>,
@@ -69,22 +80,53 @@ impl TowerTraining {
     /// The first weights come from the member's secret. Whoever knew them could solve the first
     /// embeddings for the member's columns.
     pub fn new(layout: &Layout, member: MemberId, inputs: usize, plan: &Plan, secret: &Secret) -> Self {
-        let dice = |panel| Dice::secret(secret, &format!("tower of {}", seed_name(panel)));
-        let network =
-            Network::seeded(layout.towers_shape(member, inputs), layout.panels_of(member).map(dice));
-        let learner = Learner::new(network, Pace::of_towers(plan, inputs));
-        Self { learner, pending_rows: None, blocks: Vec::new(), shards: Vec::new() }
+        let shape = layout.towers_shape(member, inputs);
+        let network = match layout.disclosure() {
+            // Towers that start apart would each show the bank another mixture of the columns. These start
+            // alike and silent, and differ only as far as their panels need them to.
+            Disclosure::Scores => {
+                let mut network =
+                    Network::seeded(shape, iter::repeat_with(|| Dice::secret(secret, "towers")));
+                network.weights[shape.ranges().output_weight].fill(0.0);
+                network
+            }
+            Disclosure::Rich => {
+                let dice = |panel| Dice::secret(secret, &format!("tower of {}", seed_name(panel)));
+                Network::seeded(shape, layout.panels_of(member).map(dice))
+            }
+        };
+        Self {
+            learner: Learner::new(network, Pace::of_towers(plan, inputs)),
+            training_levels: layout.training_levels(member).clone(),
+            sealed_levels: layout.sealed_levels(member).clone(),
+            dithers: Dithers::new(secret, "embedding dithers"),
+            pending_rows: None,
+            blocks: Vec::new(),
+            shards: Vec::new(),
+        }
     }
 
-    /// Embeds all the rows of a step, exactly as [`Towers::embed`] would.
-    pub fn forward(&mut self, rows: usize, fill: impl Fn(Range<usize>, &mut [Input]) + Sync) -> Vec<u8> {
-        let embedding = Embedding::by(&self.learner.network);
+    /// Embeds all the rows of a step, dithered and rounded to [`Layout::training_levels`]. `customers` has
+    /// a number for each row that stands for that customer in every roster.
+    pub fn forward(
+        &mut self,
+        customers: &[u64],
+        fill: impl Fn(Range<usize>, &mut [Input]) + Sync,
+    ) -> Vec<u8> {
+        let (embedding, rows) =
+            (Embedding::by(&self.learner.network, &self.training_levels), customers.len());
         let width = embedding.network.shape.all_outputs();
         let mut embeddings = vec![0; rows * width];
         self.pending_rows = Some(rows);
         self.blocks.resize_with(rows.div_ceil(BLOCK_ROWS), Block::default);
         let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).zip(&mut self.blocks).enumerate();
-        blocks.for_each(|(index, (out, block))| embedding.block(block, index, &fill, out));
+        blocks.for_each(|(index, (out, block))| {
+            let mut dithers = vec![0.0; out.len()];
+            for (dithers, &customer) in dithers.chunks_mut(width).zip(&customers[index * BLOCK_ROWS..]) {
+                self.dithers.fill(customer, dithers);
+            }
+            embedding.block(block, index, &fill, dithers, out);
+        });
         embeddings
     }
 
@@ -133,7 +175,7 @@ impl TowerTraining {
     }
 
     pub fn towers(&self) -> Towers {
-        Towers(self.learner.network.clone())
+        Towers { network: self.learner.network.clone(), sealed_levels: self.sealed_levels.clone() }
     }
 }
 
@@ -141,11 +183,12 @@ impl TowerTraining {
 struct Embedding<'a> {
     network: &'a Network,
     hidden_weight: Rounded,
+    levels: &'a Levels,
 }
 
 impl<'a> Embedding<'a> {
-    fn by(network: &'a Network) -> Self {
-        Self { network, hidden_weight: Rounded::of(network.hidden_weight()) }
+    fn by(network: &'a Network, levels: &'a Levels) -> Self {
+        Self { network, hidden_weight: Rounded::of(network.hidden_weight()), levels }
     }
 
     fn block(
@@ -153,6 +196,7 @@ impl<'a> Embedding<'a> {
         block: &mut Block<Vec<Input>>,
         index: usize,
         fill: impl Fn(Range<usize>, &mut [Input]),
+        dithers: impl IntoIterator<Item = f32>,
         out: &mut [u8],
     ) {
         let shape = self.network.shape;
@@ -162,8 +206,8 @@ impl<'a> Embedding<'a> {
         self.network.forward_with(block, rows, |hidden, inputs| {
             add_input_product(hidden, inputs, &self.hidden_weight)
         });
-        for (byte, &output) in out.iter_mut().zip(block.outputs.iter()) {
-            *byte = encode_embedding(squash(output));
+        for ((byte, &output), dither) in out.iter_mut().zip(block.outputs.iter()).zip(dithers) {
+            *byte = self.levels.round(squash(output), dither);
         }
     }
 }

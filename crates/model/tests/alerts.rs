@@ -2,9 +2,9 @@
 
 use std::sync::LazyLock;
 
-use charter::{Charter, Epsilon, Learning, MemberId, MemberSet};
+use charter::{Learning, MemberId, MemberSet};
 use model::{
-    HeadTraining, Heads, Layout, Plan,
+    Heads, Layout,
     alerts::{Alerts, Examined, Records, raise},
     verdict::{Rule, Standing},
 };
@@ -44,10 +44,9 @@ static HEADS: LazyLock<Heads> = LazyLock::new(|| {
     let everyone = MemberSet::all(5);
     let layout = Layout::new([everyone.panels(), vec![everyone]].concat(), &Learning::default());
     let labels: Vec<_> = (0..4000).map(|row| risk(row) > 0.5).collect();
-    let plan = Plan::new(&Charter::new(Vec::new(), "", 0), labels.len(), None);
     let world = World::new(labels.len(), columns);
     let embeddings: Vec<_> = world.embeddings.iter().map(|rows| rows.as_flattened()).collect();
-    HeadTraining::new(&layout, &plan, 0, Epsilon::Off).heads().refit(&embeddings, &labels, 0)
+    Heads::seeded(&layout, 0).refit(&embeddings, &labels, 0)
 });
 
 struct World {

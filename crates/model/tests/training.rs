@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use charter::{Charter, CustomerId, Epsilon, Input, Member, MemberId, PublicKey, Secret, Step};
+use charter::{Charter, CustomerId, Disclosure, Epsilon, Input, Member, MemberId, PublicKey, Secret, Step};
 use model::{HeadTraining, Heads, Layout, Plan, Schedule, TowerTraining, Towers, randomised_response};
 
 const SEED: u64 = 11;
+const MODES: [Disclosure; 2] = [Disclosure::Scores, Disclosure::Rich];
 
 /// Uniform in -1..1, and a fixed function of its arguments.
 fn noise(a: usize, b: usize, c: usize) -> f32 {
@@ -35,8 +36,15 @@ struct World {
 }
 
 impl World {
-    fn new(members: usize, rows: usize, epochs: Option<u32>, step_rows: Option<usize>) -> Self {
+    fn new(
+        disclosure: Disclosure,
+        members: usize,
+        rows: usize,
+        epochs: Option<u32>,
+        step_rows: Option<usize>,
+    ) -> Self {
         let mut charter = charter(members);
+        charter.privacy.disclosure = disclosure;
         charter.learning.step_rows = step_rows;
         let hidden: Vec<_> = (0..rows).map(|row| noise(row, 99, 0)).collect();
         let risks: Vec<_> = hidden.iter().map(|hidden| 1.0 / (1.0 + (2.5 - 3.0 * hidden).exp())).collect();
@@ -54,8 +62,8 @@ impl World {
     }
 
     /// Six steps, each of several shards and a ragged last block.
-    fn brief(members: usize) -> Self {
-        Self::new(members, 1000, Some(4), Some(701))
+    fn brief(disclosure: Disclosure, members: usize) -> Self {
+        Self::new(disclosure, members, 1000, Some(4), Some(701))
     }
 
     fn fill(&self, member: usize, positions: &[u32]) -> impl Fn(Range<usize>, &mut [Input]) + Sync {
@@ -85,7 +93,7 @@ impl<'a> Run<'a> {
         let towers = |member: MemberId| {
             TowerTraining::new(layout, member, 3 * member.index(), plan, &Secret::new([member.0; 32]))
         };
-        let heads = HeadTraining::new(layout, plan, SEED, Epsilon::default());
+        let heads = HeadTraining::new(layout, plan, SEED, Epsilon::default(), &Secret::new([0; 32]));
         Self { world, towers: layout.members().iter().map(towers).collect(), heads }
     }
 
@@ -106,11 +114,12 @@ impl<'a> Run<'a> {
                     label,
                 )
             };
+            let customers: Vec<u64> = positions.iter().map(|&position| position.into()).collect();
             let labels: Vec<_> = positions.iter().map(noisy).collect();
             let embeddings: Vec<_> = (self.towers.iter_mut().enumerate())
-                .map(|(member, towers)| towers.forward(positions.len(), self.world.fill(member, &positions)))
+                .map(|(member, towers)| towers.forward(&customers, self.world.fill(member, &positions)))
                 .collect();
-            let gradients = self.heads.step(&slices(&self.world.sent(embeddings)), &labels);
+            let gradients = self.heads.step(&customers, &slices(&self.world.sent(embeddings)), &labels);
             self.towers.iter_mut().zip(gradients).for_each(|(towers, gradients)| towers.backward(&gradients));
         }
         self
@@ -152,53 +161,67 @@ fn slices(embeddings: &[Vec<u8>]) -> Vec<&[u8]> {
 
 #[test]
 fn the_defaults_learn_the_true_risk_through_noisy_labels() {
-    let world = World::new(3, 30_000, None, None);
-    let run = Run::whole(&world);
-    for (heads, tolerance) in [(run.heads.heads(), 0.04), (run.refitted(), 0.025)] {
+    let worlds = MODES.map(|disclosure| World::new(disclosure, 3, 30_000, None, None));
+    let [scores, rich] = worlds.each_ref().map(Run::whole);
+    let cases = [
+        (&rich, rich.heads.heads(), 0.04),
+        (&rich, rich.refitted(), 0.025),
+        (&scores, scores.refitted(), 0.03),
+    ];
+    for (run, heads, tolerance) in cases {
         let bench = run.risks(&heads).pop().unwrap();
-        let error = bench.iter().zip(&world.risks).map(|(a, b)| (a - b).abs()).sum::<f32>() / 30_000.0;
+        let error = bench.iter().zip(&run.world.risks).map(|(a, b)| (a - b).abs()).sum::<f32>() / 30_000.0;
         assert!(error < tolerance, "{error}");
     }
 }
 
 #[test]
 fn the_number_of_threads_changes_no_bit() {
-    let world = World::brief(5);
-    let [one, three, eight] = [1, 3, 8].map(|threads| {
-        rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(|| {
-            let run = Run::whole(&world);
-            (run.checkpoints(), run.embeddings(), run.refitted().to_bytes())
-        })
-    });
-    assert!(one == three && one == eight);
+    for disclosure in MODES {
+        let world = World::brief(disclosure, 5);
+        let [one, three, eight] = [1, 3, 8].map(|threads| {
+            rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(|| {
+                let run = Run::whole(&world);
+                (run.checkpoints(), run.embeddings(), run.refitted().to_bytes())
+            })
+        });
+        assert!(one == three && one == eight);
+    }
 }
 
 #[test]
 fn a_restored_run_ends_as_an_unbroken_one() {
-    let world = World::brief(5);
-    let saved = Run::new(&world).train(0..3).checkpoints();
-    let mut run = Run::new(&world).train(0..5);
-    run.towers.iter_mut().zip(&saved).for_each(|(towers, checkpoint)| towers.restore(checkpoint).unwrap());
-    run.heads.restore(&saved[5]).unwrap();
-    assert!(run.train(3..world.plan.steps).checkpoints() == Run::whole(&world).checkpoints());
+    for disclosure in MODES {
+        let world = World::brief(disclosure, 5);
+        let saved = Run::new(&world).train(0..3).checkpoints();
+        let mut run = Run::new(&world).train(0..5);
+        run.towers
+            .iter_mut()
+            .zip(&saved)
+            .for_each(|(towers, checkpoint)| towers.restore(checkpoint).unwrap());
+        run.heads.restore(&saved[5]).unwrap();
+        assert!(run.train(3..world.plan.steps).checkpoints() == Run::whole(&world).checkpoints());
+    }
 }
 
 #[test]
 fn a_wrong_checkpoint_is_refused_and_changes_nothing() {
-    let world = World::brief(3);
-    let mut run = Run::whole(&world);
-    let saved = run.checkpoints();
-    let error = run.towers[1].restore(&saved[2]).unwrap_err().to_string();
-    assert!(error.contains("towers.hidden.weight"), "{error}");
-    assert!(run.towers[1].restore(&saved[1][..100]).is_err());
-    assert!(run.heads.restore(&saved[1]).is_err());
-    assert!(run.checkpoints() == saved);
+    for disclosure in MODES {
+        let world = World::brief(disclosure, 3);
+        let mut run = Run::whole(&world);
+        let saved = run.checkpoints();
+        let error = run.towers[1].restore(&saved[2]).unwrap_err().to_string();
+        assert!(error.contains("towers.hidden.weight"), "{error}");
+        assert!(run.towers[1].restore(&saved[1][..100]).is_err());
+        assert!(run.heads.restore(&saved[1]).is_err());
+        assert!(run.checkpoints() == saved);
+    }
 }
 
 const POISONER: MemberId = MemberId(2);
 
-fn assert_poison_is_confined(members: usize, poison: impl FnOnce(&mut World)) {
-    let honest = World::brief(members);
+fn assert_poison_is_confined(disclosure: Disclosure, members: usize, poison: impl FnOnce(&mut World)) {
+    let honest = World::brief(disclosure, members);
     let mut poisoned = honest.clone();
     poison(&mut poisoned);
     let [before, after] = [&honest, &poisoned].map(|world| {
@@ -206,49 +229,58 @@ fn assert_poison_is_confined(members: usize, poison: impl FnOnce(&mut World)) {
         run.risks(&run.refitted())
     });
     for (index, panel) in honest.layout.panels().iter().enumerate() {
-        let case = format!("{panel:?} of {members}, forged {:?}", poisoned.forged);
+        let case = format!("{panel:?} of {members}, {disclosure:?}, forged {:?}", poisoned.forged);
         assert_eq!(before[index] != after[index], panel.contains(POISONER), "{case}");
     }
 }
 
 #[test]
 fn poisoned_features_reach_only_the_panels_that_seat_the_poisoner() {
-    for (members, poison) in [(3, 4.0), (3, -4.0), (4, 4.0), (5, 4.0), (5, -4.0), (8, 4.0)] {
-        assert_poison_is_confined(members, |world| {
-            world.tables[POISONER.index()].iter_mut().step_by(3).for_each(|row| row.fill(poison));
-        });
+    for disclosure in MODES {
+        for (members, poison) in [(3, 4.0), (3, -4.0), (4, 4.0), (5, 4.0), (5, -4.0), (8, 4.0)] {
+            assert_poison_is_confined(disclosure, members, |world| {
+                world.tables[POISONER.index()].iter_mut().step_by(3).for_each(|row| row.fill(poison));
+            });
+        }
     }
 }
 
 #[test]
 fn forged_embeddings_reach_only_the_panels_that_seat_the_poisoner() {
-    for members in [3, 5] {
-        for byte in [0, 0x7f, 0x80] {
-            assert_poison_is_confined(members, |world| world.forged = Some((POISONER, byte)));
+    for disclosure in MODES {
+        for members in [3, 5] {
+            for byte in [0, 0x7f, 0x80] {
+                assert_poison_is_confined(disclosure, members, |world| world.forged = Some((POISONER, byte)));
+            }
         }
     }
 }
 
 #[test]
 fn a_row_scores_the_same_alone_and_without_members_that_its_panel_lacks() {
-    let world = World::brief(5);
-    let run = Run::whole(&world);
-    let (heads, embeddings, missing) = (run.heads.heads(), run.embeddings(), MemberId(3));
-    let together = run.risks(&heads);
-    for row in [0, 95, 96, 999] {
-        let embed = |member: MemberId| {
-            run.towers[member.index()].towers().embed(1, world.fill(member.index(), &[row]))
-        };
-        let alone: Vec<_> = world.layout.members().iter().map(embed).collect();
-        for (alone, all) in alone.iter().zip(&embeddings) {
-            assert_eq!(alone[..], all[row as usize * alone.len()..][..alone.len()]);
-        }
-        let mut sent: Vec<_> = slices(&alone).into_iter().map(Some).collect();
-        sent[missing.index()] = None;
-        for ((risk, panel), together) in
-            heads.risks(&sent, 1).into_iter().zip(world.layout.panels()).zip(&together)
-        {
-            assert!(if panel.contains(missing) { risk.is_nan() } else { risk == together[row as usize] });
+    for disclosure in MODES {
+        let world = World::brief(disclosure, 5);
+        let run = Run::whole(&world);
+        let (heads, embeddings, missing) = (run.refitted(), run.embeddings(), MemberId(3));
+        let together = run.risks(&heads);
+        for row in [0, 95, 96, 999] {
+            let embed = |member: MemberId| {
+                run.towers[member.index()].towers().embed(1, world.fill(member.index(), &[row]))
+            };
+            let alone: Vec<_> = world.layout.members().iter().map(embed).collect();
+            for (alone, all) in alone.iter().zip(&embeddings) {
+                assert_eq!(alone[..], all[row as usize * alone.len()..][..alone.len()]);
+            }
+            let mut risks = [0.0; 11];
+            heads.customer_risks(&slices(&alone), &mut risks);
+            assert!(risks.into_iter().eq(together.iter().map(|panel| panel[row as usize])));
+            let mut sent: Vec<_> = slices(&alone).into_iter().map(Some).collect();
+            sent[missing.index()] = None;
+            for ((risk, panel), together) in
+                heads.risks(&sent, 1).into_iter().zip(world.layout.panels()).zip(&together)
+            {
+                assert!(if panel.contains(missing) { risk.is_nan() } else { risk == together[row as usize] });
+            }
         }
     }
 }
@@ -267,20 +299,24 @@ fn plans_are_sound_at_every_size() {
         );
         assert_eq!(plan.warning(Epsilon::Off), None);
     }
-    let world = World::new(3, 1, None, None);
-    let run = Run::whole(&world);
-    assert!(run.risks(&run.refitted()).concat().iter().all(|risk| (0.0..=1.0).contains(risk)));
+    for disclosure in MODES {
+        let world = World::new(disclosure, 3, 1, None, None);
+        let run = Run::whole(&world);
+        assert!(run.risks(&run.refitted()).concat().iter().all(|risk| (0.0..=1.0).contains(risk)));
+    }
 }
 
 #[test]
 fn a_short_run_finds_a_base_rate_far_from_its_first_guess() {
-    for one_in in [2, 100] {
-        let mut world = World::new(3, 2000, None, None);
-        world.labels = (0..2000).map(|row| row % one_in == 0).collect();
-        let run = Run::whole(&world);
-        for risks in run.risks(&run.refitted()) {
-            let ratio = risks.iter().sum::<f32>() * one_in as f32 / 2000.0;
-            assert!((ratio - 1.0).abs() < 0.15, "{ratio} for one in {one_in}");
+    for disclosure in MODES {
+        for one_in in [2, 100] {
+            let mut world = World::new(disclosure, 3, 2000, None, None);
+            world.labels = (0..2000).map(|row| row % one_in == 0).collect();
+            let run = Run::whole(&world);
+            for risks in run.risks(&run.refitted()) {
+                let ratio = risks.iter().sum::<f32>() * one_in as f32 / 2000.0;
+                assert!((ratio - 1.0).abs() < 0.15, "{ratio} for one in {one_in}");
+            }
         }
     }
 }

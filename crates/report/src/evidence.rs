@@ -1,8 +1,8 @@
 //! From the held-out customers' sealed embeddings to a candidate's figures.
 
-use charter::{Charter, CustomerKey, Epsilon, Learning, MemberId, MemberSet};
+use charter::{Charter, CustomerKey, Learning, MemberId, MemberSet};
 use model::{
-    HeadTraining, Heads, Layout, Plan,
+    Heads, Layout,
     alerts::Alerts,
     verdict::{Rule, Standing, Verdict},
 };
@@ -82,8 +82,7 @@ impl Evidence<'_> {
         let embedding_width = self.heads.layout().embedding_bytes(bank);
         let layout =
             Layout::new(vec![MemberSet::all(1)], &Learning { embedding_width, ..charter.learning.clone() });
-        let untrained = HeadTraining::new(&layout, &Plan::new(charter, 1, None), charter.seed, Epsilon::Off);
-        let head = untrained.heads().refit(&[trained], labels, charter.seed);
+        let head = Heads::seeded(&layout, charter.seed).refit(&[trained], labels, charter.seed);
         let risks = head.risks(&[Some(&self.embeddings[bank.index()])], self.customers.len());
         self.rank(risks.into_iter().map(f64::from))
     }

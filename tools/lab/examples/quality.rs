@@ -1,13 +1,13 @@
 //! Trains on three quarters of the customers, and reports AUC and certified share on the rest.
 //!
 //!     cargo run --release -p lab --example quality -- --customers 400000 --label-epsilon off
-//!     cargo run --release -p lab --example quality -- --data DATA --tower-hidden 64
+//!     cargo run --release -p lab --example quality -- --data DATA --rich
 //!
 //! `bench/pooled.py DATA` gives the AUC of LightGBM on the same split.
 
 use std::{path::PathBuf, time::Instant};
 
-use charter::{Charter, CharterError, Epsilon};
+use charter::{Charter, CharterError, Disclosure, Epsilon};
 use clap::{Args, Parser};
 use data::synth::{Settings, World};
 use lab::{attack::Scene, quality::Report};
@@ -47,6 +47,9 @@ struct Terms {
     label_epsilon: Epsilon,
     #[arg(long, default_value_t = 0.12)]
     cutoff: f64,
+    /// `privacy.disclosure = "rich"`
+    #[arg(long)]
+    rich: bool,
     #[arg(long)]
     tower_hidden: Option<usize>,
     #[arg(long)]
@@ -58,6 +61,7 @@ struct Terms {
 impl Terms {
     fn amend(self, mut charter: Charter) -> Result<Charter, CharterError> {
         charter.privacy.label_epsilon = self.label_epsilon;
+        charter.privacy.disclosure = if self.rich { Disclosure::Rich } else { Disclosure::Scores };
         charter.cutoff = self.cutoff;
         let learning = &mut charter.learning;
         learning.tower_hidden = self.tower_hidden.unwrap_or(learning.tower_hidden);

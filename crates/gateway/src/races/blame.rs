@@ -14,7 +14,7 @@ use cluster::{
 use commit::Link;
 use control::ledger::directory::Directory;
 use data::{CustomerList, Roster};
-use model::{HeadTraining, Layout, Plan, seal::Sealing, verdict::Rule};
+use model::{Heads, Layout, seal::Sealing, verdict::Rule};
 use tokio::{
     sync::{mpsc, oneshot},
     task::yield_now,
@@ -123,8 +123,7 @@ fn version(charter: &Charter) -> Loaded {
         charter: charter.clone(),
         roster: Roster::new(&CustomerList::sorted([CustomerId::from(1)]), &charter::Secret::new([1; 32]))
             .unwrap(),
-        heads: HeadTraining::new(&layout, &Plan::new(charter, 1, None), 0, charter.privacy.label_epsilon)
-            .heads(),
+        heads: Heads::seeded(&layout, 0),
         rule: Rule::new(charter.everyone(), charter.cutoff),
         seals: vec![LoadedSeal { index: INDEX, sealing, crown: Bytes::new(), tree: Default::default() }],
         alerts: Bytes::new(),

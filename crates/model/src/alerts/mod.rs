@@ -95,6 +95,9 @@ impl Examined {
     /// `seed` picks the rows that the tests are fitted to, and must be hidden from the member.
     pub fn new(heads: &Heads, member: MemberId, embeddings: &[u8], records: Records, seed: u64) -> Self {
         let width = heads.layout().embedding_bytes(member);
+        // The heads read each byte as its nearest level, so a copy cannot hide between the levels.
+        let levels = heads.layout().sealed_levels(member);
+        let embeddings: &[u8] = &embeddings.iter().map(|&byte| levels.nearest(byte)).collect::<Vec<_>>();
         let rows = embeddings.len() / width;
         // All the customers whom a member does not know share one embedding, and are no replay.
         let unknown = (0..rows).find(|&row| !records.holds(row));

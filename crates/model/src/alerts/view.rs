@@ -8,8 +8,8 @@ use crate::Heads;
 
 /// Steps in one standard deviation.
 const STEPS: f32 = 1024.0;
-/// How far each value is nudged to see what the heads make of it.
-const NUDGE_LEVELS: f32 = 16.0;
+/// How far each value is nudged to see what the heads make of it. It must reach another level.
+const NUDGE_LEVELS: f32 = 43.0;
 
 /// For each row, in standard deviations from the member's mean. Whole steps keep every sum exact,
 /// whatever the threads.

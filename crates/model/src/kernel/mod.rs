@@ -14,14 +14,21 @@ pub use rounded::Rounded;
 /// Runs plain loops with wider registers than every x86-64 has. `work` must be `#[inline(always)]`.
 /// The compiler never reorders or fuses float arithmetic, so the bits stay the same.
 #[inline(always)]
-fn widely<T>(work: impl FnOnce() -> T) -> T {
+pub fn widely<T>(work: impl FnOnce() -> T) -> T {
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") {
-        #[target_feature(enable = "avx2")]
-        fn with_avx2<T>(work: impl FnOnce() -> T) -> T {
+    if is_x86_feature_detected!("avx512f") {
+        #[target_feature(enable = "avx512f")]
+        fn with_avx512<T>(work: impl FnOnce() -> T) -> T {
             work()
         }
         // SAFETY: the processor has just reported the feature.
+        return unsafe { with_avx512(work) };
+    } else if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") {
+        #[target_feature(enable = "avx2,fma")]
+        fn with_avx2<T>(work: impl FnOnce() -> T) -> T {
+            work()
+        }
+        // SAFETY: likewise.
         return unsafe { with_avx2(work) };
     }
     work()

@@ -13,7 +13,7 @@ use crate::support::*;
 
 pub async fn up() -> Consortium {
     Consortium::up_with(small_world(), |settings| {
-        settings.amendments.push("privacy.label_epsilon = 4".into())
+        settings.amendments.extend([RICH, "privacy.label_epsilon = 4"].map(Into::into))
     })
     .await
 }

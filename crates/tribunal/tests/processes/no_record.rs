@@ -42,6 +42,7 @@ fn write_files(world: &World, folder: &Path) {
 async fn a_customer_is_referred_unless_a_majority_of_members_hold_a_record() {
     let consortium = Consortium::up_with(small_world(), |settings| {
         settings.replicas = 1;
+        settings.amendments.push(RICH.into());
         write_files(&World::new(small_world()).unwrap(), &settings.data);
     })
     .await;

@@ -24,6 +24,7 @@ use tokio::{
 };
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tribunal");
+pub const RICH: &str = "privacy.disclosure = 'rich'";
 /// Only there to turn a hang into a failure. No test here measures speed.
 pub const PATIENCE: Duration = Duration::from_secs(600);
 

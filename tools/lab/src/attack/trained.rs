@@ -84,7 +84,7 @@ impl<'a> Trained<'a> {
             )
         };
         let mut towers: Vec<_> = layout.members().iter().map(begin).collect();
-        let mut heads = HeadTraining::new(layout, &plan, seed, epsilon);
+        let mut heads = HeadTraining::new(layout, &plan, seed, epsilon, &scene.secret(charter.bank()));
         let (mut schedule, coins) = (Schedule::new(&plan, seed), Secret::new([0; 32]));
         let noisy = |&row: &Row| {
             randomised_response(&coins, epsilon, scene.ids.customer(row).key(), scene.defaults(row))
@@ -93,12 +93,13 @@ impl<'a> Trained<'a> {
         for step in (0..plan.steps).map(Step) {
             let positions = schedule.positions(step);
             let rows = scene.rows_at(&positions);
+            let customers = scene.roster.stable_keys(&rows);
             let mut embeddings: Vec<_> = (towers.iter_mut().zip(&*scene.tables))
-                .map(|(towers, table)| towers.forward(rows.len(), |at, out| table.decode(&rows[at], out)))
+                .map(|(towers, table)| towers.forward(&customers, |at, out| table.decode(&rows[at], out)))
                 .collect();
             meddler.send(&positions, &mut embeddings[meddling.index()]);
             let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
-            let gradients = heads.step(&embeddings, &rows.iter().map(noisy).collect::<Vec<_>>());
+            let gradients = heads.step(&customers, &embeddings, &rows.iter().map(noisy).collect::<Vec<_>>());
             meddler.receive(&positions, &gradients[meddling.index()]);
             towers.iter_mut().zip(gradients).for_each(|(towers, gradients)| towers.backward(&gradients));
         }

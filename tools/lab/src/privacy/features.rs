@@ -57,7 +57,7 @@ impl Spied<'_> {
         let (scene, only) = (self.trained.scene, MemberId(0));
         let embedding_width = scene.tables[self.member.index()].inputs();
         let learning = Learning { tower_hidden: DECODER_HIDDEN, embedding_width, ..Learning::default() };
-        let privacy = Privacy { label_epsilon: Epsilon::Off, redraw_days: None };
+        let privacy = Privacy { label_epsilon: Epsilon::Off, ..Privacy::default() };
         let plan =
             Plan::new(&Charter { privacy, ..scene.charter.clone() }, known.len(), Some(DECODER_EPOCHS));
         let layout = Layout::new(vec![MemberSet::only(only)], &learning);
@@ -71,7 +71,7 @@ impl Spied<'_> {
         let mut schedule = Schedule::new(&plan, 0);
         for step in (0..plan.steps).map(Step) {
             let rows: Vec<_> = schedule.positions(step).into_iter().map(|at| known[at as usize]).collect();
-            let guessed = decoder.forward(rows.len(), self.embeddings(&rows));
+            let guessed = decoder.forward(&scene.roster.stable_keys(&rows), self.embeddings(&rows));
             let errors = guessed
                 .into_iter()
                 .zip(self.inputs(&rows))

@@ -145,7 +145,9 @@ async fn the_bytes_of_nans_and_infinities_change_no_panel_that_the_liar_is_not_o
 #[tokio::test]
 async fn a_flood_of_repeats_does_not_fill_the_coordinators_memory() {
     const FLOOD_BYTES: usize = 512 << 20;
-    let mut trial = Trial::up().await;
+    // A run of scores is too small to carry such a flood.
+    let shape = Shape { amendments: &[RICH], ..Shape::default() };
+    let mut trial = Trial::up_with(shape, 10, |_| ()).await;
     let train = trial.order_until(20).await;
     let leader = trial.leader().await;
     let (before, flooded) = (peak_megabytes(&leader), Arc::new(AtomicUsize::new(0)));

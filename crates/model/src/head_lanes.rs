@@ -1,0 +1,178 @@
+//! All the heads side by side in the lanes of vector registers, to score one customer at a time.
+//!
+//! Training multiplies many rows by one head. A gateway has one row and many heads, so here each lane
+//! holds another head. Every lane does the same fused multiply-adds in the same order as
+//! [`Network::forward`], and so gives the same bits. No operation mixes two lanes.
+
+use bytemuck::{Pod, Zeroable};
+use charter::{MAX_EMBEDDING_WIDTH, MAX_MEMBERS};
+
+use crate::{Layout, encoding::decode_embedding, kernel::widely, network::Network};
+
+const LANES: usize = 16;
+/// Hidden units that are summed together, so that no multiply-add waits for the one before it.
+const UNITS: usize = 8;
+/// The most inputs that a head has with the default widths. Only wider heads pay to clear a larger buffer.
+const USUAL_INPUTS: usize = 20;
+const MAX_INPUTS: usize = MAX_MEMBERS * MAX_EMBEDDING_WIDTH;
+
+/// One number from each of sixteen heads.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Lanes([f32; LANES]);
+
+impl Lanes {
+    #[inline(always)]
+    fn add_product(&mut self, left: &Self, right: &Self) {
+        self.0 = std::array::from_fn(|lane| left.0[lane].mul_add(right.0[lane], self.0[lane]));
+    }
+
+    #[inline(always)]
+    fn rectified(&self) -> Self {
+        Self(std::array::from_fn(|lane| if self.0[lane] > 0.0 { self.0[lane] } else { 0.0 }))
+    }
+}
+
+#[derive(Clone)]
+pub struct HeadLanes(Vec<Group>);
+
+/// Up to sixteen heads. Those with fewer inputs than the widest are padded with zeros.
+#[derive(Clone)]
+struct Group {
+    /// For each member, where its values go.
+    routes: Vec<Vec<Route>>,
+    inputs: usize,
+    /// For each tile of hidden units: their biases, their weights from each input, and their output weights.
+    weights: Vec<[Lanes; UNITS]>,
+    output_bias: Lanes,
+}
+
+/// From a place in a member's embedding to an input of one head.
+#[derive(Clone, Copy)]
+struct Route {
+    from: usize,
+    input: usize,
+    lane: usize,
+}
+
+impl HeadLanes {
+    /// `heads` has one network for each of the layout's panels.
+    pub fn new(layout: &Layout, heads: &[Network]) -> Self {
+        let groups = heads.chunks(LANES).enumerate();
+        Self(groups.map(|(index, heads)| Group::new(layout, index * LANES, heads)).collect())
+    }
+
+    /// Writes each panel's log-odds, given each member's embedding of one customer.
+    pub fn score(&self, layout: &Layout, embeddings: &[&[u8]], scores: &mut [f32]) {
+        for (group, scores) in self.0.iter().zip(scores.chunks_mut(LANES)) {
+            let lanes = match group.inputs {
+                ..=USUAL_INPUTS => group.score::<USUAL_INPUTS>(layout, embeddings),
+                _ => group.score::<MAX_INPUTS>(layout, embeddings),
+            };
+            scores.copy_from_slice(&lanes.0[..scores.len()]);
+        }
+    }
+}
+
+impl Group {
+    fn new(layout: &Layout, first_panel: usize, heads: &[Network]) -> Self {
+        let inputs = heads.iter().map(|head| head.shape.inputs).max().unwrap_or(0);
+        let (hidden, width) = (heads[0].shape.hidden, layout.embedding_width());
+        let mut group = Self {
+            routes: vec![Vec::new(); layout.members().len()],
+            inputs,
+            weights: vec![Zeroable::zeroed(); hidden.div_ceil(UNITS) * (inputs + 2)],
+            output_bias: Lanes::zeroed(),
+        };
+        for (lane, head) in heads.iter().enumerate() {
+            for (index, seat) in layout.seats(first_panel + lane).iter().enumerate() {
+                let route = |value| Route { from: seat.start + value, input: index * width + value, lane };
+                group.routes[seat.member.index()].extend((0..width).map(route));
+            }
+            let at = head.shape.ranges();
+            let from_inputs = (1..).zip(head.weights[at.hidden_weight].chunks(hidden));
+            let ends = [(0, &head.weights[at.hidden_bias]), (inputs + 1, &head.weights[at.output_weight])];
+            for (place, units) in from_inputs.chain(ends) {
+                for (unit, &weight) in units.iter().enumerate() {
+                    group.weights[unit / UNITS * (inputs + 2) + place][unit % UNITS].0[lane] = weight;
+                }
+            }
+            group.output_bias.0[lane] = head.weights[at.output_bias.start];
+        }
+        group
+    }
+
+    fn score<const ROOM: usize>(&self, layout: &Layout, embeddings: &[&[u8]]) -> Lanes {
+        let mut inputs = [Lanes::zeroed(); ROOM];
+        for ((member, routes), embedding) in layout.members().iter().zip(&self.routes).zip(embeddings) {
+            let levels = layout.sealed_levels(member);
+            for route in routes {
+                inputs[route.input].0[route.lane] = decode_embedding(levels.nearest(embedding[route.from]));
+            }
+        }
+        widely(
+            #[inline(always)]
+            || self.forward(&inputs[..self.inputs]),
+        )
+    }
+
+    #[inline(always)]
+    fn forward(&self, inputs: &[Lanes]) -> Lanes {
+        let mut output = self.output_bias;
+        for tile in self.weights.chunks_exact(self.inputs + 2) {
+            let [biases, from_inputs @ .., to_output] = tile else { continue };
+            let mut hidden = *biases;
+            for (input, weights) in inputs.iter().zip(from_inputs) {
+                for unit in 0..UNITS {
+                    hidden[unit].add_product(input, &weights[unit]);
+                }
+            }
+            for unit in 0..UNITS {
+                output.add_product(&hidden[unit].rectified(), &to_output[unit]);
+            }
+        }
+        output
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::{Learning, MemberSet};
+
+    use super::*;
+    use crate::{dice::Dice, embeddings::Embeddings, matrix::Floats, network::Block};
+
+    #[test]
+    fn one_customer_gets_the_bits_that_a_block_of_rows_does() {
+        const ROWS: usize = 50;
+        let mut dice = Dice::new(1, "test");
+        for (members, embedding_width, head_hidden) in [(3, 1, 2), (5, 1, 32), (5, 4, 32), (8, 32, 21)] {
+            let everyone = MemberSet::all(members);
+            let learning = Learning { embedding_width, head_hidden, ..Learning::default() };
+            let layout = Layout::new([everyone.panels(), vec![everyone]].concat(), &learning);
+            let random_head = |&panel| {
+                let shape = layout.head_shape(panel);
+                let mut weights = Floats::zeros(shape.weights());
+                weights.fill_with(|| dice.within(1.0));
+                Network { shape, weights }
+            };
+            let heads: Vec<_> = layout.panels().iter().map(random_head).collect();
+            let width = layout.embedding_bytes(charter::MemberId(0));
+            let tables: Vec<Vec<u8>> =
+                (0..members).map(|_| (0..ROWS * width).map(|_| dice.below(256) as u8).collect()).collect();
+            let tables: Vec<_> = tables.iter().map(Vec::as_slice).collect();
+
+            let (lanes, mut scores) = (HeadLanes::new(&layout, &heads), vec![0.0; ROWS * heads.len()]);
+            for (row, scores) in scores.chunks_mut(heads.len()).enumerate() {
+                let embeddings: Vec<_> = tables.iter().map(|table| &table[row * width..][..width]).collect();
+                lanes.score(&layout, &embeddings, scores);
+            }
+            let (embeddings, mut block) = (Embeddings::sealed(&layout, &tables, ROWS), Block::default());
+            for (panel, head) in heads.iter().enumerate() {
+                head.forward(&mut block, ROWS, |inputs| embeddings.gather(panel, 0..ROWS, inputs));
+                let alone = scores[panel..].iter().step_by(heads.len());
+                assert!(alone.map(|x| x.to_bits()).eq(block.outputs.iter().map(|x| x.to_bits())));
+            }
+        }
+    }
+}

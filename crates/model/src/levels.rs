@@ -1,0 +1,92 @@
+//! The few values that an embedding may take.
+//!
+//! A value is always one signed byte, read as 127ths. A member that rounds to 13 levels uses only 13 of
+//! those bytes, evenly spaced from -127 to 127. The fewer the levels, the less a value says about the
+//! columns that it was computed from.
+
+use crate::encoding::{decode_embedding, encode_embedding};
+
+/// An odd number of evenly spaced values from -1 to 1.
+#[derive(Clone, Debug)]
+pub struct Levels {
+    each_side: u8,
+    /// For every byte, the byte of the level that is nearest to it.
+    nearest: [u8; 256],
+}
+
+impl Levels {
+    /// As many as a byte can hold.
+    pub const FINEST: usize = 255;
+
+    /// # Panics
+    /// Unless the count is odd, and from 3 to [`Self::FINEST`].
+    pub fn new(count: usize) -> Self {
+        assert!(count % 2 == 1 && (3..=Self::FINEST).contains(&count));
+        let levels = Self { each_side: (count / 2) as u8, nearest: [0; 256] };
+        Self {
+            nearest: std::array::from_fn(|byte| levels.round(decode_embedding(byte as u8), 0.0)),
+            ..levels
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        2 * usize::from(self.each_side) + 1
+    }
+
+    /// The byte of a level, counted from the lowest.
+    pub fn byte(&self, index: usize) -> u8 {
+        let each_side = f32::from(self.each_side);
+        encode_embedding((index as f32 - each_side) / each_side)
+    }
+
+    /// Which level is nearest to a byte, counted from the lowest.
+    pub fn index(&self, byte: u8) -> usize {
+        self.index_of(decode_embedding(byte), 0.0)
+    }
+
+    /// The byte of the nearest level. Heads read every byte this way, so a member that sends bytes
+    /// between the levels achieves nothing that it could not with the levels themselves.
+    pub fn nearest(&self, byte: u8) -> u8 {
+        self.nearest[usize::from(byte)]
+    }
+
+    /// The byte to send for a value from -1 to 1. The dither is added first, in units of one level.
+    pub(crate) fn round(&self, value: f32, dither: f32) -> u8 {
+        self.byte(self.index_of(value, dither))
+    }
+
+    fn index_of(&self, value: f32, dither: f32) -> usize {
+        let each_side = f32::from(self.each_side);
+        let scaled = value * each_side + dither;
+        let from_zero = (scaled + 0.5f32.copysign(scaled)) as i32;
+        (from_zero + i32::from(self.each_side)).clamp(0, 2 * i32::from(self.each_side)) as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_byte_has_a_nearest_level_and_a_level_is_its_own() {
+        for levels in [3, 7, 13, Levels::FINEST].map(Levels::new) {
+            assert!((0..levels.count()).all(|index| levels.index(levels.byte(index)) == index));
+            assert_eq!([0, levels.count() - 1].map(|index| levels.byte(index) as i8), [-127, 127]);
+            for byte in 0..=u8::MAX {
+                assert_eq!(levels.nearest(byte), levels.byte(levels.index(byte)));
+                let moved = (decode_embedding(levels.nearest(byte)) - decode_embedding(byte)).abs();
+                assert!(moved <= 1.0 / (levels.count() - 1) as f32 + 0.005);
+            }
+        }
+    }
+
+    #[test]
+    fn dithered_rounding_is_right_on_average_over_customers() {
+        let levels = Levels::new(7);
+        for value in [-0.9, -0.1, 0.0, 0.04, 0.5] {
+            let dithers = (0..1000).map(|step| (step as f32 + 0.5) / 1000.0 - 0.5);
+            let sum: f32 = dithers.map(|dither| decode_embedding(levels.round(value, dither))).sum();
+            assert!((sum / 1000.0 - value).abs() < 0.004, "{value}");
+        }
+    }
+}
