@@ -31,7 +31,7 @@ export function showTraining({ status, history, at_unix_ms: now }) {
       fact(training.stage ? "Running for" : "Took", took ?? NOTHING),
       training.working.length > 0 && fact("Working", list(training.working)),
       !training.stage && fact("Next run", nextRun),
-      status.label_epsilons.length > 0 && fact("Label privacy", privacy(status.label_epsilons)),
+      status.label_privacy && fact("Label privacy", privacy(status.label_privacy)),
     ),
     training.state === "paused" &&
       notice(
@@ -51,7 +51,10 @@ export function showTraining({ status, history, at_unix_ms: now }) {
   );
 }
 
-const privacy = (epsilons) => (epsilons.includes("off") ? "off" : `ε = ${epsilons.join(" + ")}`);
+function privacy({ spent, draws }) {
+  if (spent === "off") return "off";
+  return `ε = ${Number(spent.toFixed(6))}${draws > 1 ? ` in ${draws} draws` : ""}`;
+}
 
 function jobOf({ job }) {
   if (job.rollback) return `rollback to version ${job.rollback.to}`;

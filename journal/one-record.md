@@ -8,7 +8,7 @@ must be repairable when a ledger is restored from an old backup.
 ## One record
 
 A key for each thing would need multi-key transactions and a consistent snapshot for every reader. One JSON record needs one
-compare-and-swap. Every list in it is bounded (4 commits, 3 runs, 32 links of the chain, the kept versions), so it does not
+compare-and-swap. Every list in it is bounded (4 commits, 3 runs, 32 links of the chain, 100 reports, the kept versions), so it does not
 grow. The leader copies each new record to the bank's store before any member hears of it, and that copy is what
 `restore-ledger` restores from.
 

@@ -58,6 +58,11 @@ impl Secret {
         Self(bytes)
     }
 
+    /// A member's secret in a trial that was founded with a seed. Anyone who has the charter can work it out.
+    pub fn of_trial(seed: u64, member: &str) -> Self {
+        Self(Digest::of(&seed.to_le_bytes()).0).derive(member)
+    }
+
     /// An independent secret for one purpose.
     #[must_use]
     pub fn derive(&self, purpose: &str) -> Self {

@@ -2,15 +2,19 @@
 //! The nodes drive them with real ones, and the simulator with faulty ones.
 
 mod chain;
+mod draws;
 mod nights;
 mod record;
+mod reports;
 pub mod rollout;
 mod run;
 mod stillness;
 pub mod training;
 
 pub use chain::{Chain, ChainError, Link};
+pub use draws::{Draw, DrawNote};
 pub use nights::{Nights, Tonight};
-pub use record::{Draw, Next, Record, Rejection, Serving};
+pub use record::{Next, Record, Rejection, Serving};
+pub use reports::{ReportEntry, StoredReport};
 pub use run::{Commit, Ingested, Inputs, Job, Order, Outcome, Run, Stage};
 pub use stillness::{Moment, Stillness};

@@ -1,7 +1,7 @@
 use charter::{Digest, Manifest, Publication, RunId, Term, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, Commit, Nights, Order, Outcome, Run};
+use crate::{Chain, Commit, Draw, DrawNote, Nights, Order, Outcome, ReportEntry, Run};
 
 /// Enough that a store restored from a recent copy rarely sends training back to step 0.
 const KEPT_COMMITS: usize = 4;
@@ -19,6 +19,8 @@ pub struct Record {
     /// Oldest first. Only the last can be active.
     pub runs: Vec<Run>,
     pub draw: Option<Draw>,
+    /// What the members are asked to remember about the draws.
+    pub draw_note: Option<DrawNote>,
     /// The highest number ever offered for signing. None is offered twice.
     pub numbered: Version,
     pub serving: Serving,
@@ -28,23 +30,15 @@ pub struct Record {
     pub published_unix_ms: Option<u64>,
     /// The last candidate to be rejected, unless a version has been published since.
     pub rejected: Option<Rejection>,
+    /// The reports that stand, oldest first.
+    #[serde(default)]
+    pub reports: Vec<ReportEntry>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Rejection {
     pub run: RunId,
     pub reason: String,
-}
-
-/// The noisy labels in force.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Draw {
-    /// The ε of every draw so far, this one last, as the charter wrote them.
-    pub epsilons: Vec<String>,
-    pub drawn_unix_ms: u64,
-    /// The run that last added customers to it, under which the bank's store files it.
-    pub run: RunId,
-    pub digest: Digest,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -81,11 +75,6 @@ impl Serving {
 impl Record {
     pub fn last_run(&self) -> RunId {
         self.runs.last().map_or(RunId(0), |run| run.id)
-    }
-
-    /// The ε of every draw so far.
-    pub fn label_epsilons(&self) -> Vec<String> {
-        self.draw.as_ref().map_or_else(Vec::new, |draw| draw.epsilons.clone())
     }
 
     pub fn active_run(&self) -> Option<&Run> {
@@ -160,6 +149,7 @@ impl Record {
         let run = self.run_mut();
         run.commits.drain(..run.commits.len().saturating_sub(1));
         run.outcome = Some(outcome);
+        self.index_report();
     }
 
     /// Turns the bank's copy of a lost record into one that is safe to go on from. The copy may

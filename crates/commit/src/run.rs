@@ -3,6 +3,8 @@ use std::{collections::BTreeMap, fmt};
 use charter::{Digest, Manifest, MemberSet, RunId, Step, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::StoredReport;
+
 /// What an operator asks of the cluster. It stays in the ledger until the next order replaces it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Order {
@@ -41,6 +43,8 @@ pub struct Run {
     /// The last few commits, oldest first.
     pub commits: Vec<Commit>,
     pub sealed: Option<(Version, Manifest)>,
+    /// The report on its candidate.
+    pub report: Option<StoredReport>,
     pub outcome: Option<Outcome>,
     /// What is doubtful about the members' data: a few lines on each, at most.
     #[serde(default)]
@@ -127,6 +131,7 @@ impl Run {
             ingested: vec![None; members],
             commits: Vec::new(),
             sealed: None,
+            report: None,
             outcome: None,
             warnings: Vec::new(),
             reached_unix_ms: BTreeMap::new(),

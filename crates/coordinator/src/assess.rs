@@ -88,7 +88,7 @@ impl Attempt<'_> {
             job: self.pinned(|run| run.job),
             assessed_unix_ms: clock::unix_ms(),
             model_digest: manifest.contents.model_digest(),
-            label_epsilons: self.leader.record().label_epsilons(),
+            label_privacy: self.leader.record().label_privacy(),
             checks: report::check(&gates, figures.as_ref(), comparison.as_ref()),
             figures,
             comparison,

@@ -3,30 +3,24 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{CustomerKey, Digest, Epsilon, Row, Secret};
+use charter::Row;
 use cluster::{Setback, blocking, folders, store::unless_lost};
 use commit::{Draw, Inputs, Job, Record, Run};
-use control::clock;
 use data::{CustomerList, Labelled, Roster, Source, Tensor};
-use model::{Plan, randomised_response};
+use model::Plan;
 use rayon::prelude::*;
 use safetensors::Dtype;
 
 use super::{
     Hub,
+    draws::add_noise,
     held_out::{Lots, Sample},
     label_checks,
     leader::Leader,
 };
 
-/// Followed by the run that wrote the draw.
-pub const DRAWS: &str = "draws";
-const DAY_MS: u64 = 24 * 60 * 60 * 1000;
-
 /// A row for each labelled customer: the true label, then the noisy one.
 const LABELS: Tensor = Tensor { name: "labels", dtype: Dtype::U8 };
-/// A row for each customer ever drawn for, in order: the 32 bytes of their key, then the noisy label.
-const DRAW: Tensor = Tensor { name: "draw", dtype: Dtype::U8 };
 
 /// The labels of the labelled rows, by position. They have no wire encoding.
 #[derive(Clone)]
@@ -167,99 +161,4 @@ async fn read(
         warning: plan.and_then(|plan| plan.warning(charter.privacy.label_epsilon)),
     };
     Ok((inputs, draw))
-}
-
-/// Gives each customer the noisy label that they already have, or their first. Fresh coins each
-/// night would average out, and the same coin on a changed label would show the change.
-async fn add_noise(
-    hub: &Hub,
-    run: &Run,
-    last: Option<Draw>,
-    known: Vec<(CustomerKey, bool)>,
-) -> Result<(Draw, Vec<u8>), Setback> {
-    let (privacy, now) = (&hub.charter().privacy, clock::unix_ms());
-    let epsilon = privacy.label_epsilon;
-    let in_force = |draw: &&Draw| {
-        let expired = |days| now.saturating_sub(draw.drawn_unix_ms) >= u64::from(days) * DAY_MS;
-        draw.run == run.id
-            || draw.epsilons.last() == Some(&epsilon.to_string()) && !privacy.redraw_days.is_some_and(expired)
-    };
-    let kept = last.as_ref().filter(in_force);
-    let mut epsilons = last.as_ref().map_or_else(Vec::new, |draw| draw.epsilons.clone());
-    epsilons.extend(kept.is_none().then(|| epsilon.to_string()));
-
-    let reused = kept.filter(|_| epsilon != Epsilon::Off);
-    let stored = match reused {
-        Some(draw) => unless_lost(hub.store().load(&format!("{DRAWS}/{}", draw.run), draw.digest).await)?,
-        None => None,
-    };
-    let lost = reused.filter(|_| stored.is_none());
-    let stored = stored.map(|file| DRAW.read::<2>(&file)).transpose()?.unwrap_or_default().1;
-    let coins = hub.secret.derive(&format!("label draw {}", epsilons.len()));
-    let (drawn, labels) = blocking(move || extend(stored.as_chunks().0, &known, &coins, epsilon)).await;
-    let file = DRAW.write(&[drawn.len(), 33], drawn.as_flattened())?;
-    // The same coins give a lost draw back, but only while no label has changed.
-    if let Some(lost) = lost.filter(|lost| lost.digest != Digest::of(&file)) {
-        return Err(Setback::Final(format!(
-            "the bank's store has lost the noisy labels, {DRAWS}/{}/{}; restore them, or spend a new draw by amending \
-             `privacy` in the charter",
-            lost.run, lost.digest
-        )));
-    }
-    let digest = hub.store().save(&format!("{DRAWS}/{}", run.id), file).await?;
-    Ok((
-        Draw { epsilons, drawn_unix_ms: kept.map_or(now, |draw| draw.drawn_unix_ms), run: run.id, digest },
-        labels,
-    ))
-}
-
-/// Merges newcomers into a draw. Returns it, and the rows of [`LABELS`].
-fn extend(
-    stored: &[[u8; 33]],
-    known: &[(CustomerKey, bool)],
-    coins: &Secret,
-    epsilon: Epsilon,
-) -> (Vec<[u8; 33]>, Vec<u8>) {
-    let customer_of = |&[key @ .., _]: &[u8; 33]| CustomerKey(key);
-    let mut stored = stored.iter().copied().peekable();
-    let (mut drawn, mut labels) = (Vec::with_capacity(known.len()), Vec::with_capacity(2 * known.len()));
-    for &(customer, label) in known {
-        // Those who have left keep their draw, in case they come back.
-        drawn.extend(std::iter::from_fn(|| stored.next_if(|entry| customer_of(entry) < customer)));
-        let entry = stored.next_if(|entry| customer_of(entry) == customer).unwrap_or_else(|| {
-            let mut entry = [randomised_response(coins, epsilon, customer, label).into(); 33];
-            entry[..32].copy_from_slice(&customer.0);
-            entry
-        });
-        drawn.push(entry);
-        labels.extend([label.into(), entry[32]]);
-    }
-    drawn.extend(stored);
-    (drawn, labels)
-}
-
-#[cfg(test)]
-mod tests {
-    use charter::CustomerId;
-
-    use super::*;
-
-    #[test]
-    fn a_noisy_label_outlasts_a_changed_outcome_and_an_absence() {
-        let night = |stored: &[[u8; 33]], customers: std::ops::Range<u64>, label| {
-            let mut known: Vec<_> = customers.map(|id| (CustomerId::from(id).key(), label)).collect();
-            known.sort();
-            let (drawn, labels) = extend(stored, &known, &Secret::new([1; 32]), Epsilon::Of(1.0));
-            let positions: Vec<_> = (0..known.len() as u32).collect();
-            let labels = Labels(labels.into());
-            assert_eq!(labels.truth(&positions), vec![label; known.len()]);
-            (drawn, labels.noisy(&positions))
-        };
-        let (drawn, first) = night(&[], 100..300, false);
-        let (drawn, _) = night(&drawn, 0..200, true);
-        let (drawn, third) = night(&drawn, 100..300, true);
-        assert!(first.contains(&true) && first.contains(&false));
-        assert_eq!(third, first);
-        assert_eq!(drawn.len(), 300);
-    }
 }

@@ -252,7 +252,11 @@ impl Leader {
         call.await
     }
 
-    async fn with_store<T, F: Future<Output = Result<T, StoreError>>>(&self, attempt: impl Fn() -> F) -> T {
+    /// Tries until the bank's store has done it, and shows the run as paused meanwhile.
+    pub async fn with_store<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> T {
         let mut held = None;
         loop {
             match self.promptly(attempt()).await {

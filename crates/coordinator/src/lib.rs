@@ -2,6 +2,7 @@
 //! and the others take over when its pulse stops.
 
 mod assess;
+mod draws;
 mod examine;
 mod held_out;
 mod label_checks;

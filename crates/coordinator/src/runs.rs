@@ -3,17 +3,13 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use charter::{MemberSet, Night, RunId};
-use cluster::{
-    Setback,
-    folders::{Retirement, delete_where, number_at},
-    wire,
-};
+use cluster::{Setback, folders::Retirement, wire};
 use commit::{Order, Outcome, Record, Run, Stage};
-use control::{clock, ledger::keys, reports::Reports};
+use control::{clock, ledger::keys, reports};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    Hub, labels,
+    Hub, draws,
     leader::Leader,
     progress::Hold,
     rollout::Gateways,
@@ -160,15 +156,14 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
         through_run: retirement.through.0,
         kept_runs: retirement.kept.iter().map(|run| run.0).collect(),
         chain_json: wire::json(&record.chain),
+        through_version: record.numbered.0,
+        kept_versions: record.serving.kept().map(|kept| kept.version.0).collect(),
     };
-    let drawn = record.draw.as_ref().map_or(RunId(0), |draw| draw.run);
-    let superseded = |name: &str| number_at(name, 1).is_some_and(|run| run < drawn.0);
-    let reports = Reports::new(hub.store().clone());
     let (members, own, draws, reports) = tokio::join!(
         seats::retire_everywhere(&hub, request),
         retirement.apply(&hub.cache),
-        delete_where(hub.store(), labels::DRAWS, superseded),
-        reports.withdraw_void(&record),
+        draws::prune(hub.store(), &record),
+        reports::prune(hub.store(), &record),
     );
     if let Err(error) = members.and(own.and(draws).and(reports).map_err(Setback::from)) {
         tracing::warn!(%error, "cannot retire old runs yet");

@@ -9,16 +9,17 @@ use cluster::{
     Setback, blocking,
     wire::{self, freeze_request},
 };
-use commit::{Ingested, Job, Record, Run, Stage};
+use commit::{DrawNote, Ingested, Job, Record, Run, Stage};
 use control::{
     clock,
-    reports::{Report, Reports},
+    reports::{self, Report},
 };
 use futures::{Stream, StreamExt, stream};
 use model::{Heads, Layout, Plan, alerts::Records, seal::crown_bytes};
 use tonic::Status;
 
 use super::{
+    draws,
     examine::Sealed,
     label_checks,
     labels::{self, Pinned},
@@ -85,28 +86,29 @@ pub struct Attempt<'a> {
 
 impl Attempt<'_> {
     async fn publish(&self, task: Task) -> Result<Ending, Stumble> {
-        let reports = Reports::new(self.leader.hub.store().clone());
-        let Candidate { manifest, report } = match task {
-            Task::Train(pinned, epochs) => self.train(&pinned, epochs).await?,
-            Task::Refresh(pinned, served) => self.refresh(&pinned, &served).await?,
+        let (candidate, earlier_report) = match task {
+            Task::Train(pinned, epochs) => (self.train(&pinned, epochs).await?, None),
+            Task::Refresh(pinned, served) => (self.refresh(&pinned, &served).await?, None),
             // It is the operator's way out of trouble, so no gate stands in its way.
             Task::Rollback(to, manifest) => {
                 self.begin(&[]).await?;
-                Candidate { manifest, report: reports.for_rollback(self.run, to).await }
+                (Candidate { manifest, report: None }, self.leader.record().report_on(to).map(|it| it.stored))
             }
         };
+        let report = match &candidate.report {
+            Some(report) => {
+                Some(self.leader.with_store(|| reports::save(self.leader.hub.store(), report)).await)
+            }
+            None => earlier_report,
+        };
         // A rejected candidate spends no number, and no member signs it.
-        if let Some(report) = &report
-            && let Some(reason) = report.rejection()
-        {
-            reports.file(report).await;
+        if let Some(reason) = candidate.report.as_ref().and_then(Report::rejection) {
+            self.leader.update(move |record| record.run_mut().report = report).await;
             return Ok(Ending::Rejected(reason));
         }
-        let publication = self.sign(manifest).await?;
-        if let Some(report) = report {
-            reports.file(&Report { version: Some(publication.version), ..report }).await;
-        }
-        let announce = |record: &mut Record| {
+        let publication = self.sign(candidate.manifest).await?;
+        let announce = move |record: &mut Record| {
+            record.run_mut().report = report;
             record.run_mut().reach(Stage::Rollout, clock::unix_ms());
             record.announce(publication);
         };
@@ -146,22 +148,39 @@ impl Attempt<'_> {
             inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
         };
         let begin = self.seats.each(async |_, mut trainer| {
-            let wire::BeginReply { lacking, signed } = trainer.begin(request.clone()).await?.into_inner();
+            let wire::BeginReply { lacking, signed, draw_note } =
+                trainer.begin(request.clone()).await?.into_inner();
             for (_, input) in inputs.iter().filter(|&&(digest, _)| lacking.contains(&wire::bytes(digest))) {
                 let pieces = wire::chunks(input.clone()).map(move |data| wire::SupplyRequest { term, data });
                 trainer.supply(stream::iter(pieces.collect::<Vec<_>>())).await?;
             }
-            Ok(Version(signed))
+            Ok((Version(signed), draws::genuine_note(&self.leader.hub.secret, &draw_note)))
         });
+        let (mut signed, notes): (Vec<_>, Vec<_>) = begin.await?.into_iter().unzip();
+        self.reconcile_draws(notes.into_iter().flatten().collect()).await;
         // A bank that has lost its history learns here which numbers are spent. It takes two members'
         // word, since one could use up every number.
-        let mut signed = begin.await?;
         signed.sort_unstable();
         let spent = signed[signed.len() - 2];
         if spent > self.leader.record().numbered {
             self.leader.update(move |record| record.numbered = spent).await;
         }
         Ok(())
+    }
+
+    /// Counts any draws that the members remember and the bank has forgotten.
+    async fn reconcile_draws(&self, held: Vec<DrawNote>) {
+        let before = self.leader.record();
+        let mut after = Record::clone(&before);
+        after.reconcile_draws(&held);
+        if after.draw != before.draw {
+            tracing::warn!(
+                "the members remember noisy labels that the bank has lost, which now count as spent"
+            );
+        }
+        if after != *before {
+            self.leader.update(move |record| record.reconcile_draws(&held)).await;
+        }
     }
 
     async fn ingest(
@@ -179,6 +198,8 @@ impl Attempt<'_> {
         let (known, accepted) = self.pinned(|run| (run.ingested.clone(), run.accepted_changes));
         let active = self.leader.record().serving.active.clone().map(|active| active.manifest.contents);
         let charter = self.leader.hub.charter();
+        let draw_note =
+            self.leader.record().draw_note.as_ref().map(|it| draws::tag_note(&self.leader.hub.secret, it));
         let ingest = self.seats.each(async |member, mut trainer| {
             let at = member.index();
             let request = wire::IngestRequest {
@@ -188,6 +209,7 @@ impl Attempt<'_> {
                 epochs,
                 preprocessing: served.map(|served| wire::Earlier::new(served.run, served.preprocessing[at])),
                 pinned: known[at].map(Into::into),
+                draw_note: draw_note.clone(),
                 served: (active.as_ref())
                     .and_then(|it| Some(wire::Earlier::new(it.run, *it.tables.get(at)?))),
                 accept_change: accepted.contains(member),

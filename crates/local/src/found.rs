@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use charter::{Charter, Digest, Member, Role, Secret};
+use charter::{Charter, Member, Role, Secret};
 use cluster::{
     config::{self, *},
     identity::{CharterFile, Credentials, Keys, LONGEST_LIFE_DAYS},
@@ -261,13 +261,8 @@ impl<'a> Founding<'a> {
 fn new_keys(folder: &Path, member: &str, seed: Option<u64>) -> anyhow::Result<Keys> {
     // With no charter beside them, any keys here are only what a failed `up` left.
     fs::remove_dir_all(folder).ok();
-    let secret = seed.map_or_else(|| random().map(Secret::new), |seed| Ok(trial_secret(seed, member)))?;
+    let secret = seed.map_or_else(|| random().map(Secret::new), |seed| Ok(Secret::of_trial(seed, member)))?;
     Keys::create(folder, member, secret)
-}
-
-/// A member's secret in a trial that must be repeatable. The seed is in the charter, so this hides nothing.
-pub fn trial_secret(seed: u64, member: &str) -> Secret {
-    Secret::new(Digest::of(&seed.to_le_bytes()).0).derive(member)
 }
 
 /// The one member whose file has labels, or else the bank. Every file's header must be sound. Only a new

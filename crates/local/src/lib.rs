@@ -31,7 +31,7 @@ use cluster::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use found::{Settings, random, trial_secret};
+pub use found::{Settings, random};
 pub use pid_file::PidFile;
 pub use posts::{Machine, Machines};
 pub use processes::Lifetime;

@@ -1,6 +1,7 @@
 //! What each member runs. The [`trainer`] and [`reasons`] are the only code that sees features. The
 //! [`embedder`] only looks up what a trainer has sealed.
 
+mod draw_notes;
 pub mod embedder;
 mod enlist;
 mod index;

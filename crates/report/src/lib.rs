@@ -10,7 +10,7 @@ mod page;
 pub mod plot;
 mod ranking;
 
-use charter::{Digest, RunId, Version};
+use charter::{Digest, LabelPrivacy, RunId, Version};
 use commit::Job;
 pub use comparison::{Answer, Band, Comparison, Pair};
 pub use evidence::Evidence;
@@ -29,8 +29,8 @@ pub struct Report {
     pub job: Job,
     pub assessed_unix_ms: u64,
     pub model_digest: Digest,
-    /// The ε of every draw of noisy labels until then. The last was in force, and their sum was spent.
-    pub label_epsilons: Vec<String>,
+    /// As it stood at the assessment.
+    pub label_privacy: Option<LabelPrivacy>,
     /// There are none if nobody was held out.
     pub figures: Option<Figures>,
     /// With the version that was served at the time.

@@ -13,6 +13,8 @@ pub const PULSE: &str = "pulse";
 pub const RECORD: &str = "record";
 /// The latest [`commit::Order`].
 pub const ORDER: &str = "order";
+/// The [`commit::Draw`] that an operator has given up, so that the next run makes a new one.
+pub const GIVEN_UP_DRAW: &str = "given-up-draw";
 /// Followed by a gateway process's name: its [`Bulletin`].
 pub const GATEWAYS: &str = "gateways/";
 /// Followed by `<role>/<member>`: the [`super::directory::Nodes`] that have enlisted.

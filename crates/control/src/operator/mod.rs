@@ -47,7 +47,7 @@ impl Operator {
     }
 
     pub fn reports(&self) -> Reports {
-        Reports::new(self.store.clone())
+        Reports::new(self.ledger.clone(), self.store.clone())
     }
 }
 

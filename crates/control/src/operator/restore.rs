@@ -1,9 +1,10 @@
-//! Noticing that the ledger has gone back in time, and repairing it from the [`mirror`].
+//! Recovering from losses: a ledger that has gone back in time is repaired from the [`mirror`], and
+//! noisy labels are drawn again.
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use charter::Version;
+use charter::{LabelPrivacy, Version};
 use cluster::wire;
 use commit::{Record, rollout::LEASE};
 use tokio::time::{sleep, timeout};
@@ -39,6 +40,14 @@ impl Operator {
         // It holds the refusal of a leader that the write above has deposed.
         self.ledger.delete(PULSE, &[]).await?;
         Ok(restored.serving.version())
+    }
+
+    /// Has the next training run draw everyone's noisy label afresh. Returns the account as it will be then.
+    pub async fn redraw_labels(&self) -> anyhow::Result<LabelPrivacy> {
+        let draw =
+            self.record().await?.draw.context("no labels have been drawn yet; run `tribunal train`")?;
+        self.ledger.put(keys::GIVEN_UP_DRAW, wire::json(&draw), &[]).await?;
+        Ok(draw.privacy.and_draw(self.charter.privacy.label_epsilon))
     }
 
     /// The ledger's record, or one already seen if the ledger has gone back, and whether it has.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use charter::{Digest, MemberId, MemberSet, Night, RunId, Step, Version};
+use charter::{Digest, LabelPrivacy, MemberId, MemberSet, Night, RunId, Step, Version};
 use cluster::{ledger::Revision, net::quota::Breach};
 use commit::{Job, Order, Outcome, Record, Rejection, Run, Serving, Stage};
 use serde::{Deserialize, Serialize};
@@ -28,8 +28,8 @@ pub struct Status {
     pub model_digest: Option<Digest>,
     /// The versions that a rollback can return to.
     pub past_versions: Vec<Version>,
-    /// The ε of every draw of noisy labels so far. What has been spent is their sum.
-    pub label_epsilons: Vec<String>,
+    /// There is none before the first draw of noisy labels.
+    pub label_privacy: Option<LabelPrivacy>,
     /// The last candidate that the gates rejected, unless a version has been published since.
     pub rejected: Option<Rejection>,
     /// When the schedule's next night begins, by this machine's clock.
@@ -114,7 +114,7 @@ impl Operator {
             version: serving.version(),
             model_digest: serving.active.as_ref().map(|active| active.manifest.contents.model_digest()),
             past_versions: serving.past.iter().map(|past| past.version).collect(),
-            label_epsilons: seen.record.label_epsilons(),
+            label_privacy: seen.record.label_privacy(),
             rejected: seen.record.rejected.clone(),
             next_night: self.charter.schedule.as_ref().map(|it| it.after(it.night(clock::unix_ms()))),
             training: self.training(&seen, pulse),

@@ -1,4 +1,4 @@
-//! The latest reports' headlines. They are in the bank's store, which is slow to list and may be away.
+//! The latest reports' headlines. They are in the bank's store, which may be slow or away.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 const MAX_SHOWN: usize = 8;
-/// The store hears of a run's end just after the ledger does. So it is asked again, ever less often.
+/// A report that was lost may be restored, so the store is asked again, ever less often.
 const FIRST_REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(600);
 

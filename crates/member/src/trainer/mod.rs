@@ -27,8 +27,7 @@ use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
 use self::session::Session;
-use crate::enlist::Enlistment;
-use crate::witness::Witness;
+use crate::{draw_notes, enlist::Enlistment, signed, witness::Witness};
 
 /// Fits a roster of 250 million customers.
 const MAX_INPUT_BYTES: usize = 2 << 30;
@@ -127,7 +126,10 @@ impl trainer_server::Trainer for Trainer {
                 lacking.push(input);
             }
         }
-        Ok(Response::new(wire::BeginReply { lacking, signed: session.highest_signed().await?.0 }))
+        let (signed, draw_note) =
+            tokio::try_join!(signed::highest(session.store()), draw_notes::newest(session.store()))
+                .map_err(Setback::from)?;
+        Ok(Response::new(wire::BeginReply { lacking, signed: signed.0, draw_note }))
     }
 
     async fn supply(&self, request: Request<Streaming<wire::SupplyRequest>>) -> Reply<wire::Empty> {
@@ -147,6 +149,9 @@ impl trainer_server::Trainer for Trainer {
 
     async fn ingest(&self, request: Request<wire::IngestRequest>) -> Reply<wire::IngestReply> {
         let request = request.into_inner();
+        if let Some(note) = request.draw_note {
+            draw_notes::keep(self.session(request.term)?.store(), note).await.map_err(Setback::from)?;
+        }
         let order = ingest::Order {
             roster: wire::digest(&request.roster)?,
             labelled: wire::digest(&request.labelled)?,
@@ -238,7 +243,9 @@ impl trainer_server::Trainer for Trainer {
         if let Some(ended) = self.current().take_if(|session| session.run <= retirement.through) {
             ended.ended.cancel();
         }
-        retirement.apply(&self.home.cache).await.map_err(Setback::from)?;
+        let kept: Vec<_> = request.kept_versions.into_iter().map(Version).collect();
+        let pruned = signed::prune(self.home.cache.store(), Version(request.through_version), &kept).await;
+        pruned.and(retirement.apply(&self.home.cache).await).map_err(Setback::from)?;
         Ok(Response::new(wire::Empty {}))
     }
 }

@@ -2,11 +2,7 @@
 
 use bytes::Bytes;
 use charter::{Contents, Digest, Manifest, Row, Signature, Version};
-use cluster::{
-    Setback, blocking,
-    store::{Store, StoreError},
-    wire,
-};
+use cluster::{Setback, blocking, wire};
 use data::SHARD_ROWS;
 use futures::{Stream, StreamExt, stream};
 use model::seal::{Pages, Sealing};
@@ -99,50 +95,9 @@ impl Session {
             return refuse("the manifest does not hold the seal that it made");
         }
 
-        if !claim(self.store(), version, manifest).await? {
-            return refuse("it has signed another manifest under that number");
+        if !signed::claim(self.store(), version, manifest).await? {
+            return refuse("it has signed a later version, or another manifest under that number");
         }
         Ok(manifest.sign(version, &self.home.secret))
-    }
-
-    pub async fn highest_signed(&self) -> Result<Version, Setback> {
-        Ok(signed::highest(self.store()).await?)
-    }
-}
-
-/// Records that this member signs `manifest` as `version`, unless it has a rival. The bank could ask
-/// two of the member's trainers at once, so each writes before it looks, and one at least sees the other.
-async fn claim(store: &Store, version: Version, manifest: &Manifest) -> Result<bool, StoreError> {
-    let (folder, statement) = (signed::folder(version), wire::json(manifest));
-    let own = format!("{folder}/{}", Digest::of(&statement));
-    let unrivalled = async || Ok(store.list(&folder).await?.iter().all(|name| *name == own));
-    if !unrivalled().await? {
-        return Ok(false);
-    }
-    store.put(&own, statement).await?;
-    unrivalled().await
-}
-
-#[cfg(test)]
-mod tests {
-    use charter::RunId;
-    use cluster::store::StoreConfig;
-
-    use super::*;
-
-    fn manifest(name: &str) -> Manifest {
-        let contents = Contents { run: RunId(1), ..Contents::default() };
-        Manifest { contents, customers: 0, seals: Vec::new(), alerts: Digest::of(name.as_bytes()) }
-    }
-
-    #[tokio::test]
-    async fn two_manifests_never_get_one_number() {
-        let folder = tempfile::tempdir().unwrap();
-        let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
-        let sign = async |version, name| claim(&store, Version(version), &manifest(name)).await.unwrap();
-        assert_eq!([sign(1, "a").await, sign(1, "b").await, sign(1, "a").await], [true, false, true]);
-        for version in 2..20 {
-            assert_ne!(tokio::join!(sign(version, "a"), sign(version, "b")), (true, true));
-        }
     }
 }

@@ -95,17 +95,9 @@ impl Report {
     }
 
     fn privacy(&self) -> Markup {
-        let spent: Option<f64> = self.label_epsilons.iter().map(|epsilon| epsilon.parse::<f64>().ok()).sum();
         html! {
             h2 { "Label privacy" }
-            p {
-                "The ε in force is " b { (self.label_epsilons.last().map_or("unknown", String::as_str)) } ". "
-                @match spent {
-                    Some(spent) => { "Spent until this assessment: " b { ((spent * 1e6).round() / 1e6) } },
-                    None => { "What has been spent has " b { "no bound" } ", since members have trained on true labels" },
-                }
-                " (each draw: " (self.label_epsilons.join(", ")) ")."
-            }
+            @if let Some(privacy) = self.label_privacy { p { (privacy) } }
             p.note {
                 "ε bounds what a customer's own label adds to the gradients that members see. It does not hide the model's \
                  estimate of them. This page comes from true labels, with no noise, and ε does not cover it."

@@ -132,6 +132,7 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
     lines.extend(earlier.map(|it| format!("The candidate of run {} was rejected: {}.", it.run, it.reason)));
     let warnings = training.warning.iter().flat_map(|warning| warning.lines());
     lines.extend(warnings.map(|line| format!("warning: {line}")));
+    lines.extend(status.label_privacy.map(|privacy| format!("Label privacy: {privacy}")));
     lines.extend(status.next_night.map(|night| format!("The next scheduled run is due at {night}.")));
     lines.extend(status.quota_breaches.iter().map(|QuotaBreach { node, breach }| {
         let Breach { member, resource, count, seconds_ago } = breach;

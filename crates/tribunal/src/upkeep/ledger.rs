@@ -1,4 +1,4 @@
-//! `tribunal forget` and `tribunal restore-ledger`.
+//! `tribunal forget`, `tribunal restore-ledger` and `tribunal redraw-labels`.
 
 use anyhow::ensure;
 
@@ -8,6 +8,14 @@ pub async fn forget(target: &Target, address: &str) -> anyhow::Result<()> {
     let listed = target.operator()?.forget(address).await?;
     ensure!(listed, "no node has enlisted at {address}; `tribunal doctor` lists them");
     println!("Forgot {address}. If a node is still running there, it will enlist again.");
+    Ok(())
+}
+
+pub async fn redraw_labels(target: &Target) -> anyhow::Result<()> {
+    let privacy = target.operator()?.redraw_labels().await?;
+    println!(
+        "The next `tribunal train` will draw every noisy label afresh. `status` will then say: {privacy}"
+    );
     Ok(())
 }
 

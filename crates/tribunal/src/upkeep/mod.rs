@@ -32,6 +32,8 @@ pub enum Command {
     },
     /// Bring a lost or old ledger up to the copy in the bank's store
     RestoreLedger(Target),
+    /// Give up noisy labels that are lost, and spend the label epsilon again on new ones
+    RedrawLabels(Target),
 }
 
 impl Command {
@@ -42,6 +44,7 @@ impl Command {
             Self::Node(_) => unreachable!("a node makes its own runtime"),
             Self::Doctor(doctor) => doctor.run().await,
             Self::Forget { target, address } => ledger::forget(&target, &address).await,
+            Self::RedrawLabels(target) => ledger::redraw_labels(&target).await,
             Self::RestoreLedger(target) => ledger::restore_ledger(&target).await,
         }
     }

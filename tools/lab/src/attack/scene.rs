@@ -117,7 +117,7 @@ impl Scene {
 
     /// The secret that a trial cluster with this charter's seed would give the member.
     pub fn secret(&self, member: MemberId) -> Secret {
-        local::trial_secret(self.charter.seed, self.charter.name(member))
+        Secret::of_trial(self.charter.seed, self.charter.name(member))
     }
 
     pub fn defaults(&self, row: Row) -> bool {

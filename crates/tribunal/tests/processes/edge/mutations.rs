@@ -180,7 +180,8 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
 
     // These may each leave the trainer believing in a chain that the next does not continue.
     let mut dice = ChaCha8Rng::seed_from_u64(1);
-    let retire = wire::RetireRequest { through_run: 0, kept_runs: vec![1], chain_json: chain_json.clone() };
+    let retire =
+        wire::RetireRequest { kept_runs: vec![1], chain_json: chain_json.clone(), ..Default::default() };
     let ping = wire::PingRequest { chain_json };
     let last = [
         ("Begin", begin.encode_to_vec()),

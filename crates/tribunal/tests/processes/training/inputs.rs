@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, fs};
 
+use charter::{Epsilon, LabelPrivacy};
 use data::synth::World;
 use local::Lifetime;
 
@@ -54,7 +55,7 @@ async fn lost_noisy_labels_are_never_drawn_again_unnoticed() {
     trial.finish(trial.order()).await;
     empty(&draws);
     trial.finish(trial.order()).await;
-    assert_eq!(trial.status().await.label_epsilons.len(), 1);
+    assert_eq!(trial.status().await.label_privacy.unwrap().draws, 1);
 
     // The same coins on changed labels would show which had changed.
     fs::rename(&draws, draws.with_extension("lost")).unwrap();
@@ -66,7 +67,8 @@ async fn lost_noisy_labels_are_never_drawn_again_unnoticed() {
     trial.cluster.down().unwrap();
     trial.cluster = local::LocalCluster::up(&settings, Lifetime::Tethered).await.unwrap();
     trial.train_accepting(&["bank", "insurer", "payroll", "retailer", "telecom"]).await;
-    assert_eq!(trial.status().await.label_epsilons, ["1", "2"]);
+    let privacy = LabelPrivacy { epsilon: Epsilon::Of(2.0), draws: 2, spent: Epsilon::Of(3.0) };
+    assert_eq!(trial.status().await.label_privacy, Some(privacy));
 }
 
 /// Several times a second, and differently in each process, the date moves by up to 600 days.

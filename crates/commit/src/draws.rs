@@ -1,0 +1,105 @@
+//! The account of the noisy labels that members have trained on.
+//!
+//! A bank that goes back to old backups of both its ledger and its store forgets the draws that it
+//! has made since, but the members do not forget the gradients. So before a member is sent any, it
+//! stores a [`DrawNote`] for the bank, and it hands the newest one back at the start of every term.
+
+use charter::{Digest, LabelPrivacy, RunId};
+use serde::{Deserialize, Serialize};
+
+use crate::Record;
+
+/// The noisy labels in force.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Draw {
+    pub privacy: LabelPrivacy,
+    pub drawn_unix_ms: u64,
+    /// The run that last added customers to it, under which the bank's store files it.
+    pub run: RunId,
+    pub digest: Digest,
+}
+
+/// Says which noisy labels were in use, and what had been spent by then.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DrawNote {
+    /// Higher than that of any note that a member held when this one was written.
+    pub serial: u64,
+    pub labels: Digest,
+    pub privacy: LabelPrivacy,
+}
+
+impl Record {
+    pub fn label_privacy(&self) -> Option<LabelPrivacy> {
+        self.draw.as_ref().map(|draw| draw.privacy)
+    }
+
+    /// Takes in the notes that the members hold, and brings [`Self::draw_note`] up to date.
+    ///
+    /// A note that this record has not written comes from a forgotten history, in which customers got
+    /// noisy labels that are now lost. They will get new ones, so that is one draw more than the note says.
+    pub fn reconcile_draws(&mut self, held: &[DrawNote]) {
+        let (Some(draw), own) = (&mut self.draw, self.draw_note.as_ref()) else { return };
+        let mut serial = own.map_or(0, |own| own.serial);
+        let forgotten: Vec<_> =
+            held.iter().filter(|&note| note.serial >= serial && Some(note) != own).collect();
+        for note in &forgotten {
+            draw.privacy = draw.privacy.at_least(note.privacy.and_draw(draw.privacy.epsilon));
+            serial = serial.max(note.serial);
+        }
+        let is_current = own.is_some_and(|own| (own.labels, own.privacy) == (draw.digest, draw.privacy));
+        if !is_current || !forgotten.is_empty() {
+            self.draw_note =
+                Some(DrawNote { serial: serial + 1, labels: draw.digest, privacy: draw.privacy });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::Epsilon;
+
+    use super::*;
+
+    /// Gives the record other noisy labels, and begins a term with members who hold `held`.
+    fn train(record: &mut Record, labels: u8, redraw: Option<f64>, held: &[DrawNote]) -> Vec<DrawNote> {
+        let privacy = record.label_privacy().unwrap_or(LabelPrivacy::first_draw(Epsilon::Of(1.0)));
+        let privacy = redraw.map_or(privacy, |epsilon| privacy.and_draw(Epsilon::Of(epsilon)));
+        record.draw = Some(Draw { privacy, drawn_unix_ms: 0, run: RunId(1), digest: Digest::of(&[labels]) });
+        record.reconcile_draws(held);
+        vec![record.draw_note.clone().unwrap(); 3]
+    }
+
+    fn spent(record: &Record) -> (u64, Epsilon) {
+        record.label_privacy().map(|privacy| (privacy.draws, privacy.spent)).unwrap()
+    }
+
+    #[test]
+    fn forgotten_draws_are_counted_once_however_often_a_member_repeats_their_notes() {
+        let mut record = Record::default();
+        let first = train(&mut record, 1, None, &[]);
+        let mut restored = record.clone();
+        let second = train(&mut record, 2, None, &first);
+        let third = train(&mut record, 3, Some(4.0), &second);
+        assert_eq!(spent(&record), (2, Epsilon::Of(5.0)));
+
+        // One member's word is enough, and those who know less change nothing.
+        let held = [first[0].clone(), third[0].clone(), second[0].clone()];
+        for labels in 4..9 {
+            train(&mut restored, labels, None, &held);
+            assert_eq!(spent(&restored), (3, Epsilon::Of(6.0)));
+        }
+    }
+
+    #[test]
+    fn so_are_those_of_a_bank_that_has_lost_everything_or_went_another_way() {
+        let mut record = Record::default();
+        let first = train(&mut record, 1, None, &[]);
+        let (mut other_way, mut empty) = (record.clone(), Record::default());
+        let held = train(&mut record, 2, None, &first);
+        train(&mut other_way, 3, None, &first);
+        for record in [&mut other_way, &mut empty] {
+            train(record, 3, None, &held);
+            assert_eq!(spent(record), (2, Epsilon::Of(2.0)));
+        }
+    }
+}

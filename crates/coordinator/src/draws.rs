@@ -1,0 +1,195 @@
+//! The draw: one noisy label for every customer who was ever trained on, by randomised response.
+//!
+//! Fresh coins each night would average out, and the same coin on a changed label would show the
+//! change. So coins are random, each is tossed once and forgotten, and only the noisy label is kept.
+//! It is in the store, and pinned in the ledger, before any member hears of it. A coordinator that
+//! crashes or is deposed before that has spent nothing.
+
+use bytes::Bytes;
+use charter::{CustomerKey, Digest, Epsilon, LabelPrivacy, RunId, Secret};
+use cluster::{
+    Setback, blocking,
+    folders::{delete_where, number_at},
+    store::{Store, StoreError, unless_lost},
+    wire,
+};
+use commit::{Draw, DrawNote, Record, Run};
+use control::{clock, ledger::keys};
+use data::Tensor;
+use model::randomised_response;
+use safetensors::Dtype;
+
+use super::Hub;
+
+/// Followed by `<run>/<digest>`.
+const FOLDER: &str = "draws";
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// A row for each customer ever drawn for, in order: the 32 bytes of their key, then the noisy label.
+const DRAW: Tensor = Tensor { name: "draw", dtype: Dtype::U8 };
+
+/// Gives each customer the noisy label that they already have, or their first. Returns the stored
+/// draw, and each customer's true label followed by the noisy one.
+pub async fn add_noise(
+    hub: &Hub,
+    run: &Run,
+    last: Option<Draw>,
+    known: Vec<(CustomerKey, bool)>,
+) -> Result<(Draw, Vec<u8>), Setback> {
+    let epsilon = hub.charter().privacy.label_epsilon;
+    let (kept, privacy) = match last {
+        Some(last) if is_in_force(hub, run, &last).await? => (Some(last.clone()), last.privacy),
+        Some(last) => (None, last.privacy.and_draw(epsilon)),
+        None => (None, LabelPrivacy::first_draw(epsilon)),
+    };
+
+    let reused = kept.as_ref().filter(|_| epsilon != Epsilon::Off);
+    let stored = match reused {
+        Some(draw) => unless_lost(hub.store().load(&folder(draw.run), draw.digest).await)?,
+        None => None,
+    };
+    let lost = reused.filter(|_| stored.is_none());
+    let stored = stored.map(|file| DRAW.read::<2>(&file)).transpose()?.unwrap_or_default().1;
+    let coins = coins(hub, privacy)?;
+    let (drawn, labels) = blocking(move || extend(stored.as_chunks().0, &known, &coins, epsilon)).await;
+    let file = DRAW.write(&[drawn.len(), 33], drawn.as_flattened())?;
+    let (digest, file) = blocking(move || (Digest::of(&file), file)).await;
+    // Only a seeded trial's coins can give a lost draw back, and only while no label has changed.
+    if let Some(lost) = lost.filter(|lost| lost.digest != digest) {
+        return Err(Setback::Final(format!(
+            "the bank's store has lost the noisy labels, {}/{}; restore them from a backup, or spend more \
+             label privacy on a new draw with `tribunal redraw-labels`",
+            folder(lost.run),
+            lost.digest
+        )));
+    }
+
+    // A draw that has gained nobody stays where it is, so that older backups of the store still hold it.
+    let filed_under = kept.as_ref().filter(|kept| kept.digest == digest).map_or(run.id, |kept| kept.run);
+    hub.store().save(&folder(filed_under), file).await?;
+    let drawn_unix_ms = kept.map_or_else(clock::unix_ms, |kept| kept.drawn_unix_ms);
+    Ok((Draw { privacy, drawn_unix_ms, run: filed_under, digest }, labels))
+}
+
+async fn is_in_force(hub: &Hub, run: &Run, draw: &Draw) -> Result<bool, Setback> {
+    // A run that reads the bank's file a second time must arrive at the labels that it has pinned.
+    if run.inputs.is_some() {
+        return Ok(true);
+    }
+    let terms = &hub.charter().privacy;
+    let age_ms = clock::unix_ms().saturating_sub(draw.drawn_unix_ms);
+    let has_expired = terms.redraw_days.is_some_and(|days| age_ms >= u64::from(days) * DAY_MS);
+    let given_up = keys::read::<Draw>(&hub.ledger, keys::GIVEN_UP_DRAW).await;
+    let (given_up, _) = given_up.map_err(|error| Setback::Passing(error.to_string()))?;
+    let is_given_up = given_up.is_some_and(|it| it.drawn_unix_ms == draw.drawn_unix_ms);
+    Ok(draw.privacy.epsilon == terms.label_epsilon && !has_expired && !is_given_up)
+}
+
+/// The key of the coins for one batch of newcomers.
+///
+/// A trial that was founded with `--seed` must repeat its digests, so its coins come from the bank's
+/// secret. No setting asks for that. It happens only if anyone could work the secret out from the charter.
+fn coins(hub: &Hub, privacy: LabelPrivacy) -> Result<Secret, Setback> {
+    let public = Secret::of_trial(hub.charter().seed, &hub.charter().label_holder);
+    if hub.secret.expose() == public.expose() {
+        return Ok(public.derive(&format!("label draw {}", privacy.draws)));
+    }
+    let mut key = [0; 32];
+    getrandom::fill(&mut key).map_err(|error| Setback::Passing(format!("cannot draw coins: {error}")))?;
+    Ok(Secret::new(key))
+}
+
+/// Merges newcomers into a draw.
+fn extend(
+    stored: &[[u8; 33]],
+    known: &[(CustomerKey, bool)],
+    coins: &Secret,
+    epsilon: Epsilon,
+) -> (Vec<[u8; 33]>, Vec<u8>) {
+    let customer_of = |&[key @ .., _]: &[u8; 33]| CustomerKey(key);
+    let mut stored = stored.iter().copied().peekable();
+    let (mut drawn, mut labels) = (Vec::with_capacity(known.len()), Vec::with_capacity(2 * known.len()));
+    for &(customer, label) in known {
+        // Those who have left keep their draw, in case they come back.
+        drawn.extend(std::iter::from_fn(|| stored.next_if(|entry| customer_of(entry) < customer)));
+        let entry = stored.next_if(|entry| customer_of(entry) == customer).unwrap_or_else(|| {
+            let mut entry = [randomised_response(coins, epsilon, customer, label).into(); 33];
+            entry[..32].copy_from_slice(&customer.0);
+            entry
+        });
+        drawn.push(entry);
+        labels.extend([label.into(), entry[32]]);
+    }
+    drawn.extend(stored);
+    (drawn, labels)
+}
+
+/// Deletes the draws of the runs up to the record's last, but for the one in force.
+pub async fn prune(store: &Store, record: &Record) -> Result<(), StoreError> {
+    let in_force = record.draw.as_ref().map(|draw| format!("{}/{}", folder(draw.run), draw.digest));
+    let has_ended = |name: &str| number_at(name, 1).is_some_and(|run| run <= record.last_run().0);
+    delete_where(store, FOLDER, |name| has_ended(name) && Some(name) != in_force.as_deref()).await
+}
+
+fn folder(run: RunId) -> String {
+    format!("{FOLDER}/{run}")
+}
+
+/// A note as a member keeps it: a tag that only the bank can make, and then the note's JSON. The tag
+/// lets the bank believe a single member, since none can invent a draw.
+pub fn tag_note(bank_secret: &Secret, note: &DrawNote) -> wire::DrawNote {
+    let json = wire::json(note);
+    wire::DrawNote {
+        serial: note.serial,
+        tagged: [tag(bank_secret, &json).as_bytes(), &json[..]].concat().into(),
+    }
+}
+
+/// The note that a member has handed back, unless it is empty or forged.
+pub fn genuine_note(bank_secret: &Secret, tagged: &Bytes) -> Option<DrawNote> {
+    let (stated, json) = tagged.split_first_chunk()?;
+    (tag(bank_secret, json) == *stated).then(|| wire::document(json).ok())?
+}
+
+fn tag(bank_secret: &Secret, json: &[u8]) -> blake3::Hash {
+    blake3::keyed_hash(bank_secret.derive("draw notes").expose(), json)
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::CustomerId;
+
+    use super::*;
+
+    #[test]
+    fn a_noisy_label_outlasts_a_changed_outcome_and_an_absence() {
+        let night = |stored: &[[u8; 33]], customers: std::ops::Range<u64>, label| {
+            let mut known: Vec<_> = customers.map(|id| (CustomerId::from(id).key(), label)).collect();
+            known.sort();
+            let (drawn, labels) = extend(stored, &known, &Secret::new([1; 32]), Epsilon::Of(1.0));
+            let pairs = labels.as_chunks().0.iter().map(|&[truth, noisy]| (truth == 1, noisy == 1));
+            let (truth, noisy): (Vec<_>, Vec<_>) = pairs.unzip();
+            assert_eq!(truth, vec![label; known.len()]);
+            (drawn, noisy)
+        };
+        let (drawn, first) = night(&[], 100..300, false);
+        let (drawn, _) = night(&drawn, 0..200, true);
+        let (drawn, third) = night(&drawn, 100..300, true);
+        assert!(first.contains(&true) && first.contains(&false));
+        assert_eq!(third, first);
+        assert_eq!(drawn.len(), 300);
+    }
+
+    #[test]
+    fn a_member_cannot_invent_a_note() {
+        let (bank, privacy) = (Secret::new([1; 32]), LabelPrivacy::first_draw(Epsilon::Off));
+        let note = DrawNote { serial: 1, labels: Digest::default(), privacy };
+        let tagged = tag_note(&bank, &note).tagged;
+        assert_eq!(genuine_note(&bank, &tagged), Some(note));
+        for at in 0..tagged.len() {
+            let mut forged = tagged.to_vec();
+            forged[at] ^= 2;
+            assert_eq!(genuine_note(&bank, &forged.into()), None);
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! What a member can learn of true labels, on a cluster whose coins are as random as in production.
+
+use std::{
+    collections::HashMap,
+    fs,
+    sync::{Arc, Mutex},
+};
+
+use charter::{CustomerId, Step};
+use cluster::wire::to_trainer::Body;
+use data::synth;
+use lab::{
+    attack::Meddler,
+    privacy::Eavesdropper,
+    proxy::{GoBetween, Message},
+};
+use local::Records;
+use model::{Plan, Schedule};
+
+use super::damage::{Backup, empty};
+use crate::support::*;
+
+const STATEFUL_NODES: &[&str] = &["ledger", "coordinator", "gateway", "trainer"];
+
+/// Half of the customers have a label at first. The others are the newcomers.
+struct Bank {
+    consortium: Consortium,
+    telecom: GoBetween,
+    regulars: HashMap<CustomerId, bool>,
+}
+
+impl Bank {
+    async fn up() -> Self {
+        let world = synth::Settings { members: 3, unlabelled: 0.0, ..small_world() };
+        let mut consortium = Consortium::up_with(world, |settings| {
+            (settings.seed, settings.replicas) = (None, 1);
+            settings.amendments.push("held_out = 0".into());
+        })
+        .await;
+        let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
+        let labelled = |index| (consortium.world.customer(index), consortium.world.defaults(index));
+        let regulars = (0..consortium.world.settings().customers).step_by(2).map(labelled).collect();
+        let bank = Self { consortium, telecom, regulars };
+        bank.label_newcomers(|_| None);
+        bank
+    }
+
+    fn label_newcomers(&self, label: impl Fn(CustomerId) -> Option<bool>) {
+        let file = self.consortium.file("bank");
+        let label = |customer| self.regulars.get(&customer).copied().or_else(|| label(customer));
+        Records::read(&file).unwrap().with_labels(label).unwrap().write(&file).unwrap();
+    }
+
+    /// Trains on everyone, and returns the noisy labels as the telecom reads them from its gradients.
+    async fn train_overheard(&self) -> HashMap<CustomerId, Option<bool>> {
+        let (operator, mut customers) = (self.consortium.operator(), self.consortium.customers());
+        let plan = Plan::new(&operator.charter, customers.len(), None);
+        let mut schedule = Schedule::new(&plan, operator.charter.seed);
+        let eavesdropper = Arc::new(Mutex::new(Eavesdropper::new(customers.len())));
+        let mut listener = eavesdropper.clone();
+        self.telecom.meddle(move |message| {
+            if let Message::ToTrainer(sent) = &message
+                && let Some(Body::Gradients(batch)) = &sent.body
+            {
+                listener.receive(&schedule.positions(Step(sent.step)), &batch.values);
+            }
+            vec![message]
+        });
+        self.consortium.train().await;
+        self.telecom.stop_meddling();
+
+        let roster = operator.roster().await.unwrap();
+        customers.sort_by_key(|&customer| roster.row(customer));
+        let eavesdropper = eavesdropper.lock().unwrap();
+        customers.into_iter().enumerate().map(|(at, customer)| (customer, eavesdropper.guess(at))).collect()
+    }
+
+    async fn while_down<T>(&mut self, act: impl FnOnce(&Consortium) -> T) -> T {
+        for part in STATEFUL_NODES {
+            self.consortium.kill(part).await;
+        }
+        let result = act(&self.consortium);
+        STATEFUL_NODES.iter().for_each(|part| self.consortium.start(part));
+        self.consortium.ready("coordinator").await;
+        result
+    }
+
+    async fn back_up(&mut self) -> (Vec<u8>, Backup) {
+        self.while_down(|it| {
+            (fs::read(it.cluster.store("ledger.redb")).unwrap(), Backup::of(&it.cluster.store("bank")))
+        })
+        .await
+    }
+
+    /// Follows "If the bank's store is old too" in `docs/recovery.md`.
+    async fn restore(&mut self, (ledger, store): &(Vec<u8>, Backup)) {
+        self.while_down(|it| {
+            fs::write(it.cluster.store("ledger.redb"), ledger).unwrap();
+            store.restore();
+            it.world.members().for_each(|member| empty(&it.cluster.store(member).join("chain")));
+        })
+        .await;
+    }
+
+    async fn draws(&self) -> u64 {
+        self.consortium.status().await.label_privacy.unwrap().draws
+    }
+}
+
+#[tokio::test]
+async fn restoring_old_backups_does_not_show_who_has_defaulted_since() {
+    let mut bank = Bank::up().await;
+    bank.consortium.train().await;
+    let backup = bank.back_up().await;
+    bank.label_newcomers(|_| Some(false));
+    let before = bank.train_overheard().await;
+
+    let newcomers: Vec<_> = before.keys().copied().filter(|id| !bank.regulars.contains_key(id)).collect();
+    let (defaulters, repayers) = newcomers.split_at(newcomers.len() / 5);
+    bank.label_newcomers(|customer| Some(defaulters.contains(&customer)));
+    bank.restore(&backup).await;
+    let after = bank.train_overheard().await;
+
+    // The telecom accuses everyone whose noisy label has changed. With independent coins at ε = 1,
+    // that is 61% of the defaulters and 39% of the others.
+    let accused = |group: &[CustomerId]| {
+        group.iter().filter(|&id| before[id] != after[id]).count() as f64 / group.len() as f64
+    };
+    let regulars: Vec<_> = bank.regulars.keys().copied().collect();
+    let [regulars, defaulters, repayers] = [&regulars[..], defaulters, repayers].map(accused);
+    println!("accused: {regulars} of regulars, {defaulters} of defaulters, {repayers} of repayers");
+    assert!(regulars < 0.05, "the attack is too blunt to prove anything");
+    assert!((0.5..0.72).contains(&defaulters) && (0.33..0.46).contains(&repayers));
+    assert_eq!(bank.draws().await, 2);
+    bank.consortium.train().await;
+    assert_eq!(bank.draws().await, 2);
+}
+
+#[tokio::test]
+async fn a_forgotten_draw_is_counted_even_if_its_run_never_committed_a_step() {
+    let mut bank = Bank::up().await;
+    bank.consortium.train().await;
+    let backup = bank.back_up().await;
+    // Nothing has been drawn since the backup, so going back to it costs nothing.
+    bank.consortium.train().await;
+    bank.restore(&backup).await;
+    bank.consortium.train().await;
+    assert_eq!(bank.draws().await, 1);
+
+    bank.label_newcomers(|_| Some(false));
+    for draws in [1, 2, 3] {
+        let (gradients, mut sent) = tokio::sync::watch::channel(false);
+        bank.telecom.meddle(move |message| match &message {
+            Message::ToTrainer(it) if matches!(it.body, Some(Body::Gradients(_))) => {
+                gradients.send_replace(true);
+                Vec::new()
+            }
+            _ => vec![message],
+        });
+        let train = tokio::spawn(bank.consortium.command(&["train"]));
+        sent.changed().await.unwrap();
+        success(bank.consortium.command(&["cancel"]).await);
+        assert_fails_naming(train.await.unwrap(), &["cancelled"]);
+        assert_eq!(bank.draws().await, draws);
+        bank.restore(&backup).await;
+    }
+}
+
+#[tokio::test]
+async fn a_lost_draw_is_replaced_only_when_the_operator_says_so() {
+    let bank = Bank::up().await;
+    let (consortium, draws) = (&bank.consortium, bank.consortium.cluster.store("bank").join("draws"));
+    let first = consortium.train().await.model_digest;
+    let backup = Backup::of(&draws);
+    assert_eq!(consortium.train().await.model_digest, first);
+
+    empty(&draws);
+    assert_fails_naming(consortium.command(&["train"]).await, &["noisy labels", "redraw-labels"]);
+    fs::create_dir_all(&draws).unwrap();
+    backup.restore();
+    assert_eq!((consortium.train().await.model_digest, bank.draws().await), (first, 1));
+
+    empty(&draws);
+    success(consortium.command(&["redraw-labels"]).await);
+    let second = consortium.train().await.model_digest;
+    assert_ne!(second, first);
+    assert_eq!((consortium.train().await.model_digest, bank.draws().await), (second, 2));
+}
