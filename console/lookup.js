@@ -23,8 +23,8 @@ const REFUSALS = {
 let mayExplain = false;
 let lookUps = 0;
 
-export function startLookUp({ explain }) {
-  mayExplain = explain;
+export function startLookUp(permissions) {
+  mayExplain = permissions.includes("explain");
   show(
     "answer",
     empty(
@@ -59,7 +59,10 @@ async function answerFor(customer) {
   if (!customer || new TextEncoder().encode(customer).length > MAX_ID_BYTES) {
     return notice("warn", "That is not a customer ID.", `An ID has from 1 to ${MAX_ID_BYTES} bytes.`);
   }
-  const [answer, { served, members }] = await Promise.all([api.score(customer, mayExplain), api.overview()]);
+  const [answer, { served, members }] = await Promise.all([
+    api.score(customer, byId("application").value.trim(), mayExplain),
+    api.overview(),
+  ]);
   const { action, status, risk, risk_bounds: bounds } = answer;
   return [
     html(
@@ -70,6 +73,7 @@ async function answerFor(customer) {
       fact("Risk of default", percent(risk ?? NaN, 2), { id: "risk" }),
       fact("Bounds", bounds ? range(...bounds) : NOTHING, { id: "bounds" }),
       fact("Version", answer.version ?? NOTHING),
+      answer.application_id && fact("Application", answer.application_id, { id: "application-id" }),
     ),
     meaning(answer),
     answer.alerts.map(({ member, kind }) =>

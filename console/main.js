@@ -35,7 +35,7 @@ function signOut() {
 async function signIn(customer) {
   let permissions;
   try {
-    permissions = await api.session();
+    ({ permissions } = await api.session());
   } catch (error) {
     return askForToken(
       error instanceof api.BadToken ? "This gateway does not know that token." : error.message,
@@ -47,10 +47,10 @@ async function signIn(customer) {
   byId("console").hidden = false;
   startLookUp(permissions);
   if (customer) lookUp(customer);
-  keepFresh();
+  keepFresh(permissions);
 }
 
-async function keepFresh() {
+async function keepFresh(permissions) {
   let heard = new Date();
   for (;;) {
     const rest = new Promise((done) => setTimeout(done, REFRESH_MS));
@@ -63,7 +63,7 @@ async function keepFresh() {
       show("summary", notice("bad", overview.message, advice));
     } else {
       heard = new Date();
-      showOverview(overview);
+      showOverview(overview, permissions);
     }
     await rest;
     // A hidden tab gets no frames, and so asks for nothing.
@@ -71,7 +71,7 @@ async function keepFresh() {
   }
 }
 
-function showOverview(overview) {
+function showOverview(overview, permissions) {
   const { served, gateway } = overview;
   const serving = served && [
     html("strong", {}, `Version ${served.version}`),
@@ -82,7 +82,7 @@ function showOverview(overview) {
   showTraffic(overview);
   showHealth(overview);
   showTraining(overview);
-  showVersions(overview);
+  showVersions(overview, permissions.includes("reports"));
 }
 
 byId("sign-in").addEventListener("submit", (event) => {

@@ -16,7 +16,7 @@ const columns = () => [
   [unseen("Report")],
 ];
 
-export function showVersions({ status, history }) {
+export function showVersions({ status, history }, mayReadReports) {
   if (!status || !history)
     return show("versions", heading("Versions"), empty("Unknown until the ledger answers."));
   const { kept, reports } = history;
@@ -40,7 +40,7 @@ export function showVersions({ status, history }) {
     table(
       "versions",
       columns(),
-      entries.map((entry) => row(entry, state(entry))),
+      entries.map((entry) => row(entry, state(entry), mayReadReports)),
     ),
   );
 }
@@ -48,6 +48,7 @@ export function showVersions({ status, history }) {
 function row(
   { version, run, assessed_unix_ms: assessed, auc, approvals, certified, drift, rejection },
   state,
+  mayReadReports,
 ) {
   const figure = (text, kind = "") => html("td", { class: `number ${kind}` }, text ?? NOTHING);
   const report = {
@@ -66,7 +67,7 @@ function row(
     figure(percent(approvals), "wide"),
     figure(percent(certified)),
     figure(drift?.toFixed(3), "wide"),
-    figure(run ? html("button", report, "Report") : NOTHING),
+    figure(run && mayReadReports ? html("button", report, "Report") : NOTHING),
   );
 }
 

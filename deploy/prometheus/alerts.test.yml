@@ -67,11 +67,11 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tribunal_decisions_dropped_total', values: 0x4 100x35}
+      - {series: 'tribunal_decision_files_damaged_total', values: 0x4 100x35}
     promql_expr_test:
-      - {eval_time: 4m, expr: 'ALERTS{alertname="DecisionsDropped"}', exp_samples: []}
+      - {eval_time: 4m, expr: 'ALERTS{alertname="DecisionLogDamaged"}', exp_samples: []}
       - eval_time: 25m
-        expr: sum without (alertname, severity) (ALERTS{alertname="DecisionsDropped"})
+        expr: sum without (alertname, severity) (ALERTS{alertname="DecisionLogDamaged"})
         exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
 
   - interval: 1m

@@ -55,12 +55,12 @@ groups:
           summary: "{{ $labels.member }} sent an embedding that it had not sealed."
           runbook: docs/observability.md#sealbroken
 
-      - alert: DecisionsDropped
-        expr: increase(tribunal_decisions_dropped_total[30m]) > 0
+      - alert: DecisionLogDamaged
+        expr: increase(tribunal_decision_files_damaged_total[30m]) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} gave answers that will never be in the decision log."
-          runbook: docs/observability.md#decisionsdropped
+          summary: "{{ $labels.instance }} found part of the decision log damaged on its disk."
+          runbook: docs/observability.md#decisionlogdamaged
 
   - name: tribunal-training
     rules:

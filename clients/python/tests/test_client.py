@@ -59,6 +59,17 @@ def test_an_answer_has_what_the_gateway_said(cluster):
                 client.score(bad)
 
 
+def test_application_ids_come_back(cluster):
+    frame = pd.DataFrame({"customer_id": cluster.customers[:2]})
+    frame["application_id"] = pd.Series(["A-1", None], dtype="string")
+    with patient(cluster) as client:
+        assert client.score(UNKNOWN, application_id="A-0").application_id == "A-0"
+        pd.testing.assert_series_equal(client.score_frame(frame)["application_id"], frame["application_id"])
+        for bad in ["", "x" * 129, "two\nlines", 7]:
+            with pytest.raises(Rejected, match=r"applications\[1\].*application_id"):
+                client.score_many([UNKNOWN, UNKNOWN], application_ids=["x" * 128, bad])
+
+
 def test_a_frame_keeps_its_ids_order_and_index(cluster):
     customers = [*cluster.customers, UNKNOWN, *cluster.customers[::-1]]
     index = pd.Index([f"application {row // 2}" for row in range(len(customers))])

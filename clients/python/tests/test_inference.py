@@ -19,6 +19,7 @@ OUTPUTS = [
     "missing",
     "alerts",
     "reason",
+    "application_id",
 ]
 CODES = {400: "INVALID_ARGUMENT", 401: "UNAUTHENTICATED", 404: "NOT_FOUND", 413: "INVALID_ARGUMENT"}
 CODES |= {429: "RESOURCE_EXHAUSTED", 503: "UNAVAILABLE"}
@@ -75,6 +76,15 @@ def assert_same(result, answers, outputs=OUTPUTS):
         np.testing.assert_array_equal(
             result.as_numpy(name).astype(expected.dtype.kind.replace("f", "d")), expected
         )
+
+
+def test_application_ids_come_back(cluster, module):
+    triton, ids = Triton(module, cluster), ["A-1", "", "A-3"]
+    inputs = [module.InferInput("application_id", [3], "BYTES"), module.InferInput("customer_id", [3], "BYTES")]
+    inputs[0].set_data_from_numpy(strings(ids))
+    inputs[1].set_data_from_numpy(strings(cluster.customers[:3]))
+    result = triton.client.infer("tribunal", inputs, headers=dict(cluster.headers))
+    assert result.as_numpy("application_id").astype(str).tolist() == ids
 
 
 def test_health_and_metadata(cluster, module):

@@ -120,7 +120,10 @@ class Cluster:
         node = self.gateways[0]
         config = tomllib.loads(node.config.read_text())
         gateway = config["role"]["gateway"]
-        tokens = [{"token": self.token, "explain": True}, {"token": PLAIN_TOKEN}]
+        tokens = [
+            {"name": "trial", "token": self.token, "permissions": ["score", "explain", "receipts"]},
+            {"name": "plain", "token": PLAIN_TOKEN},
+        ]
         gateway["tokens"] = str(self.write("altered-tokens.toml", {"tokens": tokens}))
         if not tls:
             del gateway["tls"]

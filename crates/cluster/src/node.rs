@@ -39,6 +39,7 @@ pub struct Node {
     /// Cancelled when the node should finish what it is doing and exit.
     pub stopping: CancellationToken,
     ready: Mutex<Box<dyn Fn() -> bool + Send>>,
+    conditions: Mutex<Vec<Box<dyn Fn() -> bool + Send>>>,
     ready_gauge: Gauge,
     certificate_expiry: Gauge,
     registry: Mutex<Registry>,
@@ -83,6 +84,7 @@ impl Node {
             data_dir: config.data_dir.clone(),
             stopping: CancellationToken::new(),
             ready: Mutex::new(Box::new(|| false)),
+            conditions: Mutex::default(),
             ready_gauge,
             certificate_expiry,
             registry: Mutex::new(registry),
@@ -121,9 +123,15 @@ impl Node {
         *self.ready.lock().unwrap_or_else(PoisonError::into_inner) = Box::new(holds);
     }
 
+    /// Adds a condition that readiness needs from now on, whatever else says that the node is ready.
+    pub fn ready_only_while(&self, holds: impl Fn() -> bool + Send + 'static) {
+        self.conditions.lock().unwrap_or_else(PoisonError::into_inner).push(Box::new(holds));
+    }
+
     pub fn readiness(&self) -> StatusCode {
-        let ready =
-            self.ready.lock().unwrap_or_else(PoisonError::into_inner)() && !self.stopping.is_cancelled();
+        let ready = self.ready.lock().unwrap_or_else(PoisonError::into_inner)()
+            && self.conditions.lock().unwrap_or_else(PoisonError::into_inner).iter().all(|holds| holds())
+            && !self.stopping.is_cancelled();
         if ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
     }
 

@@ -1,31 +1,39 @@
-//! The log's columns. After `time` and `gateway`, they are the fields of an answer.
+//! The log's columns: when and where a decision was recorded, who asked, and the fields of the answer.
+
+use std::sync::Arc;
 
 use arrow_array::{
-    ArrayRef, RecordBatch,
-    builder::{
-        ArrayBuilder, Float64Builder, ListBuilder, StringBuilder, StructBuilder, TimestampMicrosecondBuilder,
-        UInt64Builder,
-    },
+    ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array,
+    builder::{ArrayBuilder, Float64Builder, ListBuilder, StringBuilder, StructBuilder},
 };
 use arrow_schema::{ArrowError, DataType, Field};
-use charter::{Charter, CustomerId, MemberSet, Version};
+use charter::{MemberSet, Version};
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
     file::properties::{EnabledStatistics, WriterProperties},
     schema::types::ColumnPath,
 };
+use serde::{Deserialize, Serialize};
+
+use crate::stream::{Origin, Stream};
 
 pub const CUSTOMER_ID: &str = "customer_id";
+pub const APPLICATION_ID: &str = "application_id";
 
 /// One answer, in the words that its client read.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Decision {
-    pub unix_us: i64,
-    pub customer: CustomerId,
-    pub version: Option<Version>,
-    pub status: &'static str,
-    pub prediction: Option<&'static str>,
-    pub action: &'static str,
+///
+/// A segment holds this as a MessagePack array, and may be recovered by a later release. So a new
+/// field goes at the end, with `#[serde(default)]`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Decision<'a> {
+    /// The name of the token that asked.
+    pub token: &'a str,
+    pub application_id: Option<&'a str>,
+    pub customer_id: &'a str,
+    pub version: Version,
+    pub status: &'a str,
+    pub prediction: Option<&'a str>,
+    pub action: &'a str,
     pub risk: Option<f64>,
     pub risk_bounds: Option<[f64; 2]>,
     pub could_flip: MemberSet,
@@ -36,12 +44,24 @@ pub struct Decision {
     pub anomaly: MemberSet,
     /// Whether it has the alert `no_record`, which names no member.
     pub no_record: bool,
-    pub reason: Option<&'static str>,
+    pub reason: Option<&'a str>,
 }
 
-pub fn table(gateway: &str, charter: &Charter, decisions: &[Decision]) -> Result<RecordBatch, ArrowError> {
-    let names = |members: MemberSet| members.iter().map(|member| Some(charter.name(member)));
-    let words = |word: fn(&Decision) -> Option<&str>| {
+/// Consecutive decisions of one stream, with the time of each.
+#[derive(Default)]
+pub struct Rows<'a> {
+    /// The sequence number of the first.
+    pub first: u64,
+    pub unix_us: Vec<i64>,
+    pub decisions: Vec<Decision<'a>>,
+}
+
+pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<RecordBatch, ArrowError> {
+    let decisions = &rows.decisions[..];
+    let names = |members: MemberSet| {
+        members.iter().map(|member| origin.members.get(member.index()).map(String::as_str))
+    };
+    let words = |word: fn(&Decision<'a>) -> Option<&'a str>| {
         column(decisions, StringBuilder::new(), |words, decision| words.append_option(word(decision)))
     };
     let members = |set: fn(&Decision) -> MemberSet| {
@@ -49,12 +69,10 @@ pub fn table(gateway: &str, charter: &Charter, decisions: &[Decision]) -> Result
             lists.append_value(names(set(decision)))
         })
     };
-    let numbers = |number: fn(&Decision) -> Option<u64>| {
-        column(decisions, UInt64Builder::new(), |numbers, decision| numbers.append_option(number(decision)))
-    };
-    let times = TimestampMicrosecondBuilder::new().with_timezone("+00:00");
-    let times = column(decisions, times, |times, decision| times.append_value(decision.unix_us));
-    let gateways = column(decisions, StringBuilder::new(), |gateways, _| gateways.append_value(gateway));
+    let repeated = |text: &str| Arc::new(StringArray::new_repeated(text, decisions.len())) as ArrayRef;
+    let times = TimestampMicrosecondArray::from(rows.unix_us.clone()).with_timezone("+00:00");
+    let sequence = UInt64Array::from_iter_values(rows.first..rows.first + decisions.len() as u64);
+    let versions = UInt64Array::from_iter_values(decisions.iter().map(|decision| decision.version.0));
     let risks =
         column(decisions, Float64Builder::new(), |risks, decision| risks.append_option(decision.risk));
     let bounds = column(decisions, ListBuilder::new(Float64Builder::new()), |bounds, decision| {
@@ -75,10 +93,14 @@ pub fn table(gateway: &str, charter: &Charter, decisions: &[Decision]) -> Result
 
     let (required, nullable) = (false, true);
     RecordBatch::try_from_iter_with_nullable([
-        ("time", times, required),
-        ("gateway", gateways, required),
-        (CUSTOMER_ID, words(|decision| Some(decision.customer.as_str())), required),
-        ("version", numbers(|decision| decision.version.map(|version| version.0)), nullable),
+        ("time", Arc::new(times) as ArrayRef, required),
+        ("gateway", repeated(&origin.gateway), required),
+        ("stream", repeated(&stream.to_string()), required),
+        ("sequence", Arc::new(sequence), required),
+        ("token", words(|decision| Some(decision.token)), required),
+        (APPLICATION_ID, words(|decision| decision.application_id), nullable),
+        (CUSTOMER_ID, words(|decision| Some(decision.customer_id)), required),
+        ("version", Arc::new(versions), required),
         ("status", words(|decision| Some(decision.status)), required),
         ("prediction", words(|decision| decision.prediction), nullable),
         ("action", words(|decision| Some(decision.action)), required),
@@ -91,10 +113,10 @@ pub fn table(gateway: &str, charter: &Charter, decisions: &[Decision]) -> Result
     ])
 }
 
-fn column<B: ArrayBuilder>(
-    decisions: &[Decision],
+fn column<'a, B: ArrayBuilder>(
+    decisions: &[Decision<'a>],
     mut builder: B,
-    append: impl Fn(&mut B, &Decision),
+    append: impl Fn(&mut B, &Decision<'a>),
 ) -> ArrayRef {
     decisions.iter().for_each(|decision| append(&mut builder, decision));
     builder.finish()
@@ -114,8 +136,9 @@ pub fn properties() -> WriterProperties {
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_statistics_enabled(EnabledStatistics::None)
         .set_column_statistics_enabled(path("time"), EnabledStatistics::Chunk)
-        .set_column_encoding(path("time"), Encoding::DELTA_BINARY_PACKED);
-    ["time", CUSTOMER_ID, "risk", "risk_bounds.list.item"]
+        .set_column_encoding(path("time"), Encoding::DELTA_BINARY_PACKED)
+        .set_column_encoding(path("sequence"), Encoding::DELTA_BINARY_PACKED);
+    ["time", "sequence", APPLICATION_ID, CUSTOMER_ID, "risk", "risk_bounds.list.item"]
         .into_iter()
         .fold(properties, |properties, name| properties.set_column_dictionary_enabled(path(name), false))
         .build()

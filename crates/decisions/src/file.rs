@@ -1,53 +1,160 @@
-//! One file of the log: `decisions/day=<date>/<first time>-<rows>-<digest>.parquet`, in UTC.
+//! The log's files in the bank's store. A stream's folder is `decisions/day=<date>/<stream>/`, and holds:
 //!
-//! The digest means that no file can replace another, whatever becomes of clocks and disks, and that
-//! one which is sent twice is still there once.
+//! - `<first sequence number>-<rows>-<digest>.parquet`: decisions, and the digest of the file before;
+//! - `_opened-<digest>.json`: an [`Opening`];
+//! - `_closed-<digest>.json`: a [`Closing`], once the stream is known to be whole;
+//! - `_damaged-<digest>.msgpack`: a segment that could be read only in part, in case more can be saved.
+//!
+//! Readers of Parquet folders skip names that begin with an underscore. The digests mean that no file
+//! can replace another, and that one which is sent twice is still there once.
 
+use anyhow::Result;
 use bytes::Bytes;
-use charter::{Charter, Digest};
-use chrono::{DateTime, NaiveDate};
-use parquet::{arrow::ArrowWriter, errors::ParquetError};
+use charter::Digest;
+use chrono::NaiveDate;
+use cluster::{
+    store::{Store, StoreError},
+    wire,
+};
+use parquet::{
+    arrow::{ArrowWriter, arrow_reader::ParquetRecordBatchReaderBuilder},
+    file::metadata::KeyValue,
+};
+use serde::{Deserialize, Serialize};
 
-use crate::{Decision, columns};
+use crate::{
+    Decision,
+    columns::{self, Rows},
+    segment::Contents,
+    stream::Stream,
+};
 
 pub const FOLDER: &str = "decisions";
-const DAY_US: i64 = 86_400_000_000;
-const MAX_ROWS: usize = 1 << 18;
+/// The key, in a Parquet file's metadata, of the digest of the file before it.
+const PREVIOUS: &str = "tribunal.previous";
 /// Rows are turned into columns this many at a time, which stay in the processor's cache.
 const TABLE_ROWS: usize = 2048;
 
+/// Shows that a stream exists even if all its decisions are lost.
+#[derive(Serialize, Deserialize)]
+pub struct Opening {
+    /// The gateway's streams just before this one, so that a folder which vanishes whole is missed.
+    pub earlier: Vec<Stream>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Closing {
+    pub decisions: u64,
+    /// The digest of the last file.
+    pub last: Option<Digest>,
+    /// The stream was not closed by its writer, but read back from the disk after a crash or a failed write.
+    pub recovered: bool,
+}
+
 pub struct File {
-    pub(crate) name: String,
-    pub(crate) bytes: Bytes,
+    pub name: String,
+    pub digest: Digest,
+    pub bytes: Bytes,
+}
+
+/// What a file's name says about it.
+pub struct Name {
+    pub stream: Stream,
+    pub kind: Kind,
+    pub digest: Digest,
+}
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Decisions { first: u64, rows: u32 },
+    Opening,
+    Closing,
+    DamagedSegment,
+}
+
+/// Stores a stream's opening record.
+pub async fn announce(store: &Store, stream: &Stream, earlier: Vec<Stream>) -> Result<(), StoreError> {
+    let file = File::new(stream, "_opened", "json", wire::json(&Opening { earlier }));
+    store.put(&file.name, file.bytes).await
 }
 
 impl File {
-    /// As few files as will hold these decisions in order of time, each within one day.
-    pub fn all(
-        gateway: &str,
-        charter: &Charter,
-        mut decisions: Vec<Decision>,
-    ) -> Result<Vec<Self>, ParquetError> {
-        decisions.sort_by_key(|decision| decision.unix_us);
-        let days = decisions.chunk_by(|a, b| a.unix_us / DAY_US == b.unix_us / DAY_US);
-        days.flat_map(|day| day.chunks(MAX_ROWS)).map(|some| Self::write(gateway, charter, some)).collect()
+    pub fn of_decisions(
+        stream: &Stream,
+        first: u64,
+        previous: Option<Digest>,
+        segment: &Contents,
+    ) -> Result<Self> {
+        let mut rows = Rows { first, ..Rows::default() };
+        let schema = columns::table(stream, &segment.origin, &rows)?.schema();
+        let mut writer = ArrowWriter::try_new(Vec::new(), schema, Some(columns::properties()))?;
+        for group in &segment.groups {
+            let mut decoder = rmp_serde::Deserializer::from_read_ref(group.decisions);
+            for _ in 0..group.rows {
+                if rows.decisions.len() == TABLE_ROWS {
+                    writer.write(&columns::table(stream, &segment.origin, &rows)?)?;
+                    rows.first += TABLE_ROWS as u64;
+                    rows.decisions.clear();
+                    rows.unix_us.clear();
+                }
+                rows.decisions.push(Decision::deserialize(&mut decoder)?);
+                rows.unix_us.push(group.unix_us);
+            }
+        }
+        writer.write(&columns::table(stream, &segment.origin, &rows)?)?;
+        writer.append_key_value_metadata(KeyValue::new(PREVIOUS.into(), previous.map(|it| it.to_string())));
+        Ok(Self::new(
+            stream,
+            &format!("{first:012}-{}", segment.rows()),
+            "parquet",
+            writer.into_inner()?.into(),
+        ))
     }
 
-    fn write(gateway: &str, charter: &Charter, decisions: &[Decision]) -> Result<Self, ParquetError> {
-        let schema = columns::table(gateway, charter, &[])?.schema();
-        let mut writer = ArrowWriter::try_new(Vec::new(), schema, Some(columns::properties()))?;
-        for some in decisions.chunks(TABLE_ROWS) {
-            writer.write(&columns::table(gateway, charter, some)?)?;
-        }
-        let bytes = Bytes::from(writer.into_inner()?);
-        let first = DateTime::from_timestamp_micros(decisions[0].unix_us).unwrap_or_default();
-        let (folder, time, rows) = (folder(first.date_naive()), first.format("%H%M%S%3f"), decisions.len());
-        Ok(Self { name: format!("{folder}/{time}-{rows}-{}.parquet", Digest::of(&bytes)), bytes })
+    pub fn of_closing(stream: &Stream, closing: &Closing) -> Self {
+        Self::new(stream, "_closed", "json", wire::json(closing))
+    }
+
+    pub fn of_damaged_segment(stream: &Stream, bytes: Vec<u8>) -> Self {
+        Self::new(stream, "_damaged", "msgpack", bytes.into())
+    }
+
+    fn new(stream: &Stream, title: &str, extension: &str, bytes: Bytes) -> Self {
+        let digest = Digest::of(&bytes);
+        Self { name: format!("{}/{stream}/{title}-{digest}.{extension}", folder(stream.day)), digest, bytes }
     }
 
     /// `None` if these are not the bytes that were given this name.
-    pub(crate) fn checked(name: &str, bytes: Bytes) -> Option<Self> {
-        name.ends_with(&format!("-{}.parquet", Digest::of(&bytes))).then(|| Self { name: name.into(), bytes })
+    pub fn checked(name: &str, bytes: Bytes) -> Option<Self> {
+        let digest = Name::parse(name)?.digest;
+        (Digest::of(&bytes) == digest).then(|| Self { name: name.into(), digest, bytes })
+    }
+
+    /// The digest of the file before this one, and a reader of its decisions.
+    pub fn open(self) -> Result<(Option<Digest>, ParquetRecordBatchReaderBuilder<Bytes>)> {
+        let reader = ParquetRecordBatchReaderBuilder::try_new(self.bytes)?;
+        let mut pairs = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+        let previous =
+            pairs.find(|pair| pair.key == PREVIOUS).and_then(|pair| pair.value.as_ref()?.parse().ok());
+        Ok((previous, reader))
+    }
+}
+
+impl Name {
+    pub fn parse(name: &str) -> Option<Self> {
+        let mut path = name.rsplit('/');
+        let (title, digest) = path.next()?.split_once('.')?.0.rsplit_once('-')?;
+        let kind = match title {
+            "_opened" => Kind::Opening,
+            "_closed" => Kind::Closing,
+            "_damaged" => Kind::DamagedSegment,
+            numbers => {
+                let (first, rows) = numbers.split_once('-')?;
+                let first = first.parse().ok().filter(|&first| first < u64::MAX / 2)?;
+                Kind::Decisions { first, rows: rows.parse().ok()? }
+            }
+        };
+        Some(Self { stream: path.next()?.parse().ok()?, kind, digest: digest.parse().ok()? })
     }
 }
 
@@ -57,5 +164,8 @@ pub fn folder(day: NaiveDate) -> String {
 
 /// How many decisions the file of this name holds.
 pub fn rows(name: &str) -> u32 {
-    name.rsplit('-').nth(1).and_then(|rows| rows.parse().ok()).unwrap_or(0)
+    match Name::parse(name).map(|name| name.kind) {
+        Some(Kind::Decisions { rows, .. }) => rows,
+        _ => 0,
+    }
 }

@@ -1,15 +1,31 @@
-//! The decision log: every answer that a gateway gave, as Parquet in the bank's store.
+//! The decision log: the bank's record of every answer that a gateway gave.
 //!
-//! A gateway makes a [`File`] of its latest [`Decision`]s, and its [`Outbox`] takes that to the store
-//! by way of the node's disk. A [`Search`] reads them back.
+//! A decision takes these steps, one module each:
+//!
+//! 1. `log`: the thread that made it adds it to a group, and holds the answer back.
+//! 2. `writer`: one thread appends all the waiting groups to a `segment` on the gateway's disk, and
+//!    syncs them together. Only then may the answers leave.
+//! 3. `converter`: each finished segment becomes a Parquet `file`, which names the digest of the one before.
+//! 4. `outbox`: the file waits on the disk until the bank's store takes it.
+//!
+//! Decisions are numbered within a [`Stream`]. A [`Search`] reads them back, and states every [`Gap`].
 
 mod columns;
+mod converter;
 mod file;
+mod gaps;
+mod log;
 mod outbox;
 mod search;
+mod segment;
+mod stream;
+mod writer;
 
 pub use chrono::NaiveDate as Day;
 pub use columns::Decision;
-pub use file::File;
-pub use outbox::{Counts, Outbox};
-pub use search::Search;
+pub use file::announce;
+pub use gaps::{Coverage, Gap, Loss};
+pub use log::{Log, Settings, Unavailable};
+pub use outbox::Counts;
+pub use search::{Search, Witnessed};
+pub use stream::{Origin, Stream};

@@ -11,17 +11,18 @@ use tokio::{
 
 use crate::file::{self, FOLDER, File};
 
-/// About 6 GB, or more than two hours at 30,000 a second.
-const MAX_WAITING_DECISIONS: i64 = 250_000_000;
 const RETRY: Duration = Duration::from_secs(1);
 
-/// All count decisions, not files.
+/// How many decisions have got how far.
 #[derive(Clone, Default)]
 pub struct Counts {
     pub stored: Counter,
-    /// On the node's disk, and not yet in the store.
+    /// In the outbox, and not yet in the store.
     pub waiting: Gauge,
-    pub dropped: Counter,
+    /// This one counts files: those that were found damaged on the node's disk.
+    pub damaged: Counter,
+    /// This one counts the writes that decisions have waited for.
+    pub syncs: Counter,
 }
 
 pub struct Outbox {
@@ -46,18 +47,16 @@ impl Outbox {
     pub async fn post(&self, file: File) {
         let rows = file::rows(&file.name);
         loop {
-            if self.counts.waiting.get() < MAX_WAITING_DECISIONS {
-                match self.disk.put(&file.name, file.bytes.clone()).await {
-                    Ok(()) => {
-                        self.counts.waiting.inc_by(rows.into());
-                        return self.posted.notify_one();
-                    }
-                    Err(error) => tracing::warn!(%error, "cannot keep decisions on this node's disk"),
+            match self.disk.put(&file.name, file.bytes.clone()).await {
+                Ok(()) => {
+                    self.counts.waiting.inc_by(rows.into());
+                    return self.posted.notify_one();
                 }
+                Err(error) => tracing::warn!(%error, "cannot put decisions in this node's outbox"),
             }
             match self.store(&file).await {
                 Ok(()) => return,
-                Err(error) => tracing::error!(%error, "decisions have nowhere to go, and wait in memory"),
+                Err(error) => tracing::error!(%error, "neither the outbox nor the store takes files"),
             }
             sleep(RETRY).await;
         }
@@ -97,8 +96,12 @@ impl Outbox {
             }
             self.counts.waiting.dec_by(rows.into());
             if intact.is_none() {
-                tracing::error!(name, rows, "decisions were damaged on this node's disk, and are dropped");
-                self.counts.dropped.inc_by(rows.into());
+                tracing::error!(
+                    name,
+                    rows,
+                    "a file was damaged in the outbox, so the decision log has a gap"
+                );
+                self.counts.damaged.inc();
             }
         }
         unread

@@ -1,83 +1,192 @@
-//! Reading the log back, a file at a time.
+//! Reading the log back, a stream at a time, and checking it on the way.
 
-use std::io::Write;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Write,
+    ops::Range,
+};
 
 use anyhow::{Context, Result, ensure};
-use arrow_array::{BooleanArray, RecordBatch, StringArray, cast::AsArray};
+use arrow_array::{BooleanArray, RecordBatch, cast::AsArray};
 use arrow_json::{WriterBuilder, writer::LineDelimited};
 use arrow_select::filter::filter_record_batch;
-use charter::CustomerId;
+use charter::{CustomerId, Digest};
 use chrono::NaiveDate;
 use cluster::{blocking, store::Store};
 use futures::{StreamExt, TryStreamExt, stream};
-use parquet::arrow::{ArrowWriter, arrow_reader::ParquetRecordBatchReaderBuilder};
+use parquet::{arrow::ArrowWriter, file::metadata::KeyValue};
+use serde::de::DeserializeOwned;
 
 use crate::{
-    columns::{self, CUSTOMER_ID},
-    file::{self, FOLDER, File},
+    columns::{self, APPLICATION_ID, CUSTOMER_ID, Rows},
+    file::{self, Closing, FOLDER, File, Kind, Name, Opening},
+    gaps::{Chain, Coverage},
+    stream::{Origin, Stream},
 };
 
 const PARALLEL_FILES: usize = 8;
+/// The key, in an export's metadata, of its [`Coverage`] as JSON.
+const COVERAGE: &str = "tribunal.coverage";
 
-/// Which decisions are wanted. They come file by file, so those of two gateways are only roughly in order.
-#[derive(Clone, Copy, Default)]
+/// Which decisions are wanted. They come stream by stream, in the order in which the streams began.
+#[derive(Clone, Default)]
 pub struct Search {
     /// In UTC.
     pub day: Option<NaiveDate>,
     pub customer: Option<CustomerId>,
+    pub application_id: Option<String>,
+    pub witnessed: Witnessed,
 }
+
+/// What is known of the streams from outside the store.
+#[derive(Clone, Default)]
+pub struct Witnessed {
+    /// These exist, even if the store has never heard of them.
+    pub begun: BTreeSet<Stream>,
+    /// These are still being written, so they are not expected to have a closing record.
+    pub open: BTreeSet<Stream>,
+}
+
+/// What the store holds of one stream.
+#[derive(Default)]
+struct Inventory {
+    /// By first sequence number. An old disk can add a second file that starts at the same one.
+    parts: BTreeMap<u64, Vec<Part>>,
+    closing: Option<Closing>,
+}
+
+struct Part {
+    name: String,
+    rows: Range<u64>,
+    digest: Digest,
+}
+
+/// An intact file's link to the one before it, and those of its decisions that are wanted.
+type Found = (Option<Digest>, Vec<RecordBatch>);
 
 impl Search {
     /// Writes one JSON object a line.
-    pub async fn print(self, store: &Store, out: impl Write) -> Result<()> {
+    pub async fn print(&self, store: &Store, out: impl Write) -> Result<Coverage> {
         let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(out);
-        self.each(store, |table| Ok(writer.write(&table)?)).await?;
-        Ok(writer.finish()?)
+        let coverage = self.each(store, |table| Ok(writer.write(&table)?)).await?;
+        writer.finish()?;
+        Ok(coverage)
     }
 
-    /// Writes one Parquet file, and returns how many decisions it holds.
-    pub async fn export(self, store: &Store, out: impl Write + Send) -> Result<u64> {
-        let (mut out, mut writer) = (Some(out), None);
-        self.each(store, |table| {
-            if let Some(out) = out.take() {
-                writer = Some(ArrowWriter::try_new(out, table.schema(), Some(columns::properties()))?);
+    /// Writes one Parquet file, which states its gaps in its metadata. Also returns how many rows it has.
+    pub async fn export(&self, store: &Store, out: impl Write + Send) -> Result<(u64, Coverage)> {
+        let empty = columns::table(&Stream::new("", <_>::default())?, &Origin::default(), &Rows::default())?;
+        let mut writer = ArrowWriter::try_new(out, empty.schema(), Some(columns::properties()))?;
+        let coverage = self.each(store, |table| Ok(writer.write(&table)?)).await?;
+        writer.append_key_value_metadata(KeyValue::new(COVERAGE.into(), serde_json::to_string(&coverage)?));
+        Ok((writer.close()?.file_metadata().num_rows() as u64, coverage))
+    }
+
+    /// Reads every file, only to check it.
+    pub async fn check(&self, store: &Store) -> Result<Coverage> {
+        self.each(store, |_| Ok(())).await
+    }
+
+    async fn each(&self, store: &Store, mut take: impl FnMut(RecordBatch) -> Result<()>) -> Result<Coverage> {
+        let mut coverage = Coverage::default();
+        for (stream, inventory) in self.inventories(store).await? {
+            let (mut chain, closing) = (Chain::new(&stream, &mut coverage), inventory.closing);
+            let parts = stream::iter(self.choose(store, inventory).await?);
+            let read = async |part: Part| self.read(store, &part).await.map(|found| (part, found));
+            let mut files = parts.map(read).buffered(PARALLEL_FILES);
+            while let Some((part, found)) = files.try_next().await? {
+                match found {
+                    Some((previous, tables)) => {
+                        chain.add_intact(part.rows, part.digest, previous);
+                        tables.into_iter().try_for_each(&mut take)?;
+                    }
+                    None => chain.add_damaged(part.rows),
+                }
             }
-            Ok(writer.iter_mut().try_for_each(|writer| writer.write(&table))?)
-        })
-        .await?;
-        Ok(writer.context("the log is empty")?.close()?.file_metadata().num_rows() as u64)
-    }
-
-    async fn each(self, store: &Store, mut take: impl FnMut(RecordBatch) -> Result<()>) -> Result<()> {
-        let folder = self.day.map_or(FOLDER.into(), file::folder);
-        let names = store.list(&folder).await?;
-        ensure!(!names.is_empty(), "the bank's store has no decisions under {folder}/");
-        let read = async |name: String| {
-            let bytes = store.get(&name).await?.with_context(|| format!("{name} has just been deleted"))?;
-            blocking(move || {
-                let file = File::checked(&name, bytes).context("it does not match the digest in its name");
-                file.and_then(|file| self.within(file)).with_context(|| format!("cannot read {name}"))
-            })
-            .await
-        };
-        let mut files = stream::iter(names).map(read).buffered(PARALLEL_FILES);
-        while let Some(tables) = files.try_next().await? {
-            tables.into_iter().try_for_each(&mut take)?;
+            chain.end(closing, self.witnessed.open.contains(&stream));
         }
-        Ok(())
+        Ok(coverage)
     }
 
-    fn within(self, file: File) -> Result<Vec<RecordBatch>> {
-        let wanted = |table: RecordBatch| {
-            let Some(customer) = self.customer else { return Ok(table) };
-            let theirs = BooleanArray::from_unary(ids(&table)?, |id| id == customer.as_str());
-            Ok(filter_record_batch(&table, &theirs)?)
-        };
-        ParquetRecordBatchReaderBuilder::try_new(file.bytes)?.build()?.map(|table| wanted(table?)).collect()
+    /// Every stream that has left any trace.
+    async fn inventories(&self, store: &Store) -> Result<BTreeMap<Stream, Inventory>> {
+        let folder = self.day.map_or(FOLDER.into(), file::folder);
+        let (mut streams, mut named) = (BTreeMap::<_, Inventory>::new(), Vec::new());
+        for name in store.list(&folder).await? {
+            let Some(Name { stream, kind, digest }) = Name::parse(&name) else {
+                tracing::warn!("{name} is not a file of the decision log, and is left out");
+                continue;
+            };
+            let inventory = streams.entry(stream).or_default();
+            match kind {
+                Kind::Decisions { first, rows } => {
+                    let rows = first..first + u64::from(rows);
+                    inventory.parts.entry(first).or_default().push(Part { name, rows, digest });
+                }
+                Kind::Opening => named.extend(record::<Opening>(store, &name).await?.map(|it| it.earlier)),
+                Kind::Closing => {
+                    let both = inventory.closing.into_iter().chain(record(store, &name).await?);
+                    inventory.closing = both.max_by_key(|closing| (closing.decisions, !closing.recovered));
+                }
+                Kind::DamagedSegment => {}
+            }
+        }
+        // Days before the oldest in the store are taken to have been deleted on purpose.
+        let oldest = streams.keys().next().map(|stream| stream.day);
+        let named = named.into_iter().flatten().filter(|stream| Some(stream.day) >= oldest);
+        for stream in named.chain(self.witnessed.begun.iter().cloned()) {
+            if self.day.is_none_or(|day| day == stream.day) {
+                streams.entry(stream).or_default();
+            }
+        }
+        ensure!(!streams.is_empty(), "the bank's store has no decisions under {folder}/");
+        Ok(streams)
+    }
+
+    /// One file for each place in the stream: the one that the next names, or else the longest.
+    async fn choose(&self, store: &Store, Inventory { parts, closing }: Inventory) -> Result<Vec<Part>> {
+        let mut chosen: Vec<Part> = Vec::new();
+        for rivals in parts.into_values().rev() {
+            let named = match chosen.last() {
+                _ if rivals.len() == 1 => None,
+                Some(next) => self.read(store, next).await?.and_then(|(previous, _)| previous),
+                None => closing.and_then(|closing| closing.last),
+            };
+            // An old image of a disk can make a closing record for a file that was cut short.
+            let trusted = |part: &Part| Some(part.digest) == named && closing.is_none_or(|it| !it.recovered);
+            let rank = |part: &Part| (trusted(part), part.rows.end, Some(part.digest) == named);
+            chosen.extend(rivals.into_iter().max_by_key(rank));
+        }
+        chosen.reverse();
+        Ok(chosen)
+    }
+
+    /// `None` if the file is damaged, or has just been deleted.
+    async fn read(&self, store: &Store, part: &Part) -> Result<Option<Found>> {
+        let Some(bytes) = store.get(&part.name).await? else { return Ok(None) };
+        let (name, rows) = (part.name.clone(), part.rows.end - part.rows.start);
+        let customer = self.customer.map(|customer| customer.to_string());
+        let wanted = [(CUSTOMER_ID, customer), (APPLICATION_ID, self.application_id.clone())];
+        Ok(blocking(move || {
+            let (previous, reader) = File::checked(&name, bytes)?.open().ok()?;
+            (reader.metadata().file_metadata().num_rows() as u64 == rows).then_some(())?;
+            let tables = reader.build().ok()?.map(|table| wanted.iter().try_fold(table?, keep_equal));
+            Some((previous, tables.collect::<Result<_>>().ok()?))
+        })
+        .await)
     }
 }
 
-fn ids(table: &RecordBatch) -> Result<&StringArray> {
-    let ids = table.column_by_name(CUSTOMER_ID).and_then(|ids| ids.as_string_opt());
-    ids.context("it has no customers' IDs")
+/// The rows that have this text in this column, or all of them if there is no text.
+fn keep_equal(table: RecordBatch, (column, text): &(&str, Option<String>)) -> Result<RecordBatch> {
+    let Some(text) = text else { return Ok(table) };
+    let texts = table.column_by_name(column).and_then(|texts| texts.as_string_opt::<i32>());
+    let equal = BooleanArray::from_unary(texts.context("a column is absent")?, |found| found == text);
+    Ok(filter_record_batch(&table, &equal)?)
+}
+
+/// A damaged record counts as absent.
+async fn record<T: DeserializeOwned>(store: &Store, name: &str) -> Result<Option<T>> {
+    let file = store.get(name).await?.and_then(|bytes| File::checked(name, bytes));
+    Ok(file.and_then(|file| serde_json::from_slice(&file.bytes).ok()))
 }

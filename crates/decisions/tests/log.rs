@@ -1,106 +1,411 @@
-use std::{fs, path::Path};
+//! The log from `record` to a search, with crashes, and with harm done to the disk and the store.
 
-use charter::{Charter, CustomerId, Member, MemberId, MemberSet, PublicKey, Secret};
+use std::{
+    fs,
+    ops::Range,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::atomic::{AtomicI64, Ordering::SeqCst},
+    time::Duration,
+};
+
+use charter::{Digest, MemberId, MemberSet, Version};
+use chrono::DateTime;
 use cluster::store::{Store, StoreConfig};
-use decisions::{Counts, Decision, File, Outbox, Search};
+use decisions::{Counts, Decision, Log, Loss, Origin, Search, Settings, Stream, Unavailable};
 use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
 
 /// The start of 2 January 2027.
 const MIDNIGHT_US: i64 = 1_798_848_000_000_000;
 
-fn files(decisions: Vec<Decision>) -> Vec<File> {
-    let member = |name: &str| Member {
-        name: name.into(),
-        public_key: PublicKey::of(&Secret::new([0; 32])),
-        authority: String::new(),
-    };
-    let charter = Charter::new(["bank", "insurer", "telecom"].map(member).into(), "bank", 0);
-    File::all("gateway", &charter, decisions).unwrap()
+/// One gateway's disk, and the bank's store.
+struct Site {
+    folder: TempDir,
+    store: Store,
+    settings: Settings,
 }
 
-fn at(unix_us: i64, customer: u64) -> Decision {
-    Decision { unix_us, customer: CustomerId::from(customer), ..Decision::default() }
-}
+type Gaps = Vec<(u64, Option<u64>, Loss)>;
 
-async fn open(folder: &Path) -> (Outbox, Store, Counts) {
-    let (store, counts) =
-        (Store::open(&StoreConfig::folder(&folder.join("store"))).unwrap(), Counts::default());
-    (Outbox::open(&folder.join("disk"), store.clone(), counts.clone()).await.unwrap(), store, counts)
-}
+impl Site {
+    /// Each group of decisions gets a file of its own.
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let members = ["bank", "insurer", "telecom"].map(String::from).into();
+        let settings = Settings {
+            folder: folder.path().join("disk/decisions"),
+            outbox: folder.path().join("disk/outbox"),
+            origin: Origin { gateway: "gateway/0".into(), members },
+            file_every: Duration::ZERO,
+            timeout: Duration::from_secs(600),
+            clock: || DateTime::from_timestamp_micros(MIDNIGHT_US).unwrap(),
+            counts: Counts::default(),
+        };
+        Self {
+            store: Store::open(&StoreConfig::folder(&folder.path().join("store"))).unwrap(),
+            folder,
+            settings,
+        }
+    }
 
-async fn post(outbox: &Outbox, decisions: Vec<Decision>) {
-    for file in files(decisions) {
-        outbox.post(file).await;
+    fn with_one_segment() -> Self {
+        let mut site = Self::new();
+        site.settings.file_every = Duration::MAX;
+        site
+    }
+
+    /// A log that has recorded these groups of customers, and shipped nothing.
+    async fn start(&self, groups: &[Range<u64>]) -> Log {
+        let log = Log::open(self.settings.clone(), self.store.clone()).await.unwrap();
+        eventually(|| log.is_writable()).await;
+        for group in groups {
+            record(&log, group.clone()).await.unwrap();
+        }
+        log
+    }
+
+    /// Starts another process on the disk, and stops it once it has shipped all that it found.
+    async fn recover(&self) {
+        stop(self.start(&[]).await).await;
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// The files below a folder that have this in their names, in order.
+    fn files(&self, folder: &str, part: &str) -> Vec<PathBuf> {
+        let (mut files, mut unread) = (Vec::new(), vec![self.path(folder)]);
+        while let Some(path) = unread.pop() {
+            match fs::read_dir(&path) {
+                Ok(entries) => unread.extend(entries.map(|entry| entry.unwrap().path())),
+                Err(_) => files.extend(path.to_str().unwrap().contains(part).then_some(path)),
+            }
+        }
+        files.sort();
+        files
+    }
+
+    async fn search(&self, search: Search) -> (Vec<Value>, Gaps) {
+        let mut lines = Vec::new();
+        let gaps = search.print(&self.store, &mut lines).await.unwrap().gaps;
+        let rows = serde_json::Deserializer::from_slice(&lines).into_iter().map(Result::unwrap);
+        (rows.collect(), gaps.into_iter().map(|gap| (gap.from, gap.until, gap.loss)).collect())
+    }
+
+    /// Every logged customer in order of ID, and the gaps.
+    async fn logged(&self) -> (Vec<u64>, Gaps) {
+        let (rows, gaps) = self.search(Search::default()).await;
+        let mut customers: Vec<_> =
+            rows.iter().map(|row| row["customer_id"].as_str().unwrap().parse().unwrap()).collect();
+        customers.sort_unstable();
+        (customers, gaps)
     }
 }
 
-async fn found(store: &Store, search: Search) -> Vec<Value> {
-    let mut lines = Vec::new();
-    search.print(store, &mut lines).await.unwrap();
-    serde_json::Deserializer::from_slice(&lines).into_iter().map(Result::unwrap).collect()
+fn decision(customer_id: &str) -> Decision<'_> {
+    let nobody = MemberSet::EMPTY;
+    Decision {
+        token: "branch",
+        application_id: None,
+        customer_id,
+        version: Version(1),
+        status: "certified",
+        prediction: Some("approve"),
+        action: "approve",
+        risk: Some(0.1),
+        risk_bounds: Some([0.05, 0.11]),
+        could_flip: nobody,
+        missing: nobody,
+        seal_mismatch: nobody,
+        replay: nobody,
+        anomaly: nobody,
+        no_record: false,
+        reason: None,
+    }
+}
+
+async fn record(log: &Log, customers: Range<u64>) -> Result<(), Unavailable> {
+    let customers: Vec<_> = customers.map(|customer| customer.to_string()).collect();
+    log.record(customers.iter().map(|customer| decision(customer))).await
+}
+
+async fn stop(log: Log) {
+    log.close();
+    log.ship().await;
+}
+
+/// The writer ends without closing its stream.
+async fn crash(log: Log) {
+    let mut stream = log.stream();
+    drop(log);
+    while stream.changed().await.is_ok() {}
+}
+
+fn stream_of(log: &Log) -> Stream {
+    log.stream().borrow().clone().unwrap()
+}
+
+async fn eventually(holds: impl Fn() -> bool) {
+    let wait = async {
+        while !holds() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(Duration::from_secs(600), wait).await.unwrap();
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+fn whole(customers: Range<u64>) -> (Vec<u64>, Gaps) {
+    (customers.collect(), Vec::new())
 }
 
 #[tokio::test]
-async fn decisions_are_found_by_their_day_and_customer_with_every_alert() {
-    let folder = tempfile::tempdir().unwrap();
-    let (outbox, store, _) = open(folder.path()).await;
+async fn decisions_are_found_by_day_customer_and_application_with_every_alert() {
+    static NOW_US: AtomicI64 = AtomicI64::new(MIDNIGHT_US - 1);
+    let mut site = Site::with_one_segment();
+    site.settings.clock = || DateTime::from_timestamp_micros(NOW_US.load(SeqCst)).unwrap();
+    let log = site.start(&[0..2, 2..5000]).await;
+    NOW_US.store(MIDNIGHT_US, SeqCst);
     let (replay, anomaly) = (MemberSet::only(MemberId(2)), MemberSet::all(2));
-    let alerted = Decision { replay, anomaly, ..at(MIDNIGHT_US, u64::MAX) };
-    post(&outbox, vec![alerted, at(MIDNIGHT_US - 1, u64::MAX), at(MIDNIGHT_US + 1, 7)]).await;
-    outbox.send().await.unwrap();
+    let alerted =
+        Decision { replay, anomaly, no_record: true, application_id: Some("A-1"), ..decision("4999") };
+    log.record([decision("7"), alerted].into_iter()).await.unwrap();
+    stop(log).await;
 
-    let (day, customer) = ("2027-01-02".parse().ok(), Some(CustomerId::from(u64::MAX)));
-    assert_eq!(found(&store, Search { day, customer: None }).await.len(), 2);
-    assert_eq!(found(&store, Search { day: None, customer }).await.len(), 2);
-    let [only] = &found(&store, Search { day, customer }).await[..] else { panic!("there must be one") };
-    assert_eq!(only["time"], "2027-01-02T00:00:00Z");
-    assert_eq!(only["customer_id"], u64::MAX.to_string());
-    let alerts = [("telecom", "replay"), ("bank", "anomaly"), ("insurer", "anomaly")];
+    let (day, customer) = ("2027-01-02".parse().ok(), "4999".parse().ok());
+    let (theirs, gaps) = site.search(Search { customer, ..Search::default() }).await;
+    assert_eq!(theirs.iter().map(|row| &row["sequence"]).collect::<Vec<_>>(), [4999, 1]);
+    assert_eq!(gaps, []);
+    fs::remove_dir_all(site.path("store/decisions/day=2027-01-01")).unwrap();
+    assert_eq!(site.logged().await, (vec![7, 4999], vec![]), "a day can be deleted by itself");
+
+    let (found, _) =
+        site.search(Search { day, application_id: Some("A-1".into()), ..Search::default() }).await;
+    let [only] = &found[..] else { panic!("there must be one") };
+    assert_eq!(
+        [&only["time"], &only["token"], &only["gateway"]],
+        ["2027-01-02T00:00:00Z", "branch", "gateway/0"]
+    );
+    let alerts = [
+        (Some("telecom"), "replay"),
+        (Some("bank"), "anomaly"),
+        (Some("insurer"), "anomaly"),
+        (None, "no_record"),
+    ];
     assert_eq!(only["alerts"], json!(alerts.map(|(member, kind)| json!({"member": member, "kind": kind}))));
 }
 
 #[tokio::test]
-async fn a_file_sent_twice_is_stored_once_and_a_damaged_one_is_counted() {
-    let folder = tempfile::tempdir().unwrap();
-    let (outbox, ..) = open(folder.path()).await;
-    post(&outbox, vec![at(0, 1), at(0, 2), at(0, 3)]).await;
-    let waiting = fs::read_dir(folder.path().join("disk/decisions/day=1970-01-01")).unwrap();
-    waiting.for_each(|file| fs::write(file.unwrap().path(), "damaged").unwrap());
+async fn answers_that_wait_together_share_one_sync() {
+    let site = Site::new();
+    let log = site.start(&[]).await;
+    futures::future::try_join_all((0..25).map(|at| record(&log, at..at + 1))).await.unwrap();
+    stop(log).await;
+    assert_eq!((site.settings.counts.syncs.get(), site.logged().await), (1, whole(0..25)));
+}
 
-    let (outbox, store, counts) = open(folder.path()).await;
-    assert_eq!(counts.waiting.get(), 3);
-    // The last has the same time and size as the others, as after a clock has been put back.
-    for customer in [4, 4, 5] {
-        post(&outbox, vec![at(0, customer)]).await;
-        outbox.send().await.unwrap();
+#[tokio::test]
+async fn a_restart_recovers_everything_and_leaves_the_disk_clean() {
+    for site in [Site::new(), Site::with_one_segment()] {
+        crash(site.start(&[0..3, 3..9000, 9000..9001]).await).await;
+        site.recover().await;
+        assert_eq!(site.logged().await, whole(0..9001));
+        assert_eq!(Search::default().check(&site.store).await.unwrap().recovered.len(), 1);
+        assert_eq!(site.files("disk", ""), [] as [PathBuf; 0]);
     }
-    assert_eq!((counts.waiting.get(), counts.dropped.get()), (0, 3));
-    assert_eq!(found(&store, Search::default()).await.len(), 2);
 }
 
 #[tokio::test]
-async fn a_broken_disk_is_passed_by() {
-    let folder = tempfile::tempdir().unwrap();
-    let (outbox, store, counts) = open(folder.path()).await;
-    fs::remove_dir_all(folder.path().join("disk")).unwrap();
-    fs::write(folder.path().join("disk"), "not a folder").unwrap();
-    post(&outbox, vec![at(0, 1)]).await;
-    assert_eq!((counts.stored.get(), found(&store, Search::default()).await.len()), (1, 1));
+async fn a_closed_log_records_nothing_more() {
+    let site = Site::new();
+    let log = site.start(&[0..1, 1..2]).await;
+    log.close();
+    log.ship().await;
+    assert_eq!((record(&log, 2..3).await, site.logged().await), (Err(Unavailable), whole(0..2)));
 }
 
 #[tokio::test]
-async fn a_file_that_the_disk_cannot_read_holds_up_no_other() {
-    let folder = tempfile::tempdir().unwrap();
-    let (outbox, store, counts) = open(folder.path()).await;
-    post(&outbox, vec![at(0, 1), at(MIDNIGHT_US, 2)]).await;
-    let mut oldest = fs::read_dir(folder.path().join("disk/decisions/day=1970-01-01")).unwrap();
-    let (file, aside) = (oldest.next().unwrap().unwrap().path(), folder.path().join("aside"));
-    fs::rename(&file, &aside).unwrap();
-    std::os::unix::fs::symlink(&file, &file).unwrap();
-    assert!(outbox.send().await.is_err());
-    assert_eq!((counts.stored.get(), counts.waiting.get()), (1, 1));
+async fn any_file_that_is_deleted_or_changed_in_the_store_is_a_gap() {
+    let site = Site::new();
+    stop(site.start(&[0..2, 2..4, 4..6]).await).await;
+    for (first, file) in (0..).step_by(2).zip(site.files("store", ".parquet")) {
+        let (others, bytes) =
+            (Vec::from_iter((0..6).filter(|id| id / 2 * 2 != first)), fs::read(&file).unwrap());
+        fs::remove_file(&file).unwrap();
+        assert_eq!(site.logged().await, (others.clone(), vec![(first, Some(first + 2), Loss::Missing)]));
 
-    fs::rename(aside, file).unwrap();
-    outbox.send().await.unwrap();
-    assert_eq!((counts.dropped.get(), found(&store, Search::default()).await.len()), (0, 2));
+        // The change is to the name of the program that wrote it, so it is still valid Parquet.
+        let mut forged = bytes.clone();
+        forged[bytes.windows(10).position(|text| text == b"parquet-rs").unwrap()] = b'P';
+        fs::write(&file, &forged).unwrap();
+        assert_eq!(site.logged().await, (others, vec![(first, Some(first + 2), Loss::Damaged)]));
+
+        let [old, new] = [&bytes, &forged].map(|bytes| Digest::of(bytes).to_string());
+        let renamed = file.to_str().unwrap().replace(&old, &new);
+        fs::rename(&file, &renamed).unwrap();
+        assert_eq!(site.logged().await.1, [(first, Some(first + 2), Loss::Unchained)]);
+
+        fs::write(&file, bytes).unwrap();
+        assert_eq!(site.logged().await, whole(0..6), "of two rivals, the chain picks the true one");
+        fs::remove_file(renamed).unwrap();
+    }
+    fs::remove_file(&site.files("store", "_closed")[0]).unwrap();
+    assert_eq!(site.logged().await.1, [(6, None, Loss::Unclosed)]);
+}
+
+#[tokio::test]
+async fn a_stream_that_left_no_file_is_missed_by_the_next_one_or_by_a_witness() {
+    let site = Site::with_one_segment();
+    let lost = site.start(&[0..1, 1..2]).await;
+    let (stream, mut search) = (stream_of(&lost), Search::default());
+    crash(lost).await;
+    fs::remove_dir_all(site.path("disk")).unwrap();
+    search.witnessed.begun.insert(stream.clone());
+    assert_eq!(site.search(search.clone()).await.1, [(0, None, Loss::Unclosed)]);
+    search.witnessed.open.insert(stream.clone());
+    assert_eq!(site.search(search).await.1, []);
+
+    let next = site.start(&[2..3, 3..4]).await;
+    decisions::announce(&site.store, &stream_of(&next), vec![stream]).await.unwrap();
+    stop(next).await;
+    assert_eq!(site.logged().await, (vec![2, 3], vec![(0, None, Loss::Unclosed)]));
+}
+
+#[tokio::test]
+async fn a_segment_that_is_lost_after_a_crash_is_a_gap() {
+    for (lost, gap) in
+        [(0, (0, Some(2), Loss::Missing)), (1, (2, Some(4), Loss::Missing)), (2, (4, None, Loss::Unclosed))]
+    {
+        let site = Site::new();
+        crash(site.start(&[0..2, 2..4, 4..6]).await).await;
+        // An idle writer may have begun an empty fourth segment, which goes with the third.
+        let segments = site.files("disk", ".msgpack");
+        let end = if lost == 2 { segments.len() } else { lost + 1 };
+        segments[lost..end].iter().for_each(|segment| fs::remove_file(segment).unwrap());
+        site.recover().await;
+        assert_eq!(site.logged().await.1, [gap]);
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_segment_gives_up_what_it_can_and_is_never_called_whole() {
+    let harms: [fn(&mut Vec<u8>, usize); 2] = [|bytes, at| bytes[at] ^= 1, |bytes, at| bytes.truncate(at)];
+    for harm in harms {
+        let site = Site::with_one_segment();
+        crash(site.start(&[0..2, 2..4]).await).await;
+        let segment = site.files("disk", ".msgpack").remove(0);
+        let mut bytes = fs::read(&segment).unwrap();
+        let last = bytes.iter().rposition(|&byte| byte != 0).unwrap();
+        harm(&mut bytes, last);
+        fs::write(&segment, &bytes).unwrap();
+        site.recover().await;
+        assert_eq!(site.logged().await, (vec![0, 1], vec![(2, None, Loss::Unclosed)]));
+        assert_eq!(fs::read(&site.files("store", "_damaged")[0]).unwrap(), bytes);
+        assert_eq!(site.settings.counts.damaged.get(), 1);
+    }
+}
+
+#[tokio::test]
+async fn an_old_disk_neither_repeats_decisions_nor_hides_a_loss() {
+    for site in [Site::new(), Site::with_one_segment()] {
+        let log = site.start(&[0..2, 2..4]).await;
+        // The copy must not race with the writer's move to a new segment.
+        eventually(|| site.settings.file_every == Duration::MAX || site.files("disk", ".msgpack").len() == 3)
+            .await;
+        copy(&site.path("disk"), &site.path("backup"));
+        record(&log, 4..6).await.unwrap();
+        crash(log).await;
+        let swap_in = |name: &str| {
+            fs::remove_dir_all(site.path("disk")).ok();
+            fs::rename(site.path(name), site.path("disk")).unwrap();
+        };
+        fs::rename(site.path("disk"), site.path("true")).unwrap();
+        copy(&site.path("backup"), &site.path("second backup"));
+
+        swap_in("backup");
+        site.recover().await;
+        assert_eq!(site.logged().await, (vec![0, 1, 2, 3], vec![(4, None, Loss::Unclosed)]));
+        for disk in ["true", "second backup"] {
+            swap_in(disk);
+            site.recover().await;
+            assert_eq!(site.logged().await, whole(0..6));
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_old_image_of_a_disk_cannot_close_a_stream_early() {
+    let site = Site::with_one_segment();
+    let log = site.start(&[0..1, 1..2]).await;
+    let segment = site.files("disk", ".msgpack").remove(0);
+    let image = fs::read(&segment).unwrap();
+    // A second name keeps the file's identity, as an image of the whole disk would.
+    fs::hard_link(&segment, site.path("image")).unwrap();
+    record(&log, 2..4).await.unwrap();
+    stop(log).await;
+    fs::remove_file(&site.files("store", "_closed")[0]).unwrap();
+
+    fs::write(site.path("image"), image).unwrap();
+    fs::rename(site.path("image"), segment).unwrap();
+    site.recover().await;
+    assert_eq!(site.logged().await, (vec![0, 1, 2, 3], vec![(4, None, Loss::Unclosed)]));
+}
+
+#[tokio::test]
+async fn nothing_is_confirmed_into_a_folder_that_was_deleted_or_replaced() {
+    let harms: [fn(&Path); 2] = [
+        |folder| fs::remove_dir_all(folder).unwrap(),
+        |folder| {
+            fs::rename(folder, folder.with_extension("old")).unwrap();
+            copy(&folder.with_extension("old"), folder);
+        },
+    ];
+    for harm in harms {
+        let site = Site::with_one_segment();
+        let log = site.start(&[]).await;
+        let first = stream_of(&log);
+        harm(&site.settings.folder);
+        let confirmed = record(&log, 0..1).await.is_ok();
+        eventually(|| stream_of(&log) != first && log.is_writable()).await;
+        record(&log, 1..2).await.unwrap();
+        stop(log).await;
+        assert_eq!(site.logged().await.0, if confirmed { vec![0, 1] } else { vec![1] });
+    }
+}
+
+#[tokio::test]
+async fn a_broken_outbox_is_passed_by() {
+    let site = Site::new();
+    let log = site.start(&[0..1, 1..2]).await;
+    fs::remove_dir_all(&site.settings.outbox).unwrap();
+    fs::write(&site.settings.outbox, "not a folder").unwrap();
+    stop(log).await;
+    assert_eq!(site.logged().await, whole(0..2));
+}
+
+#[tokio::test]
+async fn files_wait_for_the_store_and_a_damaged_or_unreadable_one_holds_up_no_other() {
+    let site = Site::new();
+    fs::write(site.path("store/decisions"), "not a folder").unwrap();
+    stop(site.start(&[0..2, 2..4, 4..6]).await).await;
+    assert_eq!(site.settings.counts.waiting.get(), 6);
+    fs::remove_file(site.path("store/decisions")).unwrap();
+
+    let waiting = site.files("disk/outbox", ".parquet");
+    fs::rename(&waiting[0], site.path("aside")).unwrap();
+    std::os::unix::fs::symlink(&waiting[0], &waiting[0]).unwrap();
+    fs::write(&waiting[1], "damaged").unwrap();
+    site.recover().await;
+    assert_eq!(site.logged().await, (vec![4, 5], vec![(0, Some(4), Loss::Missing)]));
+    assert_eq!(site.settings.counts.damaged.get(), 1);
+
+    fs::rename(site.path("aside"), &waiting[0]).unwrap();
+    site.recover().await;
+    assert_eq!(site.logged().await, (vec![0, 1, 4, 5], vec![(2, Some(4), Loss::Missing)]));
 }

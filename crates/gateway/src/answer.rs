@@ -18,6 +18,8 @@ use crate::receipt::Receipt;
 
 pub struct Answer {
     pub customer: CustomerId,
+    /// What the client calls this application, if it said.
+    pub application_id: Option<String>,
     /// Absent if the application was refused before it had one.
     pub version: Option<Arc<Loaded>>,
     pub verdict: Result<Verdict, Refusal>,
@@ -57,6 +59,8 @@ pub enum Refusal {
     NoVersion,
     /// The gateway cannot be sure which version is active, or has yet to load it.
     CatchingUp,
+    /// The answer could not be recorded on this gateway's disk.
+    LogUnavailable,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,11 +80,18 @@ impl Status {
 }
 
 impl Refusal {
-    pub const ALL: [Self; 5] =
-        [Self::UnknownCustomer, Self::Overload, Self::TooFewMembers, Self::NoVersion, Self::CatchingUp];
+    pub const ALL: [Self; 6] = [
+        Self::UnknownCustomer,
+        Self::Overload,
+        Self::TooFewMembers,
+        Self::NoVersion,
+        Self::CatchingUp,
+        Self::LogUnavailable,
+    ];
 
     pub fn name(self) -> &'static str {
-        ["unknown_customer", "overload", "too_few_members", "no_version", "catching_up"][self as usize]
+        ["unknown_customer", "overload", "too_few_members", "no_version", "catching_up", "log_unavailable"]
+            [self as usize]
     }
 
     pub fn reason(self) -> &'static str {
@@ -90,6 +101,7 @@ impl Refusal {
             Self::TooFewMembers => "too few members",
             Self::NoVersion => "no version",
             Self::CatchingUp => "no version: this gateway is catching up",
+            Self::LogUnavailable => "this gateway cannot write its decision log",
         }
     }
 }
@@ -99,6 +111,7 @@ impl Answer {
         let nobody = MemberSet::EMPTY;
         Self {
             customer,
+            application_id: None,
             version: None,
             verdict: Err(refusal),
             missing: nobody,
@@ -137,13 +150,14 @@ impl Answer {
         Mark::ALERTS.into_iter().flat_map(of_kind).chain(self.alerts.no_record.then_some(("no_record", None)))
     }
 
-    /// What the decision log keeps.
-    pub fn decision(&self, unix_us: i64) -> Decision {
+    /// What the decision log keeps of an answer that has a version.
+    pub fn decision<'a>(&'a self, token: &'a str) -> Option<Decision<'a>> {
         let verdict = self.verdict.ok();
-        Decision {
-            unix_us,
-            customer: self.customer,
-            version: self.version.as_ref().map(|loaded| loaded.publication.version),
+        Some(Decision {
+            token,
+            application_id: self.application_id.as_deref(),
+            customer_id: self.customer.as_str(),
+            version: self.version.as_ref()?.publication.version,
             status: self.status().name(),
             prediction: self.prediction(),
             action: self.action(),
@@ -156,7 +170,7 @@ impl Answer {
             anomaly: self.alerts.anomaly,
             no_record: self.alerts.no_record,
             reason: self.verdict.err().map(Refusal::reason),
-        }
+        })
     }
 
     /// A refusal gets none. It may take a second, so keep it off the threads that serve.
@@ -191,6 +205,7 @@ impl Answer {
         };
         AnswerJson {
             customer_id: self.customer,
+            application_id: self.application_id.as_deref(),
             version: terms.map(|terms| terms.version.0),
             status: self.status().name(),
             prediction: self.prediction(),
@@ -223,6 +238,8 @@ impl Serialize for Answer {
 #[derive(Serialize)]
 struct AnswerJson<'a> {
     customer_id: CustomerId,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    application_id: Option<&'a str>,
     version: Option<u64>,
     status: &'a str,
     prediction: Option<&'a str>,

@@ -50,15 +50,18 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         limits.deadline_ms > 0
             && limits.max_in_flight > 0
             && limits.max_connections > 0
-            && limits.log_every_ms > 0,
-        "the gateway's `deadline_ms`, `max_in_flight`, `max_connections` and `log_every_ms` must be at least 1"
+            && limits.log_every_ms > 0
+            && limits.log_timeout_ms > 0,
+        "the gateway's `deadline_ms`, `max_in_flight`, `max_connections`, `log_every_ms` and `log_timeout_ms` \
+         must be at least 1"
     );
     let deadline = Duration::from_millis(limits.deadline_ms);
     let listener = listener::open(socket, node.https.clone(), limits.max_connections)?;
     let tokens = Arc::new(Tokens::read(config.tokens)?);
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
     let cache = node.cache(&config.store)?;
-    let log = Arc::new(Log::open(node.clone(), cache.store().clone()).await?);
+    let (log, shipping) = Log::open(&node, &limits, cache.store().clone()).await?;
+    let log = Arc::new(log);
     let metrics = Arc::new(Metrics::new(&node));
     let operator = Operator::over(node.charter.clone(), ledger.clone(), cache.store().clone());
 
@@ -98,16 +101,16 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         ready: node.readiness().is_success(),
         traffic: meter.rates(metrics.totals(&node.charter)),
     };
-    let logging = tokio::spawn(log.clone().keep(Duration::from_millis(limits.log_every_ms)));
     tokio::select! {
         () = listener.serve(api, node.stopping.clone()) => {}
         never = door.watch(&clients) => match never {},
         never = versions.keep() => match never {},
         never = embedders.discover(directory) => match never {},
+        never = log.keep_announcing(&ledger) => match never {},
         never = tokens.watch() => match never {},
         never = heartbeat::keep(&node, &ledger, news) => match never {},
         never = console.keep(sources) => match never {},
     }
-    tokio::join!(versions.leave(), log.close(logging));
+    tokio::join!(versions.leave(), log.close(shipping));
     Ok(())
 }

@@ -1,141 +1,105 @@
-//! Every answer's way into the decision log. A thread that answers only copies a few words to a tray
-//! of its own. All the rest happens later, on other threads, and nothing waits for it.
+//! The gateway's side of the decision log: which answers are recorded, and what happens if one cannot be.
 
-use std::{
-    mem,
-    sync::{
-        Arc, Mutex, PoisonError,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
-    time::Duration,
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use cluster::{Node, config::Limits, ledger::Ledger, store::Store};
+use control::ledger::streams;
+use decisions::{Counts, Origin, Settings, Stream};
+use tokio::{
+    task::JoinHandle,
+    time::{sleep, timeout},
 };
 
-use cluster::{Node, blocking, store::Store};
-use control::clock;
-use decisions::{Counts, Decision, File, Outbox};
-use thread_local::ThreadLocal;
-use tokio::{sync::Notify, time::timeout};
+use super::answer::{Answer, Refusal};
 
-use super::answer::Answer;
-
-/// A tray with this many is emptied without waiting for its time.
-const BUSY_TRAY: usize = 1 << 16;
-/// About 75 MB. A tray fills only while neither the disk nor the store takes files.
-const FULL_TRAY: usize = 1 << 19;
 /// How long a gateway that is stopping tries to store its last decisions.
 const LAST_CALL: Duration = Duration::from_secs(5);
+const RETRY: Duration = Duration::from_secs(1);
 
 pub struct Log {
-    node: Arc<Node>,
-    /// Only its own thread and [`Self::take`] ever lock one.
-    trays: ThreadLocal<Mutex<Vec<Decision>>>,
-    due: Notify,
-    closed: AtomicBool,
-    outbox: Outbox,
-    counts: Counts,
+    log: Arc<decisions::Log>,
+    gateway: String,
+    store: Store,
 }
 
 impl Log {
-    pub async fn open(node: Arc<Node>, store: Store) -> anyhow::Result<Self> {
-        let Counts { stored, waiting, dropped } = Counts::default();
-        let counts = Counts {
-            stored: node.register("decisions_stored", "Answers logged in the bank's store", stored),
-            waiting: node.register("decisions_waiting", "Answers logged only on this node's disk", waiting),
-            dropped: node.register("decisions_dropped", "Answers that will never be in the log", dropped),
+    /// Also returns the task that moves the log to the store, which [`Self::close`] waits for.
+    pub async fn open(node: &Node, limits: &Limits, store: Store) -> anyhow::Result<(Self, JoinHandle<()>)> {
+        let Counts { stored, waiting, damaged, syncs } = Counts::default();
+        let settings = Settings {
+            folder: node.data_dir.join("decisions"),
+            outbox: node.data_dir.join("outbox"),
+            origin: Origin {
+                gateway: node.name.clone(),
+                members: node.charter.names(node.charter.everyone()),
+            },
+            file_every: Duration::from_millis(limits.log_every_ms),
+            timeout: Duration::from_millis(limits.log_timeout_ms),
+            clock: || std::time::SystemTime::now().into(),
+            counts: Counts {
+                stored: node.register("decisions_stored", "Answers logged in the bank's store", stored),
+                waiting: node.register("decisions_waiting", "Answers that wait in the outbox", waiting),
+                damaged: node.register("decision_files_damaged", "Log files damaged on this disk", damaged),
+                syncs: node.register("decision_syncs", "Groups of answers synced to this disk", syncs),
+            },
         };
-        let outbox = Outbox::open(&node.data_dir.join("outbox"), store, counts.clone()).await?;
-        Ok(Self { node, trays: ThreadLocal::new(), due: Notify::new(), closed: false.into(), outbox, counts })
+        let log = Arc::new(decisions::Log::open(settings, store.clone()).await?);
+        let (checked, shipped) = (log.clone(), log.clone());
+        node.ready_only_while(move || checked.is_writable());
+        let shipping = tokio::spawn(async move { shipped.ship().await });
+        Ok((Self { log, gateway: node.name.clone(), store }, shipping))
     }
 
-    /// Returns at once. If the log has closed, the process is about to end, and these answers are
-    /// held back until it has.
-    pub async fn note(&self, answers: &[Answer]) {
-        if !self.note_if_open(answers) {
-            std::future::pending().await
-        }
-    }
-
-    fn note_if_open(&self, answers: &[Answer]) -> bool {
-        let unix_us = clock::unix_us();
-        let mut tray = self.trays.get_or_default().lock().unwrap_or_else(PoisonError::into_inner);
-        if self.closed.load(SeqCst) {
-            return false;
-        }
-        let before = tray.len();
-        if before + answers.len() > FULL_TRAY {
-            self.counts.dropped.inc_by(answers.len() as u64);
-            return true;
-        }
-        tray.extend(answers.iter().map(|answer| answer.decision(unix_us)));
-        if before < BUSY_TRAY && tray.len() >= BUSY_TRAY {
-            self.due.notify_one();
-        }
-        true
-    }
-
-    /// Files what has been noted, this often. Returns once the log is closed and all of it is stored.
-    pub async fn keep(self: Arc<Self>, every: Duration) {
-        let filing = async {
-            let mut dropped = 0;
-            loop {
-                timeout(every, self.due.notified()).await.ok();
-                let last = self.closed.load(SeqCst);
-                self.file().await;
-                if mem::replace(&mut dropped, self.counts.dropped.get()) < dropped {
-                    tracing::error!(dropped, "the decision log has gaps");
-                }
-                if last {
-                    break;
-                }
-            }
-        };
-        tokio::select! {
-            () = filing => {}
-            never = self.outbox.keep_sending() => match never {},
-        }
-        if let Err(error) = self.outbox.send().await {
-            tracing::warn!(%error, "decisions stay on this node's disk until it starts again");
-        }
-    }
-
-    /// Takes no more answers, and gives `keeping` a little while to end.
-    pub async fn close(&self, keeping: impl Future) {
-        self.closed.store(true, SeqCst);
-        self.due.notify_one();
-        if timeout(LAST_CALL, keeping).await.is_err() {
-            tracing::error!(
-                "stopping with decisions unstored; any that are not on this node's disk are lost"
-            );
-        }
-    }
-
-    async fn file(&self) {
-        let (node, trays) = (self.node.clone(), self.take());
-        let rows: usize = trays.iter().map(Vec::len).sum();
-        if rows == 0 {
+    /// Returns once the answers may be sent: either they are on the disk, or they have become refusals.
+    ///
+    /// An answer with no version was refused before its customer was looked up, as in an overload. It
+    /// decides nothing and must stay cheap, so it is counted in the metrics but not logged.
+    pub async fn record(&self, answers: &mut [Answer], token: &str) {
+        if answers.iter().all(|answer| answer.version.is_none()) {
             return;
         }
-        let written =
-            blocking(move || File::all(&node.name, &node.charter, trays.into_iter().flatten().collect()));
-        match written.await {
-            Ok(files) => {
-                for file in files {
-                    self.outbox.post(file).await;
-                }
-            }
-            Err(error) => {
-                tracing::error!(%error, "cannot write decisions as Parquet");
-                self.counts.dropped.inc_by(rows as u64);
+        if self.log.record(answers.iter().filter_map(|answer| answer.decision(token))).await.is_err() {
+            for answer in answers {
+                let application_id = answer.application_id.take();
+                *answer =
+                    Answer { application_id, ..Answer::refused(answer.customer, Refusal::LogUnavailable) };
             }
         }
     }
 
-    fn take(&self) -> Vec<Vec<Decision>> {
-        let swap = |tray: &Mutex<Vec<Decision>>| {
-            let mut tray = tray.lock().unwrap_or_else(PoisonError::into_inner);
-            let room = tray.len() + tray.len() / 4;
-            mem::replace(&mut *tray, Vec::with_capacity(room.min(2 * BUSY_TRAY)))
-        };
-        self.trays.iter().map(swap).collect()
+    /// Makes each new stream known outside this disk, so that losing the disk shows as a gap.
+    pub async fn keep_announcing(&self, ledger: &Ledger) -> Infallible {
+        let mut streams = self.log.stream();
+        loop {
+            let stream = streams.borrow_and_update().clone();
+            let announce = async {
+                while let Some(stream) = &stream
+                    && let Err(error) = self.announce(ledger, stream).await
+                {
+                    tracing::warn!(%stream, "cannot announce the decision log's stream yet: {error:#}");
+                    sleep(RETRY).await;
+                }
+                std::future::pending::<Infallible>().await
+            };
+            tokio::select! {
+                _ = streams.changed() => {}
+                never = announce => match never {},
+            }
+        }
+    }
+
+    /// The ledger hears of a stream first, and forgets it once the next stream's opening record names it.
+    async fn announce(&self, ledger: &Ledger, stream: &Stream) -> anyhow::Result<()> {
+        let entered = streams::enter(ledger, &self.gateway, &stream.to_string()).await;
+        let earlier = entered.iter().flatten().filter_map(|name| name.parse().ok()).collect();
+        decisions::announce(&self.store, stream, earlier).await?;
+        Ok(streams::remove(ledger, &entered?).await?)
+    }
+
+    pub async fn close(&self, shipping: JoinHandle<()>) {
+        self.log.close();
+        if timeout(LAST_CALL, shipping).await.is_err() {
+            tracing::warn!("decisions stay on this node's disk until it starts again");
+        }
     }
 }

@@ -130,6 +130,7 @@ impl Hearing {
         let evidence = explain.then(|| Evidence { row, batch: self.contributions.clone(), place });
         Answer {
             customer,
+            application_id: None,
             version,
             verdict,
             missing,

@@ -131,7 +131,13 @@ impl<'a> Founding<'a> {
         let token = former.map_or_else(|| random::<24>().map(hex::encode), |former| Ok(former.token))?;
         write_toml(
             &self.dir.join("tokens.toml"),
-            &Tokens { tokens: vec![Token { token: token.clone(), explain: true }] },
+            &Tokens {
+                tokens: vec![Token {
+                    name: "trial".into(),
+                    token: token.clone(),
+                    permissions: Permission::ALL.into(),
+                }],
+            },
         )?;
 
         let scheme = if self.tls() { "https" } else { "http" };

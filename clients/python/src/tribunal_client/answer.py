@@ -44,11 +44,14 @@ class Answer:
     """Only with `explain`, as are the rest."""
     base_risk: float | None
     drivers: tuple[Driver, ...]
+    application_id: str | None = None
+    """As it was sent."""
 
     @classmethod
     def from_json(cls, answer: dict[str, Any]) -> Self:
         return cls(
             customer_id=answer["customer_id"],
+            application_id=answer.get("application_id"),
             version=answer["version"],
             status=answer["status"],
             prediction=answer["prediction"],

@@ -66,28 +66,42 @@ class Client:
         cluster = json.loads(Path(file).read_text())
         return cls(cluster["gateways"], cluster["token"], authority=cluster.get("authority"), **options)
 
-    def score(self, customer: CustomerId, *, explain: bool = False) -> Answer:
-        return self._ask(
-            "/v1/score", {"customer_id": _id_text(customer), "explain": explain}, self._timeout_s
-        )[0]
+    def score(self, customer: CustomerId, *, application_id: str | None = None, explain: bool = False) -> Answer:
+        """The answer and the decision log repeat `application_id`."""
+        request = {**_application(customer, application_id), "explain": explain}
+        return self._ask("/v1/score", request, self._timeout_s)[0]
 
-    def score_many(self, customers: Iterable[CustomerId], *, explain: bool = False) -> list[Answer]:
+    def score_many(
+        self,
+        customers: Iterable[CustomerId],
+        *,
+        application_ids: Iterable[str | None] | None = None,
+        explain: bool = False,
+    ) -> list[Answer]:
         """One answer for each, in order. A roll-out during a long call raises `version` part of the way."""
-        if isinstance(customers, (str, bytes)):
+        if isinstance(customers, (str, bytes)) or isinstance(application_ids, (str, bytes)):
             raise TypeError("give `score_many` a list of IDs, or give this one to `score`")
-        ids = [_id_text(customer) for customer in customers]
+        items: list[Any]
+        if application_ids is None:
+            field, items = "customer_ids", [_id_text(customer) for customer in customers]
+        else:
+            pairs = zip(customers, application_ids, strict=True)
+            field, items = "applications", [_application(*pair) for pair in pairs]
         answers: list[Answer] = []
-        for start in range(0, len(ids), CHUNK):
-            request = {"customer_ids": ids[start : start + CHUNK], "explain": explain}
+        for start in range(0, len(items), CHUNK):
+            request = {field: items[start : start + CHUNK], "explain": explain}
             answers += self._ask("/v1/score/batch", request, self._batch_timeout_s)
         return answers
 
     def score_frame(self, frame: pandas.DataFrame, column: str = "customer_id") -> pandas.DataFrame:
-        """Scores the IDs in a column, or in an index of that name. Keeps the frame's index and order."""
-        from .frames import tabulate
+        """Scores the IDs in a column, or in an index of that name. Keeps the frame's index and order.
+
+        A column called `application_id` is sent along.
+        """
+        from .frames import application_ids, tabulate
 
         ids = frame[column] if column in frame.columns else frame.index.get_level_values(column)
-        return tabulate(self.score_many(ids.tolist()), frame.index)
+        return tabulate(self.score_many(ids.tolist(), application_ids=application_ids(frame)), frame.index)
 
     def close(self) -> None:
         self._rota.close()
@@ -145,6 +159,10 @@ class Client:
             case {"error": message} if response.status != 429 and response.status < 500:
                 raise Rejected(response.status, message)
         raise Unavailable(f"HTTP {response.status}: {response.data[:200].decode(errors='replace')}")
+
+
+def _application(customer: CustomerId, application_id: str | None) -> dict[str, str | None]:
+    return {"customer_id": _id_text(customer), "application_id": application_id}
 
 
 def _id_text(customer: CustomerId) -> str:

@@ -8,6 +8,12 @@ import pandas
 from .answer import Answer
 
 
+def application_ids(frame: pandas.DataFrame) -> list[str | None] | None:
+    if "application_id" not in frame.columns:
+        return None
+    return [None if pandas.isna(each) else each for each in frame["application_id"].astype("string")]
+
+
 def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame:
     def column(field: str, dtype: str) -> pandas.Series:
         return pandas.Series([getattr(answer, field) for answer in answers], dtype=dtype)
@@ -21,6 +27,7 @@ def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame
     alerts = pandas.Series([[asdict(alert) for alert in answer.alerts] for answer in answers], dtype="object")
     columns = {
         "customer_id": column("customer_id", "string"),
+        "application_id": column("application_id", "string"),
         "version": column("version", "UInt64"),
         "status": column("status", "string"),
         "prediction": column("prediction", "string"),

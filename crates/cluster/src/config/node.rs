@@ -103,8 +103,10 @@ pub struct Limits {
     pub max_connections: usize,
     /// The longest that a busy gateway gathers applications before it asks the members.
     pub batch_spacing_ms: u64,
-    /// How often answers are filed in the decision log. A crash loses those that are not filed yet.
+    /// How often the decision log is sent to the store. A destroyed disk loses what was not sent yet.
     pub log_every_ms: u64,
+    /// How long an answer may wait to be synced to the decision log, before it is refused instead.
+    pub log_timeout_ms: u64,
 }
 
 impl Default for Limits {
@@ -116,6 +118,7 @@ impl Default for Limits {
             max_connections: 32_768,
             batch_spacing_ms: 4,
             log_every_ms: 2000,
+            log_timeout_ms: 2000,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The private files that a configuration points to: keys, tokens and a member's secret.
 
 use std::{
+    fmt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -41,10 +42,44 @@ pub struct Tokens {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Token {
+    /// Who holds it. The decision log records this with every answer. While one token replaces another,
+    /// the two may share a name.
+    pub name: String,
     pub token: String,
-    /// Whether its holder may see each panel's risk, and get receipts.
-    #[serde(default)]
-    pub explain: bool,
+    #[serde(default = "only_scoring")]
+    pub permissions: Vec<Permission>,
+}
+
+pub const MAX_TOKEN_NAME_BYTES: usize = 64;
+
+/// What the holder of a token may ask of a gateway. None implies another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Permission {
+    /// Get answers, by any protocol.
+    Score,
+    /// See the panels and drivers behind an answer.
+    Explain,
+    /// Get receipts, which hold every member's embedding of the customer.
+    Receipts,
+    /// Read the reports on held-out customers.
+    Reports,
+    /// See the console's overview: health, traffic, training and the reports' headlines.
+    Overview,
+}
+
+impl Permission {
+    pub const ALL: [Self; 5] = [Self::Score, Self::Explain, Self::Receipts, Self::Reports, Self::Overview];
+}
+
+impl fmt::Display for Permission {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+fn only_scoring() -> Vec<Permission> {
+    vec![Permission::Score]
 }
 
 /// One member's secret, as a file.
@@ -71,8 +106,18 @@ impl IdentityConfig {
 impl Tokens {
     pub fn read(file: &Path) -> anyhow::Result<Vec<Token>> {
         let Self { tokens } = read_private(file)?;
-        let long_enough = tokens.iter().all(|entry| entry.token.len() >= 16);
-        anyhow::ensure!(long_enough, "every token in {} must have at least 16 characters", file.display());
+        for (at, Token { name, token, .. }) in tokens.iter().enumerate() {
+            let which = format!("token number {} in {}", at + 1, file.display());
+            anyhow::ensure!(token.len() >= 16, "{which} must have at least 16 characters");
+            anyhow::ensure!(
+                (1..=MAX_TOKEN_NAME_BYTES).contains(&name.len()) && !name.contains(token),
+                "{which} needs a `name` of 1 to {MAX_TOKEN_NAME_BYTES} bytes, which must not hold the token"
+            );
+            anyhow::ensure!(
+                tokens[..at].iter().all(|earlier| earlier.token != *token),
+                "{which} repeats an earlier one; give each holder a token of its own"
+            );
+        }
         Ok(tokens)
     }
 }

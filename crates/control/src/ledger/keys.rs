@@ -21,6 +21,8 @@ pub const GATEWAYS: &str = "gateways/";
 pub const NODES: &str = "nodes/";
 /// Followed by `<role>/<name>`: a coordinator's or a gateway's [`super::heartbeat::Heartbeat`].
 pub const HEARTBEATS: &str = "heartbeats/";
+/// Followed by the name of a stream of the decision log: the name of the gateway that writes it.
+pub const LOG_STREAMS: &str = "log-streams/";
 
 /// The leader's sign of life, with what it is waiting for. No promise rests on its contents.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -4,3 +4,4 @@ pub mod directory;
 pub mod heartbeat;
 pub mod keys;
 pub mod mirror;
+pub mod streams;

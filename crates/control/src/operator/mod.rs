@@ -18,6 +18,7 @@ pub use self::{
     orders::Published,
     status::{QuotaBreach, State, Status, Training},
 };
+use crate::ledger::streams;
 use crate::{
     ledger::keys::{self, ReadError},
     reports::Reports,
@@ -44,6 +45,11 @@ impl Operator {
 
     pub async fn record(&self) -> Result<Record, ReadError> {
         record(&self.ledger).await
+    }
+
+    /// The latest streams of the gateways' decision logs.
+    pub async fn log_streams(&self) -> Result<Vec<streams::Listed>, ReadError> {
+        Ok(streams::list(&self.ledger).await?)
     }
 
     pub fn reports(&self) -> Reports {

@@ -14,7 +14,7 @@ use axum::{
     routing::{get, post},
 };
 use charter::RunId;
-use cluster::net::Caller;
+use cluster::{config::Permission, net::Caller};
 use tokio::time::timeout;
 
 use crate::edge::{Edge, request::Rejection};
@@ -77,8 +77,9 @@ async fn session(
     Extension(caller): Extension<Arc<Caller>>,
     request: Request,
 ) -> Result<Response, Rejection> {
-    let (permissions, _) = edge.admit(request, &caller)?;
-    let session = serde_json::json!({ "explain": permissions.explain }).to_string();
+    let (holder, _) = edge.admit(request, &caller, Permission::Overview)?;
+    let granted: Vec<_> = Permission::ALL.into_iter().filter(|&it| holder.permissions.has(it)).collect();
+    let session = serde_json::json!({ "name": holder.name.as_str(), "permissions": granted }).to_string();
     Ok((headers("application/json", PAGE_POLICY), session).into_response())
 }
 
@@ -87,7 +88,7 @@ async fn overview(
     Extension(caller): Extension<Arc<Caller>>,
     request: Request,
 ) -> Result<Response, Rejection> {
-    drop(edge.admit(request, &caller)?);
+    drop(edge.admit(request, &caller, Permission::Overview)?);
     Ok((headers("application/json", PAGE_POLICY), edge.console.overview().await).into_response())
 }
 
@@ -99,7 +100,7 @@ async fn report(
 ) -> Result<Response, Rejection> {
     let form = timeout(FORM_PATIENCE, to_bytes(form, MAX_FORM_BYTES)).await.ok().and_then(Result::ok);
     let token = form.as_ref().and_then(|form| form.trim_ascii_end().strip_prefix(b"token="));
-    token.and_then(|token| edge.tokens.permissions(token)).ok_or(Rejection::BadToken)?;
+    edge.tokens.authorize(token, Permission::Reports)?;
     let complain = |status, text: String| {
         (status, headers("text/plain; charset=utf-8", REPORT_POLICY), text).into_response()
     };

@@ -20,17 +20,17 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use charter::CustomerId;
 use cluster::{
     Node,
+    config::Permission,
     net::{Caller, Site},
 };
 
 use self::{
     buffers::Buffers,
     reply::json,
-    request::Rejection,
-    tokens::{Permissions, Tokens},
+    request::{Application, Rejection},
+    tokens::{Holder, Tokens},
 };
 use super::{
     answer::Answer,
@@ -87,20 +87,33 @@ fn routes() -> Router<Arc<Edge>> {
 }
 
 impl Edge {
-    /// Checks the token, before any of the body is read.
-    pub fn admit(&self, request: Request, caller: &Caller) -> Result<(Permissions, Body), Rejection> {
+    /// Checks the token and its permission, before any of the body is read.
+    pub fn admit(
+        &self,
+        request: Request,
+        caller: &Caller,
+        needed: Permission,
+    ) -> Result<(Holder, Body), Rejection> {
         let token =
             request.headers().get(header::AUTHORIZATION).and_then(|value| request::token(value.as_bytes()));
-        let permissions =
-            token.and_then(|token| self.tokens.permissions(token)).ok_or(Rejection::BadToken)?;
+        let holder = self.tokens.authorize(token, needed)?;
         caller.vouch_for();
-        Ok((permissions, request.into_body()))
+        Ok((holder, request.into_body()))
     }
 
-    pub async fn score(&self, customers: &[CustomerId], explain: bool) -> Vec<Answer> {
+    /// Every protocol gets its answers here, so none can send one that is not in the decision log.
+    pub async fn score(&self, applications: &mut [Application], holder: &Holder) -> Vec<Answer> {
         let began = Instant::now();
-        let answers = self.batcher.score(customers, explain).await;
-        self.log.note(&answers).await;
+        let customers: Vec<_> = applications.iter().map(|application| application.customer).collect();
+        let explain = applications.iter().any(|application| application.explain);
+        let mut answers = self.batcher.score(&customers, explain).await;
+        for (answer, application) in answers.iter_mut().zip(applications) {
+            answer.application_id = application.id.take();
+            if !application.explain {
+                (answer.risks, answer.drivers) = (None, None);
+            }
+        }
+        self.log.record(&mut answers, &holder.name).await;
         self.metrics.note_request(&answers, began.elapsed());
         answers
     }

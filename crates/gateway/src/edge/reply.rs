@@ -27,7 +27,9 @@ impl Refusal {
         match self {
             Self::UnknownCustomer => StatusCode::NOT_FOUND,
             Self::Overload => StatusCode::TOO_MANY_REQUESTS,
-            Self::TooFewMembers | Self::NoVersion | Self::CatchingUp => StatusCode::SERVICE_UNAVAILABLE,
+            Self::TooFewMembers | Self::NoVersion | Self::CatchingUp | Self::LogUnavailable => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
         }
     }
 }
@@ -36,11 +38,12 @@ impl Rejection {
     pub fn status(&self) -> StatusCode {
         match self {
             Self::BadToken => StatusCode::UNAUTHORIZED,
-            Self::MayNotExplain => StatusCode::FORBIDDEN,
+            Self::Forbidden(_) => StatusCode::FORBIDDEN,
             Self::NoSuchPath => StatusCode::NOT_FOUND,
             Self::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             Self::TooLarge { .. } | Self::TooManyCustomers => StatusCode::PAYLOAD_TOO_LARGE,
             Self::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Self::InApplication(_, rejection) => rejection.status(),
             Self::Unwritable => StatusCode::INTERNAL_SERVER_ERROR,
             _ => StatusCode::BAD_REQUEST,
         }

@@ -1,18 +1,22 @@
 //! Reading what a client sends, and saying what is wrong with it.
 
 use charter::CustomerId;
+use cluster::config::Permission;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 
 pub use super::tokens::Permissions;
 
 pub const MAX_BATCH_CUSTOMERS: usize = 10_000;
+pub const MAX_APPLICATION_ID_CHARS: usize = 128;
 
 // The fields are read loosely and checked by hand, so that every error can name its field.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Single {
     customer_id: Value,
+    #[serde(default)]
+    application_id: Value,
     #[serde(default)]
     explain: Value,
     #[serde(default)]
@@ -22,16 +26,27 @@ struct Single {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Batch {
+    #[serde(default)]
     customer_ids: Value,
+    #[serde(default)]
+    applications: Value,
     #[serde(default)]
     explain: Value,
 }
 
 pub struct Application {
     pub customer: CustomerId,
+    /// The client's own name for it, which the answer and the decision log repeat.
+    pub id: Option<String>,
     pub explain: bool,
     /// Implies `explain`.
     pub receipt: bool,
+}
+
+impl From<CustomerId> for Application {
+    fn from(customer: CustomerId) -> Self {
+        Self { customer, id: None, explain: false, receipt: false }
+    }
 }
 
 /// The token in an `Authorization` header.
@@ -41,21 +56,71 @@ pub fn token(credentials: &[u8]) -> Option<&[u8]> {
 }
 
 pub fn single(body: &[u8], permissions: Permissions) -> Result<Application, Rejection> {
-    let single: Single = parse(body)?;
-    let customer = customer(&single.customer_id).ok_or_else(|| Rejection::NotAnId("customer_id".into()))?;
-    let receipt = flag("receipt", &single.receipt, permissions)?;
-    Ok(Application { customer, explain: flag("explain", &single.explain, permissions)? || receipt, receipt })
+    parse::<Single>(body)?.check(permissions)
 }
 
-pub fn batch(body: &[u8], permissions: Permissions) -> Result<(Vec<CustomerId>, bool), Rejection> {
+pub fn batch(body: &[u8], permissions: Permissions) -> Result<Vec<Application>, Rejection> {
     let batch: Batch = parse(body)?;
-    let ids = batch.customer_ids.as_array().ok_or(Rejection::NotAList)?;
-    if ids.len() > MAX_BATCH_CUSTOMERS {
+    let mut applications = match (batch.customer_ids, batch.applications) {
+        (Value::Array(ids), Value::Null) => each(ids, |at, id| {
+            customer(&id)
+                .map(Application::from)
+                .ok_or_else(|| Rejection::NotAnId(format!("customer_ids[{at}]")))
+        }),
+        (Value::Null, Value::Array(bodies)) => each(bodies, |at, body| {
+            batched(body, permissions).map_err(|rejection| Rejection::InApplication(at, rejection.into()))
+        }),
+        _ => Err(Rejection::NotAList),
+    }?;
+    if flag("explain", &batch.explain)? {
+        permissions.require(Permission::Explain)?;
+        applications.iter_mut().for_each(|application| application.explain = true);
+    }
+    Ok(applications)
+}
+
+fn each(
+    list: Vec<Value>,
+    read: impl Fn(usize, Value) -> Result<Application, Rejection>,
+) -> Result<Vec<Application>, Rejection> {
+    if list.len() > MAX_BATCH_CUSTOMERS {
         return Err(Rejection::TooManyCustomers);
     }
-    let parse = |(at, id)| customer(id).ok_or_else(|| Rejection::NotAnId(format!("customer_ids[{at}]")));
-    let customers = ids.iter().enumerate().map(parse).collect::<Result<_, _>>()?;
-    Ok((customers, flag("explain", &batch.explain, permissions)?))
+    list.into_iter().enumerate().map(|(at, item)| read(at, item)).collect()
+}
+
+fn batched(body: Value, permissions: Permissions) -> Result<Application, Rejection> {
+    if !body.is_object() {
+        return Err(Rejection::NotAnObject);
+    }
+    let application = serde_json::from_value::<Single>(body)?.check(permissions)?;
+    if application.receipt { Err(Rejection::ReceiptInBatch) } else { Ok(application) }
+}
+
+impl Single {
+    fn check(self, permissions: Permissions) -> Result<Application, Rejection> {
+        let customer = customer(&self.customer_id).ok_or_else(|| Rejection::NotAnId("customer_id".into()))?;
+        let id = match self.application_id {
+            Value::Null => None,
+            Value::String(id) => Some(application_id(id)?),
+            _ => return Err(Rejection::NotAnApplicationId),
+        };
+        let receipt = flag("receipt", &self.receipt)?;
+        let explain = flag("explain", &self.explain)? || receipt;
+        if receipt {
+            permissions.require(Permission::Receipts)?;
+        }
+        if explain {
+            permissions.require(Permission::Explain)?;
+        }
+        Ok(Application { customer, id, explain, receipt })
+    }
+}
+
+pub fn application_id(id: String) -> Result<String, Rejection> {
+    let valid =
+        (1..=MAX_APPLICATION_ID_CHARS).contains(&id.chars().count()) && !id.contains(char::is_control);
+    if valid { Ok(id) } else { Err(Rejection::NotAnApplicationId) }
 }
 
 pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Rejection> {
@@ -70,12 +135,10 @@ fn customer(id: &Value) -> Option<CustomerId> {
     id.as_str()?.parse().ok()
 }
 
-/// Panels and receipts both show what lies behind an answer, so they take the same permission.
-fn flag(name: &'static str, asked: &Value, permissions: Permissions) -> Result<bool, Rejection> {
+fn flag(name: &'static str, asked: &Value) -> Result<bool, Rejection> {
     match asked {
-        Value::Null | Value::Bool(false) => Ok(false),
-        Value::Bool(true) if permissions.explain => Ok(true),
-        Value::Bool(true) => Err(Rejection::MayNotExplain),
+        Value::Null => Ok(false),
+        Value::Bool(asked) => Ok(*asked),
         _ => Err(Rejection::NotAFlag(name)),
     }
 }
@@ -85,8 +148,8 @@ fn flag(name: &'static str, asked: &Value, permissions: Permissions) -> Result<b
 pub enum Rejection {
     #[error("send a valid token, as `Authorization: Bearer <token>`")]
     BadToken,
-    #[error("this token may not ask for `explain` or a `receipt`")]
-    MayNotExplain,
+    #[error("this token lacks the `{0}` permission, which the gateway's file of tokens can grant")]
+    Forbidden(Permission),
     #[error("there is nothing at this path; send applications to POST /v1/score or /v1/score/batch")]
     NoSuchPath,
     #[error("this path takes another method; send applications with POST")]
@@ -99,7 +162,7 @@ pub enum Rejection {
     Unwritable,
     #[error("the body may have at most {max_bytes} bytes")]
     TooLarge { max_bytes: usize },
-    #[error("a call may list at most {MAX_BATCH_CUSTOMERS} `customer_ids`; split it")]
+    #[error("a call may list at most {MAX_BATCH_CUSTOMERS} `customer_ids` or `applications`; split it")]
     TooManyCustomers,
     #[error("the body must be a JSON object, such as {{\"customer_id\": \"42\"}}")]
     NotAnObject,
@@ -107,8 +170,14 @@ pub enum Rejection {
     Json(#[from] serde_json::Error),
     #[error("`{0}` must be a string of 1 to {max} bytes, such as \"42\"", max = CustomerId::MAX_BYTES)]
     NotAnId(String),
-    #[error("`customer_ids` must be a list")]
+    #[error("`application_id` must be a string of 1 to {MAX_APPLICATION_ID_CHARS} printable characters")]
+    NotAnApplicationId,
+    #[error("send either `customer_ids` or `applications`, which must be a list")]
     NotAList,
+    #[error("a batch gives no `receipt`; ask for each at POST /v1/score")]
+    ReceiptInBatch,
+    #[error("in `applications[{0}]`: {1}")]
+    InApplication(usize, Box<Self>),
     #[error("`{0}` must be true or false")]
     NotAFlag(&'static str),
 }

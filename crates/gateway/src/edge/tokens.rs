@@ -1,4 +1,4 @@
-//! Who may score. The file is read again each second, so tokens rotate without a restart.
+//! Who may do what. The file is read again each second, so tokens rotate without a restart.
 
 use std::{
     convert::Infallible,
@@ -7,17 +7,40 @@ use std::{
     time::Duration,
 };
 
-use cluster::config;
+use anyhow::Context;
+use arrayvec::ArrayString;
+use cluster::config::{self, MAX_TOKEN_NAME_BYTES, Permission};
+
+use super::request::Rejection;
+
+/// What a token stands for. Every request takes a copy, so that threads share no reference count.
+#[derive(Clone, Copy)]
+pub struct Holder {
+    pub name: ArrayString<MAX_TOKEN_NAME_BYTES>,
+    pub permissions: Permissions,
+}
 
 #[derive(Clone, Copy)]
-pub struct Permissions {
-    pub explain: bool,
+pub struct Permissions(u8);
+
+impl Permissions {
+    pub fn of(granted: &[Permission]) -> Self {
+        Self(granted.iter().fold(0, |bits, &permission| bits | 1 << permission as u8))
+    }
+
+    pub fn has(self, permission: Permission) -> bool {
+        self.0 & 1 << permission as u8 != 0
+    }
+
+    pub fn require(self, permission: Permission) -> Result<(), Rejection> {
+        if self.has(permission) { Ok(()) } else { Err(Rejection::Forbidden(permission)) }
+    }
 }
 
 pub struct Tokens {
     file: PathBuf,
     /// Hashed, so that the time a comparison takes says nothing about a token.
-    known: RwLock<Vec<(blake3::Hash, Permissions)>>,
+    known: RwLock<Vec<(blake3::Hash, Holder)>>,
 }
 
 impl Tokens {
@@ -25,9 +48,12 @@ impl Tokens {
         Ok(Self { known: RwLock::new(parse(&file)?), file })
     }
 
-    pub fn permissions(&self, token: &[u8]) -> Option<Permissions> {
-        let (hash, known) = (blake3::hash(token), self.known.read().unwrap_or_else(PoisonError::into_inner));
-        known.iter().find(|(known, _)| *known == hash).map(|&(_, permissions)| permissions)
+    /// The holder of a token, if it is known and has this permission.
+    pub fn authorize(&self, token: Option<&[u8]>, needed: Permission) -> Result<Holder, Rejection> {
+        let hash = blake3::hash(token.ok_or(Rejection::BadToken)?);
+        let known = self.known.read().unwrap_or_else(PoisonError::into_inner);
+        let &(_, holder) = known.iter().find(|(known, _)| *known == hash).ok_or(Rejection::BadToken)?;
+        holder.permissions.require(needed).map(|()| holder)
     }
 
     pub async fn watch(&self) -> Infallible {
@@ -42,9 +68,10 @@ impl Tokens {
     }
 }
 
-fn parse(file: &Path) -> anyhow::Result<Vec<(blake3::Hash, Permissions)>> {
-    Ok(config::Tokens::read(file)?
-        .iter()
-        .map(|entry| (blake3::hash(entry.token.as_bytes()), Permissions { explain: entry.explain }))
-        .collect())
+fn parse(file: &Path) -> anyhow::Result<Vec<(blake3::Hash, Holder)>> {
+    let known = |config::Token { name, token, permissions }| {
+        let name = ArrayString::from(&name).ok().context("a token's name is too long")?;
+        Ok((blake3::hash(token.as_bytes()), Holder { name, permissions: Permissions::of(&permissions) }))
+    };
+    config::Tokens::read(file)?.into_iter().map(known).collect()
 }

@@ -8,7 +8,7 @@ use axum::{
     http::{Method, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use cluster::net::Caller;
+use cluster::{config::Permission, net::Caller};
 use serde::Serialize;
 
 use super::{
@@ -33,10 +33,10 @@ pub async fn score(edge: &Edge, request: Request, caller: &Caller) -> Result<Res
     if request.method() != Method::POST {
         return Ok(([(header::ALLOW, "POST")], Rejection::WrongMethod).into_response());
     }
-    let (permissions, body) = edge.admit(request, caller)?;
-    let Application { customer, explain, receipt } =
-        request::single(&read(body, MAX_SINGLE_BYTES, None).await?, permissions)?;
-    let mut answers = edge.score(&[customer], explain).await;
+    let (holder, body) = edge.admit(request, caller, Permission::Score)?;
+    let application = request::single(&read(body, MAX_SINGLE_BYTES, None).await?, holder.permissions)?;
+    let receipt = application.receipt;
+    let mut answers = edge.score(&mut [application], &holder).await;
     if receipt {
         let issued = cluster::blocking(move || answers[0].add_receipt().map(|()| answers));
         answers = issued.await.map_err(|_| Rejection::Unwritable)?;
@@ -50,12 +50,16 @@ pub async fn score_batch(
     Extension(caller): Extension<Arc<Caller>>,
     request: Request,
 ) -> Result<Response, Rejection> {
-    let ((permissions, body), mut share) = (edge.admit(request, &caller)?, edge.buffers.share());
-    let (customers, explain) =
-        request::batch(&read(body, MAX_BATCH_BYTES, Some(&mut share)).await?, permissions)?;
-    let reply_bytes = customers.len() * (ANSWER_BYTES + if explain { PANELS_BYTES } else { 0 });
+    let ((holder, body), mut share) =
+        (edge.admit(request, &caller, Permission::Score)?, edge.buffers.share());
+    let mut applications =
+        request::batch(&read(body, MAX_BATCH_BYTES, Some(&mut share)).await?, holder.permissions)?;
+    let room = |Application { id, explain, .. }: &Application| {
+        ANSWER_BYTES + id.as_ref().map_or(0, |id| 2 * id.len()) + if *explain { PANELS_BYTES } else { 0 }
+    };
+    let reply_bytes = applications.iter().map(room).sum();
     share.grow(reply_bytes).map_err(|_| Rejection::Busy)?;
-    let answers = edge.score(&customers, explain).await;
+    let answers = edge.score(&mut applications, &holder).await;
     // Megabytes of JSON would hold up the single requests that share this thread.
     let reply = cluster::blocking(move || encode(&Answers { answers }, reply_bytes)).await?;
     Ok(json(StatusCode::OK, share.hold_until_sent(reply, caller)))

@@ -64,6 +64,8 @@ impl Auditor {
         let customer =
             customer.ok_or_else(|| <serde_json::Error as serde::de::Error>::missing_field("customer_id"))?;
         let mut answer = self.recompute(customer, &receipt)?;
+        // The client chose it, and no member signed it.
+        answer.application_id = stated.get("application_id").and_then(Value::as_str).map(str::to_owned);
 
         let alerts = stated.get("alerts").and_then(Value::as_array).map_or(&[][..], Vec::as_slice);
         let blamed = |member| json!({"member": self.charter.name(member), "kind": Mark::SealMismatch.name()});

@@ -1,15 +1,22 @@
 //! `tribunal decisions`.
 
-use std::{io, path::PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Context;
 use charter::CustomerId;
 use clap::Args;
 use cluster::store::Store;
-use decisions::{Day, Search};
+use decisions::{Coverage, Day, Search, Stream, Witnessed};
 use tempfile::NamedTempFile;
+use tokio::time::timeout;
 
 use crate::common::Target;
+
+const LEDGER_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct Decisions {
@@ -21,6 +28,12 @@ pub struct Decisions {
     /// Only this customer's
     #[arg(long, value_name = "ID")]
     customer: Option<CustomerId>,
+    /// Only those with this `application_id`
+    #[arg(long, value_name = "ID")]
+    application_id: Option<String>,
+    /// Print no decisions, but one JSON object that lists the log's gaps, and fail if it has any
+    #[arg(long, conflicts_with_all = ["customer", "application_id", "out"])]
+    check: bool,
     /// Write one Parquet file, instead of printing one decision a line
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -29,14 +42,45 @@ pub struct Decisions {
 impl Decisions {
     pub async fn run(self) -> anyhow::Result<()> {
         let store = Store::open(&self.cluster.config()?.store)?;
-        let search = Search { day: self.day, customer: self.customer };
-        let Some(out) = self.out else { return search.print(&store, io::stdout()).await };
-
-        let (out, unwritable) = (std::path::absolute(&out)?, || format!("cannot write {}", out.display()));
-        let draft = NamedTempFile::new_in(out.parent().unwrap_or(&out)).with_context(unwritable)?;
-        let rows = search.export(&store, draft.as_file()).await?;
-        draft.persist(&out).with_context(unwritable)?;
-        eprintln!("wrote {rows} decisions to {}", out.display());
+        let witnessed = self.witnessed().await.unwrap_or_else(|error| {
+            eprintln!(
+                "warning: without the ledger, streams that are still open will show as gaps: {error:#}"
+            );
+            Witnessed::default()
+        });
+        let Self { day, customer, application_id, check, out, .. } = self;
+        let search = Search { day, customer, application_id, witnessed };
+        let coverage = match out {
+            Some(out) => export(&search, &store, &out).await?,
+            None if check => search.check(&store).await?,
+            None => search.print(&store, io::stdout()).await?,
+        };
+        coverage.gaps.iter().for_each(|gap| eprintln!("warning: {gap}"));
+        if check {
+            println!("{}", serde_json::to_string(&coverage)?);
+            anyhow::ensure!(coverage.gaps.is_empty(), "the decision log is not complete");
+        }
         Ok(())
     }
+
+    async fn witnessed(&self) -> anyhow::Result<Witnessed> {
+        let (operator, mut witnessed) = (self.cluster.operator()?, Witnessed::default());
+        for listed in
+            timeout(LEDGER_PATIENCE, operator.log_streams()).await.context("it is not answering")??
+        {
+            let stream: Stream = listed.stream.parse()?;
+            witnessed.open.extend(listed.open.then(|| stream.clone()));
+            witnessed.begun.insert(stream);
+        }
+        Ok(witnessed)
+    }
+}
+
+async fn export(search: &Search, store: &Store, out: &Path) -> anyhow::Result<Coverage> {
+    let (out, unwritable) = (std::path::absolute(out)?, || format!("cannot write {}", out.display()));
+    let draft = NamedTempFile::new_in(out.parent().unwrap_or(&out)).with_context(unwritable)?;
+    let (rows, coverage) = search.export(store, draft.as_file()).await?;
+    draft.persist(&out).with_context(unwritable)?;
+    eprintln!("wrote {rows} decisions to {}", out.display());
+    Ok(coverage)
 }

@@ -17,7 +17,8 @@ const PLAIN_TOKEN: &str = "a-token-that-may-not-explain";
 async fn the_console_shows_the_cluster_to_those_with_a_token() -> anyhow::Result<()> {
     let consortium = Consortium::up().await;
     let tokens = consortium.cluster.dir.join("tokens.toml");
-    fs::write(&tokens, format!("{}\n[[tokens]]\ntoken = {PLAIN_TOKEN:?}\n", fs::read_to_string(&tokens)?))?;
+    let plain = format!("name = 'plain'\ntoken = {PLAIN_TOKEN:?}\npermissions = ['score', 'overview']");
+    fs::write(&tokens, format!("{}\n[[tokens]]\n{plain}\n", fs::read_to_string(&tokens)?))?;
     let (mut browser, console) = (Browser::start()?, consortium.cluster.console());
 
     browser.open(&console)?;
@@ -39,6 +40,11 @@ async fn the_console_shows_the_cluster_to_those_with_a_token() -> anyhow::Result
     browser.open(&format!("{console}#token={PLAIN_TOKEN}&customer={customer}"))?;
     browser.sees("#answer", "lacks the explain permission")?;
     assert_eq!(browser.evaluate("location.href")?, console);
+    browser.sees("#versions", "served")?;
+    assert_eq!(browser.evaluate("document.querySelectorAll('#versions button').length")?, 0);
+    browser.evaluate("document.querySelector('#application').value = 'A-1001'")?;
+    browser.submit("#customer", &customer.to_string())?;
+    browser.sees("#application-id", "A-1001")?;
     browser.evaluate("document.querySelector('#sign-out').click()")?;
     browser.submit("#token", &consortium.cluster.token)?;
 

@@ -71,8 +71,8 @@ impl Consortium {
             program: PROGRAM.into(),
             replicas: 2,
             seed: Some(7),
-            // A busy machine must not make a member late.
-            limits: Limits { deadline_ms: 2000, ..Limits::default() },
+            // A busy machine must not make a member late, nor the disk.
+            limits: Limits { deadline_ms: 2000, log_timeout_ms: 60_000, ..Limits::default() },
             ..Settings::default()
         };
         let world = World::new(world).unwrap();

@@ -14,6 +14,7 @@ use axum::{
 use bytes::Bytes;
 use charter::CustomerId;
 use cluster::{
+    config::Permission,
     net::Caller,
     wire::inference::{
         Health, ModelInferRequest, ModelInferResponse, ModelMetadataResponse, ModelRequest,
@@ -33,6 +34,7 @@ use crate::edge::{
     Edge,
     body::{self, MAX_BATCH_BYTES},
     buffers::Share,
+    tokens::Holder,
 };
 
 const SERVICE: &str = "/inference.GRPCInferenceService/";
@@ -49,7 +51,7 @@ async fn respond(
     let message = match request.uri().path().strip_prefix(SERVICE).unwrap_or_default() {
         "ServerLive" => Ok(health(true)),
         "ServerReady" => Ok(health(edge.node.readiness().is_success())),
-        "ServerMetadata" => receive(&edge, request, &caller).await.map(|((), _)| server_metadata()),
+        "ServerMetadata" => receive(&edge, request, &caller).await.map(|((), ..)| server_metadata()),
         "ModelReady" => model_ready(&edge, request, &caller).await,
         "ModelMetadata" => model_metadata(&edge, request, &caller).await,
         "ModelInfer" => infer(&edge, request, caller).await,
@@ -68,12 +70,12 @@ fn server_metadata() -> Bytes {
 }
 
 async fn model_ready(edge: &Edge, request: Request, caller: &Caller) -> Result<Bytes, Failure> {
-    let (ModelRequest { name, version }, _) = receive(edge, request, caller).await?;
+    let (ModelRequest { name, version }, ..) = receive(edge, request, caller).await?;
     Ok(health(Model { name, version }.resolve(edge).await.is_ok()))
 }
 
 async fn model_metadata(edge: &Edge, request: Request, caller: &Caller) -> Result<Bytes, Failure> {
-    let (ModelRequest { name, version }, _) = receive(edge, request, caller).await?;
+    let (ModelRequest { name, version }, ..) = receive(edge, request, caller).await?;
     let (version, (inputs, outputs)) = (Model { name, version }.resolve(edge).await?, output::signature());
     let metadata = ModelMetadataResponse {
         name: NAME.into(),
@@ -86,7 +88,7 @@ async fn model_metadata(edge: &Edge, request: Request, caller: &Caller) -> Resul
 }
 
 async fn infer(edge: &Edge, request: Request, caller: Arc<Caller>) -> Result<Bytes, Failure> {
-    let (request, share) = receive(edge, request, &caller).await?;
+    let (request, holder, share) = receive(edge, request, &caller).await?;
     let (call, id) = call(request)?;
     let encode = move |Reply { version, tensors }| {
         let (outputs, raw_output_contents) =
@@ -94,41 +96,59 @@ async fn infer(edge: &Edge, request: Request, caller: Arc<Caller>) -> Result<Byt
         let (model_name, model_version) = (NAME.into(), version.to_string());
         Ok(((), frame(&ModelInferResponse { model_name, model_version, id, outputs, raw_output_contents })))
     };
-    Ok(call.answer((edge, caller), share, encode).await?.1)
+    Ok(call.answer((edge, caller, holder), share, encode).await?.1)
 }
 
 /// The call, and the ID that the client gave it.
 fn call(request: ModelInferRequest) -> Result<(Call, String), Failure> {
-    let (tensor, none) = (input::only(&request.inputs)?, TensorContents::default());
+    let (tensors, raw) = (&request.inputs, &request.raw_input_contents);
+    let mixed = !raw.is_empty()
+        && (raw.len() != tensors.len()
+            || tensors.iter().flat_map(|it| &it.contents).any(|it| it.encoded_len() > 0));
+    if mixed {
+        return Err(Failure::malformed(
+            "send either each input's `contents`, or one `raw_input_contents` for each",
+        ));
+    }
+    let none = TensorContents::default();
+    let inputs: Vec<_> = tensors
+        .iter()
+        .enumerate()
+        .map(|(at, it)| (it, it.contents.as_ref().unwrap_or(&none), raw.get(at)))
+        .collect();
+    let (&(tensor, contents, raw), ids) = input::sort(&inputs, |(tensor, ..)| &tensor.name)?;
     let input = Input::new(&tensor.name, &tensor.datatype, &tensor.shape)?;
-    let contents = tensor.contents.as_ref().unwrap_or(&none);
-    let customers = match (&request.raw_input_contents[..], input.datatype) {
-        ([], Datatype::Uint64) => {
+    let mut applications = match (raw, input.datatype) {
+        (None, Datatype::Uint64) => {
             input.customers(contents.uint64_contents.iter().map(|&id| Some(CustomerId::from(id))))
         }
-        ([], Datatype::Int64) => {
+        (None, Datatype::Int64) => {
             input.customers(contents.int64_contents.iter().map(|&id| Some(CustomerId::from_integer(id))))
         }
-        ([], Datatype::Bytes) => {
+        (None, Datatype::Bytes) => {
             input.customers(contents.bytes_contents.iter().map(|id| CustomerId::from_utf8(id).ok()))
         }
-        ([raw], _) if *contents == none => input.raw(raw),
-        _ => Err(Failure::malformed("send either the input's `contents`, or one `raw_input_contents`")),
+        (Some(raw), _) => input.raw(raw),
     }?;
+    if let Some((tensor, contents, raw)) = ids {
+        let listed = contents.bytes_contents.iter().map(|id| Some(&id[..]));
+        let raw = input::raw_strings(raw.map_or(&[], |raw| raw));
+        input::add_ids(&mut applications, &tensor.datatype, listed.chain(raw))?;
+    }
     let outputs = output::requested(request.outputs.iter().map(|output| output.name.as_str()))?;
     let model = Model { name: request.model_name, version: request.model_version };
-    Ok((Call { model, customers, outputs }, request.id))
+    Ok((Call { model, applications, outputs }, request.id))
 }
 
 async fn receive<M: Message + Default>(
     edge: &Edge,
     request: Request,
     caller: &Caller,
-) -> Result<(M, Share), Failure> {
-    let ((_, body), mut share) = (edge.admit(request, caller)?, edge.buffers.share());
+) -> Result<(M, Holder, Share), Failure> {
+    let ((holder, body), mut share) = (edge.admit(request, caller, Permission::Score)?, edge.buffers.share());
     match body::read(body, MAX_BATCH_BYTES, Some(&mut share)).await?.split_first_chunk() {
         Some((&prefix, message)) if prefix == prefix_of(message.len()) => M::decode(message)
-            .map(|message| (message, share))
+            .map(|message| (message, holder, share))
             .map_err(|error| Failure::malformed(error.to_string())),
         _ => Err(Failure::malformed("send exactly one message, without compression")),
     }
@@ -162,6 +182,7 @@ impl From<Failure> for Status {
         let code = match failure.status() {
             StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE => Code::InvalidArgument,
             StatusCode::UNAUTHORIZED => Code::Unauthenticated,
+            StatusCode::FORBIDDEN => Code::PermissionDenied,
             StatusCode::NOT_FOUND => Code::NotFound,
             StatusCode::TOO_MANY_REQUESTS => Code::ResourceExhausted,
             StatusCode::SERVICE_UNAVAILABLE => Code::Unavailable,

@@ -1,11 +1,12 @@
-//! The one input tensor: customer IDs, as integers or as strings.
+//! The input tensors: customer IDs, as integers or as strings, and optionally application IDs.
 
 use charter::CustomerId;
 
 use super::Failure;
-use crate::edge::request::{MAX_BATCH_CUSTOMERS, Rejection};
+use crate::edge::request::{self, Application, MAX_BATCH_CUSTOMERS, Rejection};
 
 pub const NAME: &str = "customer_id";
+pub const APPLICATION_ID: &str = "application_id";
 
 #[derive(Clone, Copy)]
 pub enum Datatype {
@@ -20,12 +21,40 @@ pub struct Input {
     rows: usize,
 }
 
-/// A request's list of inputs must have just one.
-pub fn only<T>(inputs: &[T]) -> Result<&T, Failure> {
+/// A request's tensor of customers, and its tensor of application IDs if it has one.
+pub fn sort<T>(inputs: &[T], name: impl Fn(&T) -> &str) -> Result<(&T, Option<&T>), Failure> {
     match inputs {
-        [input] => Ok(input),
-        _ => Err(Failure::malformed(format!("send exactly one input, `{NAME}`"))),
+        [customers] => Ok((customers, None)),
+        [customers, ids] if name(ids) == APPLICATION_ID => Ok((customers, Some(ids))),
+        [ids, customers] if name(ids) == APPLICATION_ID => Ok((customers, Some(ids))),
+        _ => Err(Failure::malformed(format!("send one input, `{NAME}`, and optionally `{APPLICATION_ID}`"))),
     }
+}
+
+/// Gives each application its ID from a tensor of this datatype. The empty string stands for no ID, and
+/// `None` for an element that is not a string.
+pub fn add_ids<'a>(
+    applications: &mut [Application],
+    datatype: &str,
+    mut ids: impl Iterator<Item = Option<&'a [u8]>>,
+) -> Result<(), Failure> {
+    let misshapen =
+        || Failure::malformed(format!("`{APPLICATION_ID}` must be BYTES, with one string for each customer"));
+    for application in applications {
+        let id = ids.next().flatten().and_then(|id| str::from_utf8(id).ok()).ok_or_else(misshapen)?;
+        application.id = (!id.is_empty()).then(|| request::application_id(id.into())).transpose()?;
+    }
+    if datatype == "BYTES" && ids.next().is_none() { Ok(()) } else { Err(misshapen()) }
+}
+
+/// In a raw tensor, each string follows its length in four bytes.
+pub fn raw_strings(mut bytes: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+    std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| {
+            let length = u32::from_le_bytes(*bytes.split_off(..4)?.as_array()?);
+            bytes.split_off(..length as usize)
+        })
+    })
 }
 
 impl Input {
@@ -48,30 +77,27 @@ impl Input {
         }
     }
 
-    /// Numbers are little-endian, and each string follows its length in four bytes.
-    pub fn raw(&self, mut bytes: &[u8]) -> Result<Vec<CustomerId>, Failure> {
-        let element = |bytes: &mut &[u8]| match self.datatype {
+    /// Numbers are little-endian.
+    pub fn raw(&self, bytes: &[u8]) -> Result<Vec<Application>, Failure> {
+        let words = bytes.chunks(8).map(|word| word.as_array().copied());
+        match self.datatype {
             Datatype::Uint64 => {
-                Some(CustomerId::from(u64::from_le_bytes(*bytes.split_off(..8)?.as_array()?)))
+                self.customers(words.map(|id| Some(CustomerId::from(u64::from_le_bytes(id?)))))
             }
             Datatype::Int64 => {
-                Some(CustomerId::from_integer(i64::from_le_bytes(*bytes.split_off(..8)?.as_array()?)))
+                self.customers(words.map(|id| Some(CustomerId::from_integer(i64::from_le_bytes(id?)))))
             }
-            Datatype::Bytes => {
-                let length = u32::from_le_bytes(*bytes.split_off(..4)?.as_array()?);
-                CustomerId::from_utf8(bytes.split_off(..length as usize)?).ok()
-            }
-        };
-        self.customers(std::iter::from_fn(|| (!bytes.is_empty()).then(|| element(&mut bytes))))
+            Datatype::Bytes => self.customers(raw_strings(bytes).map(|id| CustomerId::from_utf8(id?).ok())),
+        }
     }
 
     /// `None` stands for an element that is no ID.
     pub fn customers(
         &self,
         elements: impl Iterator<Item = Option<CustomerId>>,
-    ) -> Result<Vec<CustomerId>, Failure> {
+    ) -> Result<Vec<Application>, Failure> {
         let check = |(at, customer): (usize, Option<_>)| {
-            customer.ok_or_else(|| {
+            customer.map(Application::from).ok_or_else(|| {
                 Failure::malformed(format!(
                     "`{NAME}[{at}]` is not an ID of that datatype: a 64-bit integer, or 1 to {} bytes of UTF-8", CustomerId::MAX_BYTES
                 ))

@@ -1,5 +1,5 @@
 //! The Open Inference Protocol (KServe v2), over [`rest`] and [`grpc`]. It is another spelling of
-//! `/v1/score/batch`: customers come in as one [`input`] tensor, and answers leave as [`output`] tensors.
+//! `/v1/score/batch`: applications come in as [`input`] tensors, and answers leave as [`output`] tensors.
 
 pub mod grpc;
 mod input;
@@ -10,11 +10,16 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use charter::{CustomerId, Version};
+use charter::Version;
 use cluster::net::Caller;
 
 use self::output::{Output, Tensor};
-use super::{Edge, buffers::Share, request::Rejection};
+use super::{
+    Edge,
+    buffers::Share,
+    request::{Application, Rejection},
+    tokens::Holder,
+};
 use crate::{answer::Refusal, batcher::SMALL_CALL_ROWS};
 
 /// Of the server, its one model, and that model's platform.
@@ -35,7 +40,7 @@ struct Model {
 
 struct Call {
     model: Model,
-    customers: Vec<CustomerId>,
+    applications: Vec<Application>,
     outputs: Vec<Output>,
 }
 
@@ -93,14 +98,15 @@ impl Call {
     /// Scores the customers, and has `encode` write the reply, which holds `share` until it is sent.
     async fn answer<T: Send + 'static>(
         self,
-        (edge, caller): (&Edge, Arc<Caller>),
+        (edge, caller, holder): (&Edge, Arc<Caller>, Holder),
         mut share: Share,
         encode: impl FnOnce(Reply) -> Result<(T, Vec<u8>), Failure> + Send + 'static,
     ) -> Result<(T, Bytes), Failure> {
-        let Self { model, customers, outputs } = self;
+        let Self { model, mut applications, outputs } = self;
         let resolved = model.resolve(edge).await?;
-        share.grow(customers.len() * ANSWER_BYTES).map_err(|_| Rejection::Busy)?;
-        let answers = edge.score(&customers, false).await;
+        let id_bytes: usize = applications.iter().flat_map(|it| &it.id).map(|id| 2 * id.len()).sum();
+        share.grow(applications.len() * ANSWER_BYTES + id_bytes).map_err(|_| Rejection::Busy)?;
+        let answers = edge.score(&mut applications, &holder).await;
         // A roll-out may have come between. All of a call's answers are from one version.
         let version = match answers.first().map(|answer| (&answer.version, answer.verdict)) {
             Some((Some(loaded), _)) => model.accept(loaded.publication.version)?,
@@ -111,7 +117,7 @@ impl Call {
             encode(Reply { version, tensors: outputs.iter().map(|output| output.of(&answers)).collect() })
         };
         let (head, body) =
-            if customers.len() <= SMALL_CALL_ROWS { write() } else { cluster::blocking(write).await }?;
+            if applications.len() <= SMALL_CALL_ROWS { write() } else { cluster::blocking(write).await }?;
         Ok((head, share.hold_until_sent(body, caller)))
     }
 }

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// A tensor has no nulls or lists. Null is the empty string or NaN, and a list is joined with commas.
-pub const ALL: [Output; 9] = [
+pub const ALL: [Output; 10] = [
     Output::text("status", |answer| answer.status().name().into()),
     Output::text("prediction", |answer| answer.prediction().unwrap_or_default().into()),
     Output::text("action", |answer| answer.action().into()),
@@ -20,6 +20,7 @@ pub const ALL: [Output; 9] = [
     Output::text("missing", |answer| names(answer, answer.missing).join(",")),
     Output::text("alerts", alerts),
     Output::text("reason", |answer| answer.verdict.err().map_or("", Refusal::reason).into()),
+    Output::text("application_id", |answer| answer.application_id.clone().unwrap_or_default()),
 ];
 
 #[derive(Clone, Copy)]
@@ -55,7 +56,8 @@ pub enum Elements {
     Numbers(Vec<f64>),
 }
 
-/// The model's inputs and outputs, where -1 stands for any number of rows.
+/// The model's inputs and outputs, where -1 stands for any number of rows. The protocol cannot
+/// mark an input as optional, so `application_id` is not listed.
 pub fn signature() -> (Vec<Metadata>, Vec<Metadata>) {
     let input = Metadata { name: super::input::NAME, datatype: "BYTES", shape: vec![-1] };
     (vec![input], ALL.iter().map(|output| output.metadata(-1)).collect())

@@ -10,7 +10,7 @@ use axum::{
     routing::{get, post},
 };
 use charter::CustomerId;
-use cluster::net::Caller;
+use cluster::{config::Permission, net::Caller};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -23,7 +23,7 @@ use crate::edge::{
     Edge,
     body::{self, MAX_BATCH_BYTES},
     reply,
-    request::{self, Rejection},
+    request::{self, Application, Rejection},
 };
 
 /// Where the JSON ends and the raw tensors begin.
@@ -108,7 +108,7 @@ async fn server_metadata(
     Extension(caller): Connection,
     request: Request,
 ) -> Result<Json<Value>, Failure> {
-    edge.admit(request, &caller).map(drop)?;
+    edge.admit(request, &caller, Permission::Score).map(drop)?;
     Ok(Json(json!({"name": NAME, "version": RELEASE, "extensions": EXTENSIONS})))
 }
 
@@ -118,7 +118,7 @@ async fn model_metadata(
     model: Model,
     request: Request,
 ) -> Result<Json<Value>, Failure> {
-    edge.admit(request, &caller).map(drop)?;
+    edge.admit(request, &caller, Permission::Score).map(drop)?;
     let (versions, (inputs, outputs)) = ([model.resolve(&edge).await?.to_string()], output::signature());
     Ok(Json(
         json!({"name": NAME, "versions": versions, "platform": NAME, "inputs": inputs, "outputs": outputs}),
@@ -141,15 +141,17 @@ async fn infer(
     request: Request,
 ) -> Result<Response, Failure> {
     let json_length = request.headers().get(JSON_LENGTH).cloned();
-    let ((_, body), mut share) = (edge.admit(request, &caller)?, edge.buffers.share());
+    let ((holder, body), mut share) =
+        (edge.admit(request, &caller, Permission::Score)?, edge.buffers.share());
     let body = body::read(body, MAX_BATCH_BYTES, Some(&mut share)).await?;
     let (json, raw) = split(&body, json_length)?;
     let mut request: InferRequest = request::parse(json)?;
-    let customers = input::only(&std::mem::take(&mut request.inputs))?.customers(raw)?;
+    let applications = applications(std::mem::take(&mut request.inputs), raw)?;
     let outputs = output::requested(request.outputs.iter().flatten().map(|output| output.name.as_str()))?;
 
-    let call = Call { model, customers, outputs };
-    let (json_length, body) = call.answer((&edge, caller), share, move |reply| request.encode(reply)).await?;
+    let call = Call { model, applications, outputs };
+    let (json_length, body) =
+        call.answer((&edge, caller, holder), share, move |reply| request.encode(reply)).await?;
     let Some(length) = json_length else { return Ok(reply::json(StatusCode::OK, body)) };
     let mixed = HeaderValue::from_static("application/octet-stream");
     Ok(([(header::CONTENT_TYPE, mixed), (JSON_LENGTH, length.into())], body).into_response())
@@ -165,27 +167,48 @@ fn split(body: &[u8], json_length: Option<HeaderValue>) -> Result<(&[u8], &[u8])
     })
 }
 
-impl InputJson {
-    fn customers(&self, raw: &[u8]) -> Result<Vec<CustomerId>, Failure> {
-        let input = Input::new(&self.name, &self.datatype, &self.shape)?;
-        let element = |value: &Value| {
-            let value = match value.as_array().map(Vec::as_slice) {
-                Some([nested]) => nested,
-                _ => value,
-            };
-            match input.datatype {
-                Datatype::Uint64 => value.as_u64().map(CustomerId::from),
-                Datatype::Int64 => value.as_i64().map(CustomerId::from_integer),
-                Datatype::Bytes => value.as_str()?.parse().ok(),
-            }
+/// The raw tensors lie in the order of their inputs.
+fn applications(inputs: Vec<InputJson>, mut raw: &[u8]) -> Result<Vec<Application>, Failure> {
+    let unaccounted = || {
+        Failure::malformed(
+            "each input must have either `data`, or a `binary_data_size` that counts its bytes after the JSON",
+        )
+    };
+    let with_bytes =
+        |input: InputJson| match (&input.data, input.parameters.and_then(|it| it.binary_data_size)) {
+            (Some(_), None) => Some((input, &[][..])),
+            (None, Some(size)) => Some((input, raw.split_off(..size)?)),
+            _ => None,
         };
-        match (&self.data, self.parameters.and_then(|parameters| parameters.binary_data_size)) {
-            (Some(data), None) if raw.is_empty() => input.customers(data.iter().map(element)),
-            (None, Some(size)) if size == raw.len() => input.raw(raw),
-            _ => Err(Failure::malformed(
-                "the input must have either `data`, or a `binary_data_size` that counts the bytes after the JSON",
-            )),
+    let inputs: Option<Vec<_>> = inputs.into_iter().map(with_bytes).collect();
+    let inputs = inputs.filter(|_| raw.is_empty()).ok_or_else(unaccounted)?;
+
+    let ((customers, raw), ids) = input::sort(&inputs, |(input, _)| &input.name)?;
+    let input = Input::new(&customers.name, &customers.datatype, &customers.shape)?;
+    let mut applications = match (&customers.data, input.datatype) {
+        (None, _) => input.raw(raw),
+        (_, Datatype::Uint64) => {
+            input.customers(customers.elements().map(|id| id.as_u64().map(CustomerId::from)))
         }
+        (_, Datatype::Int64) => {
+            input.customers(customers.elements().map(|id| id.as_i64().map(CustomerId::from_integer)))
+        }
+        (_, Datatype::Bytes) => input.customers(customers.elements().map(|id| id.as_str()?.parse().ok())),
+    }?;
+    if let Some((ids, raw)) = ids {
+        let listed = ids.elements().map(|id| id.as_str().map(str::as_bytes));
+        input::add_ids(&mut applications, &ids.datatype, listed.chain(input::raw_strings(raw)))?;
+    }
+    Ok(applications)
+}
+
+impl InputJson {
+    /// A tensor of shape `[n, 1]` may put each in a list of its own.
+    fn elements(&self) -> impl Iterator<Item = &Value> {
+        self.data.iter().flatten().map(|value| match value.as_array().map(Vec::as_slice) {
+            Some([nested]) => nested,
+            _ => value,
+        })
     }
 }
 

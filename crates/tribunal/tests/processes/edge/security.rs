@@ -3,7 +3,7 @@ use std::{fs, sync::Arc};
 use charter::Role;
 use client::Gateways;
 use cluster::{
-    config::{RoleConfig, Token, Tokens},
+    config::{Permission, RoleConfig, Token, Tokens},
     ledger::{Entry, Ledger},
     wire::{
         self, directory_client::DirectoryClient, embedder_client::EmbedderClient,
@@ -14,6 +14,7 @@ use control::ledger::directory::Nodes;
 use http_body_util::Full;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::*;
@@ -70,7 +71,7 @@ async fn the_gateway_serves_both_protocols_over_tls_and_nothing_in_the_clear() {
 }
 
 #[tokio::test]
-async fn tokens_rotate_without_a_restart_and_explain_is_a_permission_of_its_own() {
+async fn tokens_rotate_without_a_restart() {
     let consortium = untrained(false).await;
     let holder =
         |token: &str| Client::new(Gateways { token: token.into(), ..consortium.gateways() }).unwrap();
@@ -84,19 +85,79 @@ async fn tokens_rotate_without_a_restart_and_explain_is_a_permission_of_its_own(
         assert_eq!(status(stranger, "/v1/score/batch", batch(&[], false)).await, 401);
     }
 
-    let tokens = Tokens { tokens: vec![Token { token: token.into(), explain: false }] };
+    let tokens = Tokens {
+        tokens: vec![Token {
+            name: "branch".into(),
+            token: token.into(),
+            permissions: vec![Permission::Score],
+        }],
+    };
     fs::write(&file, toml::to_string(&tokens).unwrap()).unwrap();
     eventually("the new token works", async || ask(&new, false).await == UNTRAINED).await;
     assert_eq!(ask(&old, false).await, 401, "even on a connection that it opened");
-    assert_eq!(ask(&new, true).await, 403);
-    assert_eq!(status(&new, "/v1/score", r#"{"customer_id": "1", "receipt": true}"#.into()).await, 403);
-    assert_eq!(status(&new, "/v1/score/batch", batch(&[CustomerId::from(1)], true)).await, 403);
 
     fs::write(&file, "[[tokens]]\ntoken = \"a secret, cut sho").unwrap();
     let log = || consortium.nodes("gateway")[0].log();
     eventually("the bad file is noticed", async || log().contains("keeping the old tokens")).await;
     assert_eq!(ask(&new, false).await, UNTRAINED);
     assert!(!log().contains("a secret"));
+}
+
+#[tokio::test]
+async fn each_route_needs_its_own_permissions_and_no_others() {
+    use Permission::{Explain, Overview, Receipts, Reports, Score};
+    let consortium = untrained(false).await;
+    // One token for every set of permissions, which the bits of its number spell.
+    let token = |set: usize| Token {
+        name: format!("set {set}"),
+        token: format!("the token of the set {set:02}"),
+        permissions: Permission::ALL.into_iter().filter(|&one| set >> one as usize & 1 == 1).collect(),
+    };
+    let tokens = Tokens { tokens: (0..1 << Permission::ALL.len()).map(token).collect() };
+    fs::write(consortium.cluster.dir.join("tokens.toml"), toml::to_string(&tokens).unwrap()).unwrap();
+    let old = consortium.client();
+    eventually("the file is read", async || status(&old, "/v1/score", "".into()).await == 401).await;
+
+    let routes: [(&str, &str, &[Permission]); 13] = [
+        ("POST /v1/score", r#"{"customer_id": "1"}"#, &[Score]),
+        ("POST /v1/score", r#"{"customer_id": "1", "explain": true}"#, &[Score, Explain]),
+        ("POST /v1/score", r#"{"customer_id": "1", "receipt": true}"#, &[Score, Explain, Receipts]),
+        ("POST /v1/score/batch", r#"{"customer_ids": ["1"]}"#, &[Score]),
+        ("POST /v1/score/batch", r#"{"customer_ids": ["1"], "explain": true}"#, &[Score, Explain]),
+        (
+            "POST /v1/score/batch",
+            r#"{"applications": [{"customer_id": "1"}], "explain": true}"#,
+            &[Score, Explain],
+        ),
+        (
+            "POST /v1/score/batch",
+            r#"{"applications": [{"customer_id": "1", "explain": true}]}"#,
+            &[Score, Explain],
+        ),
+        ("POST /v2/models/tribunal/infer", "{}", &[Score]),
+        ("GET /v2/models/tribunal", "", &[Score]),
+        ("POST /inference.GRPCInferenceService/ModelInfer", "", &[Score]),
+        ("GET /console/api/session", "", &[Overview]),
+        ("GET /console/api/overview", "", &[Overview]),
+        ("POST /console/reports/1", "token=TOKEN", &[Reports]),
+    ];
+    for Token { token, permissions, .. } in &tokens.tokens {
+        for (route, body, needed) in routes {
+            let body = body.replace("TOKEN", token);
+            let request = format!(
+                "{route} HTTP/1.1\r\nhost: gateway\r\nconnection: close\r\nauthorization: Bearer {token}\r\n\
+                 content-length: {}\r\n\r\n{body}",
+                body.len()
+            );
+            let mut socket = tokio::net::TcpStream::connect(address(&consortium, "gateway")).await.unwrap();
+            socket.write_all(request.as_bytes()).await.unwrap();
+            let mut reply = String::new();
+            socket.read_to_string(&mut reply).await.unwrap();
+            let denied = reply.starts_with("HTTP/1.1 403") || reply.contains("grpc-status: 7");
+            let allowed = needed.iter().all(|permission| permissions.contains(permission));
+            assert_eq!(denied, !allowed, "{permissions:?} at {route} {body}: {reply}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -1,23 +1,24 @@
 //! What can be learned of a decision afterwards. The checks share one small cluster.
 
 mod drivers;
-mod log;
 mod planted;
 mod reasons;
 
 use self::planted::Planted;
-use crate::support::{Consortium, small_world};
+use crate::support::{Consortium, small_world, success};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn decisions_are_logged_and_traced_to_their_members_and_columns() {
+async fn decisions_are_traced_to_their_members_and_columns() {
     let planted = Planted::new();
-    let mut consortium = Consortium::up_with(small_world(), |settings| {
-        (settings.replicas, settings.limits.log_every_ms) = (1, 100);
+    let consortium = Consortium::up_with(small_world(), |settings| {
+        settings.replicas = 1;
         settings.amendments.extend(["keep_versions = 2", "privacy.label_epsilon = 'off'"].map(String::from));
         planted.write(&settings.data);
     })
     .await;
-    log::check(&mut consortium).await;
+    for command in ["train", "refresh", "refresh", "refresh"] {
+        success(consortium.command(&[command]).await);
+    }
     reasons::check(&consortium, &planted).await;
     drivers::check(&consortium, &planted).await;
 }

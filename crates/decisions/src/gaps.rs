@@ -1,0 +1,126 @@
+//! Checking that a stream's files follow one another, from its first decision to its closing record.
+
+use std::{fmt, ops::Range};
+
+use charter::Digest;
+use serde::Serialize;
+
+use crate::{file::Closing, stream::Stream};
+
+/// How much of the log a search could vouch for.
+#[derive(Debug, Default, Serialize)]
+pub struct Coverage {
+    /// All that were read, whether or not they were wanted.
+    pub decisions: u64,
+    pub gaps: Vec<Gap>,
+    /// Streams that are still being written. Their last few seconds have yet to reach the store.
+    pub open: Vec<Stream>,
+    /// Streams that were closed from what their disk held after a crash or a failed write.
+    pub recovered: Vec<Stream>,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Gap {
+    pub stream: Stream,
+    /// The first sequence number in the gap.
+    pub from: u64,
+    /// The first after it, if that is known.
+    pub until: Option<u64>,
+    pub loss: Loss,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    Missing,
+    /// The file does not match the digest in its own name, so its decisions are left out.
+    Damaged,
+    /// The file is not the one that the next file, or the closing record, names. Its decisions are kept.
+    Unchained,
+    Unclosed,
+}
+
+/// Follows one stream, file by file.
+pub struct Chain<'a> {
+    stream: &'a Stream,
+    coverage: &'a mut Coverage,
+    /// The sequence numbers of the last file, and its digest if it was intact.
+    last: Range<u64>,
+    last_digest: Option<Digest>,
+}
+
+impl<'a> Chain<'a> {
+    pub fn new(stream: &'a Stream, coverage: &'a mut Coverage) -> Self {
+        Self { stream, coverage, last: 0..0, last_digest: None }
+    }
+
+    pub fn add_intact(&mut self, rows: Range<u64>, digest: Digest, previous: Option<Digest>) {
+        self.link(rows.start, previous);
+        self.coverage.decisions += rows.end - rows.start;
+        (self.last, self.last_digest) = (rows, Some(digest));
+    }
+
+    pub fn add_damaged(&mut self, rows: Range<u64>) {
+        self.link(rows.start, self.last_digest);
+        self.report(rows.clone(), Loss::Damaged);
+        (self.last, self.last_digest) = (rows, None);
+    }
+
+    /// A closing record that counts fewer decisions than the store holds was made from an old image of
+    /// the disk, and says nothing about where the stream ended.
+    pub fn end(mut self, closing: Option<Closing>, is_open: bool) {
+        let stream = self.stream.clone();
+        match closing.filter(|closing| closing.decisions >= self.last.end) {
+            Some(closing) => {
+                self.link(closing.decisions, closing.last);
+                self.coverage.recovered.extend(closing.recovered.then_some(stream));
+            }
+            None if is_open => self.coverage.open.push(stream),
+            None => {
+                self.coverage.gaps.push(Gap {
+                    stream,
+                    from: self.last.end,
+                    until: None,
+                    loss: Loss::Unclosed,
+                });
+            }
+        }
+    }
+
+    fn link(&mut self, first: u64, previous: Option<Digest>) {
+        if first > self.last.end {
+            self.report(self.last.end..first, Loss::Missing);
+        } else if self.last_digest.is_some() && (first < self.last.end || previous != self.last_digest) {
+            self.report(self.last.clone(), Loss::Unchained);
+        }
+    }
+
+    fn report(&mut self, rows: Range<u64>, loss: Loss) {
+        let stream = self.stream.clone();
+        self.coverage.gaps.push(Gap { stream, from: rows.start, until: Some(rows.end), loss });
+    }
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { stream, from, until, loss } = self;
+        let last = until.unwrap_or_default().saturating_sub(1);
+        write!(f, "gap in the stream {stream}: ")?;
+        match loss {
+            Loss::Missing => write!(f, "decisions {from} to {last} are missing"),
+            Loss::Damaged => {
+                write!(f, "decisions {from} to {last} are left out, since their file is damaged")
+            }
+            Loss::Unchained => write!(
+                f,
+                "decisions {from} to {last} may have been altered, since their file is not the one that the \
+                 next names"
+            ),
+            Loss::Unclosed => write!(
+                f,
+                "it has no closing record, so any decisions from number {from} on are missing; if the \
+                 gateway's disk has survived, starting the gateway on it recovers them"
+            ),
+        }
+    }
+}

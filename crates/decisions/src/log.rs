@@ -1,0 +1,194 @@
+//! Group commit, as the threads that answer clients see it.
+//!
+//! Each thread encodes its decisions into a group of its own. The first decision of a group starts one
+//! task on that thread, which asks the writer to sync the group and then wakes every answer in it. So
+//! a group costs one timer and one wake-up from another thread, however many answers it holds.
+
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
+    thread,
+    time::Duration,
+};
+
+use chrono::{DateTime, Utc};
+use cluster::store::Store;
+use thread_local::ThreadLocal;
+use tokio::{
+    sync::{Notify, SetOnce, oneshot, watch},
+    task::yield_now,
+    time::timeout,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Decision,
+    converter::Converter,
+    outbox::{Counts, Outbox},
+    stream::{Origin, Stream},
+    writer::{Request, Writer},
+};
+
+/// Room for about 150 decisions.
+const GROUP_BYTES: usize = 16 << 10;
+/// How often the folder is looked at when the writer has finished nothing, in case converting failed.
+const RESCAN: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Settings {
+    /// For the segments.
+    pub folder: PathBuf,
+    /// For the files that the store has yet to take.
+    pub outbox: PathBuf,
+    pub origin: Origin,
+    /// How often a segment is finished and sent to the store.
+    pub file_every: Duration,
+    /// How long an answer may wait for the disk.
+    pub timeout: Duration,
+    pub clock: fn() -> DateTime<Utc>,
+    pub counts: Counts,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the decision log cannot be written")]
+pub struct Unavailable;
+
+pub struct Log {
+    shared: Arc<Shared>,
+    lanes: ThreadLocal<Arc<Lane>>,
+    requests: mpsc::Sender<Request>,
+    outbox: Outbox,
+}
+
+/// What the writer's thread shares with the others.
+pub(crate) struct Shared {
+    pub settings: Settings,
+    pub writable: AtomicBool,
+    pub stream: watch::Sender<Option<Stream>>,
+    pub segment_finished: Notify,
+    stopped: CancellationToken,
+}
+
+/// The group that one thread is filling. The writer locks it once a sync, to take the group.
+#[derive(Default)]
+pub(crate) struct Lane(Mutex<Option<Group>>);
+
+pub(crate) struct Group {
+    pub rows: u32,
+    /// In MessagePack, one after another.
+    pub decisions: Vec<u8>,
+    outcome: Arc<Outcome>,
+}
+
+type Outcome = SetOnce<Result<(), Unavailable>>;
+
+impl Log {
+    /// Starts the writer. Nothing reaches the store unless [`Self::ship`] is running.
+    pub async fn open(settings: Settings, store: Store) -> anyhow::Result<Self> {
+        let outbox = Outbox::open(&settings.outbox, store, settings.counts.clone()).await?;
+        let (writable, stream, segment_finished, stopped) = Default::default();
+        let shared = Arc::new(Shared { settings, writable, stream, segment_finished, stopped });
+        let (requests, received) = mpsc::channel();
+        let (writer, stopped) = (Writer::new(shared.clone()), shared.stopped.clone());
+        thread::Builder::new().name("decision-log".into()).spawn(move || {
+            let _stopped = stopped.drop_guard();
+            writer.run(&received);
+        })?;
+        Ok(Self { shared, lanes: ThreadLocal::new(), requests, outbox })
+    }
+
+    /// Succeeds once the decisions are synced to the disk. After an error their answers must not be sent,
+    /// though they may still turn up in the log.
+    pub async fn record<'a>(&self, decisions: impl Iterator<Item = Decision<'a>>) -> Result<(), Unavailable> {
+        if !self.is_writable() {
+            return Err(Unavailable);
+        }
+        let outcome = {
+            let lane = self.lanes.get_or_default();
+            let mut group = lane.lock();
+            let group = group.get_or_insert_with(|| self.begin_group(lane.clone()));
+            for decision in decisions {
+                rmp_serde::encode::write(&mut group.decisions, &decision).expect("a vector takes any write");
+                group.rows += 1;
+            }
+            group.outcome.clone()
+        };
+        *outcome.wait().await
+    }
+
+    fn begin_group(&self, lane: Arc<Lane>) -> Group {
+        let outcome = Arc::new(Outcome::new());
+        let (shared, requests, settled) = (self.shared.clone(), self.requests.clone(), outcome.clone());
+        tokio::spawn(async move {
+            // Requests that have already arrived on this thread join the group first.
+            yield_now().await;
+            let (reply, synced) = oneshot::channel();
+            requests.send(Request::Sync(lane, reply)).ok();
+            let waited = timeout(shared.settings.timeout, synced).await;
+            if waited.is_err() && shared.writable.swap(false, Relaxed) {
+                tracing::error!("the disk is not answering, so every application is refused until it does");
+            }
+            settled.set(waited.ok().and_then(Result::ok).ok_or(Unavailable)).ok();
+        });
+        Group { rows: 0, decisions: Vec::with_capacity(GROUP_BYTES), outcome }
+    }
+
+    /// False from a write that failed or took too long, until the disk works again.
+    pub fn is_writable(&self) -> bool {
+        self.shared.writable.load(Relaxed)
+    }
+
+    /// The stream that was begun last.
+    pub fn stream(&self) -> watch::Receiver<Option<Stream>> {
+        self.shared.stream.subscribe()
+    }
+
+    /// Moves finished segments to the store, those of earlier processes too. Returns once the log has
+    /// been closed, and what is left has been offered to the store.
+    pub async fn ship(&self) {
+        let Settings { folder, counts, .. } = &self.shared.settings;
+        let converter = Converter { folder, outbox: &self.outbox, counts };
+        let converting = async {
+            loop {
+                converter.convert_finished().await;
+                let finished = timeout(RESCAN, self.shared.segment_finished.notified());
+                if self.shared.stopped.run_until_cancelled(finished).await.is_none() {
+                    break converter.convert_finished().await;
+                }
+            }
+        };
+        tokio::select! {
+            () = converting => {}
+            never = self.outbox.keep_sending() => match never {},
+        }
+        if let Err(error) = self.outbox.send().await {
+            tracing::warn!(%error, "decisions stay on this node's disk until it starts again");
+        }
+    }
+
+    /// Ends the stream after the groups that are being synced. Later decisions get an error.
+    pub fn close(&self) {
+        self.requests.send(Request::Close).ok();
+    }
+}
+
+impl Lane {
+    pub fn take(&self) -> Option<Group> {
+        self.lock().take()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Option<Group>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Group {
+    /// A group that is settled before it is written has timed out, and its applications were refused.
+    pub fn is_settled(&self) -> bool {
+        self.outcome.initialized()
+    }
+}

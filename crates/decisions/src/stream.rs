@@ -1,0 +1,73 @@
+//! A stream is an unbroken run of decisions from one gateway process, numbered from 0.
+//!
+//! A process begins a new stream when it starts, after a write has failed, and at midnight UTC. So a
+//! day's folder in the store can be checked, exported or deleted without reference to any other.
+
+use std::{fmt, io, str::FromStr};
+
+use chrono::{DateTime, NaiveDate, Utc};
+use serde::{Deserialize, Serialize};
+
+const MAX_GATEWAY_CHARACTERS: usize = 64;
+
+/// Written as `2027-01-04-221500123-bank-gateway-0-5f0c9a1e`: the day, the time, the gateway and a
+/// random number. The last keeps two streams apart whatever becomes of clocks and disks.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Stream {
+    pub day: NaiveDate,
+    rest: String,
+}
+
+/// Where a stream was written. Each segment repeats it, so that it can be read under any later charter.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Origin {
+    pub gateway: String,
+    /// The members' names, in the charter's order.
+    pub members: Vec<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("that is not the name of a stream of decisions")]
+pub struct NotAStream;
+
+impl Stream {
+    pub(crate) fn new(gateway: &str, now: DateTime<Utc>) -> io::Result<Self> {
+        let plain = |character: char| if character.is_ascii_alphanumeric() { character } else { '-' };
+        let gateway: String = gateway.chars().take(MAX_GATEWAY_CHARACTERS).map(plain).collect();
+        let random = getrandom::u32().map_err(|error| io::Error::other(error.to_string()))?;
+        Ok(Self {
+            day: now.date_naive(),
+            rest: format!("{}-{gateway}-{random:08x}", now.format("%H%M%S%3f")),
+        })
+    }
+}
+
+impl fmt::Display for Stream {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{}", self.day, self.rest)
+    }
+}
+
+impl FromStr for Stream {
+    type Err = NotAStream;
+
+    fn from_str(name: &str) -> Result<Self, NotAStream> {
+        let (day, rest) = NaiveDate::parse_and_remainder(name, "%Y-%m-%d-").map_err(|_| NotAStream)?;
+        Ok(Self { day, rest: rest.into() })
+    }
+}
+
+impl From<Stream> for String {
+    fn from(stream: Stream) -> Self {
+        stream.to_string()
+    }
+}
+
+impl TryFrom<String> for Stream {
+    type Error = NotAStream;
+
+    fn try_from(name: String) -> Result<Self, NotAStream> {
+        name.parse()
+    }
+}

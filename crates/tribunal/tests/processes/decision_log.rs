@@ -1,0 +1,210 @@
+//! The decision log holds every answer that a client received, or says that it has a gap.
+
+use std::{collections::BTreeMap, fs};
+
+use bytes::Bytes;
+use client::{Answer, Status};
+use cluster::wire::inference::{InputTensor, ModelInferRequest, TensorContents};
+use lab::campaign::disk::{Damage, StoreOutage};
+use load::Line;
+use prost::Message;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Consortium, assert_fails_naming, eventually, small_world, success, text};
+
+const GATEWAY: &str = "bank-gateway-0";
+const GRPC: &str = "/inference.GRPCInferenceService/ModelInfer";
+/// How many groups of answers are synced under load, before the gateway is struck.
+const UNDER_WAY: f64 = 100.0;
+/// Each fault lasts as long as a file of its name lies in `FOLDER`.
+const FAULTY_DISK: &str = r#"
+#define _GNU_SOURCE
+#include <errno.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    while (!access(FOLDER "/hung", F_OK)) usleep(1000);
+    if (!access(FOLDER "/failing", F_OK)) return errno = EIO, -1;
+    return syscall(SYS_fdatasync, file);
+}
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
+    if (!access(FOLDER "/full", F_OK)) return errno = ENOSPC, -1;
+    return syscall(SYS_pwrite64, file, bytes, count, at);
+}"#;
+
+async fn serving(log_timeout_ms: u64) -> Consortium {
+    let consortium = Consortium::up_with(small_world(), |settings| {
+        (settings.replicas, settings.limits.log_every_ms) = (1, 300);
+        settings.limits.log_timeout_ms = log_timeout_ms;
+    })
+    .await;
+    consortium.train().await;
+    consortium
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_answer_is_lost_to_a_stop_or_a_crash_and_a_destroyed_disk_is_a_gap() {
+    let mut consortium = serving(60_000).await;
+    let customers = [consortium.customers()[0], "1".parse().unwrap()];
+    let mut told = consortium.client().score_all(&customers, false).await.unwrap();
+    assert_eq!(told[1].status, Status::Refused);
+    told.extend(strike_under_load(&consortium, Signal::TERM).await);
+    assert_eq!(tally(&logged(&consortium, &[]).await), tally(&told));
+
+    // The second crash comes in an outage of the store.
+    restart(&mut consortium).await;
+    told.extend(strike_under_load(&consortium, Signal::KILL).await);
+    restart(&mut consortium).await;
+    told.extend(consortium.client().score_all(&customers, false).await.unwrap());
+    let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
+    let burst = consortium.client().score_all(&consortium.customers(), false).await.unwrap();
+    assert!(burst.iter().all(|answer| answer.status != Status::Refused));
+    told.extend(burst);
+    consortium.kill(GATEWAY).await;
+    outage.end().unwrap();
+    restart(&mut consortium).await;
+    eventually("both are recovered", async || {
+        let coverage = coverage(&consortium).await;
+        coverage["recovered"].as_array().unwrap().len() == 2 && coverage["gaps"] == json!([])
+    })
+    .await;
+    let log = logged(&consortium, &[]).await;
+    let in_log = tally(&log);
+    let lost: Vec<_> = tally(&told).into_iter().filter(|(answer, n)| in_log.get(answer) < Some(n)).collect();
+    assert_eq!(lost, []);
+    let theirs: Vec<_> =
+        log.into_iter().filter(|answer| answer.customer_id == customers[0].to_string()).collect();
+    assert_eq!(logged(&consortium, &["--customer", &customers[0].to_string()]).await, theirs);
+
+    // The disk is destroyed, and the store never heard of the process that was writing to it.
+    let stream = coverage(&consortium).await["open"][0].as_str().unwrap().to_owned();
+    consortium.client().score_all(&customers, false).await.unwrap();
+    consortium.kill(GATEWAY).await;
+    Damage::Wiped.befall(&consortium.cluster.node(GATEWAY).unwrap().data_dir).unwrap();
+    fs::remove_dir_all(
+        consortium.cluster.store("bank").join(format!("decisions/day={}/{stream}", &stream[..10])),
+    )
+    .ok();
+    restart(&mut consortium).await;
+    let gap = json!([{"stream": stream, "from": 0, "until": null, "loss": "unclosed"}]);
+    eventually("the gap is stated", async || coverage(&consortium).await["gaps"] == gap).await;
+    assert_fails_naming(consortium.command(&["decisions", "--check"]).await, &["not complete"]);
+    let export = consortium.cluster.dir.join("decisions.parquet");
+    let exported = consortium.command(&["decisions", "--out", text(&export)]).await;
+    assert!(String::from_utf8_lossy(&exported.stderr).contains(&format!("gap in the stream {stream}")));
+    success(exported);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_cannot_write_refuses_by_every_protocol_until_it_can() {
+    let mut consortium = serving(2000).await;
+    let dir = consortium.cluster.dir.clone();
+    let preload = consortium.preload("faulty-disk", &format!("#define FOLDER {:?}{FAULTY_DISK}", text(&dir)));
+    consortium.kill(GATEWAY).await;
+    let gateway = consortium.cluster.nodes.iter_mut().find(|node| node.name == GATEWAY).unwrap();
+    gateway.command.splice(..0, ["env".into(), preload]);
+    restart(&mut consortium).await;
+
+    let (client, customer) = (consortium.client(), consortium.customers()[0].to_string());
+    let mut answered = Vec::new();
+    // Each protocol is the first to meet a fault, so none is refused merely because another found it.
+    for (protocol, fault) in ["failing", "full", "hung", "failing"].into_iter().enumerate() {
+        fs::write(dir.join(fault), "").unwrap();
+        for (path, body) in requests(&customer, "never-sent").into_iter().cycle().skip(protocol).take(4) {
+            let (status, reply) = client.post(0, path, body).await.unwrap();
+            let reply = String::from_utf8_lossy(&reply);
+            assert!(!reply.contains("approve") && !reply.contains("decline"), "{fault}: {reply}");
+            assert!(path == GRPC || reply.contains("cannot write its decision log"), "{fault}: {reply}");
+            assert!(status == 503 || path == GRPC || path.ends_with("batch"));
+        }
+        assert!(!consortium.nodes(GATEWAY)[0].is_ready().await, "{fault}");
+
+        fs::remove_file(dir.join(fault)).unwrap();
+        consortium.ready(GATEWAY).await;
+        let id = format!("A-{protocol}");
+        for (path, body) in requests(&customer, &id) {
+            let (status, reply) = client.post(0, path, body).await.unwrap();
+            let reply = String::from_utf8_lossy(&reply);
+            assert!(status == 200 && reply.contains(&id) && !reply.contains("refused"), "{path}: {reply}");
+        }
+        answered.push(id);
+    }
+
+    consortium.signal(GATEWAY, Signal::TERM);
+    eventually("it stops", async || consortium.nodes(GATEWAY)[0].running().is_none()).await;
+    assert_eq!(coverage(&consortium).await["gaps"], json!([]));
+    for id in answered {
+        let lines = success(consortium.command(&["decisions", "--application-id", &id]).await);
+        let rows = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let found: Vec<_> = rows.map(|row| json!([row["customer_id"], row["token"]])).collect();
+        assert_eq!(found, vec![json!([customer, "trial"]); 4]);
+    }
+}
+
+/// One application, in each of the four ways to send it.
+fn requests(customer: &str, id: &str) -> [(&'static str, Bytes); 4] {
+    let application = json!({"customer_id": customer, "application_id": id});
+    let inputs = [("application_id", id), ("customer_id", customer)];
+    let rest =
+        inputs.map(|(name, text)| json!({"name": name, "datatype": "BYTES", "shape": [1], "data": [text]}));
+    let tensor = |(name, text): (&str, &str)| InputTensor {
+        name: name.into(),
+        datatype: "BYTES".into(),
+        shape: vec![1],
+        contents: Some(TensorContents { bytes_contents: vec![text.to_owned().into()], ..Default::default() }),
+    };
+    let grpc = ModelInferRequest {
+        model_name: "tribunal".into(),
+        inputs: inputs.map(tensor).into(),
+        ..Default::default()
+    };
+    let framed = [&[0][..], &(grpc.encoded_len() as u32).to_be_bytes(), &grpc.encode_to_vec()].concat();
+    [
+        ("/v1/score", application.to_string().into()),
+        ("/v1/score/batch", json!({"applications": [application]}).to_string().into()),
+        ("/v2/models/tribunal/infer", json!({"inputs": rest}).to_string().into()),
+        (GRPC, framed.into()),
+    ]
+}
+
+/// Returns the answers that the load got, but for refusals with no version, which are not logged.
+async fn strike_under_load(consortium: &Consortium, signal: Signal) -> Vec<Answer> {
+    let syncs =
+        async || consortium.nodes(GATEWAY)[0].metric("tribunal_decision_syncs_total").await.unwrap_or(0.0);
+    let history = consortium.cluster.dir.join("history");
+    let load = consortium.command(&["load", "--rate", "1000", "--seconds", "3", "--history", text(&history)]);
+    let (before, load) = (syncs().await, tokio::spawn(load));
+    eventually("load is logged", async || syncs().await > before + UNDER_WAY || load.is_finished()).await;
+    consortium.signal(GATEWAY, signal);
+    load.await.unwrap();
+    eventually("it stops", async || consortium.nodes(GATEWAY)[0].running().is_none()).await;
+
+    let history = fs::read_to_string(history).unwrap();
+    let lines = history.lines().map(|line| serde_json::from_str::<Line>(line).unwrap());
+    let answers = lines.filter_map(|line| line.parsed_answer().unwrap());
+    let answers: Vec<_> = answers.filter(|answer| answer.version.is_some()).collect();
+    assert!(!answers.is_empty());
+    answers
+}
+
+async fn restart(consortium: &mut Consortium) {
+    consortium.start(GATEWAY);
+    consortium.ready(GATEWAY).await;
+}
+
+async fn coverage(consortium: &Consortium) -> Value {
+    serde_json::from_slice(&consortium.command(&["decisions", "--check"]).await.stdout).unwrap()
+}
+
+async fn logged(consortium: &Consortium, search: &[&str]) -> Vec<Answer> {
+    let lines = success(consortium.command(&[&["decisions"], search].concat()).await);
+    lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// How often each answer occurs.
+fn tally(answers: &[Answer]) -> BTreeMap<String, usize> {
+    let mut tally = BTreeMap::new();
+    answers.iter().for_each(|answer| *tally.entry(format!("{answer:?}")).or_default() += 1);
+    tally
+}
