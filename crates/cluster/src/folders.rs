@@ -15,6 +15,9 @@ use crate::{
     store::{Series, Store, StoreError, unless_lost},
 };
 
+/// The folders below which runs keep their objects.
+pub(crate) const RUN_FOLDERS: [&str; 2] = ["scratch", "sealed"];
+
 /// What a run needs only until it ends.
 pub fn scratch(run: RunId, kind: &str) -> String {
     format!("scratch/{run}/{kind}")
@@ -99,8 +102,10 @@ impl Retirement {
     /// What a kept version needs stays in the store, but not on the node's disk.
     pub async fn apply(&self, cache: &Cache) -> Result<(), StoreError> {
         cache.retain(|folder| self.has_ended(folder).is_none()).await;
-        delete_where(cache.store(), "scratch", |name| self.covers(name)).await?;
-        delete_where(cache.store(), "sealed", |name| self.covers(name)).await
+        for folder in RUN_FOLDERS {
+            delete_where(cache.store(), folder, |name| self.covers(name)).await?;
+        }
+        Ok(())
     }
 }
 

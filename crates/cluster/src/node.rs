@@ -105,7 +105,11 @@ impl Node {
 
     /// This node's disk, in front of its member's store.
     pub fn cache(&self, store: &StoreConfig) -> anyhow::Result<Cache> {
-        Ok(Cache::open(&self.data_dir.join("cache"), Store::open(store)?)?)
+        self.cache_of(Store::open(store)?)
+    }
+
+    pub fn cache_of(&self, store: Store) -> anyhow::Result<Cache> {
+        Ok(Cache::open(&self.data_dir.join("cache"), store)?)
     }
 
     pub fn set_ready(&self, ready: bool) {

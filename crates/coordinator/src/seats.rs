@@ -28,6 +28,7 @@ const AUDITION: Duration = Duration::from_millis(1500);
 /// A member is late once it has taken this many times longer than the last one to answer.
 const STRAGGLING: u32 = 3;
 const RETIRE_PATIENCE: Duration = Duration::from_secs(600);
+const SHORT_REPLY_BYTES: usize = 1 << 10;
 
 pub type Client = TrainerClient<Channel>;
 
@@ -81,7 +82,7 @@ impl Seating {
                         && let Ok(Ok(())) =
                             timeout(AUDITION, ping(client.clone(), leader.record().chain.clone())).await
                     {
-                        return client;
+                        return client.max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
                     }
                     hold.get_or_insert_with(|| silence(leader, member));
                     queue.rotate_left(1);
@@ -178,9 +179,10 @@ pub async fn ping(mut client: Client, chain: Chain) -> Result<(), Status> {
     client.ping(wire::PingRequest { chain_json: wire::json(&chain) }).await.map(drop)
 }
 
+/// A client that takes only short replies, since every address in the directory may be called at once.
 pub fn connect(hub: &Hub, member: MemberId, address: &str) -> Result<Client, net::NetError> {
     let channel = net::channel(&hub.node.identity, address, Peer { member, role: Role::Trainer })?;
-    Ok(TrainerClient::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES))
+    Ok(TrainerClient::new(channel).max_decoding_message_size(SHORT_REPLY_BYTES))
 }
 
 /// Tells the standbys too, since they have disks of their own. Those that are down miss nothing.

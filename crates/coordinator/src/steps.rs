@@ -1,12 +1,17 @@
 //! Drives the coordinator's state machine with real sockets, the store and the ledger.
 
-use std::{slice, sync::Arc, time::Duration};
+use std::{
+    slice,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use charter::{Digest, MemberId, MemberSet, RunId, Step};
 use cluster::{
     Setback,
     folders::{self, Checkpoints},
+    net::quota::Resource,
     on_own_thread,
     store::{Store, StoreError},
     wire,
@@ -76,6 +81,7 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
         checkpoints: checkpoints.clone(),
         outboxes,
         writes: JoinSet::new(),
+        allowance: MessageAllowance::new(Rows::queue_bound(plan), machine.step(), charter.members.len()),
     };
     on_own_thread(driver.drive(machine, inboxes)).await?;
 
@@ -139,6 +145,30 @@ struct Driver {
     checkpoints: Checkpoints,
     outboxes: Vec<mpsc::Sender<wire::ToTrainer>>,
     writes: JoinSet<Result<Written, StoreError>>,
+    allowance: MessageAllowance,
+}
+
+/// How many messages each trainer may have sent in this term. An honest one sends each step's batches
+/// once, and repeats those that are unanswered twice a second. It is allowed several times as many.
+struct MessageAllowance {
+    /// More than twice the messages of one step.
+    unit: u64,
+    first_step: Step,
+    began: Instant,
+    received: Vec<u64>,
+}
+
+impl MessageAllowance {
+    fn new(unit: usize, first_step: Step, members: usize) -> Self {
+        Self { unit: unit as u64, first_step, began: Instant::now(), received: vec![0; members] }
+    }
+
+    /// Counts one message from `member`, which came when training had reached `step`.
+    fn admits(&mut self, member: MemberId, step: Step) -> bool {
+        let (steps, seconds) = (step.0 - self.first_step.0, self.began.elapsed().as_secs());
+        self.received[member.index()] += 1;
+        self.received[member.index()] <= self.unit * (2 * steps + 4 * (seconds + 1))
+    }
 }
 
 enum Written {
@@ -162,6 +192,10 @@ impl Driver {
         while !machine.is_finished() {
             let actions = tokio::select! {
                 Some((member, message)) = inbox.next() => {
+                    let account = leader.hub.node.identity.accounts().of(member);
+                    account
+                        .require(self.allowance.admits(member, machine.step()), Resource::TrainingMessages)
+                        .map_err(|exceeded| Stumble::of(member, Status::from(exceeded)))?;
                     machine.receive(member, message.map_err(|status| Stumble::of(member, status))?)
                 }
                 Some(written) = self.writes.join_next() => {

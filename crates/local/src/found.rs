@@ -176,7 +176,10 @@ impl<'a> Founding<'a> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let learning = cores.div_ceil(self.charter.members.len()).max(cores.min(MIN_LEARNING_THREADS));
         let (role, threads) = match post.role {
-            Role::Trainer => (RoleConfig::Trainer(TrainerConfig { data, secret, store, enlist }), learning),
+            Role::Trainer => {
+                let store_quota_gb = TrainerConfig::default_store_quota_gb();
+                (RoleConfig::Trainer(TrainerConfig { data, secret, store, store_quota_gb, enlist }), learning)
+            }
             Role::Coordinator => {
                 (RoleConfig::Coordinator(CoordinatorConfig { data, secret, store, ledger }), learning)
             }

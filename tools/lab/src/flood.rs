@@ -14,7 +14,7 @@ use bytes::Bytes;
 use cluster::{
     identity::{Identity, Peer},
     net,
-    wire::{EnlistRequest, directory_client::DirectoryClient},
+    wire::{self, EnlistRequest, directory_client::DirectoryClient, trainer_client::TrainerClient},
 };
 use futures::{StreamExt, stream};
 use http_body_util::StreamBody;
@@ -27,7 +27,7 @@ use tokio::{
     time::sleep,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, client::TlsStream};
-use tonic::transport::Channel;
+use tonic::{Status, transport::Channel};
 use tower::ServiceExt;
 
 const ENLIST: &str = "/tribunal.Directory/Enlist";
@@ -186,4 +186,48 @@ async fn ping_for_ever(stream: impl AsyncRead + AsyncWrite) -> Result<()> {
         failed = send => failed,
         read = io::copy(&mut acknowledgements, &mut sink) => Ok(read.map(drop)?),
     }
+}
+
+/// A coordinator that spends a trainer's memory and store on inputs that no run needs. It works in
+/// term 0 of run 0, which no real coordinator uses, on a consortium that has not trained yet.
+pub struct GreedyBank {
+    trainer: TrainerClient<Channel>,
+}
+
+impl GreedyBank {
+    pub async fn begin(coordinator: &LocalNode, trainer: &LocalNode) -> Result<Self> {
+        let identity = coordinator.identity()?;
+        let mut trainer =
+            TrainerClient::new(net::channel(&identity, &trainer.address, trainer.identity()?.peer())?);
+        let (charter, chain_json) = (wire::bytes(identity.charter().digest()), empty_chain());
+        trainer.begin(wire::BeginRequest { charter, chain_json, ..Default::default() }).await?;
+        Ok(Self { trainer })
+    }
+
+    pub async fn supply(&self, input: Vec<u8>) -> Result<(), Status> {
+        let piece = wire::SupplyRequest { term: 0, data: input.into() };
+        self.trainer.clone().supply(stream::iter([piece])).await.map(drop)
+    }
+
+    /// Sends this many mebibytes in each of many calls at once, and keeps them open until the result is dropped.
+    pub fn supply_without_finishing(&self, calls: usize, mebibytes: usize) -> JoinSet<()> {
+        let piece = wire::SupplyRequest { term: 0, data: vec![1; 1 << 20].into() };
+        let call = |_| {
+            let pieces = stream::repeat(piece.clone()).take(mebibytes).chain(stream::pending());
+            let mut trainer = self.trainer.clone();
+            async move { drop(trainer.supply(pieces).await) }
+        };
+        (0..calls).map(call).collect()
+    }
+
+    pub async fn retire(mut self) -> Result<(), Status> {
+        self.trainer
+            .retire(wire::RetireRequest { chain_json: empty_chain(), ..Default::default() })
+            .await
+            .map(drop)
+    }
+}
+
+fn empty_chain() -> Bytes {
+    wire::json(&commit::Chain::default())
 }

@@ -46,7 +46,17 @@ pub struct TrainerConfig {
     pub data: PathBuf,
     pub secret: PathBuf,
     pub store: StoreConfig,
+    /// The most that the bank's runs may keep in the store, in gigabytes.
+    #[serde(default = "TrainerConfig::default_store_quota_gb")]
+    pub store_quota_gb: f64,
     pub enlist: EnlistConfig,
+}
+
+impl TrainerConfig {
+    /// Room for several versions of a table of 40 million customers by 2,000 columns.
+    pub fn default_store_quota_gb() -> f64 {
+        500.0
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

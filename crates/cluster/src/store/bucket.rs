@@ -1,6 +1,6 @@
 //! Named objects in an S3 bucket, which any of several servers can reach.
 
-use std::{error::Error, fs, path::Path, time::Duration};
+use std::{collections::BTreeMap, error::Error, fs, path::Path, time::Duration};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -106,15 +106,16 @@ impl Bucket {
         .await
     }
 
-    pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Failure> {
+    /// The size of each object, by its name.
+    pub async fn list(&self, prefix: &str) -> Result<BTreeMap<String, u64>, Failure> {
         let key = &self.key(prefix);
         self.ask(prefix, |server| async move {
-            let (mut objects, mut names) = (server.list(Some(key)), Vec::new());
+            let (mut objects, mut sizes) = (server.list(Some(key)), BTreeMap::new());
             while let Some(object) = timeout(SILENCE, objects.try_next()).await?? {
                 let parts = object.location.prefix_match(&self.prefix);
-                names.extend(parts.map(|parts| Key::from_iter(parts).to_string()));
+                sizes.extend(parts.map(|parts| (Key::from_iter(parts).to_string(), object.size)));
             }
-            Ok(names)
+            Ok(sizes)
         })
         .await
     }

@@ -97,6 +97,11 @@ impl Folder {
         Ok(names)
     }
 
+    pub fn sizes(&self, prefix: &str) -> io::Result<Vec<u64>> {
+        let metadata = |name| unless_absent(fs::metadata(self.root.join(name))).transpose();
+        self.list(prefix)?.into_iter().filter_map(metadata).map(|metadata| Ok(metadata?.len())).collect()
+    }
+
     pub fn delete(&self, name: &str) -> io::Result<()> {
         let path = self.root.join(name);
         unless_absent(fs::remove_file(&path))?;

@@ -8,6 +8,7 @@
 
 mod bucket;
 pub(crate) mod folder;
+mod quota;
 mod series;
 
 use std::{
@@ -19,10 +20,15 @@ use bucket::{Bucket, Failure};
 use bytes::Bytes;
 use charter::Digest;
 use folder::{Durability, Folder};
+use quota::SpaceQuota;
 use serde::{Deserialize, Serialize};
 
 pub use self::series::Series;
-use crate::{blocking, metrics::ERRORS};
+use crate::{
+    blocking,
+    metrics::ERRORS,
+    net::quota::{Account, Exceeded},
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,6 +68,8 @@ pub enum StoreError {
     Corrupt { store: String, name: String },
     #[error("cannot keep {name} on this node's disk at {dir}: {reason}")]
     Disk { dir: PathBuf, name: String, reason: String },
+    #[error("{0}. If the runs need that much, raise `store_quota_gb` in the trainer's configuration")]
+    OverQuota(#[from] Exceeded),
 }
 
 impl StoreError {
@@ -83,6 +91,7 @@ pub fn unless_lost<T>(loaded: Result<T, StoreError>) -> Result<Option<T>, StoreE
 pub struct Store {
     url: Arc<str>,
     place: Place,
+    quota: Option<Arc<SpaceQuota>>,
 }
 
 #[derive(Clone)]
@@ -116,12 +125,20 @@ impl Store {
         let url = &config.url;
         let place = Place::open(config, adjust)
             .map_err(|reason| StoreError::Config { store: url.clone(), reason: crate::explain(&*reason) })?;
-        Ok(Self { url: url.as_str().into(), place })
+        Ok(Self { url: url.as_str().into(), place, quota: None })
+    }
+
+    /// The same store, which refuses to let runs keep more than this in it, and then names `account`'s member.
+    pub fn with_quota(self, bytes: u64, account: Arc<Account>) -> Self {
+        Self { quota: Some(Arc::new(SpaceQuota::new(bytes, account))), ..self }
     }
 
     /// Replaces the object in one step. When this returns, it is durable.
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
         check(name)?;
+        if let Some(quota) = &self.quota {
+            quota.reserve(self, name, bytes.len()).await?;
+        }
         let done = match &self.place {
             Place::Folder(folder) => {
                 let put = move |folder: &Folder, name: &str| folder.put(name, &bytes).map(drop);
@@ -153,11 +170,20 @@ impl Store {
         }
         let names = match &self.place {
             Place::Folder(folder) => folder.run(prefix, Folder::list).await.map_err(Failure::from),
-            Place::Bucket(bucket) => bucket.list(prefix).await,
+            Place::Bucket(bucket) => bucket.list(prefix).await.map(|found| found.into_keys().collect()),
         };
         let mut names = names.map_err(|reason| self.unreachable("list", prefix, &reason))?;
         names.sort_unstable();
         Ok(names)
+    }
+
+    /// The size in bytes of each object that [`Self::list`] would name.
+    async fn sizes(&self, prefix: &str) -> Result<Vec<u64>, StoreError> {
+        let sizes = match &self.place {
+            Place::Folder(folder) => folder.run(prefix, Folder::sizes).await.map_err(Failure::from),
+            Place::Bucket(bucket) => bucket.list(prefix).await.map(|found| found.into_values().collect()),
+        };
+        sizes.map_err(|reason| self.unreachable("list", prefix, &reason))
     }
 
     /// It is fine if the object is absent.

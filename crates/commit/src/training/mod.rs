@@ -21,7 +21,7 @@ pub use recovery::{Transcript, resume_point};
 pub use trainer::{TrainableTowers, Trainer, TrainerAction};
 
 /// How many commit groups training may run ahead of the ledger before it waits.
-const UNCOMMITTED_GROUPS: usize = 4;
+pub const UNCOMMITTED_GROUPS: usize = 4;
 
 /// What all parties to a term agree on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -19,9 +19,10 @@ use cluster::{
     config::{self, SecretFile, TrainerConfig},
     folders::Retirement,
     net,
+    store::Store,
     wire::{self, trainer_server},
 };
-use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream, stream::BoxStream};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, Streaming, service::Routes};
@@ -34,10 +35,13 @@ const MAX_INPUT_BYTES: usize = 2 << 30;
 
 pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) -> anyhow::Result<()> {
     let enlistment = Enlistment::new(&node, &config.enlist)?;
+    anyhow::ensure!(config.store_quota_gb > 0.0, "the trainer's `store_quota_gb` must be above 0");
+    let bank = node.identity.accounts().of(node.charter.bank()).clone();
+    let store = Store::open(&config.store)?.with_quota((config.store_quota_gb * 1e9) as u64, bank);
     let home = Home {
         data: config.data,
         secret: config::read_private::<SecretFile>(&config.secret)?.secret,
-        cache: node.cache(&config.store)?,
+        cache: node.cache_of(store)?,
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
         node: node.clone(),
     };
@@ -122,7 +126,7 @@ impl trainer_server::Trainer for Trainer {
         let session = self.open(RunId(request.run), Term(request.term))?;
         let mut lacking = Vec::new();
         for input in request.inputs {
-            if !session.has_input(wire::digest(&input)?).await? {
+            if !session.in_turn(session.has_input(wire::digest(&input)?)).await? {
                 lacking.push(input);
             }
         }
@@ -133,17 +137,20 @@ impl trainer_server::Trainer for Trainer {
     }
 
     async fn supply(&self, request: Request<Streaming<wire::SupplyRequest>>) -> Reply<wire::Empty> {
-        let (mut pieces, mut input, mut term) = (request.into_inner(), Vec::new(), 0);
-        while let Some(piece) = pieces.message().await? {
-            if input.len() + piece.data.len() > MAX_INPUT_BYTES {
-                return Err(Status::out_of_range(format!(
-                    "an input may have at most {MAX_INPUT_BYTES} bytes"
-                )));
+        let mut pieces = request.into_inner();
+        let first = pieces.message().await?.ok_or_else(|| Status::invalid_argument("the input is empty"))?;
+        let session = self.session(first.term)?;
+        let receive = async {
+            let mut input = Vec::from(first.data);
+            while let Some(piece) = pieces.message().await? {
+                if input.len() + piece.data.len() > MAX_INPUT_BYTES {
+                    return Err(Setback::Final(format!("an input may have at most {MAX_INPUT_BYTES} bytes")));
+                }
+                input.extend_from_slice(&piece.data);
             }
-            input.extend_from_slice(&piece.data);
-            term = piece.term;
-        }
-        self.session(term)?.keep_input(input.into()).await?;
+            session.keep_input(input.into()).await
+        };
+        session.in_turn(receive).await?;
         Ok(Response::new(wire::Empty {}))
     }
 
@@ -161,7 +168,8 @@ impl trainer_server::Trainer for Trainer {
             served: request.served.as_ref().map(wire::Earlier::parse).transpose()?,
             accept_change: request.accept_change,
         };
-        let (ingested, warnings) = self.session(request.term)?.ingest(order).await?;
+        let session = self.session(request.term)?;
+        let (ingested, warnings) = session.in_turn(session.ingest(order)).await?;
         Ok(Response::new(wire::IngestReply {
             ingested: Some(ingested.into()),
             warning: check::summarise(&warnings),
@@ -172,7 +180,7 @@ impl trainer_server::Trainer for Trainer {
         let session = self.session(request.get_ref().term)?;
         let asked =
             request.get_ref().checkpoints.iter().map(wire::Checkpoint::parse).collect::<Result<_, _>>()?;
-        let held = session.checkpoints().held(asked).await.map_err(Setback::from)?;
+        let held = session.in_turn(session.checkpoints().held(asked).err_into()).await?;
         Ok(Response::new(wire::SurveyReply { steps: held.into_iter().map(|step| step.0).collect() }))
     }
 
@@ -191,7 +199,7 @@ impl trainer_server::Trainer for Trainer {
         let session = self.session(request.get_ref().term)?;
         let towers = match &request.get_ref().from {
             Some(wire::freeze_request::From::Checkpoint(last)) => {
-                session.learner(Some(last.parse()?)).await?.towers()
+                session.in_turn(session.learner(Some(last.parse()?))).await?.towers()
             }
             Some(wire::freeze_request::From::Towers(earlier)) => {
                 session.earlier_towers(earlier.parse()?).await?
@@ -202,7 +210,8 @@ impl trainer_server::Trainer for Trainer {
     }
 
     async fn embed(&self, request: Request<wire::EmbedRequest>) -> Reply<Self::EmbedStream> {
-        let embeddings = self.session(request.get_ref().term)?.refit_embeddings().await?;
+        let session = self.session(request.get_ref().term)?;
+        let embeddings = session.in_turn(session.refit_embeddings()).await?;
         Ok(Response::new(stream::iter(wire::chunks(embeddings)).map(|data| Ok(wire::Chunk { data })).boxed()))
     }
 

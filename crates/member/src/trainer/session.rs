@@ -10,6 +10,7 @@ use cluster::{
 use commit::Ingested;
 use data::{Labelled, Preprocessing, Roster, Table};
 use model::{Layout, Plan, TowerTraining, Towers, alerts::Records};
+use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::Home;
@@ -21,6 +22,7 @@ pub struct Session {
     pub term: Term,
     pub layout: Layout,
     pub ended: CancellationToken,
+    turn: Mutex<()>,
     pub material: OnceLock<Arc<Material>>,
     frozen: OnceLock<(Digest, Arc<Towers>)>,
 }
@@ -53,7 +55,26 @@ impl Session {
     pub fn new(home: Arc<Home>, run: RunId, term: Term) -> Self {
         let layout = Layout::of(&home.node.charter);
         let (material, frozen) = Default::default();
-        Self { home, run, term, layout, ended: CancellationToken::new(), material, frozen }
+        Self {
+            home,
+            run,
+            term,
+            layout,
+            ended: CancellationToken::new(),
+            turn: Mutex::default(),
+            material,
+            frozen,
+        }
+    }
+
+    /// Does `work` once the term's earlier calls are done, and abandons it if a later term begins. An
+    /// honest coordinator makes one call at a time, so this only keeps another from multiplying the cost.
+    pub async fn in_turn<T>(&self, work: impl Future<Output = Result<T, Setback>>) -> Result<T, Setback> {
+        let done = self.ended.run_until_cancelled(async {
+            let _turn = self.turn.lock().await;
+            work.await
+        });
+        done.await.unwrap_or_else(|| Err(Setback::Passing("a later term has begun".into())))
     }
 
     pub fn charter(&self) -> &Charter {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use charter::{Digest, Step};
 use cluster::{Setback, on_own_thread, wire};
-use commit::training::{Course, Rows, TrainableTowers, Trainer, TrainerAction, Widths};
+use commit::training::{Course, Rows, TrainableTowers, Trainer, TrainerAction, UNCOMMITTED_GROUPS, Widths};
 use futures::{FutureExt, StreamExt, stream};
 use model::{Schedule, TowerTraining};
 use prometheus_client::metrics::gauge::Gauge;
@@ -72,7 +72,8 @@ async fn drive(
                 let (step, digest) = stored.map_err(|error| Setback::Passing(error.to_string()))?;
                 trainer.stored(step, digest?)
             }
-            message = inbox.message() => {
+            // An honest coordinator never gets this far ahead of the store. Another would fill our memory.
+            message = inbox.message(), if storing.len() <= UNCOMMITTED_GROUPS => {
                 let Some(message) = message? else { return Ok(()) };
                 let received = trainer.receive(message.try_into()?);
                 received.map_err(|breach| Setback::Final(format!("the coordinator {breach}")))?

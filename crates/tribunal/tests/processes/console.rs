@@ -4,6 +4,7 @@ use std::fs;
 
 use charter::CustomerId;
 use client::{Answer, Status};
+use lab::flood::{Attack, Flood};
 use rustix::process::Signal;
 use serde_json::json;
 use servers::Browser;
@@ -15,7 +16,8 @@ const PLAIN_TOKEN: &str = "a-token-that-may-not-explain";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_console_shows_the_cluster_to_those_with_a_token() -> anyhow::Result<()> {
-    let consortium = Consortium::up().await;
+    let mut consortium = Consortium::up().await;
+    consortium.flooder = Some("retailer");
     let tokens = consortium.cluster.dir.join("tokens.toml");
     let plain = format!("name = 'plain'\ntoken = {PLAIN_TOKEN:?}\npermissions = ['score', 'overview']");
     fs::write(&tokens, format!("{}\n[[tokens]]\n{plain}\n", fs::read_to_string(&tokens)?))?;
@@ -147,6 +149,11 @@ async fn shows_faults(
     browser.submit("#customer", &customer.to_string())?;
     browser.sees("#answer", "telecom is missing")?;
     assert_draws(browser, &consortium.client().score(customer, true).await?)?;
+
+    let [from, victim] = ["retailer-embedder-0", "coordinator-0"].map(|it| consortium.nodes(it).remove(0));
+    let flood = Flood::start(Attack::HalfSent, &from, &victim)?;
+    browser.sees("#summary", "retailer has exceeded its quota")?;
+    drop(flood);
 
     consortium.signal("ledger", Signal::STOP);
     browser.sees("#summary", "The ledger is not answering")?;

@@ -64,7 +64,7 @@ impl Breach {
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("{member} has exceeded its quota of {resource}; see docs/quotas.md")]
+#[error("{member} has exceeded its quota of {resource} (see docs/quotas.md)")]
 pub struct Exceeded {
     member: Arc<str>,
     resource: Resource,

@@ -1,13 +1,17 @@
-//! One member floods the bank. Scoring and training go on, the bank's spending stays bounded, and
-//! that member alone is named.
+//! One member floods the bank, or the bank floods a member. Scoring and training go on, what the victim
+//! spends stays bounded, and the flooder alone is named.
 
 use std::time::{Duration, Instant};
 
-use cluster::{ledger::Ledger, net::quota::MAX_ADDRESSES};
+use cluster::{config::RoleConfig, ledger::Ledger, net::quota::MAX_ADDRESSES};
 use control::ledger::directory::Directory;
-use lab::flood::{Attack, Flood};
+use lab::flood::{Attack, Flood, GreedyBank};
 use serde_json::Value;
 use servers::Etcd;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 use super::*;
 
@@ -98,4 +102,68 @@ async fn every_other_flood_is_bounded_and_named() {
     ] {
         withstands(&mut consortium, attack, resource).await;
     }
+}
+
+#[tokio::test]
+async fn strangers_cannot_fill_a_log() {
+    let consortium = Consortium::without_standbys().await;
+    let (coordinator, began) = (consortium.nodes("coordinator").remove(0), Instant::now());
+    for _ in 0..2000 {
+        let mut stream = TcpStream::connect(&coordinator.address).await.unwrap();
+        stream.write_all(b"this is not TLS").await.unwrap();
+        stream.read_to_end(&mut Vec::new()).await.ok();
+    }
+    let lines = coordinator.log().matches("turned away").count() as u64;
+    assert!((1..=205 + 5 * began.elapsed().as_secs()).contains(&lines), "{lines} lines");
+    assert!(coordinator.metric("tribunal_log_lines_dropped_total").await > Some(0.0));
+}
+
+#[tokio::test]
+async fn a_trainer_takes_in_one_input_at_a_time() {
+    let consortium = Consortium::without_standbys().await;
+    let [coordinator, trainer] = ["coordinator", "telecom-trainer"].map(|it| consortium.nodes(it).remove(0));
+    let memory = async || trainer.metric("process_anonymous_memory_bytes").await.unwrap();
+    let (before, began) = (memory().await, Instant::now());
+
+    let bank = GreedyBank::begin(&coordinator, &trainer).await.unwrap();
+    let _calls = bank.supply_without_finishing(30, 16);
+    eventually("the trainer has taken in an input", async || {
+        let growth = memory().await - before;
+        assert!(growth < 2.0 * MAX_GROWTH_BYTES, "the trainer has grown by {growth} bytes");
+        growth > 16e6 && began.elapsed() > WATCH
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_bank_cannot_fill_a_members_store() {
+    let mut consortium = Consortium::without_standbys().await;
+    consortium.flooder = Some("bank");
+    let [coordinator, trainer] = ["coordinator", "telecom-trainer"].map(|it| consortium.nodes(it).remove(0));
+    edit_config(&trainer, |config| {
+        let RoleConfig::Trainer(trainer) = &mut config.role else { unreachable!() };
+        trainer.store_quota_gb = 0.0205;
+    });
+
+    // Neither a restart nor a new term gives the bank a fresh quota.
+    let mut stored = 0;
+    for _ in 0..2 {
+        consortium.kill("telecom-trainer").await;
+        consortium.start("telecom-trainer");
+        consortium.ready("telecom-trainer").await;
+        let bank = GreedyBank::begin(&coordinator, &trainer).await.unwrap();
+        let refusal = loop {
+            match bank.supply(vec![stored; 1_000_000]).await {
+                Ok(()) => stored += 1,
+                Err(refusal) => break refusal,
+            }
+            assert!(stored <= 20, "the store has taken {stored} MB");
+        };
+        assert!(refusal.message().contains("bank has exceeded its quota of store space"), "{refusal}");
+        assert!(refusal.message().contains("store_quota_gb") && stored == 20, "{stored} MB: {refusal}");
+    }
+
+    // The space comes back when runs are retired, and then an honest run fits.
+    GreedyBank::begin(&coordinator, &trainer).await.unwrap().retire().await.unwrap();
+    consortium.train().await;
 }

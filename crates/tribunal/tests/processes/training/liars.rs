@@ -148,6 +148,7 @@ async fn a_flood_of_repeats_does_not_fill_the_coordinators_memory() {
     // A run of scores is too small to carry such a flood.
     let shape = Shape { amendments: &[RICH], ..Shape::default() };
     let mut trial = Trial::up_with(shape, 10, |_| ()).await;
+    trial.flooder = Some("telecom");
     let train = trial.order_until(20).await;
     let leader = trial.leader().await;
     let (before, flooded) = (peak_megabytes(&leader), Arc::new(AtomicUsize::new(0)));
@@ -184,4 +185,17 @@ async fn silence_at_any_point_is_a_pause_under_the_liars_name() {
     }
     success(trial.command(&["cancel"]).await);
     assert_fails_naming(train.await.unwrap(), &["cancelled"]);
+}
+
+#[tokio::test]
+async fn a_trainer_that_floods_its_stream_with_repeats_loses_the_term_and_is_named() {
+    let mut trial = Trial::up().await;
+    trial.flooder = Some("telecom");
+    lie(&trial, |step, body| vec![(step, body); if step == 25 { 50_000 } else { 1 }]);
+    let train = trial.order();
+    trial.paused_for("telecom", "quota of training messages").await;
+    trial.finish(train).await;
+    let breaches = async || trial.status().await.quota_breaches;
+    eventually("status names it", async || breaches().await.iter().any(|it| it.breach.member == "telecom"))
+        .await;
 }
