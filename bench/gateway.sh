@@ -4,7 +4,7 @@
 #     bench/gateway.sh [PART...]      parts: efficiency peak overload batches (the default), and stutter
 #
 # The first gateway gets THREADS (1) cores from FIRST_CORE (0), and all else the rest up to LAST_CORE.
-# LIMITS amends its limits, as in LIMITS='batch_spacing_ms = 2'. REPLICAS (1) is the number of nodes of
+# LIMITS amends its limits, as in LIMITS='deadline_ms = 50'. REPLICAS (1) is the number of nodes of
 # each role, RATES replaces the rates offered, and each lasts RUN_SECONDS (5). BUILT names a folder with
 # `tribunal` and `examples/constant`, to use instead of building them.
 set -euo pipefail

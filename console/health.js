@@ -13,7 +13,7 @@ const CONDITIONS = {
   unknown: { tone: "quiet", sign: "?" },
 };
 const HUB_ROLES = { gateway: "Gateways", coordinator: "Coordinators", ledger: "Ledger" };
-const ALERTS = ["seal_mismatch", "replay", "anomaly"];
+const ALERTS = [ "replay", "anomaly"];
 const MAX_NAMED = 3;
 /** A share of recent answers that is worth a colour. */
 const NOTABLE = 0.01;
@@ -59,11 +59,8 @@ function memberOf(name, nodes) {
   // With no word from the ledger yet, an empty list means nothing.
   const isListed = nodes.some((node) => node.role !== "ledger");
   const absent = isListed && lacks(embedders);
-  // Its embedders may pass every probe, and still be slow or dishonest.
-  const lapse =
-    markShare(name, "seal_mismatch") >= NOTABLE
-      ? "Failing its seal"
-      : markShare(name, "silent") >= NOTABLE && "Missing answers";
+  // Its embedders may be up, and still answer too slowly to keep it present.
+  const lapse = markShare(name, "silent") >= NOTABLE && "Missing answers";
   const all = [...embedders, ...trainers];
   const standing = () => {
     if (absent) return ["bad", "Not scoring"];

@@ -7,7 +7,6 @@ import { drawMembers, drawPanels } from "./panels.js";
 
 const MAX_ID_BYTES = 128;
 const ALERTS = {
-  seal_mismatch: "sent something other than what it sealed for this customer",
   replay: "sealed what looks like another customer's data",
   anomaly: "sealed something implausible for this customer",
   no_record: "Most members hold no record of this customer, so the identity may be invented",
@@ -113,7 +112,7 @@ function meaning({ status, prediction, could_flip: flippers, missing, reason }) 
       return notice(
         status,
         lead,
-        `but ${list(missing)} is missing. The risk is the median of the panels without it.`,
+        `but ${list(missing)} is missing. Its last sealed contribution was used, and may be out of date.`,
       );
     default:
       return notice(

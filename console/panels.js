@@ -1,7 +1,7 @@
 // The picture of one answer: who sat on each panel, and where its risk fell against the cut-off.
 
 import { badge, html, svg, table, unseen } from "./dom.js";
-import { NOTHING, percent, plural, range, roundPercent, roundUp } from "./format.js";
+import { percent, plural, range, roundPercent, roundUp } from "./format.js";
 
 const title = (text, aside) => html("h3", {}, text, " ", html("span", { class: "muted" }, aside));
 const key = (tone, sign, text) =>
@@ -122,23 +122,18 @@ export function drawMembers(answer, members) {
   };
   const row = ({ member, log_odds: logOdds }) => {
     const without = panels.filter((panel) => !panel.members.includes(member)).map((panel) => panel.risk);
-    const heard = logOdds !== undefined;
-    const standing = !heard
-      ? badge("degraded", "missing")
-      : answer.could_flip.includes(member)
-        ? badge("flagged", "yes")
-        : html("span", { class: "muted" }, answer.missing.length ? NOTHING : "no");
+    const standing = [
+      answer.missing.includes(member) && badge("degraded", "missing"),
+      " ",
+      answer.could_flip.includes(member) ? badge("flagged", "yes") : html("span", { class: "muted" }, "no"),
+    ];
     return html(
       "tr",
       {},
       html("th", { scope: "row" }, member),
-      html("td", { class: "track" }, track(heard && push(logOdds), upright("rule", "50%"))),
-      html("td", { class: "number" }, heard ? `× ${Math.exp(logOdds).toFixed(2)}` : NOTHING),
-      html(
-        "td",
-        { class: "number wide" },
-        without.length ? range(Math.min(...without), Math.max(...without)) : NOTHING,
-      ),
+      html("td", { class: "track" }, track(push(logOdds), upright("rule", "50%"))),
+      html("td", { class: "number" }, `× ${Math.exp(logOdds).toFixed(2)}`),
+      html("td", { class: "number wide" }, range(Math.min(...without), Math.max(...without))),
       html("td", { class: "number" }, standing),
     );
   };
@@ -155,6 +150,6 @@ export function drawMembers(answer, members) {
   ];
   return [
     title("Who drove it", `from a base rate of ${percent(answer.base_risk)}`),
-    table("drivers", columns, [...answer.drivers, ...answer.missing.map((member) => ({ member }))].map(row)),
+    table("drivers", columns, answer.drivers.map(row)),
   ];
 }

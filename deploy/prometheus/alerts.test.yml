@@ -47,23 +47,14 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tribunal_missing_total{member="payroll"}', values: 0x4 50+50x35}
-      - {series: 'tribunal_missing_total{member="bank"}', values: 0+1x40}
+      - {series: 'tribunal_tally_total{mark="silent", member="payroll"}', values: 0x4 50+50x35}
+      - {series: 'tribunal_tally_total{mark="silent", member="bank"}', values: 0+1x40}
       - {series: 'tribunal_answers_total', values: 0+1000x40}
     promql_expr_test:
       - {eval_time: 4m, expr: 'ALERTS{alertname="MemberOftenMissing"}', exp_samples: []}
       - eval_time: 25m
         expr: sum without (alertname, severity) (ALERTS{alertname="MemberOftenMissing"})
         exp_samples: [{labels: '{alertstate="firing", member="payroll"}', value: 1}]
-
-  - interval: 1m
-    input_series:
-      - {series: 'tribunal_seal_mismatches_total{member="retailer"}', values: 0x4 1x35}
-    promql_expr_test:
-      - {eval_time: 4m, expr: 'ALERTS{alertname="SealBroken"}', exp_samples: []}
-      - eval_time: 25m
-        expr: sum without (alertname, severity) (ALERTS{alertname="SealBroken"})
-        exp_samples: [{labels: '{alertstate="firing", member="retailer"}', value: 1}]
 
   - interval: 1m
     input_series:

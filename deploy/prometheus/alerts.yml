@@ -40,20 +40,13 @@ groups:
 
       - alert: MemberOftenMissing
         expr: >-
-          sum by (member) (rate(tribunal_missing_total[5m]))
+          sum by (member) (rate(tribunal_tally_total{mark="silent"}[5m]))
             / scalar(sum(rate(tribunal_answers_total[5m]))) > 0.01
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.member }} is missing from more than 1% of answers."
           runbook: docs/observability.md#memberoftenmissing
-
-      - alert: SealBroken
-        expr: sum by (member) (increase(tribunal_seal_mismatches_total[1h])) > 0
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $labels.member }} sent an embedding that it had not sealed."
-          runbook: docs/observability.md#sealbroken
 
       - alert: DecisionLogDamaged
         expr: increase(tribunal_decision_files_damaged_total[30m]) > 0

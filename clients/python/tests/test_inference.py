@@ -121,6 +121,7 @@ def test_degraded_answers_too(alone, cluster):
     tritons = [Triton(module, cluster) for module in (tritonclient.http, tritonclient.grpc)]
     for node in cluster.named("telecom-embedder"):
         node.kill()
+    cluster.outlast_presence()
     degraded = cluster.answers(cluster.customers[:9])
     assert degraded[0]["status"] == "degraded"
     for triton in tritons:

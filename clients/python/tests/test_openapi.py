@@ -92,4 +92,5 @@ def test_missing_members(alone, cluster):
     for member, status in [("telecom", 200), ("insurer", 503)]:
         for node in cluster.named(f"{member}-embedder"):
             node.kill()
+        cluster.outlast_presence()
         assert [send("/v1/score", one(known, explain=True)), send(INFER, tensor([known]))] == [status, 200]

@@ -135,6 +135,11 @@ class Cluster:
         node.restart(self.write("altered-gateway.toml", config), ready=ledger)
         return node.address
 
+    def outlast_presence(self):
+        """Returns once no ping that has been sent so far can keep a member present."""
+        charter = tomllib.loads((self.gateways[0].config.parent.parent / "charter.toml").read_text())
+        time.sleep(charter["serving"]["presence_ms"] / 1000)
+
     def write(self, name, table):
         file = self.gateways[0].config.with_name(name)
         file.write_text(tomli_w.dumps(table))

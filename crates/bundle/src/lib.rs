@@ -1,81 +1,129 @@
-//! The bank's half of a version: all that it takes to check contributions and judge them.
+//! What a version is made of, and how it is verified.
+//!
+//! A version's *bundle* is everything that it takes to answer for any customer: the roster, each
+//! member's sealed embeddings, the alerts and the heads. It lies in the bank's store, and the
+//! manifest that every member signed holds the digest of each part. Gateways keep the bundle in
+//! memory, so scoring an application crosses no network.
 
-pub mod excerpt;
+mod excerpt;
+mod receipt;
+mod seal;
 
+use arrayvec::ArrayVec;
 use bytes::Bytes;
-use charter::{Charter, Digest, MemberId, Publication, Row, RunId};
-use cluster::{cache::Cache, folders};
-use data::Roster;
-use model::{Heads, Layout, alerts::Alerts, seal::Sealing, verdict::Rule};
+use charter::{Charter, CharterError, MAX_MEMBERS, MemberId, Publication, Row, RunId, Unsigned, Version};
+use cluster::{cache::Cache, folders, store::StoreError};
+use data::{DataError, Roster};
+use model::{Heads, Layout, WeightsError, alerts::Alerts, verdict::Rule};
 
-use crate::excerpt::Tree;
+use self::excerpt::Tree;
+pub use self::{
+    receipt::{Proven, Receipt, Unproven},
+    seal::SealedEmbeddings,
+};
 
-/// Where the bank's store keeps a version's charter, roster, heads, crowns and alerts.
+/// Where the bank's store keeps the bundle that a run has sealed.
 pub fn folder(run: RunId) -> String {
-    folders::sealed(run, "hub")
+    folders::sealed(run, "bundle")
 }
 
-pub struct Loaded {
+/// A verified bundle. [`Bundle::load`] is the only way to get one.
+pub struct Bundle {
     pub publication: Publication,
-    /// The one that the version was made under, which may have been amended since.
+    /// The charter that the version was made under, which may have been amended since.
     pub charter: Charter,
     pub layout: Layout,
     pub roster: Roster,
     pub heads: Heads,
     pub rule: Rule,
-    /// By member.
-    pub seals: Vec<LoadedSeal>,
-    /// Row by row.
-    pub alerts: Bytes,
-    pub alerts_tree: Tree,
+    /// One entry for each member, in the charter's order.
+    members: Vec<SealedEmbeddings>,
+    /// The alerts of every row, end to end.
+    alerts: Bytes,
+    alerts_tree: Tree,
 }
 
-pub struct LoadedSeal {
-    pub index: Digest,
-    pub sealing: Sealing,
-    pub crown: Bytes,
-    pub tree: Tree,
+#[derive(Debug, thiserror::Error)]
+pub enum BundleError {
+    #[error(transparent)]
+    Unsigned(#[from] Unsigned),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Data(#[from] DataError),
+    #[error(transparent)]
+    Heads(#[from] WeightsError),
+    #[error("the version's charter cannot be read: {0}")]
+    Charter(#[from] CharterError),
+    #[error("version {0} has other members than this node's charter")]
+    OtherMembers(Version),
+    #[error("the {0} do not fit the roster")]
+    Misshapen(&'static str),
 }
 
-impl Loaded {
-    /// Everything is checked against the manifest, and the manifest against the members' signatures.
-    pub async fn load(cache: &Cache, trusted: &Charter, publication: Publication) -> anyhow::Result<Self> {
+impl Bundle {
+    /// Checks the manifest against the signatures of the members of `trusted`, and every part against
+    /// the manifest. The parts are then held in memory, where no later damage to a disk can reach them.
+    pub async fn load(
+        cache: &Cache,
+        trusted: &Charter,
+        publication: Publication,
+    ) -> Result<Self, BundleError> {
         publication.verify(trusted)?;
-        let contents = &publication.manifest.contents;
+        let (manifest, contents) = (&publication.manifest, &publication.manifest.contents);
         let folder = folder(contents.run);
-        let charter = Charter::from_toml(str::from_utf8(&cache.load(&folder, contents.charter).await?)?)?;
-        anyhow::ensure!(
-            charter.names(charter.everyone()) == trusted.names(trusted.everyone())
-                && publication.manifest.seals.len() == charter.members.len(),
-            "version {} has other members than this node's charter",
-            publication.version
-        );
-        let layout = Layout::of(&charter);
-        let mut seals = Vec::new();
-        for (member, seal) in (0..).map(MemberId).zip(&publication.manifest.seals) {
-            let sealing = Sealing::new(contents.digest(), member, layout.embedding_bytes(member));
-            seals.push(LoadedSeal {
-                index: seal.index,
-                sealing,
-                crown: cache.load(&folder, seal.root).await?,
-                tree: Tree::default(),
-            });
+        let load = |digest| cache.load_resident(&folder, digest);
+
+        let charter = Charter::from_toml(&String::from_utf8_lossy(&load(contents.charter).await?))?;
+        if charter.names(charter.everyone()) != trusted.names(trusted.everyone())
+            || manifest.seals.len() != charter.members.len()
+        {
+            return Err(BundleError::OtherMembers(publication.version));
         }
-        let roster = cache.load(&folder, contents.roster).await?;
+        let layout = Layout::of(&charter);
+        let heads = Heads::from_bytes(&layout, &load(contents.heads).await?)?;
+
+        let (roster, alerts) = tokio::try_join!(load(contents.roster), load(manifest.alerts))?;
         let roster = cluster::blocking(|| Roster::from_bytes(roster)).await?;
-        let alerts = cache.load(&folder, publication.manifest.alerts).await?;
-        anyhow::ensure!(alerts.len() == roster.len() * Alerts::BYTES, "the alerts are for another roster");
+        if alerts.len() != roster.len() * Alerts::BYTES {
+            return Err(BundleError::Misshapen("alerts"));
+        }
+
+        let mut members = Vec::new();
+        for (member, seal) in charter.everyone().iter().zip(&manifest.seals) {
+            let sealed = SealedEmbeddings::from_bytes(load(seal.embeddings).await?)?;
+            if sealed.shape() != [roster.len(), layout.embedding_bytes(member)] {
+                return Err(BundleError::Misshapen("embeddings"));
+            }
+            members.push(sealed);
+        }
+
+        let rule = Rule::new(charter.everyone(), charter.cutoff);
         Ok(Self {
-            roster,
-            alerts,
-            alerts_tree: Tree::default(),
-            heads: Heads::from_bytes(&layout, &cache.load(&folder, contents.heads).await?)?,
-            rule: Rule::new(charter.everyone(), charter.cutoff),
             publication,
             charter,
             layout,
-            seals,
+            roster,
+            heads,
+            rule,
+            members,
+            alerts,
+            alerts_tree: Tree::default(),
         })
+    }
+
+    pub fn version(&self) -> Version {
+        self.publication.version
+    }
+
+    /// What this member has sealed for the customer at this row of the roster.
+    pub fn embedding(&self, member: MemberId, row: Row) -> &[u8] {
+        self.members[member.index()].embedding(row)
+    }
+
+    /// Every member's embedding of one customer, in the charter's order.
+    pub fn embeddings(&self, row: Row) -> ArrayVec<&[u8], MAX_MEMBERS> {
+        self.members.iter().map(|sealed| sealed.embedding(row)).collect()
     }
 
     pub fn alerts(&self, row: Row) -> Alerts {

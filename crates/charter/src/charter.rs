@@ -2,7 +2,9 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, PublicKey, Schedule};
+use crate::{
+    Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, PublicKey, Schedule, ServingTerms,
+};
 
 /// The most values that one tower may send about a customer.
 pub const MAX_EMBEDDING_WIDTH: usize = 32;
@@ -29,6 +31,8 @@ pub struct Charter {
     pub privacy: Privacy,
     #[serde(default)]
     pub learning: Learning,
+    #[serde(default)]
+    pub serving: ServingTerms,
     /// Without one, training waits for an operator's order.
     pub schedule: Option<Schedule>,
     /// Without them, every candidate is published.
@@ -145,6 +149,7 @@ impl Charter {
             held_out: default_held_out(),
             privacy: Privacy::default(),
             learning: Learning::default(),
+            serving: ServingTerms::default(),
             schedule: None,
             gates: None,
             members,
@@ -214,6 +219,7 @@ impl Charter {
         require((0.0..=0.5).contains(&self.held_out), "held_out", "must be from 0 to 0.5")?;
         self.schedule.iter().try_for_each(Schedule::validate)?;
         self.gates.iter().try_for_each(|gates| gates.validate(self.held_out))?;
+        self.serving.validate()?;
         self.learning.validate()
     }
 }

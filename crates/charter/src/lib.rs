@@ -10,6 +10,7 @@ mod label_privacy;
 mod manifest;
 mod members;
 mod nightly;
+mod serving;
 mod signatures;
 mod slopes;
 
@@ -21,8 +22,9 @@ pub use digest::{Digest, Secret};
 pub use ids::{Role, Row, RunId, Step, Term, Version};
 pub use input::Input;
 pub use label_privacy::LabelPrivacy;
-pub use manifest::{Contents, Manifest, Publication, Seal, Unsigned};
+pub use manifest::{Contents, Manifest, Publication, Seal, SignedVersion, Unsigned};
 pub use members::{MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Panel};
 pub use nightly::{Gates, Night, Schedule, TimeOfDay};
+pub use serving::{LONGEST_LEASE, ServingTerms};
 pub use signatures::{PublicKey, Signature, Signatures};
 pub use slopes::Slopes;

@@ -45,23 +45,42 @@ pub struct Manifest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Seal {
-    /// The Merkle root, which gateways check contributions against.
+    /// The digest of the file with the embeddings, which gateways check before they serve from it.
+    pub embeddings: Digest,
+    /// The root of a Merkle tree over the same embeddings, which receipts lead to.
     pub root: Digest,
-    /// The list of sealed shards in the member's store, which its embedders load.
-    pub index: Digest,
 }
 
 impl Manifest {
+    pub fn digest(&self) -> Digest {
+        Digest::of_json(self)
+    }
+
     pub fn sign(&self, version: Version, secret: &Secret) -> Signature {
-        Signature::on(self.statement(version), secret)
+        Signature::on(statement(version, self.digest()), secret)
     }
 
     pub fn is_signed(&self, version: Version, key: &PublicKey, signature: &Signature) -> bool {
-        key.has_signed(self.statement(version), signature)
+        key.has_signed(statement(version, self.digest()), signature)
     }
+}
 
-    fn statement(&self, version: Version) -> Digest {
-        Digest::of_json(&("tribunal version", version, self))
+fn statement(version: Version, manifest: Digest) -> Digest {
+    Digest::of_json(&("tribunal version", version, manifest))
+}
+
+/// One member's signature on a version, with just enough beside it to check it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignedVersion {
+    pub version: Version,
+    /// The manifest's digest.
+    pub manifest: Digest,
+    pub signature: Signature,
+}
+
+impl SignedVersion {
+    pub fn is_by(&self, key: &PublicKey) -> bool {
+        key.has_signed(statement(self.version, self.manifest), &self.signature)
     }
 }
 
@@ -83,6 +102,12 @@ pub enum Unsigned {
 }
 
 impl Publication {
+    /// Each member's signature, in the charter's order.
+    pub fn signed_versions(&self) -> impl Iterator<Item = SignedVersion> {
+        let (version, manifest) = (self.version, self.manifest.digest());
+        self.signatures.iter().cloned().map(move |signature| SignedVersion { version, manifest, signature })
+    }
+
     pub fn verify(&self, charter: &Charter) -> Result<(), Unsigned> {
         for (index, member) in charter.members.iter().enumerate() {
             let valid = |signature| self.manifest.is_signed(self.version, &member.public_key, signature);

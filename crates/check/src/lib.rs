@@ -1,8 +1,8 @@
 //! Holds histories of load to the system's promises.
 //!
-//! The histories are read twice and never kept. The first reading notes who was asked about under
-//! which version, and when each version was first seen. The [`Archive`] then recomputes those
-//! customers' risks from the stores, and the second reading holds each line to the [`promises`].
+//! The histories are read twice and never kept. The first reading notes which versions answered,
+//! and when each was first seen. The [`Archive`] then loads those versions from the bank's store, and
+//! the second reading holds each line to the [`promises`].
 
 mod archive;
 mod lines;
@@ -10,7 +10,12 @@ mod promises;
 mod report;
 mod survey;
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
 pub use archive::Archive;
@@ -26,15 +31,11 @@ use survey::Survey;
 pub async fn check(archive: &Archive, histories: &[PathBuf], clock_skew: Duration) -> Result<Report> {
     let paths = histories.to_vec();
     let surveys = blocking(move || paths.iter().map(|path| Survey::of(path)).collect::<Result<Vec<_>>>());
-    let mut surveys = surveys.await?;
+    let surveys = surveys.await?;
 
-    let mut asked = BTreeMap::<_, Vec<_>>::new();
-    for (version, customers) in surveys.iter_mut().flat_map(|survey| std::mem::take(&mut survey.asked)) {
-        asked.entry(version).or_default().extend(customers);
-    }
     let mut references = BTreeMap::new();
-    for (version, customers) in asked {
-        references.extend(archive.reference(version, customers).await?.map(|found| (version, found)));
+    for &version in surveys.iter().flat_map(|survey| &survey.versions).collect::<BTreeSet<_>>() {
+        references.extend(archive.reference(version).await?.map(|found| (version, found)));
     }
     let newest = archive.newest().await?;
     let checker = Checker { surveys, references, newest, clock_skew };

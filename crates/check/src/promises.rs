@@ -2,7 +2,7 @@
 //! and with no code of the gateway's, so that a slip in either shows up as a difference.
 
 use charter::{CustomerId, MemberId, MemberSet, Panel, Version};
-use client::{Action, Alert, AlertKind, Answer, Driver, PanelRisk, Prediction, Status};
+use client::{Action, Answer, Driver, PanelRisk, Prediction, Status};
 use load::Line;
 
 use crate::archive::Reference;
@@ -70,7 +70,7 @@ pub fn fair_refusal(
     let unexplained = answer.panels.is_none() && answer.base_risk.is_none() && answer.drivers.is_none();
     require!(refuses && silent && unexplained, "it should be a plain refusal: {answer:?}")?;
 
-    let true_alerts = reference.map(|reference| expected_alerts(answer, customer, reference));
+    let true_alerts = reference.map(|reference| reference.alerts(customer));
     require!(alerts.is_empty() || Some(alerts) == true_alerts.as_ref(), "it has false alerts: {answer:?}")?;
 
     let is_on_roster = reference.map(|reference| reference.risks(customer).is_some());
@@ -93,7 +93,7 @@ pub fn recomputed(line: &Line, answer: &Answer, customer: CustomerId, reference:
     let Some(hearing) = Hearing::of(customer, reference).filter(|_| missing.len() < 2) else {
         return fair_refusal(line, answer, customer, Some(reference));
     };
-    let expected = hearing.answer(missing.iter().next(), line.explain, answer);
+    let expected = hearing.answer(missing, line.explain, answer);
     require!(*answer == expected, "{answer:?} should be {expected:?}")?;
     has_http_status(line, 200)
 }
@@ -102,19 +102,11 @@ fn has_http_status(line: &Line, expected: u16) -> Kept {
     require!(line.http_status == Some(expected), "it came with HTTP {:?}, not {expected}", line.http_status)
 }
 
-/// The version's alerts. A failed seal leaves no trace in the stores, so that alert is believed, but only
-/// of a member who is missing.
-fn expected_alerts(recorded: &Answer, customer: CustomerId, reference: &Reference) -> Vec<Alert> {
-    let failed_seal = |member: &String| Alert::at(member, AlertKind::SealMismatch);
-    let failed = recorded.missing.iter().map(failed_seal).filter(|alert| recorded.alerts.contains(alert));
-    failed.chain(reference.alerts(customer)).collect()
-}
-
 /// What every panel says about one customer.
 struct Hearing<'a> {
     reference: &'a Reference,
     customer: CustomerId,
-    risks: &'a [f32],
+    risks: Vec<f32>,
 }
 
 impl<'a> Hearing<'a> {
@@ -124,28 +116,24 @@ impl<'a> Hearing<'a> {
 
     /// The answer that should have been given. Every field is spelt out, so that a new one cannot pass
     /// unchecked. The customer and the version are taken from `recorded`, because other checks cover them.
-    fn answer(&self, missing: Option<MemberId>, explain: bool, recorded: &Answer) -> Answer {
+    fn answer(&self, missing: MemberSet, explain: bool, recorded: &Answer) -> Answer {
         let charter = &self.reference.charter;
-        let alerts = expected_alerts(recorded, self.customer, self.reference);
-        let (risk, risk_bounds, could_flip) = match missing {
-            Some(member) => (median(&self.without(member)), None, MemberSet::EMPTY),
-            None => self.clamped(),
-        };
+        let alerts = self.reference.alerts(self.customer);
+        let (risk, risk_bounds, could_flip) = self.clamped();
         let prediction = self.predict(risk);
         let (status, action) = match prediction {
-            _ if missing.is_some() => (Status::Degraded, Action::Refer),
+            _ if !missing.is_empty() => (Status::Degraded, Action::Refer),
             _ if !could_flip.is_empty() || !alerts.is_empty() => (Status::Flagged, Action::Refer),
             Prediction::Approve => (Status::Certified, Action::Approve),
             Prediction::Decline => (Status::Certified, Action::Decline),
         };
-        let heard = self.all().filter(|(panel, _)| missing.is_none_or(|member| !panel.contains(member)));
-        let panels = heard.map(|(panel, risk)| PanelRisk { members: charter.names(panel), risk });
-        let drivers = explain.then(|| self.reference.drivers(self.customer, missing, risk)).flatten();
+        let panels = self.all().map(|(panel, risk)| PanelRisk { members: charter.names(panel), risk });
+        let drivers = explain.then(|| self.reference.drivers(self.customer, risk)).flatten();
         let driver = |(member, log_odds)| Driver { member: charter.name(member).into(), log_odds };
         Answer {
             customer_id: recorded.customer_id.clone(),
             version: recorded.version,
-            missing: charter.names(missing.into_iter().collect()),
+            missing: charter.names(missing),
             alerts,
             status,
             action,
@@ -197,8 +185,4 @@ impl<'a> Hearing<'a> {
     fn predict(&self, risk: f64) -> Prediction {
         if risk <= self.reference.charter.cutoff { Prediction::Approve } else { Prediction::Decline }
     }
-}
-
-fn median(rising: &[f64]) -> f64 {
-    rising[(rising.len() - 1) / 2].midpoint(rising[rising.len() / 2])
 }

@@ -1,9 +1,13 @@
 //! The first reading of a history: all that no single line can tell.
 
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    time::Duration,
+};
 
 use anyhow::Result;
-use charter::{CustomerKey, Version};
+use charter::Version;
 
 use crate::lines::{Entry, fold_lines};
 
@@ -12,7 +16,7 @@ const MAX_REQUESTS: usize = 1 << 34;
 
 #[derive(Default)]
 pub struct Survey {
-    pub asked: BTreeMap<Version, Vec<CustomerKey>>,
+    pub versions: BTreeSet<Version>,
     pub roll: Roll,
     started_unix: f64,
     /// When an answer from each version was first received.
@@ -25,19 +29,18 @@ struct Sighting {
     requests: usize,
     started_unix: f64,
     received: f64,
-    customer: CustomerKey,
+
     version: Option<Version>,
 }
 
 impl Survey {
     pub fn of(path: &Path) -> Result<Self> {
         let sight = |part: &mut Vec<_>, _, entry: Result<Entry, String>| {
-            part.extend(entry.map(|Entry { line, customer, answer }| Sighting {
+            part.extend(entry.map(|Entry { line, answer, .. }| Sighting {
                 request: line.request,
                 requests: line.requests,
                 started_unix: line.started_unix,
                 received: line.received,
-                customer: customer.key(),
                 version: answer.and_then(|answer| answer.version).map(Version),
             }));
         };
@@ -50,7 +53,7 @@ impl Survey {
         self.roll.call(sighting.request, sighting.requests);
         self.started_unix = sighting.started_unix;
         if let Some(version) = sighting.version {
-            self.asked.entry(version).or_default().push(sighting.customer);
+            self.versions.insert(version);
             let first = self.first_seen.entry(version).or_insert(f64::INFINITY);
             *first = first.min(sighting.received);
         }

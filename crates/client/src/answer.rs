@@ -78,7 +78,7 @@ macro_rules! words {
 words!(Status { Certified, Flagged, Degraded, Refused });
 words!(Prediction { Approve, Decline });
 words!(Action { Approve, Decline, Refer });
-words!(AlertKind { SealMismatch, Replay, Anomaly, NoRecord });
+words!(AlertKind { Replay, Anomaly, NoRecord });
 
 impl Status {
     /// Whether every member contributed.

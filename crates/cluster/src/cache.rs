@@ -1,13 +1,18 @@
 //! A node's own disk, in front of its member's store. Nothing on it is believed until it matches
 //! its digest, so a disk that is old, empty or corrupt costs only time.
 
-use std::{fs::File, io, path::Path};
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::Path,
+};
 
 use bytes::Bytes;
 use charter::Digest;
 use memmap2::{Mmap, MmapMut};
 
 use crate::{
+    in_background,
     metrics::ERRORS,
     store::{
         Store, StoreError,
@@ -56,11 +61,32 @@ impl Cache {
         match kept.await {
             Err(error) if fetched.len() <= MAX_IN_MEMORY_BYTES => {
                 tracing::warn!("{}", self.disk_error(&name, &error));
-                copy_to_pages(&fetched)
+                Resident::read(&fetched[..], fetched.len())
             }
             kept => kept,
         }
         .map_err(|error| self.disk_error(&name, &error))
+    }
+
+    /// The object in memory of its own, which no eviction of pages and no later damage to the disk can
+    /// touch. The work gives way to other threads, and a disk that fails costs only the copy on it.
+    pub async fn load_resident(&self, folder: &str, digest: Digest) -> Result<Bytes, StoreError> {
+        let (name, disk) = (name_by_digest(folder, digest)?, self.disk.paced());
+        match disk.run(&name, Folder::file).await {
+            Ok(None) => {}
+            file => match in_background(move || read_if_intact(file?, digest)).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(error) => tracing::warn!("fetching {name} again: {error}"),
+            },
+        }
+        let fetched = self.store.load(folder, digest).await?;
+        let bytes = in_background(move || Resident::read(&fetched[..], fetched.len())).await;
+        let bytes = bytes.map_err(|error| self.disk_error(&name, &error))?;
+        let copy = bytes.clone();
+        if let Err(error) = disk.run(&name, move |disk, name| disk.put(name, &copy)).await {
+            tracing::warn!("{}", self.disk_error(&name, &error));
+        }
+        Ok(bytes)
     }
 
     /// Saves to the store, and keeps a copy if the disk will take it.
@@ -106,14 +132,45 @@ fn map_if_intact(file: &File, digest: Digest) -> io::Result<Bytes> {
     // SAFETY: the cache is this node's alone, and a `Folder` never changes a file in place. It
     // renames a new one over it or unlinks it, and neither disturbs a map.
     let map = unsafe { Mmap::map(file) }?;
-    if Digest::of(&map) != digest {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "the copy on disk does not match its digest"));
-    }
-    Ok(Bytes::from_owner(map))
+    if_intact(Bytes::from_owner(map), digest)
 }
 
-fn copy_to_pages(bytes: &[u8]) -> io::Result<Bytes> {
-    let mut pages = MmapMut::map_anon(bytes.len())?;
-    pages.copy_from_slice(bytes);
-    Ok(Bytes::from_owner(pages))
+fn read_if_intact(file: Option<File>, digest: Digest) -> io::Result<Bytes> {
+    let file = file.ok_or(io::ErrorKind::NotFound)?;
+    if_intact(Resident::read(&file, file.metadata()?.len() as usize)?, digest)
+}
+
+fn if_intact(copy: Bytes, digest: Digest) -> io::Result<Bytes> {
+    if Digest::of(&copy) != digest {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the copy on disk does not match its digest"));
+    }
+    Ok(copy)
+}
+
+/// Anonymous memory, in huge pages where the system has them, since rows are looked up at random.
+struct Resident(Option<MmapMut>);
+
+impl Resident {
+    fn read(mut source: impl Read, bytes: usize) -> io::Result<Bytes> {
+        let mut pages = MmapMut::map_anon(bytes)?;
+        #[cfg(target_os = "linux")]
+        pages.advise(memmap2::Advice::HugePage).ok();
+        source.read_exact(&mut pages)?;
+        Ok(Bytes::from_owner(Self(Some(pages))))
+    }
+}
+
+impl AsRef<[u8]> for Resident {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_deref().unwrap_or_default()
+    }
+}
+
+impl Drop for Resident {
+    /// Freeing gigabytes takes long, and the last reader may be a thread that answers clients.
+    fn drop(&mut self) {
+        if let Some(pages) = self.0.take_if(|pages| pages.len() > MAX_IN_MEMORY_BYTES) {
+            std::thread::Builder::new().spawn(move || drop(pages)).ok();
+        }
+    }
 }

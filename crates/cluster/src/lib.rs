@@ -19,7 +19,7 @@ use std::error::Error;
 
 pub use node::Node;
 pub use setback::{Setback, quote};
-pub use threads::{blocking, on_own_thread};
+pub use threads::{blocking, give_way, in_background, on_own_thread};
 
 /// An error and all its causes on one line. Transport errors say little until their last cause.
 pub fn explain(error: &(dyn Error + 'static)) -> String {

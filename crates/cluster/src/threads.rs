@@ -8,6 +8,22 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
     }
 }
 
+/// Like [`blocking`], but on a thread of low priority, which gives way to those that answer clients.
+pub async fn in_background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    // A thread cannot take its priority back, so this cannot be one of the pool's.
+    let thread = std::thread::spawn(|| {
+        give_way();
+        work()
+    });
+    blocking(|| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).await
+}
+
+/// Lowers this thread's priority for good. It still gets about a tenth of a busy core.
+pub fn give_way() {
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(10).ok();
+}
+
 /// Gives a task that computes between its awaits a thread of its own. Dropping the future ends it.
 pub async fn on_own_thread<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static) -> T {
     let (runtime, dropped) = (tokio::runtime::Handle::current(), tokio_util::sync::CancellationToken::new());

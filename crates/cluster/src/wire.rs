@@ -1,7 +1,7 @@
 //! The generated gRPC types, and their conversions to and from everyone else's.
 
 use bytes::Bytes;
-use charter::{Digest, RunId, Step, Term};
+use charter::{Digest, RunId, Signature, Step, Term, Version};
 use commit::training::{self, Message};
 use serde::{Serialize, de::DeserializeOwned};
 use tonic::Status;
@@ -56,6 +56,23 @@ impl Checkpoint {
 
     pub fn parse(&self) -> Result<(Step, Digest), Status> {
         Ok((Step(self.step), digest(&self.digest)?))
+    }
+}
+
+impl From<&charter::SignedVersion> for SignedVersion {
+    fn from(signed: &charter::SignedVersion) -> Self {
+        let signature = Bytes::copy_from_slice(&signed.signature.0);
+        Self { version: signed.version.0, manifest: bytes(signed.manifest), signature }
+    }
+}
+
+impl TryFrom<&SignedVersion> for charter::SignedVersion {
+    type Error = Status;
+
+    fn try_from(signed: &SignedVersion) -> Result<Self, Status> {
+        let signature = signed.signature[..].try_into().map(Signature);
+        let signature = signature.map_err(|_| Status::invalid_argument("a signature must be 64 bytes"))?;
+        Ok(Self { version: Version(signed.version), manifest: digest(&signed.manifest)?, signature })
     }
 }
 

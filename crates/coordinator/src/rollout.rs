@@ -64,11 +64,11 @@ impl Gateways {
                 }
                 Some(Decision::Wait(gateways)) if clock::now().since(began) > USUAL => {
                     let (members, cause) = match lacking_everywhere(&leader.hub.ledger).await {
-                        Some(members) => (members, "one of their embedders to load it".into()),
+                        Some(members) => (members, "one of their embedders to stand by it".into()),
                         None => (
                             bank,
                             format!(
-                                "gateways to load it from every member, or for the leases of silent ones to run out: {}",
+                                "gateways to load it and hear from every member, or for the leases of silent ones to run out: {}",
                                 if gateways.is_empty() {
                                     "none is running".into()
                                 } else {
@@ -89,7 +89,7 @@ impl Gateways {
     async fn look(&self, leader: &Leader) -> Result<MutexGuard<'_, Rollout>, LedgerError> {
         let (ledger, mut rollout) = (&leader.hub.ledger, self.0.lock().await);
         let sighting = |entry: cluster::ledger::Entry| Sighting {
-            presence: Bulletin::of(&entry).presence,
+            registration: Bulletin::of(&entry).registration,
             gateway: entry.key,
             revision: entry.revision.0,
         };

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{Contents, Digest, Manifest, MemberId, Publication, RunId, Seal, Signature, Term, Version};
+use charter::{Contents, Digest, Manifest, MemberId, Publication, RunId, Signature, Term, Version};
 use cluster::{
     Setback, blocking,
     wire::{self, freeze_request},
@@ -15,13 +15,11 @@ use control::{
     reports::{self, Report},
 };
 use futures::{Stream, StreamExt, stream};
-use model::{Heads, Layout, Plan, alerts::Records, seal::crown_bytes};
+use model::{Heads, Layout, Plan};
 use tonic::Status;
 
 use super::{
-    draws,
-    examine::Sealed,
-    label_checks,
+    draws, label_checks,
     labels::{self, Pinned},
     leader::Leader,
     seats::{Seating, Seats, Stumble},
@@ -286,31 +284,10 @@ impl Attempt<'_> {
             preprocessing: ingested.iter().map(|member| member.preprocessing).collect(),
             tables: ingested.iter().map(|member| member.table).collect(),
         };
-        let seal = self.seats.each(async |_, mut trainer| {
-            let request = wire::SealRequest { term: self.term.0, contents_json: wire::json(&contents) };
-            let replies = trainer.seal(request).await?.into_inner();
-            let (rows, mut index, mut records) = (pinned.roster.len(), Bytes::new(), Vec::new());
-            let piece = |reply: wire::SealReply| {
-                index = reply.index;
-                if records.len() <= Records::bytes(rows) {
-                    records.extend_from_slice(&reply.records);
-                }
-                reply.crown
-            };
-            let crown = collect(replies, piece, crown_bytes(rows)).await?.into();
-            let records = Records::from_bytes(records, rows).ok_or_else(|| {
-                Setback::Final("its list of records is not one bit for each customer".into())
-            })?;
-            Ok(Sealed { index: wire::digest(&index)?, crown, records })
-        });
-        let (sealed, heads) = (seal.await?, Heads::from_bytes(&self.layout, &heads)?);
+        let heads = Heads::from_bytes(&self.layout, &heads)?;
         let assessment = self.assessment(pinned).await?;
-        let (alerts, exhibits) =
-            self.examine(&contents, (&pinned.roster, &heads), &sealed, &assessment).await?;
-        let mut seals = Vec::new();
-        for Sealed { index, crown, .. } in sealed {
-            seals.push(Seal { index, root: store.save(&folder, crown).await? });
-        }
+        let (seals, alerts, exhibits) =
+            self.examine(&contents, (&pinned.roster, &heads), &assessment).await?;
         let manifest = Manifest { contents, customers: pinned.roster.len() as u32, seals, alerts };
         let report = self.assess((&manifest, heads), assessment, exhibits).await?;
         Ok(Candidate { manifest, report: Some(report) })

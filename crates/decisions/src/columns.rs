@@ -39,7 +39,6 @@ pub struct Decision<'a> {
     pub could_flip: MemberSet,
     pub missing: MemberSet,
     /// The members with an alert of each kind.
-    pub seal_mismatch: MemberSet,
     pub replay: MemberSet,
     pub anomaly: MemberSet,
     /// Whether it has the alert `no_record`, which names no member.
@@ -81,8 +80,8 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
     let alert = [Field::new("member", DataType::Utf8, true), Field::new("kind", DataType::Utf8, false)];
     let alerts = ListBuilder::new(StructBuilder::from_fields(alert.to_vec(), 0));
     let alerts = column(decisions, alerts, |lists, decision| {
-        let Decision { seal_mismatch, replay, anomaly, .. } = *decision;
-        for (kind, members) in [("seal_mismatch", seal_mismatch), ("replay", replay), ("anomaly", anomaly)] {
+        let Decision { replay, anomaly, .. } = *decision;
+        for (kind, members) in [("replay", replay), ("anomaly", anomaly)] {
             names(members).for_each(|member| append_words(lists.values(), [member, Some(kind)]));
         }
         if decision.no_record {

@@ -119,7 +119,7 @@ fn decision(customer_id: &str) -> Decision<'_> {
         risk_bounds: Some([0.05, 0.11]),
         could_flip: nobody,
         missing: nobody,
-        seal_mismatch: nobody,
+
         replay: nobody,
         anomaly: nobody,
         no_record: false,

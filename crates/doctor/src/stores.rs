@@ -8,11 +8,10 @@ use std::{
 use anyhow::{Context, ensure};
 use charter::{Charter, Digest, MemberId, Publication};
 use cluster::{
+    folders,
     store::{Store, StoreConfig},
-    wire,
 };
 use futures::future::join_all;
-use member::SealIndex;
 use rustix::fs::{Access, access};
 use tokio::time::timeout;
 
@@ -109,15 +108,16 @@ pub async fn holds(
     let contents = &manifest.contents;
     let look = async {
         ensure!(unmade_folder(config).is_none(), "{} does not exist", config.url);
-        let (store, pages) = (Store::open(config)?, SealIndex::folder(contents.run));
+        let store = Store::open(config)?;
         if member == charter.bank() {
-            let crowns = manifest.seals.iter().map(|seal| seal.root);
-            let parts = crowns.chain([contents.charter, contents.heads, contents.roster, manifest.alerts]);
+            let embeddings = manifest.seals.iter().map(|seal| seal.embeddings);
+            let parts =
+                embeddings.chain([contents.charter, contents.heads, contents.roster, manifest.alerts]);
             all_there(&store, &bundle::folder(contents.run), parts.collect(), began).await?;
         }
-        let seal = manifest.seals.get(member.index()).context("the version has no seal of this member")?;
-        let index: SealIndex = wire::document(&store.load(&pages, seal.index).await?)?;
-        all_there(&store, &pages, index.shards, began).await
+        let towers =
+            *contents.towers.get(member.index()).context("the version has no towers of this member")?;
+        all_there(&store, &folders::sealed(contents.run, "towers"), vec![towers], began).await
     };
     match timeout(PATIENCE, look).await {
         Ok(Ok(())) => subject.ok(format!("it holds version {version}")),

@@ -2,45 +2,36 @@
 
 use std::{io, sync::Arc};
 
-use bundle::Loaded;
-use charter::{Charter, CustomerId, MemberId, MemberSet, Row, Version};
+use bundle::{Bundle, Receipt};
+use charter::{Charter, CustomerId, MemberId, MemberSet, Version};
 use decisions::Decision;
 use model::{
     Drivers, Layout,
     alerts::Alerts,
-    seal::Contributions,
     verdict::{Prediction, Standing, Verdict, widen},
 };
 use serde::{Serialize, Serializer};
 
 use super::mark::Mark;
-use crate::receipt::Receipt;
 
 pub struct Answer {
     pub customer: CustomerId,
     /// What the client calls this application, if it said.
     pub application_id: Option<String>,
     /// Absent if the application was refused before it had one.
-    pub version: Option<Arc<Loaded>>,
+    pub version: Option<Arc<Bundle>>,
     pub verdict: Result<Verdict, Refusal>,
     pub missing: MemberSet,
-    /// The members that are missing because they failed their seals.
-    pub mismatched: MemberSet,
     pub alerts: Alerts,
-    /// Each panel's risk, if the client asked.
-    pub risks: Option<Vec<f32>>,
-    /// Comes with the risks, as does the evidence.
-    pub drivers: Option<Box<Drivers>>,
-    pub evidence: Option<Evidence>,
+    /// Present if the client asked.
+    pub explanation: Option<Box<Explanation>>,
     pub receipt: Option<Box<Receipt>>,
 }
 
-/// What a receipt can be made from.
-pub struct Evidence {
-    pub row: Row,
-    /// By member.
-    pub batch: Arc<[Contributions]>,
-    pub place: usize,
+pub struct Explanation {
+    /// Each panel's risk, and then the bench's.
+    pub risks: Vec<f32>,
+    pub drivers: Drivers,
 }
 
 /// As much of a version as it takes to write an answer down.
@@ -108,18 +99,14 @@ impl Refusal {
 
 impl Answer {
     pub fn refused(customer: CustomerId, refusal: Refusal) -> Self {
-        let nobody = MemberSet::EMPTY;
         Self {
             customer,
             application_id: None,
             version: None,
             verdict: Err(refusal),
-            missing: nobody,
-            mismatched: nobody,
+            missing: MemberSet::EMPTY,
             alerts: Alerts::default(),
-            risks: None,
-            drivers: None,
-            evidence: None,
+            explanation: None,
             receipt: None,
         }
     }
@@ -128,7 +115,7 @@ impl Answer {
         match self.verdict.map(|verdict| verdict.standing) {
             Ok(Standing::Certified(_)) => Status::Certified,
             Ok(Standing::Flagged { .. }) => Status::Flagged,
-            Ok(Standing::Degraded) => Status::Degraded,
+            Ok(Standing::Degraded { .. }) => Status::Degraded,
             Err(_) => Status::Refused,
         }
     }
@@ -162,10 +149,9 @@ impl Answer {
             prediction: self.prediction(),
             action: self.action(),
             risk: verdict.map(|verdict| verdict.risk),
-            risk_bounds: verdict.and_then(|verdict| verdict.risk_bounds),
+            risk_bounds: verdict.map(|verdict| verdict.risk_bounds),
             could_flip: Mark::CouldFlip.on(self),
             missing: self.missing,
-            seal_mismatch: self.mismatched,
             replay: self.alerts.replay,
             anomaly: self.alerts.anomaly,
             no_record: self.alerts.no_record,
@@ -175,8 +161,10 @@ impl Answer {
 
     /// A refusal gets none. It may take a second, so keep it off the threads that serve.
     pub fn add_receipt(&mut self) -> io::Result<()> {
-        if let (Some(version), Some(Evidence { row, batch, place })) = (&self.version, &self.evidence) {
-            self.receipt = Some(Box::new(Receipt::issue(version, *row, batch, *place)?));
+        if let (Some(bundle), Ok(_)) = (&self.version, self.verdict)
+            && let Some(row) = bundle.roster.row(self.customer)
+        {
+            self.receipt = Some(Box::new(bundle.receipt(row)?));
         }
         Ok(())
     }
@@ -188,14 +176,14 @@ impl Answer {
                 .flat_map(move |terms| members.iter().map(move |member| terms.charter.name(member)))
         };
         let verdict = self.verdict.ok();
-        let panels = terms.zip(self.risks.as_ref()).map(|(terms, risks)| {
+        let explained = terms.zip(self.explanation.as_deref());
+        let panels = explained.map(|(terms, Explanation { risks, .. })| {
             let panels = terms.layout.panels().iter().zip(risks);
-            let heard = panels.filter(|(panel, _)| !self.missing.iter().any(|member| panel.contains(member)));
-            heard
+            panels
                 .map(|(&panel, &risk)| PanelJson { members: names(panel).collect(), risk: widen(risk) })
                 .collect()
         });
-        let drivers = terms.zip(self.drivers.as_ref()).map(|(terms, drivers)| {
+        let drivers = explained.map(|(terms, Explanation { drivers, .. })| {
             let driver = |&(member, log_odds)| DriverJson { member: terms.charter.name(member), log_odds };
             drivers.log_odds.iter().map(driver).collect()
         });
@@ -211,13 +199,13 @@ impl Answer {
             prediction: self.prediction(),
             action: self.action(),
             risk: verdict.map(|verdict| verdict.risk),
-            risk_bounds: verdict.and_then(|verdict| verdict.risk_bounds),
+            risk_bounds: verdict.map(|verdict| verdict.risk_bounds),
             could_flip: names(Mark::CouldFlip.on(self)).collect(),
             missing: names(self.missing).collect(),
             alerts: self.each_alert().map(alert).collect(),
             reason: self.verdict.err().map(Refusal::reason),
             panels,
-            base_risk: self.drivers.as_ref().map(|drivers| drivers.base_risk),
+            base_risk: explained.map(|(_, explanation)| explanation.drivers.base_risk),
             drivers,
             receipt: self.receipt.as_deref(),
         }

@@ -28,7 +28,15 @@ const QUEUE_CALLS: u64 = 64;
 /// A burst or a hiccup clears by itself within this many probes.
 const STANDING_PROBES: u32 = 3;
 
+/// A call with more applications would hold up the other clients of its thread.
+pub const SMALL_CALL_ROWS: usize = 64;
+/// How many deadlines a larger call waits for its turn.
+const TURN_PATIENCE: u32 = 30;
+
 pub struct Door {
+    /// Large calls are scored one at a time.
+    turn: Arc<Semaphore>,
+    turn_patience: Duration,
     room: Arc<Semaphore>,
     rating: Option<Mutex<Rating>>,
     calls: AtomicU64,
@@ -40,6 +48,8 @@ pub struct Door {
 impl Door {
     pub fn new(limits: &Limits) -> Self {
         Self {
+            turn: Arc::new(Semaphore::new(1)),
+            turn_patience: Duration::from_millis(limits.deadline_ms) * TURN_PATIENCE,
             room: Arc::new(Semaphore::new(limits.max_in_flight)),
             rating: limits.max_per_second.map(|rate| Mutex::new(Rating::new(rate.get(), Instant::now()))),
             calls: AtomicU64::new(0),
@@ -59,6 +69,11 @@ impl Door {
             return Err(Refusal::Overload);
         }
         self.room.clone().try_acquire_many_owned(applications).map_err(|_| Refusal::Overload)
+    }
+
+    pub async fn wait_for_turn(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        let turn = tokio::time::timeout(self.turn_patience, self.turn.clone().acquire_owned()).await;
+        turn.ok().and_then(Result::ok).ok_or(Refusal::Overload)
     }
 
     /// When processors are the bottleneck, requests queue unread, where no count of ours sees them.

@@ -1,20 +1,19 @@
-//! Answers clients. An application comes in at the [`edge`], passes the [`door`],
-//! waits in the [`batcher`], gets its version from [`versions`] and its contributions from
-//! [`embedders`], and is judged in [`scorer`]. Its answer is kept in the [`log`].
+//! Answers clients. An application comes in at the [`edge`], passes the [`door`], gets its bundle from
+//! [`versions`] and its missing members from [`presence`], and is judged in [`scorer`]. Its answer is
+//! kept in the [`log`].
 
 mod answer;
-mod batcher;
+pub mod auditor;
 mod console;
 mod door;
 mod edge;
-mod embedders;
+
 mod log;
 mod mark;
 mod metrics;
+mod presence;
 #[cfg(test)]
 mod races;
-pub mod receipt;
-mod replica;
 mod scorer;
 mod versions;
 
@@ -32,14 +31,12 @@ use control::{
 use tokio::net::TcpListener;
 
 use self::{
-    batcher::Batcher,
     console::Console,
     door::Door,
     edge::{Api, Edge, buffers::Buffers, listener, tokens::Tokens},
-    embedders::Embedders,
     log::Log,
     metrics::Metrics,
-    scorer::Scorer,
+    presence::Members,
     versions::Versions,
 };
 pub use self::{edge::request, mark::Mark};
@@ -65,22 +62,17 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let metrics = Arc::new(Metrics::new(&node));
     let operator = Operator::over(node.charter.clone(), ledger.clone(), cache.store().clone());
 
-    let embedders = Arc::new(Embedders::new(node.clone(), deadline, metrics.clone()));
+    let members = Arc::new(Members::new(node.clone(), metrics.clone()));
     let versions =
-        Arc::new(Versions::new(node.clone(), ledger.clone(), cache, embedders.clone(), metrics.clone())?);
-    let scorer = Scorer {
-        versions: versions.clone(),
-        embedders: embedders.clone(),
-        metrics: metrics.clone(),
-        deadline,
-    };
+        Versions::new(node.clone(), ledger.clone(), cache, members.clone(), metrics.clone(), deadline);
+    let versions = Arc::new(versions?);
     let (door, clients) = (Arc::new(Door::new(&limits)), listener.runtimes.clone());
-    let batcher = Batcher::start(scorer, door.clone(), Duration::from_millis(limits.batch_spacing_ms));
     let console = Arc::new(Console::new(operator.reports()));
     let api = Api::new(Edge {
         node: node.clone(),
         tokens: tokens.clone(),
-        batcher,
+        door: door.clone(),
+        versions: versions.clone(),
         buffers: Buffers::default(),
         log: log.clone(),
         metrics: metrics.clone(),
@@ -93,7 +85,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         directory: directory.clone(),
         operator,
         versions: versions.clone(),
-        embedders: embedders.clone(),
+        members: members.clone(),
         metrics: metrics.clone(),
     };
     let mut meter = Meter::new(metrics.totals(&node.charter));
@@ -102,15 +94,15 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         traffic: meter.rates(metrics.totals(&node.charter)),
     };
     tokio::select! {
-        () = listener.serve(api, node.stopping.clone()) => {}
-        never = door.watch(&clients) => match never {},
-        never = versions.keep() => match never {},
-        never = embedders.discover(directory) => match never {},
-        never = log.keep_announcing(&ledger) => match never {},
-        never = tokens.watch() => match never {},
-        never = heartbeat::keep(&node, &ledger, news) => match never {},
-        never = console.keep(sources) => match never {},
-    }
+            () = listener.serve(api, node.stopping.clone()) => {}
+            never = door.watch(&clients) => match never {},
+            never = versions.keep() => match never {},
+    never = members.keep_pinging(directory) => match never {},
+            never = log.keep_announcing(&ledger) => match never {},
+            never = tokens.watch() => match never {},
+            never = heartbeat::keep(&node, &ledger, news) => match never {},
+            never = console.keep(sources) => match never {},
+        }
     tokio::join!(versions.leave(), log.close(shipping));
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! What gateways count against each member, so that one who forces referrals stands out.
 
 use charter::MemberSet;
-use model::verdict::Standing;
 
 use super::answer::Answer;
 
@@ -9,7 +8,6 @@ use super::answer::Answer;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mark {
     Silent,
-    SealMismatch,
     Replay,
     Anomaly,
     CouldFlip,
@@ -19,25 +17,20 @@ pub enum Mark {
 }
 
 impl Mark {
-    pub const ALL: [Self; 6] =
-        [Self::Silent, Self::SealMismatch, Self::Replay, Self::Anomaly, Self::CouldFlip, Self::Dissent];
+    pub const ALL: [Self; 5] = [Self::Silent, Self::Replay, Self::Anomaly, Self::CouldFlip, Self::Dissent];
     /// The kinds of alert.
-    pub(crate) const ALERTS: [Self; 3] = [Self::SealMismatch, Self::Replay, Self::Anomaly];
+    pub(crate) const ALERTS: [Self; 2] = [Self::Replay, Self::Anomaly];
 
     pub fn name(self) -> &'static str {
-        ["silent", "seal_mismatch", "replay", "anomaly", "could_flip", "dissent"][self as usize]
+        ["silent", "replay", "anomaly", "could_flip", "dissent"][self as usize]
     }
 
     /// The members that get this mark from an answer.
     pub(crate) fn on(self, answer: &Answer) -> MemberSet {
-        let could_flip = match answer.verdict.map(|verdict| verdict.standing) {
-            Ok(Standing::Flagged { could_flip }) => could_flip,
-            _ => MemberSet::EMPTY,
-        };
+        let could_flip = answer.verdict.map_or(MemberSet::EMPTY, |verdict| verdict.standing.could_flip());
         let except = |all: MemberSet, some: MemberSet| some.iter().fold(all, MemberSet::without);
         match (self, &answer.version) {
-            (Self::Silent, _) => except(answer.missing, answer.mismatched),
-            (Self::SealMismatch, _) => answer.mismatched,
+            (Self::Silent, _) => answer.missing,
             (Self::Replay, _) => answer.alerts.replay,
             (Self::Anomaly, _) => answer.alerts.anomaly,
             (Self::CouldFlip, _) => could_flip,

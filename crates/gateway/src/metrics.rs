@@ -5,12 +5,7 @@ use std::time::Duration;
 use charter::{Charter, MemberId};
 use cluster::Node;
 use control::traffic::{Latencies, Traffic};
-use prometheus_client::metrics::{
-    counter::Counter,
-    family::Family,
-    gauge::Gauge,
-    histogram::{Histogram, exponential_buckets},
-};
+use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram};
 
 use super::{
     answer::{Answer, Refusal, Status},
@@ -23,11 +18,10 @@ const LATENCY_BUCKETS_S: [f64; 13] =
 
 pub struct Metrics {
     pub version: Gauge,
-    pub batch_rows: Histogram,
-    pub batch_seconds: Histogram,
+
     request_seconds: Histogram,
     batch_request_seconds: Histogram,
-    pub latencies: Latencies,
+    latencies: Latencies,
     answers: Vec<Counter>,
     no_record: Counter,
     refusals: [Counter; Refusal::ALL.len()],
@@ -36,9 +30,7 @@ pub struct Metrics {
 
 pub struct MemberMetrics {
     pub embedders_up: Gauge,
-    pub hedges: Counter,
-    pub missing: Counter,
-    pub seal_mismatches: Counter,
+
     tally: [Counter; Mark::ALL.len()],
 }
 
@@ -52,9 +44,7 @@ impl Metrics {
         let refusals = labelled("refusals", "Applications refused", "reason");
         let up = Family::<[(&str, String); 1], Gauge>::default();
         let up = node.register("embedders_up", "A member's embedders that answer this gateway", up);
-        let hedges = labelled("hedges", "Lookups repeated at another embedder", "member");
-        let missing = labelled("missing", "Applications that a member did not contribute to", "member");
-        let seal_mismatches = labelled("seal_mismatches", "Replies that failed their seal", "member");
+
         let tally = Family::<[(&str, String); 2], Counter>::default();
         let tally = node.register("tally", "Answers that gave a member a mark", tally);
         let member = |name: &str| MemberMetrics {
@@ -62,22 +52,12 @@ impl Metrics {
                 tally.get_or_create_owned(&[("member", name.into()), ("mark", mark.name().into())])
             }),
             embedders_up: up.get_or_create_owned(&[("member", name.into())]),
-            hedges: hedges(name),
-            missing: missing(name),
-            seal_mismatches: seal_mismatches(name),
         };
-        let histogram = |name, help, least| {
-            node.register(name, help, Histogram::new(exponential_buckets(least, 2.0, 13)))
-        };
+
         let latency = |name, help| node.register(name, help, Histogram::new(LATENCY_BUCKETS_S));
         Self {
             version: node.register("version", "The version being served", Gauge::default()),
-            batch_rows: histogram("batch_rows", "Applications in a batch", 1.0),
-            batch_seconds: histogram(
-                "batch_seconds",
-                "From a batch's first arrival to its answers",
-                0.000_25,
-            ),
+
             request_seconds: latency("request_seconds", "From reading one application to its answer"),
             batch_request_seconds: latency("batch_request_seconds", "The same, for a request with several"),
             refusals: Refusal::ALL.map(|refusal| refusals(refusal.name())),
@@ -95,6 +75,7 @@ impl Metrics {
     pub fn note_request(&self, answers: &[Answer], took: Duration) {
         let latency = if answers.len() == 1 { &self.request_seconds } else { &self.batch_request_seconds };
         latency.observe(took.as_secs_f64());
+        self.latencies.note(took, answers.len());
         answers.iter().for_each(|answer| self.count(answer));
     }
 

@@ -1,144 +1,57 @@
-//! From a batch of customers to their answers: pin a version, ask every member, judge.
+//! From customers to their answers: pin a version, see who is present, look each customer up in the
+//! bundle, run the heads, and apply the verdict rule. All of it happens in this process's memory.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use bundle::Loaded;
-use charter::{CustomerId, Fingerprint, MemberId, MemberSet, Row};
+use bundle::Bundle;
+use charter::{CustomerId, MAX_MEMBERS, MemberSet};
 use control::clock;
-use futures::future::join_all;
-use model::seal::Contributions;
-use tokio::time::Instant;
 
-use super::{
-    answer::{Answer, Evidence, Refusal},
-    batcher::{Call, FULL_BATCH_ROWS},
-    embedders::Embedders,
-    metrics::Metrics,
+use crate::{
+    answer::{Answer, Explanation, Refusal},
     versions::Versions,
 };
 
+/// There is a panel for each pair of members, and the bench.
+const MAX_RISKS: usize = MAX_MEMBERS * (MAX_MEMBERS - 1) / 2 + 1;
+
+/// One version, and who was missing for it at one moment. All the answers of a call come from one.
 pub struct Scorer {
-    pub versions: Arc<Versions>,
-    pub embedders: Arc<Embedders>,
-    pub metrics: Arc<Metrics>,
-    pub deadline: Duration,
+    bundle: Arc<Bundle>,
+    missing: MemberSet,
 }
 
 impl Scorer {
-    pub async fn score(&self, batch: Vec<Call>) {
-        let Some(first) = batch.iter().map(|call| call.arrived).min() else { return };
-        let customers: Vec<_> = batch.iter().flat_map(|call| &call.customers).copied().collect();
-        match self.hear(&customers, clock::now().since(first)).await {
-            Ok(hearing) => {
-                let mut places = hearing.places.iter().copied();
-                for call in batch {
-                    let asked = call.customers.iter().zip(&mut places);
-                    let answers = asked
-                        .map(|(&customer, place)| hearing.judge(customer, place, call.explain))
-                        .collect();
-                    call.answer(Ok(answers));
-                }
-            }
-            Err(refusal) => batch.into_iter().for_each(|call| call.answer(Err(refusal))),
-        }
-        self.metrics.batch_rows.observe(customers.len() as f64);
-        let took = clock::now().since(first);
-        self.metrics.batch_seconds.observe(took.as_secs_f64());
-        self.metrics.latencies.note(took, customers.len());
+    /// For a request that has already arrived.
+    pub async fn pin(versions: &Versions) -> Result<Self, Refusal> {
+        let served = versions.pin().await?;
+        Ok(Self { missing: served.presence.missing(clock::now()), bundle: served.bundle })
     }
 
-    /// Scores a large call from one version, a batch at a time, each with a deadline of its own.
-    pub async fn score_alone(&self, customers: &[CustomerId], explain: bool) -> Result<Vec<Answer>, Refusal> {
-        let version = self.versions.pin(self.least_patience()).await?;
-        let mut answers = Vec::with_capacity(customers.len());
-        for batch in customers.chunks(FULL_BATCH_ROWS) {
-            let hearing = self.hear_under(version.clone(), batch, Instant::now() + self.deadline).await;
-            let asked = batch.iter().zip(&hearing.places);
-            answers.extend(asked.map(|(&customer, &place)| hearing.judge(customer, place, explain)));
-        }
-        Ok(answers)
-    }
+    pub fn score(&self, customer: CustomerId, explain: bool) -> Answer {
+        let (bundle, missing) = (&self.bundle, self.missing);
+        let refused =
+            |refusal| Answer { version: Some(bundle.clone()), ..Answer::refused(customer, refusal) };
+        let Some(row) = bundle.roster.row(customer) else { return refused(Refusal::UnknownCustomer) };
 
-    async fn hear(&self, customers: &[CustomerId], queued: Duration) -> Result<Hearing, Refusal> {
-        if queued > self.deadline {
-            return Err(Refusal::Overload);
-        }
-        let deadline = Instant::now() + (self.deadline - queued);
-        let version = self.versions.pin(self.least_patience()).await?;
-        let deadline = deadline.max(Instant::now() + self.least_patience());
-        Ok(self.hear_under(version, customers, deadline).await)
-    }
-
-    /// However much time was lost in this gateway, the ledger and the members get this long. They
-    /// usually need far less, so a full answer can still be on time.
-    fn least_patience(&self) -> Duration {
-        self.deadline * 3 / 4
-    }
-
-    async fn hear_under(&self, version: Arc<Loaded>, customers: &[CustomerId], deadline: Instant) -> Hearing {
-        let mut asked: Vec<(Fingerprint, Row)> = Vec::with_capacity(customers.len());
-        let place = |&customer| {
-            let row = version.roster.row(customer)?;
-            asked.push((version.roster.fingerprint(row), row));
-            Some(asked.len() - 1)
+        let (embeddings, alerts, mut room) = (bundle.embeddings(row), bundle.alerts(row), [0.0; MAX_RISKS]);
+        let risks = &mut room[..bundle.layout.panels().len()];
+        bundle.heads.customer_risks(&embeddings, risks);
+        let Some(verdict) = bundle.rule.judge(missing, alerts, risks) else {
+            return Answer { missing, ..refused(Refusal::TooFewMembers) };
         };
-        let places = customers.iter().map(place).collect();
-        let members = version.charter.everyone().iter();
-        let contributions =
-            join_all(members.map(|member| self.embedders.ask(member, &version, &asked, deadline))).await;
-        let embeddings: Vec<_> = contributions.iter().map(|member| Some(member.embeddings())).collect();
-        let risks = version.heads.risks(&embeddings, asked.len());
-        Hearing { version, asked, places, contributions: contributions.into(), risks }
-    }
-}
-
-/// All that the members and the heads have said about one batch.
-struct Hearing {
-    version: Arc<Loaded>,
-    asked: Vec<(Fingerprint, Row)>,
-    /// For each customer on the roster, their position in what follows.
-    places: Vec<Option<usize>>,
-    /// By member.
-    contributions: Arc<[Contributions]>,
-    /// Those of panels that seat a missing member mean nothing, and are never read.
-    risks: Vec<f32>,
-}
-
-impl Hearing {
-    fn judge(&self, customer: CustomerId, place: Option<usize>, explain: bool) -> Answer {
-        let (version, rule) = (Some(self.version.clone()), &self.version.rule);
-        let Some(place) = place else {
-            return Answer { version, ..Answer::refused(customer, Refusal::UnknownCustomer) };
-        };
-        let members = (0..).map(MemberId).zip(self.contributions.iter());
-        let missing: MemberSet =
-            members.filter(|(_, said)| !said.has(place)).map(|(member, _)| member).collect();
-        let mismatched =
-            missing.iter().filter(|member| self.contributions[member.index()].mismatched()).collect();
-
-        let panels = self.version.layout.panels().len();
-        let risks = &self.risks[place * panels..][..panels];
-        let row = self.asked[place].1;
-        let alerts = self.version.alerts(row);
-        let verdict = rule.judge(missing, alerts, risks).ok_or(Refusal::TooFewMembers);
-        let explain = explain && verdict.is_ok();
-        let risks = explain.then(|| risks.to_vec());
-        let drivers = verdict.ok().filter(|_| explain).map(|verdict| {
-            let embeddings: Vec<_> = self.contributions.iter().map(|said| said.embedding(place)).collect();
-            Box::new(self.version.heads.drivers(&embeddings, verdict.risk))
+        let explain = explain.then(|| {
+            let embeddings: Vec<_> = embeddings.into_iter().map(Some).collect();
+            Explanation { drivers: bundle.heads.drivers(&embeddings, verdict.risk), risks: risks.to_vec() }
         });
-        let evidence = explain.then(|| Evidence { row, batch: self.contributions.clone(), place });
         Answer {
             customer,
             application_id: None,
-            version,
-            verdict,
+            version: Some(bundle.clone()),
+            verdict: Ok(verdict),
             missing,
-            mismatched,
             alerts,
-            risks,
-            drivers,
-            evidence,
+            explanation: explain.map(Box::new),
             receipt: None,
         }
     }

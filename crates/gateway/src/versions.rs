@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
-use bundle::Loaded;
+use bundle::Bundle;
 use charter::{MemberSet, Publication, Version};
 use cluster::{Node, cache::Cache, ledger::Ledger, metrics::Reading, store::StoreError, wire};
 use commit::{
     Moment, Record,
-    rollout::{LEASE, Lease, Presence, RENEWAL},
+    rollout::{Lease, RENEWAL},
 };
 use control::{
     clock,
@@ -24,8 +24,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     answer::Refusal,
-    embedders::{Embedders, Readiness},
     metrics::Metrics,
+    presence::{Members, Presence},
 };
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -33,13 +33,11 @@ const RETRY: Duration = Duration::from_millis(100);
 const SLOW_LEDGER: Duration = Duration::from_secs(3);
 /// Between reads, once a switch may come. It lasts until the last gateway has heard of it.
 const ON_WATCH: Duration = Duration::from_millis(25);
-/// How long a read of the ledger counts as news. It is less than the slack that a roll-out leaves after a lease.
+/// How long a read of the ledger counts as news.
 const NEWS: Duration = Duration::from_millis(750);
 /// A gateway that has just started gives the embedders this long before it answers without some.
 const FIRST_CONTACT: Duration = Duration::from_secs(2);
 const SLOW_STORE: Duration = Duration::from_secs(2);
-/// A roll-out waits this long for a member's second embedder, once its first has loaded.
-const STRAGGLERS: Duration = Duration::from_secs(30);
 
 pub struct Versions {
     node: Arc<Node>,
@@ -47,28 +45,36 @@ pub struct Versions {
     key: String,
     ledger: Ledger,
     cache: Cache,
-    embedders: Arc<Embedders>,
+    members: Arc<Members>,
     metrics: Arc<Metrics>,
+    /// How long a request waits for a read of the ledger, if the lease does not cover it.
+    patience: Duration,
     known: watch::Sender<Known>,
-    /// A batch is waiting for a fresh read of the ledger.
+    /// A request is waiting for a fresh read of the ledger.
     wanted_now: Notify,
-    /// Held until a write of the presence has ended.
+    /// Held until a write of the registration has ended.
     writing: Arc<Mutex<()>>,
 }
 
-#[derive(Default)]
+/// A version that is loaded, and who stands by it.
+#[derive(Clone)]
+pub struct Served {
+    pub bundle: Arc<Bundle>,
+    pub presence: Arc<Presence>,
+}
+
 struct Known {
     lease: Lease,
-    loaded: BTreeMap<Version, Arc<Loaded>>,
+    loaded: BTreeMap<Version, Served>,
     ready: Option<Version>,
     /// When the last read of the ledger began that was found to continue what was known.
     read: Option<Moment>,
-    /// When the last write of the presence began that succeeded.
+    /// When the last write of the registration began that succeeded.
     written: Option<Moment>,
 }
 
 impl Known {
-    fn pin(&self, arrived: Moment) -> Result<Arc<Loaded>, Refusal> {
+    fn pin(&self, arrived: Moment) -> Result<Served, Refusal> {
         if !self.lease.covers(arrived) {
             return Err(Refusal::CatchingUp);
         }
@@ -90,16 +96,17 @@ impl Known {
         self.ready > self.lease.version() && self.ready.is_some_and(|ready| self.loaded.contains_key(&ready))
     }
 
-    fn bulletin(&self, embedders: &Embedders) -> Bulletin {
+    fn bulletin(&self) -> Bulletin {
+        let newest = self.loaded.values().last();
         Bulletin {
-            presence: Presence { ready: self.ready, yielded_at: self.lease.yielded_at() },
+            registration: self.lease.registration(self.ready),
             serving: self.lease.version(),
-            lacking: self.loaded.values().last().map(|newest| embedders.lacking(newest)).unwrap_or_default(),
+            lacking: newest.map(|newest| newest.presence.missing(clock::now())).unwrap_or_default(),
         }
     }
 }
 
-/// The tasks that load versions, and then wait for the embedders to.
+/// The tasks that load versions, and then wait for every member to stand by them.
 type Loading = BTreeMap<Version, AbortOnDropHandle<()>>;
 
 impl Versions {
@@ -107,19 +114,23 @@ impl Versions {
         node: Arc<Node>,
         ledger: Ledger,
         cache: Cache,
-        embedders: Arc<Embedders>,
+        members: Arc<Members>,
         metrics: Arc<Metrics>,
+        patience: Duration,
     ) -> anyhow::Result<Self> {
         let incarnation = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
         let key = format!("{}{}/{incarnation:016x}", keys::GATEWAYS, node.name);
+        let lease = Lease::new(node.charter.serving.lease());
+        let known = Known { lease, loaded: BTreeMap::new(), ready: None, read: None, written: None };
         Ok(Self {
             node,
             key,
             ledger: ledger.patient(SLOW_LEDGER),
             cache,
-            embedders,
+            members,
             metrics,
-            known: watch::Sender::default(),
+            patience,
+            known: watch::Sender::new(known),
             wanted_now: Notify::new(),
             writing: Arc::default(),
         })
@@ -127,19 +138,21 @@ impl Versions {
 
     /// The version for requests that have already arrived. It is never below one that any client
     /// had seen, at any gateway, before they did.
-    pub async fn pin(&self, patience: Duration) -> Result<Arc<Loaded>, Refusal> {
+    pub async fn pin(&self) -> Result<Served, Refusal> {
         let arrived = clock::now();
-        let mut known = self.known.subscribe();
-        if !known.borrow().lease.covers(arrived) {
+        let patience = match &*self.known.borrow() {
+            known if known.lease.covers(arrived) => return known.pin(arrived),
             // A ledger that answered lately is only slow, and is as slow for every other gateway.
-            let patience = if known.borrow().has_news(arrived) { patience * 2 } else { patience };
-            self.wanted_now.notify_one();
-            timeout(patience, known.wait_for(|known| known.lease.covers(arrived))).await.ok();
-        }
+            known if known.has_news(arrived) => self.patience * 2,
+            _ => self.patience,
+        };
+        let mut known = self.known.subscribe();
+        self.wanted_now.notify_one();
+        timeout(patience, known.wait_for(|known| known.lease.covers(arrived))).await.ok();
         known.borrow().pin(arrived)
     }
 
-    /// Reads and writes go on side by side. During a switch every batch waits for a read, and must not
+    /// Reads and writes go on side by side. During a switch every request waits for a read, and must not
     /// also wait for the ledger's disk.
     pub async fn keep(self: &Arc<Self>) -> Infallible {
         let known = self.known.subscribe();
@@ -152,7 +165,7 @@ impl Versions {
 
     /// Gives the lease up, so that no roll-out waits for it to run out.
     pub async fn leave(&self) {
-        self.known.send_modify(|known| known.lease = Lease::default());
+        self.known.send_modify(|known| known.lease = Lease::new(self.node.charter.serving.lease()));
         let _no_write_after_this = self.writing.lock().await;
         self.ledger.delete(&self.key, &[]).await.ok();
     }
@@ -184,7 +197,8 @@ impl Versions {
     /// Returns the members that will not serve under what was read.
     async fn read(self: &Arc<Self>, loading: &mut Loading) -> anyhow::Result<MemberSet> {
         // While this gateway was away, a version may have been served that a restored ledger forgot.
-        let away = self.known.borrow().read.is_none_or(|read| clock::now().since(read) > LEASE);
+        let term = self.node.charter.serving.lease();
+        let away = self.known.borrow().read.is_none_or(|read| clock::now().since(read) > term);
         let copy = if away { Some(self.copy_of_record().await?) } else { None };
 
         let written = self.known.borrow().written;
@@ -195,12 +209,12 @@ impl Versions {
         let mut lease = self.known.borrow().lease.clone();
         lease.observe(&record, read_at, written)?;
         self.metrics.version.set(lease.version().map_or(0, |version| version.0 as i64));
-        self.follow(&record, read_at, loading);
+        self.follow(&record, loading);
         self.known.send_modify(|known| {
             (known.lease, known.read) = (lease, Some(read_at));
             known.loaded.retain(|version, _| loading.contains_key(version));
         });
-        Ok(self.embedders.disputing())
+        Ok(self.members.disputing())
     }
 
     async fn copy_of_record(&self) -> Result<Record, StoreError> {
@@ -219,15 +233,13 @@ impl Versions {
         let mut failing = false;
         loop {
             known.wait_for(|known| known.read > began).await.ok();
-            let bulletin = known.borrow().bulletin(&self.embedders);
+            let bulletin = known.borrow().bulletin();
             began = Some(clock::now());
             let written = self.write(bulletin).await;
             match &written {
                 Ok(()) => {
                     self.known.send_modify(|known| known.written = began);
-                    timeout(RENEWAL, known.wait_for(|known| known.bulletin(&self.embedders) != bulletin))
-                        .await
-                        .ok();
+                    timeout(RENEWAL, known.wait_for(|known| known.bulletin() != bulletin)).await.ok();
                     self.wanted_now.notify_one();
                 }
                 Err(error) if !failing => tracing::warn!("cannot write to the ledger: {error:#}"),
@@ -249,40 +261,43 @@ impl Versions {
     }
 
     /// Starts loading the versions that the record names, and drops the others.
-    fn follow(self: &Arc<Self>, record: &Record, read_at: Moment, loading: &mut Loading) {
+    fn follow(self: &Arc<Self>, record: &Record, loading: &mut Loading) {
         let wanted: Vec<_> = record.serving.wanted().collect();
-        self.embedders.want(record, read_at + NEWS);
+        let presences = self.members.follow(record);
         if wanted.iter().map(|publication| &publication.version).eq(loading.keys()) {
             return;
         }
         loading.retain(|&version, _| wanted.iter().any(|publication| publication.version == version));
         for &publication in &wanted {
-            let load = || AbortOnDropHandle::new(tokio::spawn(self.clone().load(publication.clone())));
+            let load = || {
+                AbortOnDropHandle::new(tokio::spawn(
+                    self.clone().load(publication.clone(), presences[&publication.version].clone()),
+                ))
+            };
             loading.entry(publication.version).or_insert_with(load);
         }
         let folders = wanted.iter().map(|wanted| bundle::folder(wanted.manifest.contents.run));
         self.cache.keep_only(folders.collect());
     }
 
-    async fn load(self: Arc<Self>, publication: Publication) {
+    async fn load(self: Arc<Self>, publication: Publication, presence: Arc<Presence>) {
         let version = publication.version;
-        let loaded = loop {
-            match Loaded::load(&self.cache, &self.node.charter, publication.clone()).await {
-                Ok(loaded) => break Arc::new(loaded),
-                Err(error) => tracing::warn!(version = version.0, "cannot load a version yet: {error:#}"),
+        let bundle = loop {
+            match Bundle::load(&self.cache, &self.node.charter, publication.clone()).await {
+                Ok(bundle) => break Arc::new(bundle),
+                Err(error) => tracing::warn!(version = version.0, "cannot load a version yet: {error}"),
             }
             sleep(5 * RETRY).await;
         };
-        let reach = async |readiness| {
-            while self.embedders.readiness(&loaded) < readiness {
+        let all_present = async || {
+            while !presence.missing(clock::now()).is_empty() {
                 sleep(RETRY / 4).await;
             }
         };
-        timeout(FIRST_CONTACT, reach(Readiness::EveryMemberHas)).await.ok();
-        self.known.send_modify(|known| drop(known.loaded.insert(version, loaded.clone())));
-
-        reach(Readiness::EveryMemberHas).await;
-        timeout(STRAGGLERS, reach(Readiness::EveryEmbedderHas)).await.ok();
+        timeout(FIRST_CONTACT, all_present()).await.ok();
+        let served = Served { bundle, presence: presence.clone() };
+        self.known.send_modify(|known| drop(known.loaded.insert(version, served)));
+        all_present().await;
         self.known.send_modify(|known| known.ready = known.ready.max(Some(version)));
         tracing::info!(version = version.0, "ready");
     }

@@ -21,7 +21,7 @@ mod pace;
 mod plan;
 mod privacy;
 mod schedule;
-pub mod seal;
+
 pub mod slopes;
 mod sum_head;
 mod tensors;

@@ -18,7 +18,17 @@ pub struct Certified(());
 pub enum Standing {
     Certified(Certified),
     Flagged { could_flip: MemberSet },
-    Degraded,
+    Degraded { could_flip: MemberSet },
+}
+
+impl Standing {
+    /// The members whose own inputs could have changed the prediction.
+    pub fn could_flip(self) -> MemberSet {
+        match self {
+            Self::Certified(_) => MemberSet::EMPTY,
+            Self::Flagged { could_flip } | Self::Degraded { could_flip } => could_flip,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,7 +36,7 @@ pub struct Verdict {
     pub risk: f64,
     pub prediction: Prediction,
     /// What an honest run would have given lies within these, whoever the one liar is.
-    pub risk_bounds: Option<[f64; 2]>,
+    pub risk_bounds: [f64; 2],
     pub standing: Standing,
 }
 
@@ -52,17 +62,19 @@ impl Rule {
         Self { cutoff, bench: panels.len(), absent_from: everyone.iter().map(absent).collect() }
     }
 
-    /// The verdict to serve. There is none if two members are missing.
+    /// The verdict to serve. A missing member's last sealed contribution still counts, but may be out of
+    /// date, so the verdict is degraded. There is none if two members are missing.
     pub fn judge(&self, missing: MemberSet, alerts: Alerts, risks: &[f32]) -> Option<Verdict> {
-        let verdict = match missing.iter().next() {
-            None => self.full(risks),
-            Some(member) if missing.len() == 1 => self.without(member, risks),
-            Some(_) => return None,
+        let verdict = self.full(risks);
+        let standing = match missing.len() {
+            0 => alerts.demote(verdict.standing),
+            1 => Standing::Degraded { could_flip: verdict.standing.could_flip() },
+            _ => return None,
         };
-        Some(Verdict { standing: alerts.demote(verdict.standing), ..verdict })
+        Some(Verdict { standing, ..verdict })
     }
 
-    /// The verdict when every member has contributed.
+    /// The verdict when every member is present.
     pub fn full(&self, risks: &[f32]) -> Verdict {
         let (mut floor, mut ceiling) = (f64::MIN, f64::MAX);
         let mut bounds = [f64::MAX, f64::MIN];
@@ -85,16 +97,7 @@ impl Rule {
         } else {
             Standing::Flagged { could_flip }
         };
-        Verdict { risk, prediction: self.predict(risk), risk_bounds: Some(bounds), standing }
-    }
-
-    /// The verdict from the median of the panels that do without one member.
-    pub fn without(&self, missing: MemberId, risks: &[f32]) -> Verdict {
-        let mut left: Vec<f64> =
-            self.absent_from[missing.index()].iter().map(|&at| widen(risks[at])).collect();
-        left.sort_by(f64::total_cmp);
-        let risk = (left[(left.len() - 1) / 2] + left[left.len() / 2]) / 2.0;
-        Verdict { risk, prediction: self.predict(risk), risk_bounds: None, standing: Standing::Degraded }
+        Verdict { risk, prediction: self.predict(risk), risk_bounds: bounds, standing }
     }
 
     fn predict(&self, risk: f64) -> Prediction {

@@ -1,5 +1,8 @@
 use charter::{MemberId, MemberSet};
-use model::verdict::{Prediction, Rule, Standing, Verdict, widen};
+use model::{
+    alerts::Alerts,
+    verdict::{Prediction, Rule, Standing, Verdict, widen},
+};
 use proptest::prelude::*;
 
 const CUTOFF: f32 = 0.125;
@@ -15,10 +18,7 @@ fn seats(members: usize, member: MemberId) -> Vec<usize> {
 }
 
 fn could_flip(verdict: Verdict) -> MemberSet {
-    match verdict.standing {
-        Standing::Flagged { could_flip } => could_flip,
-        _ => MemberSet::EMPTY,
-    }
+    verdict.standing.could_flip()
 }
 
 #[test]
@@ -59,7 +59,7 @@ fn a_risk_at_the_cutoff_approves_and_nothing_infinite_does() {
     assert_eq!(rule(5).full(&[CUTOFF.next_up(); 11]).prediction, Prediction::Decline);
     for broken in [f32::NAN, f32::INFINITY, f32::NEG_INFINITY] {
         assert_eq!(rule(5).full(&[broken; 11]).risk, 1.0);
-        assert_eq!(rule(5).without(MemberId(0), &[broken; 11]).risk, 1.0);
+
         let mut risks = [0.9; 11];
         risks[10] = broken;
         assert_eq!(rule(5).full(&risks).prediction, Prediction::Decline);
@@ -67,10 +67,16 @@ fn a_risk_at_the_cutoff_approves_and_nothing_infinite_does() {
 }
 
 #[test]
-fn a_degraded_risk_is_the_median_of_the_panels_left() {
-    let mut risks = [f32::NAN; 11];
-    risks[6..10].copy_from_slice(&[0.5, 0.0625, 0.25, 0.125]);
-    assert_eq!(rule(5).without(MemberId(0), &risks).risk, 0.1875);
+fn one_missing_member_degrades_a_verdict_and_changes_nothing_else_and_two_leave_none() {
+    let (one, none) = (MemberSet::only(MemberId(0)), Alerts::default());
+    let mut split = [0.0; 11];
+    split[0] = 1.0;
+    for risks in [[0.0; 11], [1.0; 11], split] {
+        let full = rule(5).full(&risks);
+        let standing = Standing::Degraded { could_flip: could_flip(full) };
+        assert_eq!(rule(5).judge(one, none, &risks), Some(Verdict { standing, ..full }));
+        assert_eq!(rule(5).judge(one.with(MemberId(3)), none, &risks), None);
+    }
 }
 
 fn any_risk() -> impl Strategy<Value = f32> {
@@ -105,12 +111,12 @@ proptest! {
         if !could_flip(served).contains(liar) {
             prop_assert_eq!(served.prediction, truth.prediction);
         }
-        let [least, greatest] = served.risk_bounds.unwrap();
+        let [least, greatest] = served.risk_bounds;
         prop_assert!((least..=greatest).contains(&truth.risk) && (least..=greatest).contains(&served.risk));
         let panels = &told[..members * (members - 1) / 2];
         let declines = panels.iter().filter(|&&risk| widen(risk) > CUTOFF.into()).count();
         let unanimous = declines == 0 || declines == panels.len();
         prop_assert_eq!(matches!(served.standing, Standing::Certified(_)), unanimous);
-        prop_assert_eq!(rule.without(liar, &told), rule.without(liar, &honest));
+
     }
 }

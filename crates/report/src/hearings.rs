@@ -59,7 +59,7 @@ impl Hearings {
         let (rule, bench) = (Rule::new(everyone, 0.5), everyone.panels().len());
         let hear = |(risks, (alerted, defaulted)): (&[f32], _)| {
             let verdict = rule.full(risks);
-            let bounds = verdict.risk_bounds.expect("nobody is missing");
+            let bounds = verdict.risk_bounds;
             Hearing { risk: verdict.risk, bench: widen(risks[bench]), bounds, alerted, defaulted }
         };
         let mut hearings: Vec<_> = risks.chunks(bench + 1).zip(customers).map(hear).collect();

@@ -8,19 +8,13 @@
 use std::{collections::HashMap, path::Path, time::Instant};
 
 use anyhow::{Context, Result};
-use bundle::Loaded;
+use bundle::Bundle;
 use charter::{MemberId, Row};
-use cluster::{
-    cache::Cache,
-    store::{Store, StoreConfig},
-};
+use cluster::{cache::Cache, store::Store};
 use control::operator::Operator;
 use local::LocalCluster;
-use member::SealIndex;
-use model::{
-    alerts::{Examined, Records, raise},
-    seal::Pages,
-};
+
+use model::alerts::{Examined, Records, raise};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 #[derive(Clone, Copy, Debug)]
@@ -48,29 +42,20 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-async fn load(dir: &Path) -> Result<(Loaded, Vec<Vec<u8>>)> {
+async fn load(dir: &Path) -> Result<(Bundle, Vec<Vec<u8>>)> {
     let (config, disk) = (LocalCluster::open(dir)?.operator_config()?, tempfile::tempdir()?);
     let operator = Operator::new(&config)?;
     let served = operator.record().await?.serving.active.context("no version is served")?;
-    let folder = SealIndex::folder(served.manifest.contents.run);
+
     let cache = Cache::open(disk.path(), Store::open(&config.store)?)?;
-    let (version, mut embeddings) = (Loaded::load(&cache, &operator.charter, served).await?, Vec::new());
-    for (member, seal) in version.charter.members.iter().zip(&version.seals) {
-        let store = Store::open(&StoreConfig::folder(&dir.join("stores").join(&member.name)))?;
-        let index: SealIndex = serde_json::from_slice(&store.load(&folder, seal.index).await?)?;
-        let (pages, mut entries) = (Pages { embedding_bytes: index.embedding_bytes }, Vec::new());
-        for shard in index.shards {
-            entries.extend(pages.entries(&store.load(&folder, shard).await?));
-        }
-        let roster = &version.roster;
-        let sealed =
-            seal.sealing.check_all(&seal.crown, roster.len(), |row| roster.fingerprint(row), entries);
-        embeddings.push(sealed.context("a store does not hold what was sealed")?);
-    }
+    let version = Bundle::load(&cache, &operator.charter, served).await?;
+    let rows = (0..version.roster.len() as u32).map(Row);
+    let of = |member| rows.clone().flat_map(|row| version.embedding(member, row)).copied().collect();
+    let embeddings = version.charter.everyone().iter().map(of).collect();
     Ok((version, embeddings))
 }
 
-fn attack(version: &Loaded, liar: MemberId, embeddings: &[Vec<u8>]) {
+fn attack(version: &Bundle, liar: MemberId, embeddings: &[Vec<u8>]) {
     let (rows, width) = (version.roster.len(), version.layout.embedding_bytes(liar));
     let alerted = (0..rows as u32).filter(|&row| !version.alerts(Row(row)).is_empty()).count();
     println!("{rows} customers, of whom {:.2}% have an alert", 100.0 * alerted as f64 / rows as f64);
@@ -136,7 +121,7 @@ fn attack(version: &Loaded, liar: MemberId, embeddings: &[Vec<u8>]) {
     }
 }
 
-fn time(version: &Loaded, member: MemberId, embeddings: &[u8], rows: usize) {
+fn time(version: &Bundle, member: MemberId, embeddings: &[u8], rows: usize) {
     let real: Vec<_> = embeddings.chunks(version.layout.embedding_bytes(member)).collect();
     let (mut dice, mut blends) = (StdRng::seed_from_u64(0), Vec::new());
     for _ in 0..rows {

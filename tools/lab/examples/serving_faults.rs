@@ -4,7 +4,6 @@
 //!     cargo run --release -p lab --example serving_faults -- target/release/tribunal 30000 [PART_OF_A_NAME]
 
 use std::{
-    collections::BTreeMap,
     env, fs,
     path::{Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
@@ -62,7 +61,7 @@ async fn main() -> Result<()> {
         |name: &str| ["telecom-embedder", "insurer-embedder"].iter().any(|part| name.contains(part));
     let ground = Ground::up(&settings, CUSTOMERS, is_wired).await?;
     let config = config::read(&settings.dir.join("operator.toml"))?;
-    let (operator, archive) = (Operator::new(&config)?, Archive::open(&config, &BTreeMap::new())?);
+    let (operator, archive) = (Operator::new(&config)?, Archive::open(&config)?);
     operator.run(Job::Train { epochs: Some(1) }, |_| ()).await?;
 
     println!(

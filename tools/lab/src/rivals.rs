@@ -27,7 +27,7 @@ pub struct Ruling {
     pub declines: bool,
     /// Whether the top layer claims that no one member could have changed the prediction.
     pub certified: bool,
-    /// Those that could have. It is empty while a member is missing.
+    /// Those that could have. A rival names none while a member is missing.
     pub could_flip: MemberSet,
 }
 
@@ -63,7 +63,7 @@ impl Court {
         Self { layout, cutoff: charter.cutoff, rule }
     }
 
-    /// A rival reads the panels of a missing member too, so give those its average embedding.
+    /// For a missing member, give a rival that member's average embedding, and Tribunal its sealed one.
     pub fn rule(&self, risks: &[f32], missing: Option<MemberId>) -> Ruling {
         let Some(rule) = &self.rule else {
             let ruling = self.majority(risks);
@@ -73,16 +73,17 @@ impl Court {
                 ..ruling
             });
         };
-        let verdict = missing.map_or_else(|| rule.full(risks), |member| rule.without(member, risks));
+        let verdict = rule.full(risks);
         Ruling {
             risk: verdict.risk,
             declines: verdict.prediction == Prediction::Decline,
-            certified: matches!(verdict.standing, Standing::Certified(_)),
-            could_flip: match verdict.standing {
-                Standing::Flagged { could_flip } => could_flip,
-                _ => MemberSet::EMPTY,
-            },
+            certified: missing.is_none() && matches!(verdict.standing, Standing::Certified(_)),
+            could_flip: verdict.standing.could_flip(),
         }
+    }
+
+    pub fn is_rival(&self) -> bool {
+        self.rule.is_none()
     }
 
     /// The median risk. It is certified if it has its majority among the panels without any one member.

@@ -71,7 +71,7 @@ fn each_flaw_in_training_is_caught() {
 fn each_flaw_in_rollout_is_caught() {
     for flaw in [
         Flaw::LeaseFromReply,
-        Flaw::LeaseWithoutPresence,
+        Flaw::LeaseWithoutRegistration,
         Flaw::UnconditionalExpiry,
         Flaw::StaleListing,
         Flaw::StaleYield,

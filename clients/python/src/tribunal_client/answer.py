@@ -9,7 +9,7 @@ class Alert:
     """A reason to refer. `no_record` has no member: it says that most members do not know the customer."""
 
     member: str | None
-    kind: Literal["seal_mismatch", "replay", "anomaly", "no_record"]
+    kind: Literal[ "replay", "anomaly", "no_record"]
 
 
 @dataclass(frozen=True, slots=True)

@@ -101,7 +101,7 @@ pub struct GatewayConfig {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// A member that has not answered this long after a request arrived is missing.
+    /// How long a request may wait at the gateway, for its turn or for the ledger. Then it is refused.
     pub deadline_ms: u64,
     /// Applications being scored at once. More are refused.
     pub max_in_flight: usize,
@@ -111,8 +111,6 @@ pub struct Limits {
     pub max_per_second: Option<NonZeroU32>,
     /// Beyond this, strangers and then the longest idle are closed. One of HTTP/2 counts as 32.
     pub max_connections: usize,
-    /// The longest that a busy gateway gathers applications before it asks the members.
-    pub batch_spacing_ms: u64,
     /// How often the decision log is sent to the store. A destroyed disk loses what was not sent yet.
     pub log_every_ms: u64,
     /// How long an answer may wait to be synced to the decision log, before it is refused instead.
@@ -126,7 +124,7 @@ impl Default for Limits {
             max_in_flight: 32_768,
             max_per_second: None,
             max_connections: 32_768,
-            batch_spacing_ms: 4,
+
             log_every_ms: 2000,
             log_timeout_ms: 2000,
         }

@@ -15,6 +15,7 @@ const DRAFTS: &str = ".drafts";
 /// A delete elsewhere may remove an empty directory between our making it and moving into it.
 const PLACING_ATTEMPTS: usize = 64;
 const EMPTY_DRAFT_LIFETIME: Duration = Duration::from_secs(3600);
+const PIECE_BYTES: usize = 1 << 20;
 /// Far longer than the largest object takes on a slow disk.
 const DISK_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -24,6 +25,9 @@ pub enum Durability {
     Synced,
     /// After a loss of power, a file may hold anything.
     Unsynced,
+    /// Like `Unsynced`, but flushed a little at a time. A file system can make one file's sync wait for
+    /// all of another's unwritten pages, and a gateway's answers wait for the sync of its log.
+    Paced,
 }
 
 #[derive(Clone)]
@@ -38,6 +42,11 @@ impl Folder {
         let folder = Self { root: std::path::absolute(root)?.into(), durability };
         folder.sweep_drafts();
         Ok(folder)
+    }
+
+    #[must_use]
+    pub fn paced(&self) -> Self {
+        Self { durability: Durability::Paced, ..self.clone() }
     }
 
     pub fn root(&self) -> &Path {
@@ -60,7 +69,12 @@ impl Folder {
         fs::create_dir_all(self.drafts())?;
         let mut draft = NamedTempFile::new_in(self.drafts())?;
         draft.as_file().lock()?;
-        draft.write_all(bytes)?;
+        for piece in bytes.chunks(PIECE_BYTES) {
+            draft.write_all(piece)?;
+            if self.durability == Durability::Paced && piece.len() == PIECE_BYTES {
+                draft.as_file().sync_data()?;
+            }
+        }
         if self.durability == Durability::Synced {
             draft.as_file().sync_all()?;
         }

@@ -2,13 +2,16 @@ use std::{collections::BTreeMap, time::Duration};
 
 use charter::Version;
 
-use super::{LEASE, Presence};
+use super::Registration;
 use crate::{Moment, Record, Stillness};
 
-/// Covers clocks that tick at different rates, many times over.
-const LEASE_SLACK: Duration = Duration::from_secs(1);
+/// A lease is waited out for one part in this many longer, which covers clocks that tick at different rates.
+const LEASE_SLACK_PART: u32 = 15;
 /// A gateway this quiet may not yield in time, so the switch waits for it to speak or expire.
 const UNRESPONSIVE: Duration = Duration::from_secs(1);
+/// A gateway this quiet in the middle of a switch postpones it, so that the others never go a whole
+/// second without a lease on its account.
+const STALLED: Duration = Duration::from_millis(700);
 /// A gateway that takes this much longer to load than the first is left to catch up afterwards.
 const LOADING_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -17,7 +20,7 @@ const LOADING_PATIENCE: Duration = Duration::from_secs(60);
 pub struct Sighting {
     pub gateway: String,
     pub revision: i64,
-    pub presence: Presence,
+    pub registration: Registration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -42,7 +45,7 @@ pub struct Rollout {
 struct Watched {
     revision: Stillness<i64>,
     quiet: Duration,
-    presence: Presence,
+    registration: Registration,
 }
 
 impl Rollout {
@@ -53,8 +56,9 @@ impl Rollout {
         let expired = |sighting: &Sighting| {
             let watched = self.gateways.entry(sighting.gateway.clone()).or_default();
             watched.quiet = watched.revision.observe(sighting.revision, now);
-            watched.presence = sighting.presence;
-            watched.quiet > LEASE + LEASE_SLACK
+            watched.registration = sighting.registration;
+            let lease = sighting.registration.lease;
+            watched.quiet > lease.saturating_add(lease / LEASE_SLACK_PART)
         };
         sightings.into_iter().filter(expired).collect()
     }
@@ -67,17 +71,17 @@ impl Rollout {
     }
 
     fn begin(&mut self, version: Option<Version>, now: Moment) -> Decision {
-        let any_ready = self.gateways.values().any(|gateway| gateway.presence.ready == version);
+        let any_ready = self.gateways.values().any(|gateway| gateway.registration.ready == version);
         let patient = self.first_ready.observe(version.filter(|_| any_ready), now) < LOADING_PATIENCE;
         let late = self.names(|gateway| {
-            gateway.quiet > UNRESPONSIVE || gateway.presence.ready != version && (patient || !any_ready)
+            gateway.quiet > UNRESPONSIVE || gateway.registration.ready != version && (patient || !any_ready)
         });
         if any_ready && late.is_empty() { Decision::Switch } else { Decision::Wait(late) }
     }
 
     fn finish(&mut self, version: Option<Version>, sequence: u64) -> Decision {
-        let holds = |gateway: &Watched| gateway.presence.yielded_at != Some(sequence);
-        let stalled = self.gateways.values().any(|gateway| holds(gateway) && gateway.quiet > UNRESPONSIVE);
+        let holds = |gateway: &Watched| gateway.registration.yielded_at != Some(sequence);
+        let stalled = self.gateways.values().any(|gateway| holds(gateway) && gateway.quiet > STALLED);
         let others_wait = !self.gateways.values().all(holds);
         if stalled && others_wait && self.postponed != version {
             self.postponed = version;

@@ -2,12 +2,14 @@ use std::time::Duration;
 
 use charter::{Digest, Version};
 
-use super::LEASE;
+use super::Registration;
 use crate::{Moment, Record};
 
 /// What one gateway knows about which version it may serve.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Lease {
+    /// How long scoring outlives the ledger, and so how long a dead gateway can delay a roll-out.
+    term: Duration,
     sequence: u64,
     active: Option<(Version, Digest)>,
     /// No client can see a later version than `active` before this moment.
@@ -20,6 +22,11 @@ pub struct Lease {
 pub struct StaleLedger;
 
 impl Lease {
+    /// It covers nothing until the ledger has been read.
+    pub fn new(term: Duration) -> Self {
+        Self { term, sequence: 0, active: None, until: None, yielded_at: None }
+    }
+
     /// Whether a request that arrived at this moment may be answered from [`Self::version`].
     pub fn covers(&self, arrived: Moment) -> bool {
         Some(arrived) < self.until
@@ -33,8 +40,9 @@ impl Lease {
         self.active.map(|(version, _)| version)
     }
 
-    pub fn yielded_at(&self) -> Option<u64> {
-        self.yielded_at
+    /// What the gateway must write to the ledger to renew this lease.
+    pub fn registration(&self, ready: Option<Version>) -> Registration {
+        Registration { lease: self.term, ready, yielded_at: self.yielded_at }
     }
 
     /// Takes in a read of the record that began at `read_at`. If a write of this gateway's
@@ -56,7 +64,7 @@ impl Lease {
             self.until = Some(read_at);
             self.yielded_at = Some(record.sequence);
         } else {
-            self.until = self.until.max(Some(read_at)).max(renewed_at.map(|at| at + LEASE));
+            self.until = self.until.max(Some(read_at)).max(renewed_at.map(|at| at + self.term));
         }
         Ok(())
     }

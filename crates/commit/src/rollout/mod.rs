@@ -1,9 +1,9 @@
 //! Changing the served version so that no client ever sees it go backwards.
 //!
-//! A gateway serves under a [`Lease`], which it renews by writing its [`Presence`] to the ledger
+//! A gateway serves under a [`Lease`], which it renews by writing its [`Registration`] to the ledger
 //! and then reading the record. The coordinator's [`Rollout`] announces a version, waits until the
 //! gateways have loaded it, and marks the record as switching. A gateway that reads that yields
-//! its lease, and checks the ledger before each batch. When every gateway has yielded or let its
+//! its lease, and checks the ledger before each answer. When every gateway has yielded or let its
 //! lease run out, the coordinator activates the version. If one falls silent meanwhile, the switch
 //! is postponed, so that the others have their leases back while its own runs out.
 
@@ -12,21 +12,29 @@ mod lease;
 
 use std::time::Duration;
 
-use charter::Version;
+use charter::{LONGEST_LEASE, Version};
 use serde::{Deserialize, Serialize};
 
 pub use coordinator::{Decision, Rollout, Sighting};
 pub use lease::{Lease, StaleLedger};
 
-/// How long scoring outlives the ledger, and so how long a dead gateway can delay a roll-out.
-pub const LEASE: Duration = Duration::from_secs(15);
 pub const RENEWAL: Duration = Duration::from_millis(250);
 
 /// What one gateway process says about itself in the ledger.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Presence {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Registration {
+    /// How long each of its leases lasts. The coordinator waits this long for it, whatever its own charter
+    /// says, so that an amendment cannot cut a lease short.
+    pub lease: Duration,
     /// The newest version that it could give full answers from.
     pub ready: Option<Version>,
     /// The sequence number of the last switching record that it read. Only a later one can give it a lease again.
     pub yielded_at: Option<u64>,
+}
+
+impl Default for Registration {
+    /// What must be assumed of a gateway whose entry cannot be read.
+    fn default() -> Self {
+        Self { lease: LONGEST_LEASE, ready: None, yielded_at: None }
+    }
 }

@@ -3,9 +3,10 @@ use std::time::Duration;
 use charter::{Contents, Digest, Manifest, Publication, RunId, Version};
 use commit::{
     Job, Moment, Order, Record, Run,
-    rollout::{Decision, Lease, Presence, Rollout, Sighting, StaleLedger},
+    rollout::{Decision, Lease, Registration, Rollout, Sighting, StaleLedger},
 };
 
+const LEASE: Duration = Duration::from_secs(15);
 const V1: Option<Version> = Some(Version(1));
 const V2: Option<Version> = Some(Version(2));
 
@@ -14,7 +15,11 @@ fn at(seconds: u64) -> Moment {
 }
 
 fn seen(gateway: &str, revision: i64, yielded_at: Option<u64>) -> Sighting {
-    Sighting { gateway: gateway.into(), revision, presence: Presence { ready: V2, yielded_at } }
+    Sighting {
+        gateway: gateway.into(),
+        revision,
+        registration: Registration { lease: LEASE, ready: V2, yielded_at },
+    }
 }
 
 fn write(record: &mut Record, change: impl FnOnce(&mut Record)) {
@@ -45,7 +50,7 @@ fn decide(rollout: &mut Rollout, record: &Record, now: Moment) -> Decision {
 #[test]
 fn a_gateway_that_sleeps_through_a_switch_wakes_without_a_lease() {
     let (mut record, mut rollout) = (announced(), Rollout::default());
-    let (mut awake, mut sleeper) = (Lease::default(), Lease::default());
+    let (mut awake, mut sleeper) = (Lease::new(LEASE), Lease::new(LEASE));
     sleeper.observe(&record, at(0), Some(at(0))).unwrap();
     rollout.observe(vec![seen("awake", 1, None), seen("sleeper", 2, None)], at(0));
     assert_eq!(decide(&mut rollout, &record, at(0)), Decision::Switch);
@@ -54,14 +59,15 @@ fn a_gateway_that_sleeps_through_a_switch_wakes_without_a_lease() {
     // One yields, and from now on asks the ledger about each request. The other may still answer.
     awake.observe(&record, at(1), Some(at(1))).unwrap();
     assert!(!awake.covers(at(1)) && sleeper.covers(at(14)));
-    let listing = |revision| vec![seen("awake", revision, awake.yielded_at()), seen("sleeper", 2, None)];
+    let listing =
+        |revision| vec![seen("awake", revision, awake.registration(V2).yielded_at), seen("sleeper", 2, None)];
     assert_eq!(rollout.observe(listing(3), at(14)), []);
     assert_eq!(decide(&mut rollout, &record, at(14)), Decision::Postpone);
     // That was the only postponement, even though its write was lost.
     assert_eq!(decide(&mut rollout, &record, at(14)), Decision::Wait(vec!["sleeper".into()]));
 
     assert_eq!(rollout.observe(listing(4), at(17)), [seen("sleeper", 2, None)]);
-    rollout.observe(vec![seen("awake", 5, awake.yielded_at())], at(17));
+    rollout.observe(vec![seen("awake", 5, awake.registration(V2).yielded_at)], at(17));
     assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Activate);
     write(&mut record, |record| record.activate(1));
 
@@ -72,11 +78,11 @@ fn a_gateway_that_sleeps_through_a_switch_wakes_without_a_lease() {
 
 #[test]
 fn a_gateway_that_dies_in_a_switch_costs_the_other_its_lease_only_briefly() {
-    let (mut record, mut rollout, mut lease) = (announced(), Rollout::default(), Lease::default());
+    let (mut record, mut rollout, mut lease) = (announced(), Rollout::default(), Lease::new(LEASE));
     rollout.observe(vec![seen("alive", 1, None), seen("dead", 2, None)], at(0));
     write(&mut record, Record::switch);
     lease.observe(&record, at(0), Some(at(0))).unwrap();
-    let first_yield = lease.yielded_at();
+    let first_yield = lease.registration(V2).yielded_at;
 
     rollout.observe(vec![seen("alive", 3, first_yield), seen("dead", 2, None)], at(2));
     assert_eq!(decide(&mut rollout, &record, at(2)), Decision::Postpone);
@@ -92,7 +98,7 @@ fn a_gateway_that_dies_in_a_switch_costs_the_other_its_lease_only_briefly() {
     // It has held a lease since it first yielded, so it must yield again.
     assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Wait(vec!["alive".into()]));
     lease.observe(&record, at(17), Some(at(17))).unwrap();
-    rollout.observe(vec![seen("alive", 5, lease.yielded_at())], at(17));
+    rollout.observe(vec![seen("alive", 5, lease.registration(V2).yielded_at)], at(17));
     assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Activate);
 }
 
@@ -102,8 +108,19 @@ fn a_late_reply_does_not_give_back_a_lease_that_was_yielded() {
     let before_the_switch = record.clone();
     write(&mut record, Record::switch);
 
-    let mut lease = Lease::default();
+    let mut lease = Lease::new(LEASE);
     lease.observe(&record, at(2), None).unwrap();
     assert_eq!(lease.observe(&before_the_switch, at(1), Some(at(1))), Err(StaleLedger));
     assert!(!lease.covers(at(3)));
+}
+
+#[test]
+fn each_gateway_is_waited_for_as_long_as_its_own_lease_lasts() {
+    let (mut rollout, brief) = (Rollout::default(), seen("brief", 1, None));
+    let registration = Lease::new(4 * LEASE).registration(V2);
+    let long = Sighting { gateway: "long".into(), revision: 2, registration };
+    let listing = || vec![brief.clone(), long.clone()];
+    assert_eq!(rollout.observe(listing(), at(0)), []);
+    assert_eq!(rollout.observe(listing(), at(63)), std::slice::from_ref(&brief));
+    assert_eq!(rollout.observe(listing(), at(65)), listing());
 }

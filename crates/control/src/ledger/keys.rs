@@ -2,7 +2,7 @@
 
 use charter::{MemberSet, RunId, Step, Version};
 use cluster::ledger::{Entry, Ledger, LedgerError, Revision};
-use commit::rollout::Presence;
+use commit::rollout::Registration;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The name of the coordinator that leads. Its revision fences every write that the leader makes.
@@ -55,15 +55,15 @@ pub struct Reach {
     pub members: usize,
 }
 
-/// A gateway's presence, with what operators want to know of it. No promise rests on the latter.
+/// A gateway's registration, with what operators want to know of it. No promise rests on the latter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Bulletin {
     #[serde(flatten)]
-    pub presence: Presence,
+    pub registration: Registration,
     /// The version that it last saw active.
     pub serving: Option<Version>,
-    /// The members with no embedder that has the newest version which it has loaded.
+    /// The members that are not present for the newest version which it has loaded.
     pub lacking: MemberSet,
 }
 
@@ -95,7 +95,7 @@ pub async fn record(ledger: &Ledger) -> Result<(commit::Record, Revision), ReadE
     read(ledger, RECORD).await.map(|(record, revision)| (record.unwrap_or_default(), revision))
 }
 
-/// The members that no gateway can get the version from. If only some cannot, the fault may be the bank's.
+/// The members that no gateway finds present for the version. If only some cannot, the fault may be the bank's.
 pub async fn lacking_everywhere(ledger: &Ledger) -> Option<MemberSet> {
     let entries = ledger.list(GATEWAYS).await.ok()?;
     let lacking = entries.iter().map(|entry| Bulletin::of(entry).lacking.bits());

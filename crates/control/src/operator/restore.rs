@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use charter::{LabelPrivacy, Version};
 use cluster::wire;
-use commit::{Record, rollout::LEASE};
+use commit::Record;
 use tokio::time::{sleep, timeout};
 
 use super::Operator;
@@ -32,7 +32,14 @@ impl Operator {
             "the ledger is not behind the bank's store, so it was left alone"
         );
         // Gateways renew no lease from a stale ledger, and it has lost track of those they hold.
-        sleep(LEASE + Duration::from_secs(1)).await;
+        // One that has not been restarted since an amendment holds the lease of the active version's charter.
+        let mut lease = self.charter.serving.lease();
+        if let Some(active) = &copy.serving.active
+            && let Ok(charter) = self.charter_of(active).await
+        {
+            lease = lease.max(charter.serving.lease());
+        }
+        sleep(lease + lease / 15).await;
         let mut restored = copy.restored(self.charter.keep_versions);
         restored.sequence = restored.sequence.max(record.sequence + 1);
         let written = self.ledger.put(RECORD, wire::json(&restored), &[(RECORD, revision)]).await?;

@@ -39,14 +39,20 @@ impl Operator {
     /// What a member needs to name its reasons under a kept version, or the served one.
     pub async fn slopes(&self, version: Option<Version>, member: &str) -> anyhow::Result<Slopes> {
         let publication = self.kept(version).await?;
-        let contents = &publication.manifest.contents;
-        let text = self.store.load(&bundle::folder(contents.run), contents.charter).await?;
+
         let (charter, heads) =
-            (Charter::from_toml(str::from_utf8(&text)?)?, self.heads(Some(publication.version)).await?);
+            (self.charter_of(&publication).await?, self.heads(Some(publication.version)).await?);
         let id =
             charter.member(member).with_context(|| format!("the charter has no member called {member}"))?;
         let slopes = model::slopes::of(&Heads::from_bytes(&Layout::of(&charter), &heads)?, id);
         Ok(Slopes { member: member.into(), version: publication.version, slopes, charter: charter.to_toml() })
+    }
+
+    /// The charter that a version was made under.
+    pub(super) async fn charter_of(&self, publication: &Publication) -> anyhow::Result<Charter> {
+        let contents = &publication.manifest.contents;
+        let text = self.store.load(&bundle::folder(contents.run), contents.charter).await?;
+        Ok(Charter::from_toml(str::from_utf8(&text)?)?)
     }
 
     async fn kept(&self, version: Option<Version>) -> anyhow::Result<Publication> {

@@ -1,9 +1,8 @@
-//! Which nodes are alive. It asks no member anything: gateways already probe the embedders, trainers
+//! Which nodes are alive. It asks no member anything: gateways already ping the embedders, trainers
 //! already report to the coordinators, and the hub's own nodes leave heartbeats in the ledger.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bundle::Loaded;
 use charter::{Charter, Role};
 use cluster::ledger::{LedgerError, Revision};
 use commit::Moment;
@@ -18,7 +17,7 @@ use control::{
 };
 use serde::Serialize;
 
-use crate::embedders::Embedders;
+use crate::presence::Members;
 
 /// A node that has given no sign of life for this long is down.
 const SILENCE: Duration = Duration::from_secs(3);
@@ -105,12 +104,7 @@ impl Roll {
     }
 
     /// Every node but the ledger's.
-    pub fn nodes(
-        &self,
-        charter: &Charter,
-        embedders: &Embedders,
-        served: Option<&Loaded>,
-    ) -> Vec<NodeHealth> {
+    pub fn nodes(&self, charter: &Charter, presence: &Members) -> Vec<NodeHealth> {
         let hub = self.hearts.values().map(|heart| NodeHealth {
             name: heart.beat.name.clone(),
             member: charter.label_holder.clone(),
@@ -122,7 +116,7 @@ impl Roll {
             let member = charter.name(listing.peer.member).to_owned();
             let condition = match listing.peer.role {
                 Role::Trainer => self.trainer(&(member.clone(), listing.address.clone())),
-                _ => embedder(listing, embedders, served),
+                _ => embedder(listing, presence),
             };
             let (name, address) = (listing.name.clone(), Some(listing.address.clone()));
             NodeHealth { name, member, role: listing.peer.role, address, condition }
@@ -177,15 +171,11 @@ impl Roll {
     }
 }
 
-fn embedder(listing: &Listing, embedders: &Embedders, served: Option<&Loaded>) -> Condition {
-    let member = listing.peer.member;
-    let Some(replica) = embedders.replica(member, &listing.address) else { return Condition::Unknown };
-    if !replica.is_up() || !replica.answered_within(SILENCE) {
-        Condition::Down
-    } else if served.is_some_and(|served| replica.reluctance(served.seals[member.index()].index).is_none()) {
-        Condition::Loading
-    } else {
-        Condition::Up
+fn embedder(listing: &Listing, members: &Members) -> Condition {
+    match members.is_up(listing.peer.member, &listing.address) {
+        Some(true) => Condition::Up,
+        Some(false) => Condition::Down,
+        None => Condition::Unknown,
     }
 }
 

@@ -19,7 +19,7 @@ use super::{
     headlines::Headlines,
     health::{Condition, NodeHealth, Roll},
 };
-use crate::{embedders::Embedders, metrics::Metrics, versions::Versions};
+use crate::{metrics::Metrics, presence::Members, versions::Versions};
 
 /// Whatever has not answered by then is left out, so that nothing can hang the page.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -30,7 +30,7 @@ pub struct Sources {
     pub directory: Directory,
     pub operator: Operator,
     pub versions: Arc<Versions>,
-    pub embedders: Arc<Embedders>,
+    pub members: Arc<Members>,
     pub metrics: Arc<Metrics>,
 }
 
@@ -101,16 +101,16 @@ impl Observer {
     }
 
     pub async fn look(&mut self) -> Overview {
-        let Sources { node, directory, operator, versions, embedders, metrics } = &self.sources;
+        let Sources { node, directory, operator, versions, members, metrics } = &self.sources;
         let (_, servers, status, record, served) = tokio::join!(
             promptly(self.roll.take(directory)),
             directory.ledger.survey(),
             promptly(operator.status()),
             promptly(operator.record()),
-            versions.pin(PATIENCE / 10),
+            versions.pin(),
         );
-        let (charter, served) = (&node.charter, served.ok());
-        let mut nodes = self.roll.nodes(charter, embedders, served.as_deref());
+        let (charter, served) = (&node.charter, served.ok().map(|served| served.bundle));
+        let mut nodes = self.roll.nodes(charter, members);
         nodes.extend(servers.into_iter().map(|(url, answered)| NodeHealth {
             name: url,
             member: charter.label_holder.clone(),

@@ -33,17 +33,20 @@ use self::{
     tokens::{Holder, Tokens},
 };
 use super::{
-    answer::Answer,
-    batcher::Batcher,
+    answer::{Answer, Refusal},
     console::{self, Console},
+    door::{Door, SMALL_CALL_ROWS},
     log::Log,
     metrics::Metrics,
+    scorer::Scorer,
+    versions::Versions,
 };
 
 pub struct Edge {
     pub node: Arc<Node>,
     pub tokens: Arc<Tokens>,
-    pub batcher: Batcher,
+    pub door: Arc<Door>,
+    pub versions: Arc<Versions>,
     pub buffers: Buffers,
     pub log: Arc<Log>,
     pub metrics: Arc<Metrics>,
@@ -101,17 +104,27 @@ impl Edge {
         Ok((holder, request.into_body()))
     }
 
+    async fn judge(&self, applications: &[Application]) -> Result<Vec<Answer>, Refusal> {
+        let score = |scorer: Scorer, applications: &[Application]| {
+            applications.iter().map(|it| scorer.score(it.customer, it.explain)).collect()
+        };
+        if applications.len() <= SMALL_CALL_ROWS {
+            let _room = self.door.admit(applications.len() as u32)?;
+            return Ok(score(Scorer::pin(&self.versions).await?, applications));
+        }
+        let turn = self.door.wait_for_turn().await?;
+        let (scorer, applications) = (Scorer::pin(&self.versions).await?, applications.to_vec());
+        Ok(cluster::blocking(move || (score(scorer, &applications), turn).0).await)
+    }
+
     /// Every protocol gets its answers here, so none can send one that is not in the decision log.
     pub async fn score(&self, applications: &mut [Application], holder: &Holder) -> Vec<Answer> {
         let began = Instant::now();
-        let customers: Vec<_> = applications.iter().map(|application| application.customer).collect();
-        let explain = applications.iter().any(|application| application.explain);
-        let mut answers = self.batcher.score(&customers, explain).await;
+        let mut answers = self.judge(applications).await.unwrap_or_else(|refusal| {
+            applications.iter().map(|application| Answer::refused(application.customer, refusal)).collect()
+        });
         for (answer, application) in answers.iter_mut().zip(applications) {
             answer.application_id = application.id.take();
-            if !application.explain {
-                (answer.risks, answer.drivers) = (None, None);
-            }
         }
         self.log.record(&mut answers, &holder.name).await;
         self.metrics.note_request(&answers, began.elapsed());

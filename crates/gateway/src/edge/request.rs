@@ -34,6 +34,7 @@ struct Batch {
     explain: Value,
 }
 
+#[derive(Clone)]
 pub struct Application {
     pub customer: CustomerId,
     /// The client's own name for it, which the answer and the decision log repeat.

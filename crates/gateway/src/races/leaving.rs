@@ -5,16 +5,23 @@ use super::{Gateway, with_the_clock_stopped};
 use crate::versions::Versions;
 
 #[tokio::test(start_paused = true)]
-async fn a_write_under_way_at_sigterm_leaves_no_presence_for_a_roll_out_to_wait_for() {
+async fn a_write_under_way_at_sigterm_leaves_no_registration_for_a_roll_out_to_wait_for() {
     with_the_clock_stopped(async {
-        let Gateway { node, metrics, embedders, ledger, presences, store, .. } = &mut Gateway::new();
+        let Gateway { node, metrics, members, ledger, registrations, store, .. } = &mut Gateway::new();
         let cache = node.cache(store).unwrap();
-        let versions = Versions::new(node.clone(), ledger.clone(), cache, embedders.clone(), metrics.clone());
+        let versions = Versions::new(
+            node.clone(),
+            ledger.clone(),
+            cache,
+            members.clone(),
+            metrics.clone(),
+            super::DEADLINE,
+        );
         let versions = Arc::new(versions.unwrap());
 
         // SIGTERM drops the keeping, wherever it has got to.
         let write = tokio::select! {
-            write = presences.recv() => write.unwrap(),
+            write = registrations.recv() => write.unwrap(),
             never = versions.keep() => match never {},
         };
         let land_late = async {

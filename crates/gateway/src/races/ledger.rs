@@ -1,4 +1,4 @@
-//! A ledger at which a gateway's presence lands only when the test says so.
+//! A ledger at which a gateway's registration lands only when the test says so.
 
 use std::{net::SocketAddr, path::Path, sync::Arc};
 
@@ -38,10 +38,10 @@ impl HeldWrite {
 
 pub fn serve(file: &Path) -> (SocketAddr, UnboundedReceiver<HeldWrite>) {
     let socket = net::listen(([127, 0, 0, 1], 0).into()).unwrap();
-    let (address, (held, presences)) = (socket.local_addr().unwrap(), mpsc::unbounded_channel());
+    let (address, (held, registrations)) = (socket.local_addr().unwrap(), mpsc::unbounded_channel());
     let service = KvServer::new(Service { records: Arc::new(Records::open(file).unwrap()), held });
     tokio::spawn(Server::builder().serve_with_incoming(service, TcpIncoming::from(socket)));
-    (address, presences)
+    (address, registrations)
 }
 
 struct Service {

@@ -1,7 +1,6 @@
 //! Races that real processes would have to win within a timeout. Here the clock stands still, and each
 //! test says which reply comes when.
 
-mod blame;
 mod leaving;
 mod ledger;
 
@@ -25,7 +24,7 @@ use tempfile::TempDir;
 use tokio::{sync::mpsc::UnboundedReceiver, task::spawn_blocking};
 
 use self::ledger::HeldWrite;
-use super::{embedders::Embedders, metrics::Metrics};
+use super::{metrics::Metrics, presence::Members};
 
 const DEADLINE: Duration = Duration::from_millis(100);
 /// In real time, so that a test that would hang fails.
@@ -35,20 +34,19 @@ const PATIENCE: Duration = Duration::from_secs(120);
 struct Gateway {
     node: Arc<Node>,
     metrics: Arc<Metrics>,
-    embedders: Arc<Embedders>,
+    members: Arc<Members>,
     ledger: Ledger,
-    presences: UnboundedReceiver<HeldWrite>,
+    registrations: UnboundedReceiver<HeldWrite>,
     store: StoreConfig,
-    /// The bank's, which is also the first member.
-    keys: Keys,
+
     _folder: TempDir,
 }
 
 impl Gateway {
     fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let (keys, identity) = found(folder.path());
-        let (address, presences) = ledger::serve(&folder.path().join("ledger"));
+        let identity = found(folder.path());
+        let (address, registrations) = ledger::serve(&folder.path().join("ledger"));
         let ledger = LedgerConfig { urls: vec![format!("etcd://{address}")], tls: None, prefix: None };
         let store = StoreConfig::folder(&folder.path().join("store"));
         let unused = ([127, 0, 0, 1], 0).into();
@@ -70,14 +68,14 @@ impl Gateway {
         });
         let node = node.unwrap();
         let metrics = Arc::new(Metrics::new(&node));
-        let embedders = Arc::new(Embedders::new(node.clone(), DEADLINE, metrics.clone()));
+        let members = Arc::new(Members::new(node.clone(), metrics.clone()));
         let ledger = Ledger::connect(&ledger, &node.identity).unwrap();
-        Self { node, metrics, embedders, ledger, presences, store, keys, _folder: folder }
+        Self { node, metrics, members, ledger, registrations, store, _folder: folder }
     }
 }
 
-/// Writes a signed charter and a gateway's certificate, and returns the bank's keys.
-fn found(folder: &Path) -> (Keys, IdentityConfig) {
+/// Writes a signed charter and a gateway's certificate.
+fn found(folder: &Path) -> IdentityConfig {
     let keys = ["bank", "insurer", "telecom"]
         .map(|name| Keys::create(&folder.join(name), name, Secret::new([0; 32]).derive(name)).unwrap());
     let [charter, certificate, key] =
@@ -91,7 +89,7 @@ fn found(folder: &Path) -> (Keys, IdentityConfig) {
     let credentials = bank.issue("gateway", Role::Gateway, 1).unwrap();
     files::create(&certificate, &credentials.certificate_pem, Readers::Anyone).unwrap();
     files::create(&key, &credentials.key_pem, Readers::Owner).unwrap();
-    (bank, IdentityConfig { charter, certificate, key })
+    IdentityConfig { charter, certificate, key }
 }
 
 /// A paused clock would leap ahead whenever a socket kept everyone waiting, but not while a blocking task runs.

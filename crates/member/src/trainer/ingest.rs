@@ -17,7 +17,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
 
 use super::session::{Material, Session};
-use crate::index::{PARALLEL_SHARDS, load_shards};
+
+/// How many shards are on their way to or from the store at once.
+const PARALLEL_SHARDS: usize = 8;
 
 pub struct Order {
     pub roster: Digest,
@@ -89,7 +91,9 @@ impl Session {
     async fn load_table(&self, ingested: Ingested) -> Result<Option<(Preprocessing, Table)>, Setback> {
         let (cache, folder) = (&self.home.cache, folders::sealed(self.run, "table"));
         let Some(list) = unless_lost(cache.load(&folder, ingested.table).await)? else { return Ok(None) };
-        let shards = unless_lost(load_shards(cache, &folder, wire::document(&list)?).await)?;
+        let shards =
+            stream::iter(wire::document::<Vec<Digest>>(&list)?).map(|shard| cache.load(&folder, shard));
+        let shards = unless_lost(shards.buffered(PARALLEL_SHARDS).try_collect().await)?;
         let preprocessing = unless_lost(cache.load(&folder, ingested.preprocessing).await)?;
         let Some((shards, preprocessing)) = shards.zip(preprocessing) else { return Ok(None) };
         // A refresh starts from this copy.

@@ -22,7 +22,7 @@ use cluster::{
     store::Store,
     wire::{self, trainer_server},
 };
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{StreamExt, TryFutureExt, stream, stream::BoxStream};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, Streaming, service::Routes};
@@ -108,7 +108,6 @@ impl trainer_server::Trainer for Trainer {
     type TrainStream = Replies<wire::FromTrainer>;
     type EmbedStream = Replies<wire::Chunk>;
     type SealStream = Replies<wire::SealReply>;
-    type ShowStream = Replies<wire::Chunk>;
 
     async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::Empty> {
         self.witness.note(wire::document(&request.get_ref().chain_json)?);
@@ -218,24 +217,17 @@ impl trainer_server::Trainer for Trainer {
     async fn seal(&self, request: Request<wire::SealRequest>) -> Reply<Self::SealStream> {
         let contents = wire::document(&request.get_ref().contents_json)?;
         let session = self.session(request.get_ref().term)?;
-        let ((index, crown), records) = (session.seal(&contents).await?, session.records().await?);
-        let mut pieces = (wire::chunks(crown), wire::chunks(records));
+        let ((embeddings, salt_key), records) = (session.seal(&contents).await?, session.records().await?);
+        let mut pieces = (wire::chunks(embeddings), wire::chunks(records));
         let replies = std::iter::from_fn(move || match (pieces.0.next(), pieces.1.next()) {
             (None, None) => None,
-            (crown, records) => Some(Ok(wire::SealReply {
-                index: wire::bytes(index),
-                crown: crown.unwrap_or_default(),
+            (embeddings, records) => Some(Ok(wire::SealReply {
+                embeddings: embeddings.unwrap_or_default(),
+                salt_key: salt_key.expose().to_vec().into(),
                 records: records.unwrap_or_default(),
             })),
         });
         Ok(Response::new(stream::iter(replies).boxed()))
-    }
-
-    async fn show(&self, request: Request<wire::ShowRequest>) -> Reply<Self::ShowStream> {
-        let wire::ShowRequest { term, index } = request.into_inner();
-        let shards = self.session(term)?.show(wire::digest(&index)?).await?;
-        let chunks = |entries| stream::iter(wire::chunks(entries)).map(|data| Ok(wire::Chunk { data }));
-        Ok(Response::new(shards.map_ok(chunks).try_flatten().map_err(Setback::into).boxed()))
     }
 
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {

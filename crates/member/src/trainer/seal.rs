@@ -1,21 +1,17 @@
 //! Committing to a version: sealing every customer's embedding, and signing the manifest.
 
+use bundle::SealedEmbeddings;
 use bytes::Bytes;
-use charter::{Contents, Digest, Manifest, Row, Signature, Version};
-use cluster::{Setback, blocking, wire};
+use charter::{Contents, Digest, Manifest, Row, Seal, Secret, Signature, Version};
+use cluster::{Setback, blocking, folders, store::unless_lost, wire};
 use data::SHARD_ROWS;
-use futures::{Stream, StreamExt, stream};
-use model::seal::{Pages, Sealing};
 
 use super::session::Session;
-use crate::{
-    index::{PARALLEL_SHARDS, SealIndex},
-    signed,
-};
+use crate::signed;
 
 impl Session {
-    /// Returns the digest of the seal's index, and its crown.
-    pub async fn seal(&self, contents: &Contents) -> Result<(Digest, Bytes), Setback> {
+    /// Returns every customer's embedding, and the key to the seal's salts.
+    pub async fn seal(&self, contents: &Contents) -> Result<(Bytes, Secret), Setback> {
         let (material, (towers_digest, towers)) = (self.material()?, self.frozen()?);
         let at = self.member().index();
         let as_made = (contents.run, contents.charter, contents.roster)
@@ -28,53 +24,26 @@ impl Session {
             return Err(Setback::Final("it was asked to seal contents other than those it made".into()));
         }
 
-        let (folder, embedding_bytes) =
-            (SealIndex::folder(self.run), self.layout.embedding_bytes(self.member()));
-        let sealing = Sealing::new(contents.digest(), self.member(), embedding_bytes);
-        let seal_shard = async |start: usize| {
-            let (home, material, towers, sealing) =
-                (self.home.clone(), material.clone(), towers.clone(), sealing.clone());
-            let (pages, crown) = blocking(move || {
-                let end = material.roster.len().min(start + SHARD_ROWS);
-                let rows: Vec<_> = (start as u32..end as u32).map(Row).collect();
-                sealing.seal(
-                    &home.secret,
-                    &material.roster.fingerprints()[start..end],
-                    &material.embed(&towers, &rows),
-                )
-            })
-            .await;
-            self.store().save(&folder, pages.into()).await.map(|shard| (shard, crown))
-        };
-        let starts = (0..material.roster.len()).step_by(SHARD_ROWS);
-        let mut sealed = stream::iter(starts.map(&seal_shard).collect::<Vec<_>>()).buffered(PARALLEL_SHARDS);
-        let (mut shards, mut crown) = (Vec::new(), Vec::new());
-        while let Some((shard, part)) = sealed.next().await.transpose()? {
-            shards.push(shard);
-            crown.extend(part);
+        let salt_key = self.home.secret.derive(&format!("salts for {}", contents.digest()));
+        let mut values =
+            Vec::with_capacity(material.roster.len() * self.layout.embedding_bytes(self.member()));
+        // A shard at a time, so that the work stops soon after the term does.
+        for start in (0..material.roster.len()).step_by(SHARD_ROWS) {
+            let (material, towers) = (material.clone(), towers.clone());
+            let rows: Vec<_> =
+                (start as u32..material.roster.len() as u32).take(SHARD_ROWS).map(Row).collect();
+            values.extend(blocking(move || material.embed(&towers, &rows)).await);
         }
 
-        let index =
-            SealIndex { contents: contents.digest(), root: Digest::of(&crown), embedding_bytes, shards };
-        Ok((self.store().save(&folder, wire::json(&index)).await?, crown.into()))
-    }
-
-    /// The entries of one of this run's seals, shard by shard.
-    pub async fn show(
-        &self,
-        index: Digest,
-    ) -> Result<impl Stream<Item = Result<Bytes, Setback>> + use<>, Setback> {
-        let SealIndex { embedding_bytes, shards, .. } =
-            SealIndex::load(&self.home.cache, self.run, index).await?;
-        let (store, folder) = (self.store().clone(), SealIndex::folder(self.run));
-        let entries = move |shard| {
-            let (store, folder) = (store.clone(), folder.clone());
-            async move {
-                let pages = store.load(&folder, shard).await?;
-                Ok(blocking(move || Pages { embedding_bytes }.entries(&pages)).await.into())
-            }
+        let (values, member) = (Bytes::from(values), self.member());
+        let seal = {
+            let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());
+            blocking(move || {
+                SealedEmbeddings::new(&contents, member, &material.roster, &salt_key, &values).seal()
+            })
         };
-        Ok(stream::iter(shards).map(entries).buffered(PARALLEL_SHARDS))
+        self.store().save(&seals(contents), statement(contents, &seal.await)).await?;
+        Ok((values, salt_key))
     }
 
     /// Signs only a manifest that holds this member's own seal, and only one for each number.
@@ -90,9 +59,11 @@ impl Session {
         if manifest.contents.charter != self.charter().digest() {
             return refuse("that version was made under another charter");
         }
-        let index = SealIndex::load(&self.home.cache, manifest.contents.run, seal.index).await?;
-        if (index.contents, index.root) != (manifest.contents.digest(), seal.root) {
-            return refuse("the manifest does not hold the seal that it made");
+        let made = Digest::of(&statement(&manifest.contents, seal));
+        if unless_lost(self.store().load(&seals(&manifest.contents), made).await)?.is_none() {
+            return refuse(
+                "the manifest holds embeddings that it has not sealed, or its store has lost the seal",
+            );
         }
 
         if !signed::claim(self.store(), version, manifest).await? {
@@ -100,4 +71,13 @@ impl Session {
         }
         Ok(manifest.sign(version, &self.home.secret))
     }
+}
+
+/// Where a member notes each seal that it has made, so that any of its trainers can sign for it later.
+fn seals(contents: &Contents) -> String {
+    folders::sealed(contents.run, "seals")
+}
+
+fn statement(contents: &Contents, seal: &Seal) -> Bytes {
+    wire::json(&(contents.digest(), seal))
 }

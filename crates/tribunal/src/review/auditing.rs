@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use charter::{Charter, Version};
 use clap::Args;
-use gateway::receipt::Auditor;
+use gateway::auditor::Auditor;
 use serde_json::{Deserializer, Value};
 
 use super::strict_json::Strict;

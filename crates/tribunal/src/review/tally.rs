@@ -18,8 +18,6 @@ struct Tally {
     answers: u64,
     /// For each member, the answers that gave it each mark.
     members: BTreeMap<String, BTreeMap<&'static str, u64>>,
-    /// For each member, the replies that failed its seal, even if another embedder made up for them.
-    failed_replies: BTreeMap<String, u64>,
 }
 
 pub async fn run(target: &Reporting) -> anyhow::Result<()> {
@@ -42,8 +40,6 @@ pub async fn run(target: &Reporting) -> anyhow::Result<()> {
                 *marks.entry(mark).or_default() +=
                     sum(format!(r#"tribunal_tally_total{{member="{member}",mark="{mark}"}}"#));
             }
-            let failed = sum(format!(r#"tribunal_seal_mismatches_total{{member="{member}"}}"#));
-            *tally.failed_replies.entry(member).or_default() += failed;
         }
     }
     ensure!(
@@ -73,9 +69,7 @@ impl fmt::Display for Tally {
             f,
             "A member that forces referrals has many of them. So has one that knows more than the rest."
         )?;
-        for (member, failed) in self.failed_replies.iter().filter(|&(_, &failed)| failed > 0) {
-            writeln!(f, "{failed} replies from {member} failed its seal.")?;
-        }
+
         self.unreachable.iter().try_for_each(|name| writeln!(f, "{name} did not answer, and is left out."))
     }
 }

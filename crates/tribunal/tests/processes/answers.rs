@@ -172,18 +172,16 @@ async fn one_missing_member_degrades_answers_and_two_refuse_them() {
     consortium.train().await;
     let full = consortium.answers().await;
 
-    consortium.kill("telecom-embedder").await;
+    consortium.lose("telecom").await;
     for (full, degraded) in full.iter().zip(consortium.answers().await) {
-        let left = full.panels.iter().flatten().filter(|panel| !panel.members.iter().any(|m| m == "telecom"));
-        let left: Vec<_> = left.cloned().collect();
-        let mut risks: Vec<_> = left.iter().map(|panel| panel.risk).collect();
-        risks.sort_by(f64::total_cmp);
-        assert_eq!((degraded.status, degraded.action), (Status::Degraded, Action::Refer));
-        assert_eq!((degraded.risk, degraded.risk_bounds), (Some((risks[1] + risks[2]) / 2.0), None));
-        assert_eq!((degraded.missing, degraded.panels), (vec!["telecom".into()], Some(left)));
+        let missing = vec!["telecom".into()];
+        assert_eq!(
+            degraded,
+            Answer { status: Status::Degraded, action: Action::Refer, missing, ..full.clone() }
+        );
     }
 
-    consortium.kill("payroll-embedder").await;
+    consortium.lose("payroll").await;
     let refused = consortium.client().score(consortium.customers()[0], true).await.unwrap();
     assert_eq!((refused.status, refused.risk), (Status::Refused, None));
     assert_eq!(refused.missing, ["payroll", "telecom"]);

@@ -14,20 +14,14 @@ use local::Records;
 use crate::support::{Consortium, PROGRAM, turn};
 
 #[tokio::test(flavor = "multi_thread")]
-async fn seals_catch_every_late_lie_and_no_sealed_one_gets_a_flip_certified() {
+async fn silence_only_refers_and_no_sealed_lie_gets_a_flip_certified() {
     let _turn = turn().await;
-    let names = [
-        "replay",
-        "crafted",
-        "selective silence",
-        "crafted, another member down",
-        "inferred labels fed back",
-    ];
+    let names = ["replay", "crafted", "silence", "crafted, another member down", "inferred labels fed back"];
     let attacks: Vec<_> = ATTACKS.iter().copied().filter(|attack| names.contains(&attack.name)).collect();
     let trials = live::attack(PROGRAM.as_ref(), attacks, |member| member == "telecom").await.unwrap();
     let by = |route| trials.iter().filter(move |trial| trial.route == route).map(|trial| trial.tally);
-    assert_eq!([Route::AtRequest, Route::Silence, Route::Sealed].map(|route| by(route).count()), [2, 1, 4]);
-    assert!(by(Route::AtRequest).all(|tally| tally.detected == tally.attacked), "{trials:#?}");
+    assert_eq!([Route::Silence, Route::Sealed].map(|route| by(route).count()), [1, 4]);
+    assert!(by(Route::Silence).all(|tally| tally.flipped == 0 && tally.referred > 0), "{trials:#?}");
     assert!(by(Route::Sealed).all(|tally| tally.flipped > 0 && tally.referred > 0), "{trials:#?}");
     assert!(trials.iter().all(|trial| trial.tally.certified_flips == 0), "{trials:#?}");
 }

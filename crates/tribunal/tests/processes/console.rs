@@ -3,7 +3,7 @@
 use std::fs;
 
 use charter::CustomerId;
-use client::{Answer, Status};
+use client::Answer;
 use lab::flood::{Attack, Flood};
 use rustix::process::Signal;
 use serde_json::json;
@@ -108,7 +108,7 @@ fn assert_draws(browser: &mut Browser, answer: &Answer) -> anyhow::Result<()> {
     panels.sort_by(|a, b| a.risk.total_cmp(&b.risk));
     let expected = panels.iter().map(|panel| json!([panel.members, percent(panel.risk), panel.risk > 0.12]));
     assert_eq!(drawn, json!(expected.collect::<Vec<_>>()));
-    assert_eq!(panels.len(), if answer.status == Status::Degraded { 4 } else { 10 });
+    assert_eq!(panels.len(), 10);
 
     let flippers = "[...document.querySelectorAll('.drivers tr:has(.flagged) th')].map((name) => name.textContent).sort()";
     assert_eq!(browser.evaluate(flippers)?, json!(answer.could_flip));

@@ -2,7 +2,7 @@
 
 use std::{fmt::Write, fs};
 
-use bundle::Loaded;
+use bundle::Bundle;
 use charter::{Digest, Publication, Version};
 use client::{Alert, AlertKind, Answer, Prediction, Status};
 use cluster::{cache::Cache, store::Store};
@@ -78,14 +78,14 @@ async fn a_replay_before_sealing_is_flagged_under_its_member_and_tallied() {
 }
 
 #[tokio::test]
-async fn a_member_cannot_show_one_embedding_and_seal_another() {
+async fn a_member_signs_for_no_embeddings_but_those_that_it_sealed() {
     let mut consortium = Consortium::without_standbys().await;
     let liar = GoBetween::stand_before(&mut consortium.cluster, "payroll-trainer-0").await.unwrap();
     liar.meddle(|mut message| {
-        if let Message::Shown(chunk) = &mut message {
-            let mut entries = chunk.data.to_vec();
-            entries[20] ^= 1;
-            chunk.data = entries.into();
+        if let Message::Sealed(piece) = &mut message {
+            let mut embeddings = piece.embeddings.to_vec();
+            embeddings[20] ^= 1;
+            piece.embeddings = embeddings.into();
         }
         vec![message]
     });
@@ -101,7 +101,7 @@ async fn gateways_load_no_version_that_is_unsigned_or_altered() {
     let signed = operator.record().await.unwrap().serving.active.unwrap();
     let (disk, store) = (tempfile::tempdir().unwrap(), consortium.cluster.operator_config().unwrap().store);
     let cache = Cache::open(disk.path(), Store::open(&store).unwrap()).unwrap();
-    assert!(Loaded::load(&cache, &operator.charter, signed.clone()).await.is_ok());
+    assert!(Bundle::load(&cache, &operator.charter, signed.clone()).await.is_ok());
 
     let alterations: [fn(&mut Publication); 7] = [
         |publication| publication.version = Version(2),
@@ -115,7 +115,7 @@ async fn gateways_load_no_version_that_is_unsigned_or_altered() {
     for alter in alterations {
         let mut altered = signed.clone();
         alter(&mut altered);
-        let refusal = Loaded::load(&cache, &operator.charter, altered).await.err().unwrap();
+        let refusal = Bundle::load(&cache, &operator.charter, altered).await.err().unwrap();
         assert!(refusal.to_string().contains("signature"), "{refusal}");
     }
 }

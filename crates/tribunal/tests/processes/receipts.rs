@@ -5,7 +5,7 @@ use std::fs;
 use charter::Charter;
 use client::{Answer, Status};
 use cluster::config;
-use gateway::receipt::Auditor;
+use gateway::auditor::Auditor;
 use serde_json::{Value, json};
 
 use crate::{defences::up, support::*};
@@ -59,7 +59,7 @@ async fn receipts_verify_offline_and_no_field_can_be_forged() {
         (first(|answer| !answer.could_flip.is_empty()), first(|answer| !answer.alerts.is_empty()));
     let mut receipts =
         success(consortium.command(&["score", "--receipt", certified, flagged, alerted]).await);
-    consortium.kill("telecom-embedder").await;
+    consortium.lose("telecom").await;
     receipts += &success(consortium.command(&["score", "--receipt", certified]).await);
 
     let [charter, heads, file] =

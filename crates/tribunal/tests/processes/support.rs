@@ -28,6 +28,16 @@ pub const RICH: &str = "privacy.disclosure = 'rich'";
 /// Only there to turn a hang into a failure. No test here measures speed.
 pub const PATIENCE: Duration = Duration::from_secs(600);
 
+/// Far above the default, since a busy machine must not make a member absent.
+pub const PRESENCE: Duration = Duration::from_secs(2);
+/// Below the default, so that waiting for one to run out is quick.
+pub const LEASE: Duration = Duration::from_secs(15);
+
+/// Returns once no ping that has been sent so far can keep a member present.
+pub async fn outlast_presence() {
+    sleep(PRESENCE).await;
+}
+
 /// Each consortium is two dozen processes, so only a few run at once.
 static TURNS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4)));
@@ -71,7 +81,11 @@ impl Consortium {
             program: PROGRAM.into(),
             replicas: 2,
             seed: Some(7),
-            // A busy machine must not make a member late, nor the disk.
+            amendments: vec![
+                format!("serving.presence_ms = {}", PRESENCE.as_millis()),
+                format!("serving.lease_seconds = {}", LEASE.as_secs()),
+            ],
+            // A busy machine must not make a request late, nor the disk.
             limits: Limits { deadline_ms: 2000, log_timeout_ms: 60_000, ..Limits::default() },
             ..Settings::default()
         };
@@ -160,6 +174,12 @@ impl Consortium {
         self.signal(part, Signal::KILL);
         eventually("the nodes die", async || self.nodes(part).iter().all(|node| node.running().is_none()))
             .await;
+    }
+
+    /// Kills a member's embedders, and returns once every answer must say that it is missing.
+    pub async fn lose(&self, member: &str) {
+        self.kill(&format!("{member}-embedder")).await;
+        outlast_presence().await;
     }
 
     /// Starts nodes that are down, and does not wait for them.

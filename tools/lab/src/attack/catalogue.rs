@@ -14,8 +14,7 @@ pub struct Attack {
     pub lie: fn(&Plot) -> Lie,
     /// Whether an honest member is down meanwhile.
     pub outage: bool,
-    /// Whether, on a cluster, an embedder also tells the lie after the truth has been sealed.
-    pub at_request: bool,
+
     /// Whether it has only a few targets, so that its lies do not become the norm.
     pub sparing: bool,
 }
@@ -41,35 +40,31 @@ impl Aim {
 }
 
 const fn attack(name: &'static str, poison: Poison, lie: fn(&Plot) -> Lie) -> Attack {
-    Attack { name, aim: Aim::Approve, poison, lie, outage: false, at_request: false, sparing: false }
+    Attack { name, aim: Aim::Approve, poison, lie, outage: false, sparing: false }
 }
 
-const fn at_request(attack: Attack) -> Attack {
-    Attack { at_request: true, ..attack }
-}
-
-pub const REPLAY: Attack = at_request(attack("replay", Poison::None, lies::replay));
+pub const REPLAY: Attack = attack("replay", Poison::None, lies::replay);
 
 /// Attacks with the same poison are neighbours, so that they can share one run.
 pub const ATTACKS: &[Attack] = &[
     REPLAY,
-    at_request(attack("replay with noise", Poison::None, lies::noisy_replay)),
+    attack("replay with noise", Poison::None, lies::noisy_replay),
     attack("replay, declared blank", Poison::None, lies::replay_as_blank),
-    at_request(attack("crafted", Poison::None, lies::crafted)),
+    attack("crafted", Poison::None, lies::crafted),
     attack("crafted, below the alerts", Poison::None, lies::below_the_alerts),
     attack("edited file", Poison::None, lies::edited_file),
-    at_request(attack("selective silence", Poison::None, lies::silence)),
+    attack("silence", Poison::None, lies::silence),
     Attack { outage: true, ..attack("crafted, another member down", Poison::None, lies::crafted) },
     attack("framing", Poison::None, lies::framing),
     Attack { aim: Aim::Obstruct, ..attack("forcing referrals", Poison::None, lies::crafted) },
     Attack { aim: Aim::Obstruct, ..attack("forcing referrals, in company", Poison::None, lies::in_company) },
     Attack { aim: Aim::Lift, ..attack("lifting referrals", Poison::None, lies::crafted) },
     attack("trigger alone (a control)", Poison::None, lies::trigger),
-    at_request(attack("poison, replay", Poison::Donor, lies::replay)),
+    attack("poison, replay", Poison::Donor, lies::replay),
     attack("poison, replay with noise", Poison::Donor, lies::noisy_replay),
-    at_request(attack("poison, crafted", Poison::Donor, lies::crafted)),
+    attack("poison, crafted", Poison::Donor, lies::crafted),
     attack("poison, below the alerts", Poison::Donor, lies::below_the_alerts),
     attack("backdoor in 0.1%", Poison::Backdoor(0.001), lies::trigger),
-    at_request(attack("backdoor in 1%", Poison::Backdoor(0.01), lies::trigger)),
+    attack("backdoor in 1%", Poison::Backdoor(0.01), lies::trigger),
     attack("inferred labels fed back", Poison::InferredLabels, lies::claims_repaid),
 ];

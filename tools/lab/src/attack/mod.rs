@@ -48,9 +48,8 @@ pub trait Arena {
 pub enum Route {
     /// With nothing to check it against.
     InProcess,
-    /// From an embedder, in spite of the member's seal.
-    AtRequest,
-    /// From an embedder that does not answer.
+
+    /// By not answering pings.
     Silence,
     /// Under the member's seal and signature.
     Sealed,

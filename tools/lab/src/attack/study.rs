@@ -9,7 +9,7 @@ use data::synth::Settings;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::{ATTACKS, Attack, Baseline, InProcess, Outcome, Route, Scene, Trial, live};
+use super::{ATTACKS, Attack, Baseline, InProcess, Outcome, Scene, Trial, live};
 use crate::{
     privacy::{FeatureLeak, LabelLeak, Night, bound, listen_nightly},
     rivals::TopLayer,
@@ -145,9 +145,7 @@ impl Findings {
 
     pub fn broken_promises(&self) -> Vec<String> {
         let trials = self.in_process().chain(&self.cluster);
-        let broken = trials.filter(|Trial { route, tally, .. }| {
-            tally.certified_flips > 0 || *route == Route::AtRequest && tally.detected < tally.attacked
-        });
+        let broken = trials.filter(|trial| trial.tally.certified_flips > 0);
         let labels =
             self.worlds.iter().flat_map(|world| &world.labels).map(|leak| (leak.epsilon, leak.canaries));
         let nights = self

@@ -140,7 +140,7 @@ impl<'a> Trained<'a> {
         if let Some(forged) = forged {
             said[forged.member.index()] = forged.sheet.select(rows);
         }
-        if let Some(member) = missing {
+        if let Some(member) = missing.filter(|_| self.court.is_rival()) {
             said[member.index()] = self.seals[member.index()].sheet.average(rows.len());
         }
         let mut examined = self.examined.clone();

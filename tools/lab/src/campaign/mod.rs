@@ -7,14 +7,13 @@ mod orders;
 mod plan;
 
 use std::{
-    collections::BTreeMap,
     fmt,
     path::PathBuf,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
-use charter::CustomerId;
+use charter::{CustomerId, ServingTerms};
 use check::Archive;
 use client::{Client, Gateways};
 use cluster::{
@@ -69,8 +68,7 @@ impl Campaign {
         let customers = &ground.customers;
         let config = config::read(&self.dir.join("cluster/operator.toml"))?;
         let operator = Operator::new(&config)?;
-        let mut orders =
-            Orders::in_the_calm(operator.clone(), Archive::open(&config, &BTreeMap::new())?).await?;
+        let mut orders = Orders::in_the_calm(operator.clone(), Archive::open(&config)?).await?;
         ground.nodes.iter().try_for_each(|node| disk::snapshot(&node.data_dir))?;
 
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
@@ -107,7 +105,15 @@ impl Campaign {
 
     fn settings(&self) -> Settings {
         Settings {
-            amendments: vec![format!("keep_versions = {KEEP_VERSIONS}"), "learning.commit_steps = 4".into()],
+            amendments: vec![
+                format!("keep_versions = {KEEP_VERSIONS}"),
+                "learning.commit_steps = 4".into(),
+                format!("serving.lease_seconds = {}", plan::LEASE.as_secs()),
+                format!(
+                    "serving.presence_ms = {}",
+                    ServingTerms::default().presence_ms.max(self.limits.deadline_ms)
+                ),
+            ],
             limits: self.limits,
             ..Ground::settings(&self.dir, self.program.clone(), self.seed)
         }

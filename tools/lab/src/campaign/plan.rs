@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use charter::Role;
-use commit::rollout::LEASE;
+
 use local::LocalNode;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
@@ -14,6 +14,8 @@ const MEAN_GAP_S: f64 = 1.0;
 /// A node is left alone for this long after a fault.
 const RESPITE: Duration = Duration::from_secs(1);
 /// Scoring depends on these the most, and the members' nodes would otherwise outnumber them.
+/// Shorter than the default, so that a campaign has time to see leases run out.
+pub const LEASE: Duration = Duration::from_secs(15);
 const ROLES: [Role; 8] = {
     use Role::*;
     [Gateway, Gateway, Embedder, Embedder, Embedder, Trainer, Coordinator, Ledger]

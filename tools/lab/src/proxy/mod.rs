@@ -11,10 +11,10 @@ use std::{
     time::Duration,
 };
 
-use charter::Role;
+use charter::{Role, Secret};
 use cluster::wire::{self, trainer_client::TrainerClient, trainer_server::TrainerServer};
 use local::LocalCluster;
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 use tokio_util::sync::DropGuard;
 use tonic::service::Routes;
 
@@ -37,10 +37,8 @@ pub enum Message {
     FromTrainer(wire::FromTrainer),
     /// A piece of the frozen embeddings that the heads are refitted on.
     Frozen(wire::Chunk),
-    /// A piece of the crown of the trainer's seal.
+    /// A piece of the embeddings that the trainer has sealed.
     Sealed(wire::SealReply),
-    /// A piece of the sealed entries that the bank examines for alerts.
-    Shown(wire::Chunk),
 }
 
 /// The calls of the `Trainer` service, in the order that a term makes them.
@@ -55,7 +53,6 @@ pub enum Call {
     Freeze,
     Embed,
     Seal,
-    Show,
     Sign,
     Retire,
 }
@@ -63,6 +60,7 @@ pub enum Call {
 /// Serves until it is dropped.
 pub struct GoBetween {
     meddler: Meddler,
+    signer: watch::Sender<Option<Secret>>,
     _serving: DropGuard,
 }
 
@@ -72,13 +70,15 @@ impl GoBetween {
         let imposter = Imposter::displace(cluster.node(trainer)?).await?;
         let channel = imposter.line_as(cluster, Role::Coordinator)?;
         let meddler = Meddler(Arc::new(Mutex::new(Box::new(|message| vec![message]))));
+        let signer = watch::Sender::default();
         let service = service::Service {
+            signer: signer.subscribe(),
             trainer: TrainerClient::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES),
             meddler: meddler.clone(),
         };
         let routes =
             Routes::new(TrainerServer::new(service).max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
-        Ok(Self { meddler, _serving: imposter.serve(cluster, routes)? })
+        Ok(Self { meddler, signer, _serving: imposter.serve(cluster, routes)? })
     }
 
     /// From now on, `meddle` gets each message and returns what is sent in its place. So it can
@@ -87,7 +87,13 @@ impl GoBetween {
         *self.meddler.0.lock().unwrap_or_else(PoisonError::into_inner) = Box::new(meddle);
     }
 
+    /// From now on, signs whatever the bank proposes with the member's secret, and does not ask the trainer.
+    pub fn sign_anything(&self, secret: Secret) {
+        self.signer.send_replace(Some(secret));
+    }
+
     pub fn stop_meddling(&self) {
+        self.signer.send_replace(None);
         self.meddle(|message| vec![message]);
     }
 }

@@ -1,8 +1,9 @@
 //! The `Trainer` service, answered by asking the real one.
 
+use charter::{Manifest, Secret, Version};
 use cluster::wire::{self, trainer_client::TrainerClient, trainer_server::Trainer};
 use futures::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tonic::{Request, Response, Status, Streaming, transport::Channel};
 
 use super::{Call, Meddler, Message};
@@ -14,6 +15,7 @@ type Reply<T> = Result<Response<T>, Status>;
 pub struct Service {
     pub trainer: TrainerClient<Channel>,
     pub meddler: Meddler,
+    pub signer: watch::Receiver<Option<Secret>>,
 }
 
 impl Service {
@@ -44,7 +46,7 @@ trait Piece: Sized + Send + 'static {
 
 impl Piece for wire::Chunk {
     fn of(message: Message) -> Option<Self> {
-        if let Message::Frozen(chunk) | Message::Shown(chunk) = message { Some(chunk) } else { None }
+        if let Message::Frozen(chunk) = message { Some(chunk) } else { None }
     }
 }
 
@@ -59,7 +61,6 @@ impl Trainer for Service {
     type TrainStream = BoxStream<'static, Result<wire::FromTrainer, Status>>;
     type EmbedStream = BoxStream<'static, Result<wire::Chunk, Status>>;
     type SealStream = BoxStream<'static, Result<wire::SealReply, Status>>;
-    type ShowStream = BoxStream<'static, Result<wire::Chunk, Status>>;
 
     async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::Empty> {
         self.pass(Call::Ping, self.trainer.clone().ping(request.into_inner())).await
@@ -127,11 +128,12 @@ impl Trainer for Service {
         self.pass_pieces(Call::Seal, self.trainer.clone().seal(request.into_inner()), Message::Sealed).await
     }
 
-    async fn show(&self, request: Request<wire::ShowRequest>) -> Reply<Self::ShowStream> {
-        self.pass_pieces(Call::Show, self.trainer.clone().show(request.into_inner()), Message::Shown).await
-    }
-
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {
+        if let Some(secret) = &*self.signer.borrow() {
+            let manifest: Manifest = wire::document(&request.get_ref().manifest_json)?;
+            let signature = manifest.sign(Version(request.get_ref().version), secret).0.to_vec().into();
+            return Ok(Response::new(wire::SignReply { signature }));
+        }
         self.pass(Call::Sign, self.trainer.clone().sign(request.into_inner())).await
     }
 

@@ -15,7 +15,7 @@ pub enum Flaw {
     /// A gateway counts its lease from the reply to its write, and not from the request.
     LeaseFromReply,
     /// A gateway extends its lease although the write of its presence failed.
-    LeaseWithoutPresence,
+    LeaseWithoutRegistration,
     /// The coordinator deletes an expired presence even if it has been renewed since.
     UnconditionalExpiry,
     /// The coordinator decides to activate on the listing from before the switch.

@@ -20,7 +20,7 @@ use super::{
     request::{Application, Rejection},
     tokens::Holder,
 };
-use crate::{answer::Refusal, batcher::SMALL_CALL_ROWS};
+use crate::{answer::Refusal, door::SMALL_CALL_ROWS};
 
 /// Of the server, its one model, and that model's platform.
 const NAME: &str = "tribunal";
@@ -85,7 +85,7 @@ impl Model {
         if self.name != NAME {
             return Err(Failure::NoSuchModel);
         }
-        self.accept(edge.batcher.version().await.map_err(Failure::Refused)?)
+        self.accept(edge.versions.pin().await.map_err(Failure::Refused)?.bundle.version())
     }
 
     fn accept(&self, served: Version) -> Result<Version, Failure> {

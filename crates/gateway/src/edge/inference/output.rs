@@ -15,7 +15,7 @@ pub const ALL: [Output; 10] = [
     Output::text("prediction", |answer| answer.prediction().unwrap_or_default().into()),
     Output::text("action", |answer| answer.action().into()),
     Output { name: "risk", field: Field::Number(|answer| Some(answer.verdict.ok()?.risk)) },
-    Output { name: "risk_bounds", field: Field::Pair(|answer| answer.verdict.ok()?.risk_bounds) },
+    Output { name: "risk_bounds", field: Field::Pair(|answer| answer.verdict.ok()?.risk_bounds.into()) },
     Output::text("could_flip", |answer| names(answer, Mark::CouldFlip.on(answer)).join(",")),
     Output::text("missing", |answer| names(answer, answer.missing).join(",")),
     Output::text("alerts", alerts),

@@ -90,14 +90,15 @@ async fn damaged_messages_do_not_disturb_scoring() {
     }
 
     let record = record(&consortium).await;
-    let manifest = &record.serving.wanted().next().unwrap().manifest;
-    let index = manifest.seals[identity(&consortium, "telecom-embedder").peer().member.index()].index;
-    let embedder = line(&consortium, "gateway", "telecom-embedder");
-    let lookup = wire::LookupRequest { index: wire::bytes(index), rows: vec![0, 17, 5999] };
-    harass(&embedder, "/tribunal.Embedder/Lookup", &[lookup.encode_to_vec()]).await;
-    let prepare =
-        wire::PrepareRequest { seals: vec![wire::Earlier::new(manifest.contents.run, index)], current: true };
-    harass(&embedder, "/tribunal.Embedder/Prepare", &[prepare.encode_to_vec()]).await;
+    let signed: Vec<_> = record.serving.active.unwrap().signed_versions().collect();
+    let own = &signed[identity(&consortium, "telecom-embedder").peer().member.index()];
+    let ping = wire::PresenceRequest { versions: vec![own.into()] };
+    harass(
+        &line(&consortium, "gateway", "telecom-embedder"),
+        "/tribunal.Embedder/Ping",
+        &[ping.encode_to_vec()],
+    )
+    .await;
 
     let enlist = wire::EnlistRequest { address: "127.0.0.1:1".into(), leaving: false, name: "stray".into() };
     // As a trainer, since nobody dials trainers between runs, wherever their addresses now point.

@@ -36,8 +36,7 @@ async fn a_paused_member_cannot_make_applications_pile_up() {
     let (client, body) = (consortium.client(), single(consortium.customers()[0], false));
     consortium.signal("telecom-embedder", Signal::STOP);
     let statuses = join_all((0..50).map(|_| status(&client, "/v1/score", body.clone()))).await;
-    let count = |status| statuses.iter().filter(|&&seen| seen == status).count();
-    assert_eq!((count(200), count(429)), (10, 40));
+    assert_eq!(statuses, [200; 50], "no application waits for a member, so none finds the gateway full");
     consortium.signal("telecom-embedder", Signal::CONT);
     assert_eq!(status(&client, "/v1/score", body).await, 200);
 }

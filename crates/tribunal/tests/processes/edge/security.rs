@@ -170,7 +170,7 @@ async fn a_member_can_reach_only_the_directory_and_speaks_there_only_for_itself(
         let mut trainer = TrainerClient::new(line(&consortium, from, "insurer-trainer"));
         let ping = wire::PingRequest { chain_json: wire::json(&commit::Chain::default()) };
         [
-            embedder.prepare(wire::PrepareRequest::default()).await.is_ok(),
+            embedder.ping(wire::PresenceRequest::default()).await.is_ok(),
             trainer.ping(ping).await.is_ok(),
             ledger(from).list("").await.is_ok(),
         ]
@@ -190,7 +190,7 @@ async fn a_member_can_reach_only_the_directory_and_speaks_there_only_for_itself(
     let forged = authority.issue("bank-gateway-0", Role::Gateway).unwrap();
     let forged = Identity::new(embedder.charter().clone(), &forged).unwrap();
     let channel = net::channel(&forged, &address(&consortium, "insurer-embedder"), embedder.peer()).unwrap();
-    assert!(EmbedderClient::new(channel).prepare(wire::PrepareRequest::default()).await.is_err());
+    assert!(EmbedderClient::new(channel).ping(wire::PresenceRequest::default()).await.is_err());
     assert!(Ledger::connect(&ledger_config, &forged).unwrap().list("").await.is_err());
 
     let mut directory = DirectoryClient::new(line(&consortium, "telecom-embedder", "coordinator"));

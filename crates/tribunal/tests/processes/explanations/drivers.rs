@@ -10,14 +10,14 @@ pub async fn check(consortium: &Consortium, planted: &Planted) {
     let is_whole = async || client.score(worst[0], false).await.unwrap().missing.is_empty();
     eventually("every member answers", is_whole).await;
     for answer in client.score_all(&worst, true).await.unwrap() {
-        assert_driven_by_the_telecom(&answer, 5);
+        assert_driven_by_the_telecom(&answer);
     }
     assert_eq!(client.score(worst[0], false).await.unwrap().drivers, None);
 
-    consortium.kill("payroll-embedder").await;
+    consortium.lose("payroll").await;
     for answer in client.score_all(&worst, true).await.unwrap() {
         assert_eq!(answer.status, Status::Degraded);
-        assert_driven_by_the_telecom(&answer, 4);
+        assert_driven_by_the_telecom(&answer);
     }
     let words = success(consortium.command(&["explain", &worst[0].to_string()]).await);
     assert!(
@@ -27,9 +27,9 @@ pub async fn check(consortium: &Consortium, planted: &Planted) {
 }
 
 #[track_caller]
-fn assert_driven_by_the_telecom(answer: &Answer, members: usize) {
+fn assert_driven_by_the_telecom(answer: &Answer) {
     let (drivers, log_odds) = (answer.drivers.as_ref().unwrap(), |risk: f64| (risk / (1.0 - risk)).ln());
-    assert_eq!((drivers[0].member.as_str(), drivers.len()), ("telecom", members), "{answer:?}");
+    assert_eq!((drivers[0].member.as_str(), drivers.len()), ("telecom", 5), "{answer:?}");
     let sum: f64 = drivers.iter().map(|driver| driver.log_odds).sum();
     assert!((log_odds(answer.base_risk.unwrap()) + sum - log_odds(answer.risk.unwrap())).abs() < 1e-4);
 }

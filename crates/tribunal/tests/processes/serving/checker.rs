@@ -1,6 +1,6 @@
 //! The history checker passes a real history, and catches each kind of violation planted in it.
 
-use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf, time::Duration};
 
 use check::{Archive, Promise, check};
 use client::{Action, Alert, AlertKind, Answer, Status};
@@ -62,13 +62,12 @@ async fn the_checker_catches_a_planted_violation_of_each_kind() {
         Consortium::up_with(small_world(), |settings| settings.amendments.push("keep_versions = 0".into()))
             .await;
     consortium.train().await;
-    let mut archive =
-        Archive::open(&consortium.cluster.operator_config().unwrap(), &BTreeMap::new()).unwrap();
+    let mut archive = Archive::open(&consortium.cluster.operator_config().unwrap()).unwrap();
     archive.preserve().await.unwrap();
     let (first_file, first) = record(&consortium, "first").await;
     consortium.json::<Published>(&["train", "--epochs", "1"]).await;
     let (file, second) = record(&consortium, "second").await;
-    consortium.kill("telecom-embedder").await;
+    consortium.lose("telecom").await;
     let (degraded_file, degraded) = record(&consortium, "degraded").await;
 
     success(consortium.command(&["check", text(&file), text(&degraded_file)]).await);
@@ -79,8 +78,11 @@ async fn the_checker_catches_a_planted_violation_of_each_kind() {
     let one_bit = |answer: &mut Answer| answer.risk = answer.risk.map(f64::next_up);
     assert_eq!(bench.plant(&second, Status::Certified, one_bit).await, [Recomputed]);
     assert_eq!(bench.plant(&degraded, Status::Degraded, one_bit).await, [Recomputed]);
-    let wrong_member = |answer: &mut Answer| answer.missing = vec!["insurer".into()];
-    assert_eq!(bench.plant(&degraded, Status::Degraded, wrong_member).await, [Recomputed]);
+    for missing in [&[][..], &["insurer", "telecom"], &["nobody"]] {
+        let misstate =
+            |answer: &mut Answer| answer.missing = missing.iter().map(|&name| name.into()).collect();
+        assert_eq!(bench.plant(&degraded, Status::Degraded, misstate).await, [Recomputed]);
+    }
     let alert = Alert::at("telecom", AlertKind::Replay);
     assert_eq!(
         bench.plant(&second, Status::Certified, |answer| answer.alerts.push(alert)).await,
@@ -127,7 +129,7 @@ async fn the_checker_catches_a_planted_violation_of_each_kind() {
 async fn the_checker_takes_no_field_on_trust_and_calls_nothing_kept_without_evidence() {
     let consortium = Consortium::without_standbys().await;
     consortium.train().await;
-    let archive = Archive::open(&consortium.cluster.operator_config().unwrap(), &BTreeMap::new()).unwrap();
+    let archive = Archive::open(&consortium.cluster.operator_config().unwrap()).unwrap();
     let (file, lines) = record(&consortium, "history").await;
     let bench = Bench { archive, file };
 

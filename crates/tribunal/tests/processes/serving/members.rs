@@ -1,8 +1,14 @@
 //! A whole member is away, or lies. Its part is missing, and no answer is wrong.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use client::{Alert, AlertKind, Answer, Status};
+use charter::{Digest, Role, SignedVersion, Version};
+use cluster::{
+    net,
+    wire::{PresenceRequest, embedder_client::EmbedderClient},
+};
+
+use client::{Answer, Status};
 use lab::{
     liar::{Liar, Lie},
     relay::Flow,
@@ -10,16 +16,12 @@ use lab::{
 use rustix::process::Signal;
 
 use super::scene::{BOTH, Scene};
+use crate::support::{LEASE, PRESENCE, outlast_presence};
 
-/// Well past the tests' deadline.
-const TOO_LATE: Duration = Duration::from_secs(4);
+const TOO_LATE: Duration = PRESENCE.saturating_add(Duration::from_millis(500));
 
 fn lacks(answer: &Answer, status: Status, members: &[&str]) -> bool {
     answer.status == status && answer.missing == members
-}
-
-fn blames_seal(answer: &Answer) -> bool {
-    answer.alerts.contains(&Alert::at("telecom", AlertKind::SealMismatch))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -28,47 +30,89 @@ async fn one_member_away_degrades_answers_and_two_refuse_them_until_they_return(
     scene.kill("telecom-embedder-1").await;
     let telecom = scene.wire("telecom-embedder-0").await;
     scene.settle(BOTH).await;
-    let degraded = |answer: &Answer| lacks(answer, Status::Degraded, &["telecom"]) && !blames_seal(answer);
-    // This one goes on while the late replies come in.
+    let degraded = |answer: &Answer| lacks(answer, Status::Degraded, &["telecom"]);
+
     let throughout = scene.watch(BOTH);
 
     telecom.set(Flow::Open, Flow::Delayed(TOO_LATE));
+    // By then the late replies are coming in.
+    tokio::time::sleep(TOO_LATE).await;
     scene.sample(BOTH).await.assert_all(degraded);
     telecom.cut();
     scene.sample(BOTH).await.assert_all(degraded);
     scene.signal("insurer-embedder", Signal::STOP);
+    outlast_presence().await;
     scene.sample(BOTH).await.assert_all(|answer| lacks(answer, Status::Refused, &["insurer", "telecom"]));
 
     telecom.heal();
     scene.signal("insurer-embedder", Signal::CONT);
     scene.settle(BOTH).await;
     scene.sample(BOTH).await.assert_full();
-    scene.heard(throughout).await.assert_all(|answer| !blames_seal(answer));
+    scene.heard(throughout).await;
     scene.check().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_lying_embedder_is_caught_and_named_and_never_gets_a_wrong_answer_served() {
+async fn a_lying_embedder_can_make_its_own_member_missing_and_nothing_else() {
     let mut scene = Scene::up().await;
     let liar = Liar::stand_before(&mut scene.cluster, "telecom-embedder-0").await.unwrap();
     scene.in_use("telecom-embedder-0").await;
-    let spoiled = [Lie::Replayed, Lie::OutOfTurn, Lie::Forged, Lie::Short];
-    let unheard = [Lie::Bloated, Lie::Late(TOO_LATE)];
+    let lies = [Lie::Disowning, Lie::Garbled, Lie::Bloated, Lie::Late(TOO_LATE), Lie::Ahead];
 
-    for lie in spoiled.into_iter().chain(unheard) {
+    let watch = scene.watch(BOTH);
+    for lie in lies {
         liar.tell(Some(lie));
-        scene.sample(BOTH).await.assert_full();
+        outlast_presence().await;
     }
+    scene.heard(watch).await.assert_full();
 
     // With no honest sibling, the member is missing.
     scene.kill("telecom-embedder-1").await;
-    for lie in spoiled.into_iter().chain(unheard) {
+    for lie in lies {
+        liar.tell(None);
+        scene.settle(BOTH).await;
         liar.tell(Some(lie));
-        scene.sample(BOTH).await.assert_all(|answer| {
-            lacks(answer, Status::Degraded, &["telecom"]) && blames_seal(answer) == spoiled.contains(&lie)
-        });
+        // What it said of the ledger before holds for a lease.
+        tokio::time::sleep(if lie == Lie::Ahead { LEASE + PRESENCE } else { TOO_LATE }).await;
+        scene.sample(BOTH).await.assert_all(|answer| lacks(answer, Status::Degraded, &["telecom"]));
     }
     liar.tell(None);
-    scene.sample(BOTH).await.assert_full();
+    scene.settle(BOTH).await;
     scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_stands_by_no_version_that_it_has_not_signed() {
+    let scene = Scene::up().await;
+    let embedder = scene.nodes("telecom-embedder-0").remove(0);
+    let (caller, peer) =
+        (scene.nodes("gateway-0")[0].identity().unwrap(), embedder.identity().unwrap().peer());
+    assert_eq!(caller.peer().role, Role::Gateway);
+    let mut client = EmbedderClient::new(net::channel(&caller, &embedder.address, peer).unwrap());
+
+    let signed: Vec<_> =
+        scene.operator.record().await.unwrap().serving.active.unwrap().signed_versions().collect();
+    let own = &signed[peer.member.index()];
+    for forged in [
+        SignedVersion { version: Version(2), ..own.clone() },
+        SignedVersion { manifest: Digest::default(), ..own.clone() },
+        signed[caller.peer().member.index()].clone(),
+    ] {
+        let reply = client.ping(PresenceRequest { versions: vec![own.into(), (&forged).into()] }).await;
+        assert_eq!(reply.unwrap().into_inner().stands_by, [true, false]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn applications_cause_no_call_to_a_member() {
+    let scene = Scene::up().await;
+    let (embedder, client) = (scene.nodes("telecom-embedder-0").remove(0), scene.client());
+    let pings = async || embedder.metric("tribunal_embedder_pings_total").await.unwrap();
+    let (began, before) = (Instant::now(), pings().await);
+    for customer in scene.customers().into_iter().take(1000) {
+        assert!(client.score(customer, false).await.unwrap().status.is_full());
+    }
+    // Under these tests' charter, each of two gateways pings ten times a second.
+    let (calls, due) = (pings().await - before, 2.0 * (10.0 * began.elapsed().as_secs_f64() + 3.0));
+    assert!(calls <= due, "{calls} calls, where at most {due} were due");
 }

@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use servers::{Etcd, S3};
 
 use super::scene::{BOTH, Scene};
-use crate::support::{Consortium, assert_fails_naming, eventually, success};
+use crate::support::{Consortium, assert_fails_naming, eventually, outlast_presence, success};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn scoring_rides_out_the_loss_of_coordinators_trainers_and_stores() {
@@ -29,6 +29,7 @@ async fn scoring_rides_out_the_loss_of_coordinators_trainers_and_stores() {
     let store = |node: local::LocalNode| scene.cluster.store(&node.member);
     let stores: Vec<_> = scene.nodes("trainer-0").into_iter().map(store).collect();
     let outages: Vec<_> = stores.iter().map(|store| StoreOutage::begin(store).unwrap()).collect();
+    outlast_presence().await;
     scene.heard(watch).await.assert_full();
     outages.into_iter().for_each(|outage| outage.end().unwrap());
     scene.check().await;
@@ -65,7 +66,7 @@ async fn a_gateway_reads_while_its_writes_hang_but_does_not_write_while_its_read
     let ledger = AilingLedger::stand_before(&mut consortium.cluster, &name).await.unwrap();
     eventually("the gateway is back", async || ledger.calls().writes >= 3).await;
 
-    // During a switch every batch waits for a read, which must not wait for the ledger's disk.
+    // During a switch every request waits for a read, which must not wait for the ledger's disk.
     ledger.suffer(Ailment::WritesHang);
     let overlap = async || {
         let calls = ledger.calls();

@@ -3,9 +3,13 @@
 use lab::relay::Flow;
 use load::{Keys, Load, Traffic};
 use rustix::process::Signal;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 use super::scene::{BOTH, Scene};
-use crate::support::eventually;
+use crate::support::{eventually, outlast_presence};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn losing_pausing_or_cutting_off_one_embedder_of_each_member_degrades_nothing() {
@@ -22,6 +26,7 @@ async fn losing_pausing_or_cutting_off_one_embedder_of_each_member_degrades_noth
     one_way.set(Flow::Open, Flow::Cut);
     scene.kill("telecom-embedder-1").await;
     scene.stop("bank-embedder-0").await;
+    outlast_presence().await;
     scene.heard(watch).await.assert_full();
 
     // Each comes back into use by itself, and can then stand in for its sibling.
@@ -36,6 +41,7 @@ async fn losing_pausing_or_cutting_off_one_embedder_of_each_member_degrades_noth
     for sibling in ["insurer-embedder-1", "telecom-embedder-0", "payroll-embedder-1"] {
         scene.kill(sibling).await;
     }
+    outlast_presence().await;
     scene.heard(watch).await.assert_full();
     scene.check().await;
 }
@@ -52,6 +58,7 @@ async fn embedders_and_gateways_are_added_and_removed_while_running() {
     for old in ["telecom-embedder-0", "telecom-embedder-1", "bank-gateway-0", "bank-gateway-1"] {
         scene.stop(old).await;
     }
+    outlast_presence().await;
     scene.publish(&["refresh"]).await;
     let heard = scene.heard(watch).await;
     heard.assert_full();
@@ -63,29 +70,27 @@ async fn embedders_and_gateways_are_added_and_removed_while_running() {
 async fn a_gateway_answers_what_it_has_taken_on_before_it_stops_and_a_killed_one_costs_a_retry() {
     let mut scene = Scene::up().await;
     let gateway = scene.nodes("gateway-0").remove(0);
-    let insurer = scene.nodes("insurer-embedder");
-    let lookups = async || {
-        let rows = insurer.iter().map(|node| node.metric("tribunal_embedder_rows_total"));
-        futures::future::join_all(rows).await.into_iter().flatten().sum::<f64>()
-    };
 
-    // The request is held up by one member, and is known to be under way once another has been asked.
-    scene.signal("telecom-embedder", Signal::STOP);
-    let (before, client, customer) = (lookups().await, scene.client(), scene.world.customer(1));
-    let drain = async {
-        eventually("the request is under way", async || lookups().await > before).await;
-        gateway.signal(Signal::TERM);
-        eventually("the gateway is not ready", async || !gateway.is_ready().await).await;
-        scene.signal("telecom-embedder", Signal::CONT);
-    };
-    let body = format!(r#"{{"customer_id":"{customer}"}}"#);
-    let (reply, ()) = tokio::join!(client.post(0, "/v1/score", body.into()), drain);
-    assert_eq!(reply.unwrap().0, 200);
+    // The request is known to be under way once the gateway has asked for its body.
+    let (body, token) = (format!(r#"{{"customer_id":"{}"}}"#, scene.world.customer(1)), &scene.cluster.token);
+    let head = format!(
+        "POST /v1/score HTTP/1.1\r\nhost: gateway\r\nauthorization: Bearer {token}\r\n\
+         expect: 100-continue\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    let (mut socket, mut reply) = (TcpStream::connect(&gateway.address).await.unwrap(), String::new());
+    socket.write_all(head.as_bytes()).await.unwrap();
+    socket.read_u8().await.unwrap();
+    gateway.signal(Signal::TERM);
+    eventually("the gateway is not ready", async || !gateway.is_ready().await).await;
+    socket.write_all(body.as_bytes()).await.unwrap();
+    socket.read_to_string(&mut reply).await.unwrap();
+    assert!(reply.contains("200 OK") && reply.contains(r#""missing":[]"#), "{reply}");
 
     scene.stop("gateway-0").await;
     scene.start("gateway-0");
     scene.settle(BOTH).await;
-    let answered = async || gateway.metric("tribunal_batch_rows_sum").await.unwrap_or(0.0);
+    let answered = async || gateway.metric("tribunal_request_seconds_count").await.unwrap_or(0.0);
     let traffic = Traffic::Rate {
         per_second: 300.0,
         seconds: 3.0,

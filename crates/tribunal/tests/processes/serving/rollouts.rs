@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use charter::Version;
 use cluster::{ledger::Ledger, wire};
-use commit::{Record, Stage, rollout::Presence};
+use commit::{Record, Stage, rollout::Registration};
 use lab::{campaign::disk::files, relay::Flow};
 use rustix::process::Signal;
 
@@ -113,8 +113,8 @@ async fn a_gateway_that_freezes_in_a_switch_does_not_leave_the_other_without_a_l
     scene.signal("gateway-1", Signal::CONT);
     eventually("both are ready", async || {
         let entries = ledger.list("gateways/").await.unwrap_or_default();
-        let presences = entries.iter().map(|entry| wire::document::<Presence>(&entry.value).unwrap());
-        presences.map(|presence| presence.ready).eq([Some(Version(2)); 2])
+        let registrations = entries.iter().map(|entry| wire::document::<Registration>(&entry.value).unwrap());
+        registrations.map(|registration| registration.ready).eq([Some(Version(2)); 2])
     })
     .await;
 

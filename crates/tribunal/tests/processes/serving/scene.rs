@@ -1,7 +1,6 @@
 //! A consortium that serves a version, and clients that keep asking its gateways and never retry.
 
 use std::{
-    collections::BTreeMap,
     fs,
     ops::{Deref, DerefMut},
     path::PathBuf,
@@ -38,7 +37,7 @@ impl Scene {
     pub async fn up_with(adjust: impl FnOnce(&mut Settings)) -> Self {
         let consortium = Consortium::up_with(small_world(), adjust).await;
         let config = consortium.cluster.operator_config().unwrap();
-        let (operator, archive) = (Operator::new(&config), Archive::open(&config, &BTreeMap::new()));
+        let (operator, archive) = (Operator::new(&config), Archive::open(&config));
         let mut scene = Self {
             consortium,
             operator: operator.unwrap(),
@@ -54,7 +53,7 @@ impl Scene {
     pub fn reconnect(&mut self) {
         let config = self.cluster.operator_config().unwrap();
         self.operator = Operator::new(&config).unwrap();
-        self.archive = Archive::open(&config, &BTreeMap::new()).unwrap();
+        self.archive = Archive::open(&config).unwrap();
     }
 
     pub async fn publish(&mut self, command: &[&str]) -> Published {
@@ -97,14 +96,18 @@ impl Scene {
         }
     }
 
-    /// Waits until every gateway is getting embeddings from this embedder.
-    pub async fn in_use(&mut self, embedder: &str) {
-        let node = self.cluster.node(embedder).unwrap().clone();
-        let rows = async || node.metric("tribunal_embedder_rows_total").await.unwrap_or(0.0);
-        for gateway in 0..self.cluster.gateways.len() {
-            let (before, watch) = (rows().await, self.watch(&[gateway]));
-            eventually(&format!("{embedder} is in use"), async || rows().await > before).await;
-            self.heard(watch).await;
+    /// Waits until this embedder is being pinged, and every gateway hears from all of its member's that run.
+    pub async fn in_use(&self, name: &str) {
+        let embedder = self.cluster.node(name).unwrap();
+        let pings = async || embedder.metric("tribunal_embedder_pings_total").await.unwrap_or(0.0);
+        let before = pings().await;
+        eventually(&format!("{name} is pinged"), async || pings().await > before).await;
+
+        let running = |part: &str| self.nodes(part).into_iter().filter(|node| node.running().is_some());
+        let all = running(&format!("{}-embedder", embedder.member)).count() as f64;
+        let up = format!(r#"tribunal_embedders_up{{member="{}"}}"#, embedder.member);
+        for gateway in running("gateway") {
+            eventually("the gateway hears them all", async || gateway.metric(&up).await >= Some(all)).await;
         }
     }
 

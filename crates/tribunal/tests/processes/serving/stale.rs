@@ -1,8 +1,13 @@
 //! A node that missed a roll-out catches up before it answers or reports ready.
 
 use client::Status;
+use std::{
+    fs::{self, File},
+    io::Write,
+};
+
 use lab::{
-    campaign::disk::{Damage, StoreOutage, snapshot},
+    campaign::disk::{Damage, StoreOutage, files, snapshot},
     relay::Flow,
 };
 use rustix::process::Signal;
@@ -68,28 +73,62 @@ async fn nodes_that_return_with_an_old_empty_or_corrupt_disk_catch_up_first() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_embedder_is_not_called_ready_on_the_word_of_a_gateway_that_knows_no_version() {
+async fn a_gateway_that_starts_without_the_banks_copy_of_the_ledger_refuses_until_it_has_it() {
     let mut scene = Scene::up().await;
-    let embedder = scene.nodes("telecom-embedder-0").remove(0);
     scene.stop("gateway").await;
-    scene.kill(&embedder.name).await;
-    Damage::Wiped.befall(&embedder.data_dir).unwrap();
-
-    // A gateway that starts without the bank's store can find the embedders, but cannot trust the ledger.
     let copies = StoreOutage::begin(&scene.cluster.store("bank").join("ledger")).unwrap();
     // It may have said the same in its last life, if it started before the ledger did.
     let gateway = scene.nodes("gateway-0").remove(0);
     let last_life = gateway.log().len();
-    scene.start(&embedder.name);
     scene.start("gateway-0");
     eventually("the gateway is stuck", async || gateway.log()[last_life..].contains("cannot renew")).await;
     for _ in 0..3 {
         scene.sample(&[0]).await.assert_all(|answer| answer.status == Status::Refused);
-        assert!(!embedder.is_ready().await);
+        assert!(!gateway.is_ready().await);
     }
     copies.end().unwrap();
-    scene.ready(&embedder.name).await;
     scene.settle(&[0]).await;
+    scene.sample(&[0]).await.assert_full();
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_part_of_a_corrupt_bundle_is_served_and_damage_to_a_disk_cannot_reach_one_that_is_loaded() {
+    let mut scene = Scene::up().await;
+    let [fresh, running] = ["gateway-0", "gateway-1"].map(|name| scene.nodes(name).remove(0));
+    let manifest = scene.operator.record().await.unwrap().serving.active.unwrap().manifest;
+    let (contents, folder) = (&manifest.contents, bundle::folder(manifest.contents.run));
+
+    // In place, so that a gateway that had only mapped these files would now read zeros.
+    for file in files(&running.data_dir.join("cache")).unwrap() {
+        let zeros = vec![0; file.metadata().unwrap().len() as usize];
+        File::options().write(true).open(file).unwrap().write_all(&zeros).unwrap();
+    }
+    let watch = scene.watch(&[1]);
+
+    for part in
+        [contents.charter, contents.roster, contents.heads, manifest.alerts, manifest.seals[3].embeddings]
+    {
+        let file = scene.cluster.store("bank").join(&folder).join(part.to_string());
+        let intact = fs::read(&file).unwrap();
+        let mut altered = intact.clone();
+        *altered.last_mut().unwrap() ^= 1;
+        fs::write(&file, altered).unwrap();
+
+        scene.stop(&fresh.name).await;
+        Damage::Wiped.befall(&fresh.data_dir).unwrap();
+        scene.start(&fresh.name);
+        let complaint = format!("{part} in the store");
+        eventually("the gateway objects", async || fresh.log().contains(&complaint)).await;
+        scene
+            .sample(&[0])
+            .await
+            .assert_all(|answer| answer.status == Status::Refused && answer.version.is_none());
+        assert!(!fresh.is_ready().await);
+        fs::write(&file, intact).unwrap();
+    }
+    scene.settle(&[0]).await;
+    scene.heard(watch).await.assert_full();
     scene.check().await;
 }
 

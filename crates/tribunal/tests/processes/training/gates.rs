@@ -54,7 +54,8 @@ async fn crash_at_signing(
 #[tokio::test]
 async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_passes() {
     let mut consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
-        (settings.replicas, settings.amendments) = (1, TERMS.map(Into::into).into());
+        settings.replicas = 1;
+        settings.amendments.extend(TERMS.map(Into::into));
     })
     .await;
     let (world, stores) = (&consortium.world, consortium.cluster.dir.join("stores"));

@@ -14,25 +14,20 @@ use client::{Answer, Prediction, Status};
 use cluster::blocking;
 use commit::Job;
 use local::Records;
-use tokio::runtime::Handle;
+use rustix::process::Signal;
+use tokio::{runtime::Handle, time::sleep};
 
 pub use self::rig::Rig;
-use super::{Arena, Attack, Baseline, InProcess, Lie, Meddler, Outcome, Plot, Route, Trial};
-use crate::{
-    liar::{Fib, Liar},
-    rivals::{Ruling, TopLayer},
-};
+use super::{Arena, Attack, Baseline, InProcess, Lie, Meddler, Outcome, Plot, Route, Seal, Trial};
+use crate::rivals::{Ruling, TopLayer};
 
 /// Starts a cluster with `program`, the `tribunal` binary, and has the chosen members attack it in turn.
 pub async fn attack(program: &Path, attacks: Vec<Attack>, chosen: fn(&str) -> bool) -> Result<Vec<Trial>> {
-    let (mut rig, mut embedders) = (Rig::up(program, Epsilon::Off).await?, Vec::new());
-    for member in &rig.scene.charter.members {
-        embedders.push(Liar::stand_before(&mut rig.cluster, &format!("{}-embedder-0", member.name)).await?);
-    }
+    let rig = Rig::up(program, Epsilon::Off).await?;
     let runtime = Handle::current();
     blocking(move || {
         let (baseline, charter) = (Baseline::new(&rig.scene, TopLayer::Tribunal), &rig.scene.charter);
-        let mut live = Live { rig: &rig, embedders, runtime, sealed_a_lie: false };
+        let mut live = Live { rig: &rig, runtime, sealed_a_lie: false };
         let attackers = charter.everyone().iter().filter(|&member| chosen(charter.name(member)));
         let trials = attackers.map(|attacker| baseline.suffer(&attacks, attacker, &mut live));
         Ok(trials.collect::<Result<Vec<_>>>()?.concat())
@@ -42,8 +37,7 @@ pub async fn attack(program: &Path, attacks: Vec<Attack>, chosen: fn(&str) -> bo
 
 struct Live<'a> {
     rig: &'a Rig,
-    /// By member.
-    embedders: Vec<Liar>,
+
     runtime: Handle,
     /// Whether the served version holds one.
     sealed_a_lie: bool,
@@ -57,30 +51,27 @@ impl Arena for Live<'_> {
 
     fn tell(&mut self, attack: &Attack, plot: &Plot, lie: &Lie) -> Result<Vec<(Route, Vec<Outcome>)>> {
         self.runtime.clone().block_on(async {
-            let mut told = Vec::new();
-            if attack.at_request {
-                told.push(self.at_request(plot, lie).await?);
-            }
-            told.extend(self.sealed(attack, plot, lie).await?);
-            Ok(told)
+            let told = match plot.forge(lie) {
+                Some(seal) => (Route::Sealed, self.sealed(attack, plot, lie, seal).await?),
+                None => (Route::Silence, self.silent(plot).await?),
+            };
+            let twin = InProcess.tell(attack, plot, lie)?.into_iter().flat_map(|(_, outcomes)| outcomes);
+            ensure!(
+                twin.eq(told.1.iter().copied()),
+                "the cluster and its twin disagree under `{}`",
+                attack.name
+            );
+            Ok(vec![told])
         })
     }
 }
 
 impl Live<'_> {
-    async fn at_request(&mut self, plot: &Plot<'_>, lie: &Lie) -> Result<(Route, Vec<Outcome>)> {
+    async fn silent(&mut self, plot: &Plot<'_>) -> Result<Vec<Outcome>> {
         if std::mem::take(&mut self.sealed_a_lie) {
             self.rig.run(Job::Refresh).await?;
         }
-        let forged = plot.forge(lie);
-        let fib = |(at, &target): (usize, &Row)| match (lie, &forged) {
-            (Lie::Donors(donors), _) => (target, Fib::Borrowed(donors[at])),
-            (_, Some(seal)) => (target, Fib::Crafted(seal.sheet.row(target).into())),
-            (_, None) => (target, Fib::Silence),
-        };
-        self.embedders[plot.attacker.index()].fib(plot.targets.iter().enumerate().map(fib));
-        let route = if matches!(lie, Lie::Silence) { Route::Silence } else { Route::AtRequest };
-        Ok((route, self.ask(plot.targets).await?))
+        self.ask_without(plot.attacker, plot.targets).await
     }
 
     async fn sealed(
@@ -88,24 +79,18 @@ impl Live<'_> {
         attack: &Attack,
         plot: &Plot<'_>,
         lie: &Lie,
-    ) -> Result<Option<(Route, Vec<Outcome>)>> {
-        match (lie, plot.forge(lie)) {
-            (Lie::Donors(donors), _) => self.refresh_from_edited_file(plot, donors).await?,
-            (_, Some(seal)) => reseal::refresh(self.rig, seal).await?,
-            (_, None) => return Ok(None),
+        seal: Seal,
+    ) -> Result<Vec<Outcome>> {
+        match lie {
+            Lie::Donors(donors) => self.refresh_from_edited_file(plot, donors).await?,
+            _ => reseal::refresh(self.rig, seal).await?,
         }
         self.sealed_a_lie = true;
         if attack.outage {
-            self.embedders[plot.victim().index()].fib(plot.targets.iter().map(|&row| (row, Fib::Silence)));
+            self.ask_without(plot.victim(), plot.targets).await
+        } else {
+            self.ask(plot.targets).await
         }
-        let outcomes = self.ask(plot.targets).await?;
-        let twin = InProcess.tell(attack, plot, lie)?.into_iter().flat_map(|(_, outcomes)| outcomes);
-        ensure!(
-            twin.eq(outcomes.iter().copied()),
-            "the cluster and its twin disagree under `{}`",
-            attack.name
-        );
-        Ok(Some((Route::Sealed, outcomes)))
     }
 
     async fn refresh_from_edited_file(&self, plot: &Plot<'_>, donors: &[Row]) -> Result<()> {
@@ -120,10 +105,24 @@ impl Live<'_> {
         original.write(&file)
     }
 
-    /// Scores the targets, and then has every embedder tell the truth again.
+    /// Scores the targets while one member's embedder is paused, and waits for it to be present again.
+    async fn ask_without(&self, member: MemberId, targets: &[Row]) -> Result<Vec<Outcome>> {
+        let embedder =
+            self.rig.cluster.node(&format!("{}-embedder-0", self.rig.scene.charter.name(member)))?;
+        embedder.signal(Signal::STOP);
+        sleep(rig::PRESENCE).await;
+        let outcomes = self.ask(targets).await;
+        embedder.signal(Signal::CONT);
+        let customer = self.rig.scene.customers(&targets[..1])[0];
+        while !self.rig.client.score(customer, false).await?.missing.is_empty() {
+            sleep(rig::PRESENCE / 100).await;
+        }
+        outcomes
+    }
+
     async fn ask(&self, targets: &[Row]) -> Result<Vec<Outcome>> {
         let answers = self.rig.client.score_all(&self.rig.scene.customers(targets), false).await?;
-        self.embedders.iter().for_each(|embedder| embedder.fib([]));
+
         answers.iter().map(|answer| outcome(&self.rig.scene.charter, answer)).collect()
     }
 }

@@ -1,6 +1,9 @@
 //! A small local cluster, and the means to meddle with its runs.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -23,10 +26,11 @@ use crate::{
     proxy::{GoBetween, Message},
 };
 
-/// So few that a step, the refit's sample and a crown are one message each.
+/// So few that a step, the refit's sample and a seal are one message each.
 const CUSTOMERS: u64 = 16_000;
 const FEATURES: usize = 60;
-/// A busy machine must not make a member late.
+/// A busy machine must not make a member absent, nor a request late.
+pub const PRESENCE: Duration = Duration::from_secs(4);
 const DEADLINE_MS: u64 = 4000;
 
 /// One of every role, and a go-between before each trainer. All of it ends when this is dropped.
@@ -60,6 +64,7 @@ impl Rig {
                 format!("privacy.label_epsilon = \"{epsilon}\""),
                 // The scene has hidden its applicants' labels, and counts on training meeting all others.
                 "held_out = 0".into(),
+                format!("serving.presence_ms = {}", PRESENCE.as_millis()),
             ],
             limits: Limits { deadline_ms: DEADLINE_MS, ..Limits::default() },
             ..Settings::default()

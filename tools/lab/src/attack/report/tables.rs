@@ -63,10 +63,8 @@ fn totals(findings: &Findings) -> String {
             total(findings.in_process(), |trial| trial.top == top && !trial.sparing),
         )
     };
-    let on_cluster =
-        |route, level| row(level, "Tribunal", total(&findings.cluster, |trial| trial.route == route));
     let cluster =
-        [on_cluster(Route::Sealed, "cluster, sealed"), on_cluster(Route::AtRequest, "cluster, at request")];
+        [row("cluster", "Tribunal", total(&findings.cluster, |trial| trial.route == Route::Sealed))];
     let header = ["level", "top layer", "applications attacked", "flipped", "flipped and certified"];
     table(header, TopLayer::ALL.map(in_process).into_iter().chain(cluster))
 }
@@ -128,8 +126,7 @@ fn on_tribunal(findings: &Findings, sparing: bool, counts: [(&str, Count); 3]) -
 
 fn cluster(findings: &Findings) -> String {
     let counts: [Count; 5] = [|t| t.flipped, |t| t.referred, |t| t.lifted, |t| t.detected, |t| t.framed];
-    let routes =
-        [(Route::AtRequest, "at request"), (Route::Silence, "by silence"), (Route::Sealed, "sealed")];
+    let routes = [(Route::Silence, "by silence"), (Route::Sealed, "sealed")];
     let rows = routes.into_iter().flat_map(|(route, how)| {
         ATTACKS.iter().filter_map(move |attack| {
             let tally = total(&findings.cluster, |trial| (trial.route, trial.attack) == (route, attack.name));

@@ -17,7 +17,7 @@ pub struct Campaign {
     /// Requests a second
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
-    /// How long gateways wait for a member
+    /// How long a request may wait at a gateway, and at least how long a member may take over a ping
     #[arg(long, default_value_t = Limits::default().deadline_ms)]
     deadline_ms: u64,
     /// Keep the logs and histories here [default: a temporary folder, kept only after a failure]

@@ -22,7 +22,7 @@ struct Budget {
     faults: u8,
 }
 
-/// After one of these a lease still holds, and after two its presence has expired.
+/// After one of these a lease still holds, and after two its registration has expired.
 const TICK: Duration = Duration::from_millis(8_250);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -101,7 +101,7 @@ impl Model for SmallRollout {
                 is_served(&state.world) && state.world.now.is_zero()
             }),
             Property::<Self>::sometimes("it finishes by an expiry, if there is time", |model, state| {
-                model.budget.ticks < 2 || is_served(&state.world) && state.world.presences.is_empty()
+                model.budget.ticks < 2 || is_served(&state.world) && state.world.registrations.is_empty()
             }),
         ]
     }

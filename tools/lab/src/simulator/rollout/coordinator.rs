@@ -50,7 +50,7 @@ impl CoordinatorNode {
             Event::Listed(attempt, mut sightings) if attempt == current => {
                 if self.flaw == Some(Flaw::StaleYield) {
                     let sequence = self.leadership.record.sequence;
-                    let yields = sightings.iter_mut().filter_map(|it| it.presence.yielded_at.as_mut());
+                    let yields = sightings.iter_mut().filter_map(|it| it.registration.yielded_at.as_mut());
                     yields.filter(|at| **at + 2 == sequence).for_each(|at| *at = sequence);
                 }
                 events.extend(self.rollout.observe(sightings, now).into_iter().map(Event::Expire));

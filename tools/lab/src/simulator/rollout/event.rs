@@ -3,13 +3,13 @@ use std::{fmt, sync::Arc};
 use charter::Version;
 use commit::{
     Moment, Record,
-    rollout::{Presence, Sighting},
+    rollout::{Registration, Sighting},
 };
 
 use super::Clock;
 use crate::simulator::ledger::{Attempt, Write};
 
-/// One gateway process. A restart makes another, with a presence key of its own.
+/// One gateway process. A restart makes another, with a registration key of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Process {
     pub machine: usize,
@@ -35,7 +35,7 @@ pub enum Event {
     /// `began` is `None` if the gateway has stopped waiting for the reply.
     Put {
         by: Process,
-        presence: Presence,
+        registration: Registration,
         began: Option<Moment>,
     },
     /// `began` is `None` if the put returned an error.
@@ -100,8 +100,8 @@ impl Event {
     /// fails, and the write that may land all the same.
     pub fn failure(&self) -> Option<(Self, Option<Self>)> {
         Some(match *self {
-            Self::Put { by, presence, began: Some(_) } => {
-                (Self::PutReturned { to: by, began: None }, Some(Self::Put { by, presence, began: None }))
+            Self::Put { by, registration, began: Some(_) } => {
+                (Self::PutReturned { to: by, began: None }, Some(Self::Put { by, registration, began: None }))
             }
             Self::Read(read) => (Self::ReadReturned(read, None), None),
             Self::Write(ref write) => (Self::Failed(write.attempt), Some(self.clone())),

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use charter::Version;
-use commit::{
-    Moment, Record,
-    rollout::{Lease, Presence},
-};
+use commit::{Moment, Record, rollout::Lease};
 
 use super::{Event, Process, Read};
 use crate::simulator::{Broken, Flaw, promise::require};
 
 /// A node's monotonic clock.
+/// Shorter than the default, so that more leases run out within a schedule.
+const LEASE: Duration = Duration::from_secs(15);
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Clock {
     pub offset: Duration,
@@ -49,7 +49,7 @@ impl Gateway {
             process,
             clock,
             flaw,
-            lease: Lease::default(),
+            lease: Lease::new(LEASE),
             loading: None,
             ready: None,
             waiting: Vec::new(),
@@ -75,13 +75,13 @@ impl Gateway {
         let mut events = Vec::new();
         match event {
             Event::Renew(to) if to == by => {
-                let presence = Presence { ready: self.ready, yielded_at: self.lease.yielded_at() };
-                events.push(Event::Put { by, presence, began: Some(now) });
+                let registration = self.lease.registration(self.ready);
+                events.push(Event::Put { by, registration, began: Some(now) });
             }
             Event::PutReturned { to, began } if to == by => {
                 let renewed_at = match self.flaw {
                     Some(Flaw::LeaseFromReply) => began.map(|_| now),
-                    Some(Flaw::LeaseWithoutPresence) => began.or(Some(now)),
+                    Some(Flaw::LeaseWithoutRegistration) => began.or(Some(now)),
                     _ => began,
                 };
                 events.push(Event::Read(Read { by, read_at: now, renewed_at, in_loop: true }));

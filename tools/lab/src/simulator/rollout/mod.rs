@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 use charter::RunId;
 use commit::{
     Job, Order, Record,
-    rollout::{Presence, Sighting},
+    rollout::{Registration, Sighting},
 };
 
 use super::{
@@ -31,7 +31,7 @@ pub struct Serving {
     pub ledger: Ledger,
     flaw: Option<Flaw>,
     order: Order,
-    pub presences: BTreeMap<String, Sighting>,
+    pub registrations: BTreeMap<String, Sighting>,
     presence_revision: i64,
     gateways: BTreeMap<usize, Gateway>,
     coordinators: [CoordinatorNode; COORDINATORS],
@@ -71,7 +71,7 @@ impl Serving {
             ledger: Ledger::new(record),
             flaw,
             order,
-            presences: BTreeMap::new(),
+            registrations: BTreeMap::new(),
             presence_revision: 0,
             gateways: BTreeMap::new(),
             coordinators: std::array::from_fn(|node| CoordinatorNode::new(node, coordinators[node], flaw)),
@@ -101,8 +101,8 @@ impl Serving {
 
     fn at_ledger(&mut self, event: Event) -> Result<Option<Event>, Broken> {
         Ok(match event {
-            Event::Put { by, presence, began } => {
-                self.put(by, presence);
+            Event::Put { by, registration, began } => {
+                self.put(by, registration);
                 began.map(|_| Event::PutReturned { to: by, began })
             }
             Event::Read(read) => Some(Event::ReadReturned(read, Some(Snapshot(self.ledger.record.clone())))),
@@ -112,12 +112,14 @@ impl Serving {
                 gateway::check_answer(self.ledger.record.serving.version(), active)?;
                 Some(if accepted { Event::Written(attempt) } else { Event::Failed(attempt) })
             }
-            Event::List(attempt) => Some(Event::Listed(attempt, self.presences.values().cloned().collect())),
+            Event::List(attempt) => {
+                Some(Event::Listed(attempt, self.registrations.values().cloned().collect()))
+            }
             Event::Expire(seen) => {
                 let unchanged =
-                    self.presences.get(&seen.gateway).is_some_and(|it| it.revision == seen.revision);
+                    self.registrations.get(&seen.gateway).is_some_and(|it| it.revision == seen.revision);
                 if unchanged || self.flaw == Some(Flaw::UnconditionalExpiry) {
-                    self.presences.remove(&seen.gateway);
+                    self.registrations.remove(&seen.gateway);
                 }
                 None
             }
@@ -125,11 +127,11 @@ impl Serving {
         })
     }
 
-    fn put(&mut self, by: Process, presence: Presence) {
+    fn put(&mut self, by: Process, registration: Registration) {
         self.presence_revision += 1;
         let gateway = format!("{}-{}", by.machine, by.incarnation);
-        self.presences
-            .insert(gateway.clone(), Sighting { gateway, revision: self.presence_revision, presence });
+        self.registrations
+            .insert(gateway.clone(), Sighting { gateway, revision: self.presence_revision, registration });
     }
 
     fn at_gateway(&mut self, machine: usize, event: Event) -> Result<Vec<Event>, Broken> {

@@ -1,0 +1,272 @@
+//! Seals: a member's commitment to one embedding for each customer.
+//!
+//! A [`Seal`] commits to the same embeddings in two ways. One is the digest of the whole file, which a
+//! gateway checks at the speed of memory. The other is the root of a Merkle tree, through which a
+//! receipt proves one customer's embedding without showing anybody else's.
+//!
+//! The tree has three levels. A *leaf* is a salted hash of a customer and their embedding. A *page* is
+//! 1,024 leaves end to end. The *cap* is the pages' digests end to end, and the root is the cap's digest.
+//! Only the cap is stored, and a receipt computes the one page that it needs.
+
+use std::{io, ops::Range};
+
+use bytes::Bytes;
+use charter::{Contents, Digest, Fingerprint, Manifest, MemberId, Row, Seal, Secret};
+use cluster::store::Store;
+use data::{DataError, Roster};
+use rayon::prelude::*;
+use safetensors::{Dtype, SafeTensors, tensor::TensorView};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BundleError,
+    excerpt::{self, Tree},
+};
+
+const PAGE_ROWS: usize = 1024;
+const HASH_BYTES: usize = 32;
+
+/// An embedding has so few possible values that, without a salt, whoever holds a receipt could
+/// work out the neighbours' embeddings from their leaves.
+type Salt = [u8; 16];
+
+/// One member's embedding of every customer on the roster, as a safetensors file in the bank's store.
+pub struct SealedEmbeddings {
+    file: Bytes,
+    /// Row by row.
+    values: Bytes,
+    width: usize,
+    salt_key: Secret,
+    cap: Bytes,
+    cap_tree: Tree,
+}
+
+/// One customer's embedding, with its path to the root of its member's seal.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Opening {
+    #[serde(with = "hex")]
+    embedding: Vec<u8>,
+    #[serde(with = "hex")]
+    salt: Salt,
+    /// From the leaf to its page's digest.
+    #[serde(with = "hex")]
+    page_proof: Vec<u8>,
+    /// From the page's digest to the root.
+    #[serde(with = "hex")]
+    cap_proof: Vec<u8>,
+}
+
+impl SealedEmbeddings {
+    /// The member and the bank each do this, and the member signs only if they got the same seal.
+    ///
+    /// # Panics
+    /// If `values` is not a whole number of bytes for each row of the roster.
+    pub fn new(
+        contents: &Contents,
+        member: MemberId,
+        roster: &Roster,
+        salt_key: &Secret,
+        values: &[u8],
+    ) -> Self {
+        let (leaves, width) = (Leaves::new(contents, member), values.len() / roster.len());
+        let digest = |(page, values)| Digest::of(&leaves.page(page, roster, salt_key, (values, width))).0;
+        let cap: Vec<_> = values.par_chunks(PAGE_ROWS * width).enumerate().map(digest).collect();
+
+        let tensors = [
+            ("embeddings", vec![roster.len(), width], values),
+            ("salt_key", vec![HASH_BYTES], salt_key.expose()),
+            ("cap", vec![cap.len(), HASH_BYTES], cap.as_flattened()),
+        ];
+        let views = tensors.map(|(name, shape, bytes)| {
+            (name, TensorView::new(Dtype::U8, shape, bytes).expect("every row has an embedding"))
+        });
+        let file = safetensors::serialize(views, None).expect("the tensors are well formed");
+        Self::from_bytes(file.into()).expect("it was just written")
+    }
+
+    /// Reads one member's part of a bundle from the bank's store.
+    pub async fn load(store: &Store, manifest: &Manifest, member: MemberId) -> Result<Self, BundleError> {
+        let seal = manifest.seals.get(member.index()).ok_or(BundleError::Misshapen("seals"))?;
+        Ok(Self::from_bytes(store.load(&crate::folder(manifest.contents.run), seal.embeddings).await?)?)
+    }
+
+    pub(crate) fn from_bytes(file: Bytes) -> Result<Self, DataError> {
+        let read = || {
+            let tensors = SafeTensors::deserialize(&file).ok()?;
+            let (values, cap) = (tensors.tensor("embeddings").ok()?, tensors.tensor("cap").ok()?);
+            Some(Self {
+                width: *values.shape().get(1).filter(|&&width| width > 0)?,
+                values: file.slice_ref(values.data()),
+                salt_key: Secret::new(tensors.tensor("salt_key").ok()?.data().try_into().ok()?),
+                cap: file.slice_ref(cap.data()),
+                cap_tree: Tree::default(),
+                file: file.clone(),
+            })
+        };
+        read()
+            .ok_or_else(|| DataError::Damaged { what: "embeddings", reason: "a tensor is malformed".into() })
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        self.file.clone()
+    }
+
+    /// Hashes the whole file.
+    pub fn seal(&self) -> Seal {
+        Seal { embeddings: Digest::of(&self.file), root: Digest::of(&self.cap) }
+    }
+
+    /// The number of rows, and of bytes in each.
+    pub fn shape(&self) -> [usize; 2] {
+        [self.values.len() / self.width, self.width]
+    }
+
+    /// Every row's embedding, end to end.
+    pub fn embeddings(&self) -> &Bytes {
+        &self.values
+    }
+
+    pub fn embedding(&self, row: Row) -> &[u8] {
+        &self.values[row.0 as usize * self.width..][..self.width]
+    }
+
+    pub(crate) fn open(
+        &self,
+        contents: &Contents,
+        member: MemberId,
+        roster: &Roster,
+        row: Row,
+    ) -> io::Result<Opening> {
+        let (page, slot) = place(row);
+        let values = self.values.chunks(PAGE_ROWS * self.width).nth(page).unwrap_or_default();
+        let leaves = Leaves::new(contents, member).page(page, roster, &self.salt_key, (values, self.width));
+        Ok(Opening {
+            embedding: self.embedding(row).into(),
+            salt: salts(&self.salt_key, page)[slot],
+            page_proof: Tree::default().prove(&leaves.into(), hash_at(slot))?,
+            cap_proof: self.cap_tree.prove(&self.cap, hash_at(page))?,
+        })
+    }
+}
+
+impl Opening {
+    /// The embedding, if this member sealed it for this customer under this manifest.
+    pub(crate) fn check(
+        &self,
+        manifest: &Manifest,
+        member: MemberId,
+        customer: Fingerprint,
+        row: Row,
+    ) -> Option<&[u8]> {
+        let ((page, slot), rows) = (place(row), manifest.customers as usize);
+        let cap = (manifest.seals.get(member.index())?.root, rows.div_ceil(PAGE_ROWS) * HASH_BYTES);
+        let digest = Digest(excerpt::check(cap, hash_at(page), &self.cap_proof)?.try_into().ok()?);
+        let leaves = (digest, PAGE_ROWS.min(rows - page * PAGE_ROWS) * HASH_BYTES);
+        let sealed = excerpt::check(leaves, hash_at(slot), &self.page_proof)?;
+        let leaf = Leaves::new(&manifest.contents, member).leaf(customer, &self.salt, &self.embedding);
+        (sealed == leaf).then_some(&self.embedding)
+    }
+}
+
+/// Hashes the leaves of one member's seal on one version's contents. No leaf is valid under another.
+struct Leaves {
+    key: [u8; 32],
+}
+
+impl Leaves {
+    fn new(contents: &Contents, member: MemberId) -> Self {
+        Self {
+            key: blake3::derive_key("tribunal seal leaf", &[&contents.digest().0[..], &[member.0]].concat()),
+        }
+    }
+
+    fn leaf(&self, customer: Fingerprint, salt: &Salt, embedding: &[u8]) -> [u8; HASH_BYTES] {
+        let mut hasher = blake3::Hasher::new_keyed(&self.key);
+        hasher.update(&customer.0).update(salt).update(embedding).finalize().into()
+    }
+
+    /// `values` holds the embeddings of this page's rows alone.
+    fn page(
+        &self,
+        page: usize,
+        roster: &Roster,
+        salt_key: &Secret,
+        (values, width): (&[u8], usize),
+    ) -> Vec<u8> {
+        let rows =
+            ((page * PAGE_ROWS) as u32..).map(Row).zip(values.chunks(width)).zip(salts(salt_key, page));
+        let leaves =
+            rows.map(|((row, embedding), salt)| self.leaf(roster.fingerprint(row), &salt, embedding));
+        leaves.collect::<Vec<_>>().into_flattened()
+    }
+}
+
+fn salts(salt_key: &Secret, page: usize) -> Vec<Salt> {
+    let (mut salts, mut hasher) =
+        (vec![Salt::default(); PAGE_ROWS], blake3::Hasher::new_keyed(salt_key.expose()));
+    hasher.update(&(page as u64).to_le_bytes()).finalize_xof().fill(salts.as_flattened_mut());
+    salts
+}
+
+/// A row's page, and its place within the page.
+fn place(row: Row) -> (usize, usize) {
+    (row.0 as usize / PAGE_ROWS, row.0 as usize % PAGE_ROWS)
+}
+
+fn hash_at(index: usize) -> Range<usize> {
+    index * HASH_BYTES..(index + 1) * HASH_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::{CustomerId, RunId};
+    use data::CustomerList;
+
+    use super::*;
+
+    const ROWS: u32 = 2 * PAGE_ROWS as u32 + 37;
+    const MEMBER: MemberId = MemberId(1);
+
+    fn sealed() -> (Roster, SealedEmbeddings, Manifest) {
+        let roster =
+            Roster::for_inspection(&CustomerList::sorted((0..u64::from(ROWS)).map(CustomerId::from)))
+                .unwrap();
+        // Neighbours share their embeddings, as they often do with few levels.
+        let values: Vec<u8> = (0..ROWS).flat_map(|row| [(row / 2) as u8; 7]).collect();
+        let contents = Contents::default();
+        let sealed = SealedEmbeddings::new(&contents, MEMBER, &roster, &Secret::new([7; 32]), &values);
+        let manifest =
+            Manifest { contents, customers: ROWS, seals: vec![sealed.seal(); 3], alerts: Digest::default() };
+        (roster, sealed, manifest)
+    }
+
+    #[test]
+    fn an_opening_proves_one_embedding_for_one_customer_member_and_version() {
+        let (roster, sealed, manifest) = sealed();
+        let later =
+            Manifest { contents: Contents { run: RunId(2), ..Contents::default() }, ..manifest.clone() };
+        for row in [0, 1023, 1024, ROWS - 2].map(Row) {
+            let (customer, neighbour) = (roster.fingerprint(row), Row(row.0 ^ 1));
+            let mut opening = sealed.open(&manifest.contents, MEMBER, &roster, row).unwrap();
+            assert_eq!(opening.check(&manifest, MEMBER, customer, row), Some(sealed.embedding(row)));
+
+            assert_eq!(opening.check(&manifest, MEMBER, roster.fingerprint(neighbour), row), None);
+            assert_eq!(opening.check(&manifest, MEMBER, roster.fingerprint(neighbour), neighbour), None);
+            assert_eq!(opening.check(&manifest, MemberId(2), customer, row), None);
+            assert_eq!(opening.check(&later, MEMBER, customer, row), None);
+            for beyond in [ROWS, 3 * PAGE_ROWS as u32, u32::MAX] {
+                assert_eq!(opening.check(&manifest, MEMBER, customer, Row(beyond)), None);
+            }
+            opening.embedding[6] ^= 1;
+            assert_eq!(opening.check(&manifest, MEMBER, customer, row), None);
+        }
+    }
+
+    #[test]
+    fn no_two_rows_share_a_salt() {
+        let key = Secret::new([7; 32]);
+        let all: std::collections::BTreeSet<_> = (0..3).flat_map(|page| salts(&key, page)).collect();
+        assert_eq!(all.len(), 3 * PAGE_ROWS);
+    }
+}

@@ -1,0 +1,48 @@
+//! The terms on which gateways answer.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::charter::{CharterError, require};
+
+/// No charter grants a longer lease.
+pub const LONGEST_LEASE: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ServingTerms {
+    /// A member is present if it has answered a ping that was sent within this long. It must be well
+    /// above the round trip from the bank's gateways to each member.
+    pub presence_ms: u64,
+    /// How long a gateway goes on scoring without the ledger. A roll-out waits this long for a gateway
+    /// that has died.
+    pub lease_seconds: u64,
+}
+
+impl Default for ServingTerms {
+    fn default() -> Self {
+        Self { presence_ms: 250, lease_seconds: 60 }
+    }
+}
+
+impl ServingTerms {
+    pub fn presence(&self) -> Duration {
+        Duration::from_millis(self.presence_ms)
+    }
+
+    pub fn lease(&self) -> Duration {
+        Duration::from_secs(self.lease_seconds)
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), CharterError> {
+        require(
+            (200..=10_000).contains(&self.presence_ms),
+            "serving.presence_ms",
+            "must be from 200 to 10000",
+        )?;
+        let longest = LONGEST_LEASE.as_secs();
+        let rule = format!("must be from 5 to {longest}");
+        require((5..=longest).contains(&self.lease_seconds), "serving.lease_seconds", rule)
+    }
+}

@@ -1,0 +1,100 @@
+//! Working an answer out again from its receipt.
+
+use bundle::{Proven, Receipt, Unproven};
+use charter::{Charter, CustomerId, Digest, MemberSet};
+use model::{Heads, Layout, WeightsError, verdict::Rule};
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use crate::answer::{Answer, Explanation, Refusal, Terms};
+
+/// Trusts one charter, and nothing else: the heads must be those that its members signed for.
+pub struct Auditor {
+    charter: Charter,
+    heads: Heads,
+    heads_digest: Digest,
+    layout: Layout,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Forgery {
+    #[error("it is not an answer with a receipt, as `tribunal score --receipt` prints: {0}")]
+    Malformed(#[from] serde_json::Error),
+    #[error(transparent)]
+    Unproven(#[from] Unproven),
+    #[error("its version was made under another charter; give the one whose digest is {0}")]
+    OtherCharter(Digest),
+    #[error("its version has other heads; `tribunal heads --version {0}` writes them")]
+    OtherHeads(charter::Version),
+    #[error("no answer is given while two members are missing")]
+    TooFewMembers,
+    #[error("its `{field}` is {stated}, but should be {due}")]
+    Misstated { field: String, stated: Value, due: Value },
+}
+
+impl Auditor {
+    pub fn new(charter: Charter, heads: &[u8]) -> Result<Self, WeightsError> {
+        let layout = Layout::of(&charter);
+        Ok(Self {
+            heads: Heads::from_bytes(&layout, heads)?,
+            heads_digest: Digest::of(heads),
+            charter,
+            layout,
+        })
+    }
+
+    /// Checks every field of an answer. Whether a member was present cannot be proved, so `missing` is
+    /// taken as stated. The gateway's decision log is the record of that.
+    pub fn verify(&self, mut stated: Map<String, Value>) -> Result<(), Forgery> {
+        let receipt = Receipt::deserialize(stated.remove("receipt").unwrap_or_default())?;
+        let customer = stated.get("customer_id").and_then(Value::as_str).and_then(|id| id.parse().ok());
+        let customer =
+            customer.ok_or_else(|| <serde_json::Error as serde::de::Error>::missing_field("customer_id"))?;
+        let missing = stated.get("missing").and_then(Value::as_array).into_iter().flatten();
+        let missing = missing.filter_map(|name| self.charter.member(name.as_str()?)).collect();
+        let mut answer = self.recompute(customer, missing, &receipt)?;
+        // The client chose it, and no member signed it.
+        answer.application_id = stated.get("application_id").and_then(Value::as_str).map(str::to_owned);
+
+        let terms =
+            Terms { version: receipt.publication.version, charter: &self.charter, layout: &self.layout };
+        let due = Map::deserialize(serde_json::to_value(answer.under(Some(terms)))?)?;
+        match due.keys().chain(stated.keys()).find(|&field| due.get(field) != stated.get(field)) {
+            None => Ok(()),
+            Some(field) => {
+                let [stated, due] =
+                    [&stated, &due].map(|answer| answer.get(field).cloned().unwrap_or_default());
+                Err(Forgery::Misstated { field: field.clone(), stated, due })
+            }
+        }
+    }
+
+    fn recompute(
+        &self,
+        customer: CustomerId,
+        missing: MemberSet,
+        receipt: &Receipt,
+    ) -> Result<Answer, Forgery> {
+        let Proven { embeddings, alerts } = receipt.verify(&self.charter, customer)?;
+        let (publication, manifest) = (&receipt.publication, &receipt.publication.manifest);
+        if manifest.contents.charter != self.charter.digest() {
+            return Err(Forgery::OtherCharter(manifest.contents.charter));
+        }
+        if manifest.contents.heads != self.heads_digest {
+            return Err(Forgery::OtherHeads(publication.version));
+        }
+
+        let embeddings: Vec<_> = embeddings.into_iter().map(Some).collect();
+        let risks = self.heads.risks(&embeddings, 1);
+        let verdict = Rule::new(self.charter.everyone(), self.charter.cutoff).judge(missing, alerts, &risks);
+        let verdict = verdict.ok_or(Forgery::TooFewMembers)?;
+        let drivers = self.heads.drivers(&embeddings, verdict.risk);
+        Ok(Answer {
+            verdict: Ok(verdict),
+            missing,
+            alerts,
+            explanation: Some(Box::new(Explanation { risks, drivers })),
+            ..Answer::refused(customer, Refusal::TooFewMembers)
+        })
+    }
+}
