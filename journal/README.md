@@ -23,7 +23,7 @@ early model in PyTorch, whose figures are marked as such.
 - [An authority for each member](an-authority-for-each-member.md), so that none can speak as another.
 - [The signed charter](signed-charter.md): what is signed, and who vouches for the signers.
 - [Rotation](rotation.md): certificates in place, and authorities by amendment.
-- [Knocking](knocking.md): how `doctor` questions a node that will not let it in.
+- [Handshake probes](handshake-probes.md): how `doctor` questions a node that will not let it in.
 
 ## Data
 - [Ingest](ingest.md): from a file in any order to a byte a cell, in bounded memory.

@@ -2,6 +2,7 @@
 
 pub mod cache;
 pub mod config;
+mod failover;
 pub mod files;
 pub mod folders;
 pub mod identity;
@@ -9,7 +10,6 @@ pub mod ledger;
 pub mod metrics;
 pub mod net;
 mod node;
-mod rota;
 mod setback;
 pub mod store;
 mod threads;

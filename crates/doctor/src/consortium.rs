@@ -109,15 +109,15 @@ impl View {
             return Vec::new();
         }
         let enlisted = operator.enlisted().await.unwrap_or_default();
-        let knock = async |(peer, address): &(Peer, String)| {
+        let probe = async |(peer, address): &(Peer, String)| {
             let name = format!("{} at {address}", identity.describe(*peer));
-            let mut finding = reach::knock(identity, &name, address, *peer).await;
+            let mut finding = reach::probe(identity, &name, address, *peer).await;
             if let (Check::Reachability, Some(fix)) = (finding.check, &mut finding.fix) {
                 *fix += &format!(". If it is gone for good, run `tribunal forget {address}`");
             }
             finding
         };
-        let mut findings = join_all(enlisted.iter().map(knock)).await;
+        let mut findings = join_all(enlisted.iter().map(probe)).await;
         for member in charter.everyone().iter() {
             let posts = [Role::Trainer, Role::Embedder].map(|role| Peer { member, role });
             for vacant in posts.into_iter().filter(|post| enlisted.iter().all(|(peer, _)| peer != post)) {

@@ -80,9 +80,9 @@ async fn coordinators(role: &RoleConfig, identity: &Identity) -> Vec<Finding> {
         return vec![Check::Configuration.of("enlist.coordinators").failed("it is empty", "list the bank's")];
     }
     let peer = Peer { member: identity.charter().bank(), role: Role::Coordinator };
-    let knock =
-        async |at: &String| reach::knock(identity, &format!("the coordinator at {at}"), at, peer).await;
-    let mut findings = join_all(enlist.coordinators.iter().map(knock)).await;
+    let probe =
+        async |at: &String| reach::probe(identity, &format!("the coordinator at {at}"), at, peer).await;
+    let mut findings = join_all(enlist.coordinators.iter().map(probe)).await;
     if findings.iter().any(|finding| finding.severity != Severity::Failed) {
         findings.iter_mut().for_each(|finding| finding.severity = finding.severity.min(Severity::Warning));
     }
@@ -105,7 +105,7 @@ async fn itself(config: &NodeConfig, identity: &Identity) -> Vec<Finding> {
     let node = WatchedNode { name, role: identity.peer().role, metrics };
     let advertised = config.role.enlist().map(|enlist| async {
         let name = format!("{} at its advertised address", node.name);
-        reach::knock(identity, &name, &enlist.advertise, identity.peer()).await
+        reach::probe(identity, &name, &enlist.advertise, identity.peer()).await
     });
     let (watched, advertised) =
         tokio::join!(reach::watched(&node, identity.charter()), OptionFuture::from(advertised));

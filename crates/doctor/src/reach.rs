@@ -7,7 +7,7 @@ use client::Client;
 use cluster::{
     config::WatchedNode,
     identity::{Expiry, Identity, Peer},
-    net::{self, Knocked, metrics_page},
+    net::{self, ProbeReply, metrics_page},
 };
 
 use crate::{Check, Finding, identity, report::Subject, with_grace};
@@ -26,15 +26,18 @@ pub async fn watched(node: &WatchedNode, charter: &Charter) -> Finding {
             let fix = "mend any other failure first. It may also be loading a version: see its log";
             return Ok(subject.failed("it is running, but is not ready", fix));
         }
-        Ok(answered(name, Knocked { same_charter: metrics.contains(&charter.digest().to_string()), expiry }))
+        Ok(answered(
+            name,
+            ProbeReply { same_charter: metrics.contains(&charter.digest().to_string()), expiry },
+        ))
     };
     with_grace(async || look().await.unwrap_or_else(|error| silent(&subject, &node.metrics, &error))).await
 }
 
 /// At the address where other members reach it.
-pub async fn knock(identity: &Identity, name: &str, address: &str, peer: Peer) -> Finding {
-    with_grace(async || match net::knock(identity, address, peer).await {
-        Ok(knocked) => answered(name, knocked),
+pub async fn probe(identity: &Identity, name: &str, address: &str, peer: Peer) -> Finding {
+    with_grace(async || match net::probe(identity, address, peer).await {
+        Ok(reply) => answered(name, reply),
         Err(error) => silent(&Check::Reachability.of(name), address, &error),
     })
     .await
@@ -54,7 +57,7 @@ pub async fn gateway(client: &Client, index: usize, url: &str) -> Finding {
     .await
 }
 
-fn answered(name: &str, Knocked { same_charter, expiry }: Knocked) -> Finding {
+fn answered(name: &str, ProbeReply { same_charter, expiry }: ProbeReply) -> Finding {
     let certificate = identity::expiry(&Check::Certificate.of(name), expiry, identity::REISSUE);
     if !same_charter {
         let fix = "give it and us the same signed charter, and restart whichever had the old one";

@@ -24,10 +24,10 @@ use tonic::{Response, Status, transport::Channel};
 
 use crate::{
     explain,
+    failover::{Attempt, FailoverList},
     identity::Identity,
     metrics::ERRORS,
     net::NetError,
-    rota::{Rota, Turn},
 };
 
 /// How long one server gets to answer one call, unless the caller is [more patient](Ledger::patient).
@@ -77,7 +77,7 @@ pub enum LedgerError {
 
 #[derive(Clone)]
 pub struct Ledger {
-    servers: Arc<Rota<Server>>,
+    servers: Arc<FailoverList<Server>>,
     prefix: Arc<str>,
     patience: Duration,
 }
@@ -95,7 +95,8 @@ impl Ledger {
             Ok(Server { url: url.clone(), client: client.max_decoding_message_size(MAX_REPLY_BYTES) })
         };
         let servers = config.urls.iter().map(server).collect::<Result<_, LedgerError>>()?;
-        let servers = Rota::new(servers).ok_or_else(|| LedgerError::Config("`urls` is empty".to_owned()))?;
+        let servers =
+            FailoverList::new(servers).ok_or_else(|| LedgerError::Config("`urls` is empty".to_owned()))?;
         Ok(Self { servers: Arc::new(servers), prefix: config.key_prefix().into(), patience: CALL_TIMEOUT })
     }
 
@@ -189,12 +190,12 @@ impl Ledger {
         T: Send + 'static,
         F: Future<Output = Result<Response<T>, Status>> + Send + 'static,
     {
-        let (mut turns, mut calls) = (self.servers.turns(0).take(most), FuturesUnordered::new());
+        let (mut attempts, mut calls) = (self.servers.attempts(0).take(most), FuturesUnordered::new());
         let mut failures = Vec::new();
         loop {
-            if let Some(turn) = turns.next() {
-                let reply = call(turn.server.client.clone());
-                calls.push(hear(turn, self.patience, reply));
+            if let Some(attempt) = attempts.next() {
+                let reply = call(attempt.server.client.clone());
+                calls.push(hear(attempt, self.patience, reply));
             }
             match timeout(HEDGE_AFTER, calls.next()).await {
                 Ok(Some(Ok(reply))) => return Ok(reply),
@@ -214,14 +215,14 @@ impl Ledger {
 
 /// The call is a task of its own. Dropped while connecting, it would leave a dead connection for the next.
 async fn hear<T: Send + 'static>(
-    turn: Turn<'_, Server>,
+    attempt: Attempt<'_, Server>,
     patience: Duration,
     reply: impl Future<Output = Result<Response<T>, Status>> + Send + 'static,
 ) -> Result<T, String> {
-    let url = &turn.server.url;
+    let url = &attempt.server.url;
     match tokio::spawn(timeout(patience, reply)).await.map_err(|error| format!("{url}: {error}"))? {
         Ok(Ok(reply)) => {
-            turn.answered();
+            attempt.answered();
             Ok(reply.into_inner())
         }
         Ok(Err(status)) => Err(format!("{url}: {}", explain(&status))),
@@ -242,7 +243,7 @@ mod tests {
             url: url.into(),
             client: KvClient::new(Channel::from_static(url).connect_lazy()),
         };
-        let servers = Rota::new(["http://a", "http://b", "http://c"].map(server).into()).unwrap();
+        let servers = FailoverList::new(["http://a", "http://b", "http://c"].map(server).into()).unwrap();
         Ledger { servers: Arc::new(servers), prefix: "/".into(), patience: CALL_TIMEOUT }
     }
 
@@ -261,9 +262,9 @@ mod tests {
     }
 
     fn current(ledger: &Ledger) -> String {
-        let turn = ledger.servers.turns(0).next().unwrap();
-        let url = turn.server.url.clone();
-        turn.answered();
+        let attempt = ledger.servers.attempts(0).next().unwrap();
+        let url = attempt.server.url.clone();
+        attempt.answered();
         url
     }
 

@@ -1,9 +1,9 @@
 //! gRPC over mutual TLS, with both ends checked against the charter, and HTTP for everyone else.
 
 pub(crate) mod client;
-mod crowd;
-mod knock;
+mod connection_table;
 mod page;
+mod probe;
 mod public;
 pub mod quota;
 mod server;
@@ -11,9 +11,9 @@ mod server;
 use std::{net::IpAddr, time::Duration};
 
 pub use client::channel;
-pub use crowd::Caller;
-pub use knock::{Knocked, knock};
+pub use connection_table::Caller;
 pub use page::metrics_page;
+pub use probe::{ProbeReply, probe};
 pub use public::{PublicListener, Site, Tls};
 pub use server::{listen, serve};
 

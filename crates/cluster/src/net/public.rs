@@ -1,5 +1,5 @@
 //! HTTP for callers who have no certificate: the gateway's clients, and whoever reads metrics.
-//! Each connection's memory is bounded here, and their number by the [`Crowd`].
+//! Each connection's memory is bounded here, and their number by the [`ConnectionTable`].
 
 use std::{convert::Infallible, pin::pin, sync::Arc};
 
@@ -26,7 +26,7 @@ use tower::ServiceExt;
 
 use super::{
     ACCEPT_PAUSE, DRAIN_TIMEOUT,
-    crowd::{Caller, Crowd},
+    connection_table::{Caller, ConnectionTable},
 };
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -67,7 +67,7 @@ struct Server<S> {
     site: Arc<S>,
     http: Builder<TokioExecutor>,
     tls: Option<Tls>,
-    crowd: Crowd,
+    table: ConnectionTable,
     stopping: CancellationToken,
 }
 
@@ -82,15 +82,15 @@ impl PublicListener {
             .max_header_list_size(MAX_HEAD_BYTES as u32)
             .initial_connection_window_size(WINDOW_BYTES)
             .initial_stream_window_size(WINDOW_BYTES);
-        let (site, crowd) = (Arc::new(site), Crowd::new(max_connections));
-        let server = Arc::new(Server { site, http, tls, crowd, stopping });
+        let (site, table) = (Arc::new(site), ConnectionTable::new(max_connections));
+        let server = Arc::new(Server { site, http, tls, table, stopping });
 
         let connections = TaskTracker::new();
         for runtime in runtimes.iter().cycle() {
             let Some(accepted) = server.stopping.run_until_cancelled(socket.accept()).await else { break };
             match accepted.and_then(|(stream, _)| stream.into_std()) {
                 Ok(stream) => {
-                    drop(connections.spawn_on(server.clone().attend(stream, server.crowd.enter()), runtime))
+                    drop(connections.spawn_on(server.clone().attend(stream, server.table.enter()), runtime))
                 }
                 Err(_) => sleep(ACCEPT_PAUSE).await,
             }
@@ -117,7 +117,7 @@ impl<S: Site> Server<S> {
             Box::pin(secure).await;
         };
         caller.dismissed.run_until_cancelled(conversation).await;
-        self.crowd.leave(&caller);
+        self.table.leave(&caller);
     }
 
     async fn converse(
@@ -126,7 +126,7 @@ impl<S: Site> Server<S> {
         caller: &Arc<Caller>,
     ) {
         let service = service_fn(|request: Request<Incoming>| {
-            self.crowd.hear(caller, request.version() == Version::HTTP_2);
+            self.table.hear(caller, request.version() == Version::HTTP_2);
             self.site.clone().respond(request.map(Body::new), caller.clone()).map(Ok::<_, Infallible>)
         });
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));

@@ -61,7 +61,7 @@ pub async fn serve(
     shutdown: CancellationToken,
 ) -> Result<(), NetError> {
     let mut tls = identity.server_tls()?;
-    tls.alpn_protocols.extend(knock::protocols(identity.charter()));
+    tls.alpn_protocols.extend(probe::protocols(identity.charter()));
     let acceptor = TlsAcceptor::from(Arc::new(tls));
     let (identity, admit, routes) = (identity.clone(), Box::new(admit), routes.prepare());
     let server = Server { acceptor, identity, admit, routes, shutdown };
@@ -144,7 +144,7 @@ impl Server {
             return Ok(None);
         };
         stream.get_mut().0.charge_to(account.clone(), Opener::Member);
-        if knock::is_knock(stream.get_ref().1.alpn_protocol()) {
+        if probe::is_probe(stream.get_ref().1.alpn_protocol()) {
             return Ok(stream.shutdown().await.map(|()| None)?);
         }
         if !(self.admit)(peer) {

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::StoreConfig;
-use crate::{explain, identity::tls, net, rota::Rota};
+use crate::{explain, failover::FailoverList, identity::tls, net};
 
 /// How long a server may stay silent before the next is tried.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -27,7 +27,7 @@ const ROUND_PAUSE: Duration = Duration::from_millis(250);
 pub type Failure = Box<dyn Error + Send + Sync>;
 
 pub struct Bucket {
-    servers: Rota<Server>,
+    servers: FailoverList<Server>,
     prefix: Key,
     persistence: Duration,
 }
@@ -67,7 +67,7 @@ impl Bucket {
         };
         let servers = endpoints.into_iter().map(server).collect::<Result<_, Failure>>()?;
         Ok(Self {
-            servers: Rota::new(servers).ok_or("there is no endpoint")?,
+            servers: FailoverList::new(servers).ok_or("there is no endpoint")?,
             prefix: Key::parse(prefix)?,
             persistence: PERSISTENCE,
         })
@@ -136,11 +136,11 @@ impl Bucket {
         let (began, lane) = (Instant::now(), name.bytes().map(usize::from).sum());
         loop {
             let mut failures = Vec::new();
-            for turn in self.servers.turns(lane) {
-                let Server { endpoint, client } = turn.server;
+            for attempt in self.servers.attempts(lane) {
+                let Server { endpoint, client } = attempt.server;
                 match call(client).await {
                     Ok(answer) => {
-                        turn.answered();
+                        attempt.answered();
                         return Ok(answer);
                     }
                     Err(failure) => failures.push((endpoint, failure)),

@@ -37,10 +37,10 @@ async fn certificates_an_authority_and_the_cutoff_change_with_no_answer_lost() {
     amend(&scene, &["--set", "cutoff=0.3"]).await;
     scene.heard(watch).await.assert_full();
     restart(&mut scene, 0).await;
-    // Half-way, the two charters meet: a knock says so, and scoring goes on.
+    // Half-way, the two charters meet: a probe says so, and scoring goes on.
     let (sibling, peer) = (scene.nodes("bank-embedder-1").remove(0), old.peer());
-    assert!(!net::knock(&old, &embedder.address, peer).await.unwrap().same_charter);
-    assert!(net::knock(&old, &sibling.address, peer).await.unwrap().same_charter);
+    assert!(!net::probe(&old, &embedder.address, peer).await.unwrap().same_charter);
+    assert!(net::probe(&old, &sibling.address, peer).await.unwrap().same_charter);
     restart(&mut scene, 1).await;
 
     let watch = scene.watch(BOTH);
@@ -76,8 +76,8 @@ async fn certificates_an_authority_and_the_cutoff_change_with_no_answer_lost() {
     restart(&mut scene, 1).await;
     let telecom = scene.nodes("telecom-embedder-0").remove(0);
     let peer = telecom.identity().unwrap().peer();
-    assert!(net::knock(&embedder.identity().unwrap(), &telecom.address, peer).await.is_ok());
-    assert!(net::knock(&old, &telecom.address, peer).await.is_err(), "the retired authority still counts");
+    assert!(net::probe(&embedder.identity().unwrap(), &telecom.address, peer).await.is_ok());
+    assert!(net::probe(&old, &telecom.address, peer).await.is_err(), "the retired authority still counts");
 
     // A version keeps the terms that it was made under. The next has the new ones.
     let declines_above = async |scene: &Scene, cutoff: f64| {

@@ -1,4 +1,4 @@
-//! Who keeps a connection when there are too many.
+//! The open connections of a public listener, and which of them to close when there are too many.
 //!
 //! Nobody is turned away, and nothing is closed while there is room, since good clients keep
 //! thousands of idle connections too. When room runs out, strangers go first, and then whoever has
@@ -21,15 +21,15 @@ const STRANGERS_PART: usize = 4;
 /// One part in this many is cleared at a time, or a flood would pay for a sort with each connection.
 const CLEARED_PART: usize = 32;
 
-pub(super) struct Crowd {
+pub(super) struct ConnectionTable {
     capacity: usize,
     /// Counts arrivals. It is all the clock that is needed to tell who has been quiet longest.
     arrivals: AtomicU64,
-    present: Mutex<Present>,
+    entries: Mutex<Entries>,
 }
 
 #[derive(Default)]
-struct Present {
+struct Entries {
     /// By arrival, each with its weight.
     callers: HashMap<u64, (Arc<Caller>, usize)>,
     weight: usize,
@@ -56,9 +56,9 @@ impl Caller {
     }
 }
 
-impl Crowd {
+impl ConnectionTable {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, arrivals: AtomicU64::new(0), present: Mutex::default() }
+        Self { capacity, arrivals: AtomicU64::new(0), entries: Mutex::default() }
     }
 
     pub fn enter(&self) -> Arc<Caller> {
@@ -82,35 +82,36 @@ impl Crowd {
     }
 
     pub fn leave(&self, caller: &Caller) {
-        self.present().remove(caller);
+        self.entries().remove(caller);
     }
 
     fn weigh(&self, caller: &Arc<Caller>, weight: usize) {
-        let mut present = self.present();
-        present.remove(caller);
-        if present.weight + weight > self.capacity {
+        let mut entries = self.entries();
+        entries.remove(caller);
+        if entries.weight + weight > self.capacity {
             let target = (self.capacity - self.capacity / CLEARED_PART).saturating_sub(weight);
-            present.thin_to(target, self.capacity / STRANGERS_PART);
+            entries.evict_down_to(target, self.capacity / STRANGERS_PART);
         }
-        present.callers.insert(caller.arrival, (caller.clone(), weight));
-        present.weight += weight;
+        entries.callers.insert(caller.arrival, (caller.clone(), weight));
+        entries.weight += weight;
     }
 
-    fn present(&self) -> MutexGuard<'_, Present> {
-        self.present.lock().unwrap_or_else(PoisonError::into_inner)
+    fn entries(&self) -> MutexGuard<'_, Entries> {
+        self.entries.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-impl Present {
+impl Entries {
     fn remove(&mut self, caller: &Caller) {
         self.weight -= self.callers.remove(&caller.arrival).map_or(0, |(_, weight)| weight);
     }
 
-    fn thin_to(&mut self, target: usize, kept_for_strangers: usize) {
+    fn evict_down_to(&mut self, target: usize, kept_for_strangers: usize) {
         let (mut clients, mut strangers): (Vec<_>, Vec<_>) =
             self.callers.values().cloned().partition(|(caller, _)| caller.vouched_for.load(Relaxed));
         clients.sort_by_cached_key(|(caller, _)| (caller.last_heard.load(Relaxed), caller.arrival));
-        // Talking earns a stranger nothing, or it would outrank a newcomer that is yet to be read.
+        // An unauthenticated connection keeps its place in the order, however much it sends. Otherwise it
+        // would outrank a newcomer that is yet to be read.
         strangers.sort_by_key(|(caller, _)| caller.arrival);
         let mut strangers_weight: usize = strangers.iter().map(|(_, weight)| weight).sum();
         let mut strangers = strangers.into_iter();
@@ -129,8 +130,8 @@ impl Present {
 mod tests {
     use super::*;
 
-    fn clients(crowd: &Crowd, count: usize) -> Vec<Arc<Caller>> {
-        (0..count).map(|_| crowd.enter()).inspect(|client| client.vouch_for()).collect()
+    fn clients(table: &ConnectionTable, count: usize) -> Vec<Arc<Caller>> {
+        (0..count).map(|_| table.enter()).inspect(|client| client.vouch_for()).collect()
     }
 
     fn staying(callers: &[Arc<Caller>]) -> usize {
@@ -139,9 +140,9 @@ mod tests {
 
     #[test]
     fn a_flood_of_strangers_displaces_only_itself() {
-        let crowd = Crowd::new(100);
-        let clients = clients(&crowd, 70);
-        let flood: Vec<_> = (0..1000).map(|_| crowd.enter()).collect();
+        let table = ConnectionTable::new(100);
+        let clients = clients(&table, 70);
+        let flood: Vec<_> = (0..1000).map(|_| table.enter()).collect();
         assert_eq!(staying(&clients), 70);
         assert!(staying(&flood) <= 30);
         assert_eq!(staying(&flood[980..]), 20, "a newcomer has time to show its token");
@@ -149,29 +150,29 @@ mod tests {
 
     #[test]
     fn strangers_that_talk_do_not_outrank_a_newcomer_that_is_yet_to_be_read() {
-        let crowd = Crowd::new(64);
-        let flood: Vec<_> = (0..63).map(|_| crowd.enter()).collect();
-        let newcomer = crowd.enter();
-        flood.iter().for_each(|it| crowd.hear(it, false));
-        crowd.hear(&flood[0], true);
+        let table = ConnectionTable::new(64);
+        let flood: Vec<_> = (0..63).map(|_| table.enter()).collect();
+        let newcomer = table.enter();
+        flood.iter().for_each(|it| table.hear(it, false));
+        table.hear(&flood[0], true);
         assert_eq!(staying(&[newcomer]), 1);
     }
 
     #[test]
     fn the_quietest_clients_make_room_for_newcomers() {
-        let crowd = Crowd::new(100);
-        let clients = clients(&crowd, 100);
-        crowd.hear(&clients[0], false);
-        let newcomers: Vec<_> = (0..10).map(|_| crowd.enter()).collect();
+        let table = ConnectionTable::new(100);
+        let clients = clients(&table, 100);
+        table.hear(&clients[0], false);
+        let newcomers: Vec<_> = (0..10).map(|_| table.enter()).collect();
         assert_eq!((staying(&newcomers), staying(&clients[..1]), staying(&clients[1..11])), (10, 1, 0));
     }
 
     #[test]
     fn multiplexed_connections_take_more_room_and_give_it_back() {
-        let crowd = Crowd::new(320);
-        let flood: Vec<_> = (0..50).map(|_| crowd.enter()).inspect(|it| crowd.hear(it, true)).collect();
+        let table = ConnectionTable::new(320);
+        let flood: Vec<_> = (0..50).map(|_| table.enter()).inspect(|it| table.hear(it, true)).collect();
         assert!(staying(&flood) <= 10);
-        flood.iter().for_each(|caller| crowd.leave(caller));
-        assert_eq!(staying(&clients(&crowd, 320)), 320);
+        flood.iter().for_each(|caller| table.leave(caller));
+        assert_eq!(staying(&clients(&table, 320)), 320);
     }
 }

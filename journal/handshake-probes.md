@@ -1,4 +1,4 @@
-# Knocking
+# Handshake probes
 
 **Problem.** `doctor`, run by the bank's operator, must say whether each member's nodes are alive and hold the same charter. But a trainer admits only
 coordinators, and an embedder only gateways, and no member opens its metrics port to another.

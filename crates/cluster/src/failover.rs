@@ -1,14 +1,14 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// Interchangeable servers. Callers in the same lane use the same one until it fails, and then the next.
-pub struct Rota<T> {
+pub struct FailoverList<T> {
     servers: Vec<T>,
     /// The current server of each lane. There are as many lanes as servers, and each starts at its own.
     lanes: Vec<AtomicUsize>,
 }
 
-/// One server's turn to answer a call.
-pub struct Turn<'a, T> {
+/// One attempt to have a call answered by one server.
+pub struct Attempt<'a, T> {
     pub server: &'a T,
     lane: &'a AtomicUsize,
     /// Where the lane was when the call began.
@@ -18,7 +18,7 @@ pub struct Turn<'a, T> {
     answered: bool,
 }
 
-impl<T> Rota<T> {
+impl<T> FailoverList<T> {
     /// `None` if there are no servers.
     pub fn new(servers: Vec<T>) -> Option<Self> {
         let lanes = (0..servers.len()).map(AtomicUsize::new).collect();
@@ -30,18 +30,18 @@ impl<T> Rota<T> {
     }
 
     /// Each server once, beginning with the lane's current one. Any number names a lane.
-    pub fn turns(&self, lane: usize) -> impl Iterator<Item = Turn<'_, T>> {
+    pub fn attempts(&self, lane: usize) -> impl Iterator<Item = Attempt<'_, T>> {
         let count = self.servers.len();
         let lane = &self.lanes[lane % count];
         let first = lane.load(Relaxed);
         (first..first + count).map(move |index| {
             let (index, next) = (index % count, (index + 1) % count);
-            Turn { server: &self.servers[index], lane, first, index, next, answered: false }
+            Attempt { server: &self.servers[index], lane, first, index, next, answered: false }
         })
     }
 }
 
-impl<T> Turn<'_, T> {
+impl<T> Attempt<'_, T> {
     /// If this server outran earlier ones, the lane skips them all.
     pub fn answered(mut self) {
         let _ = self.lane.compare_exchange(self.first, self.index, Relaxed, Relaxed);
@@ -49,12 +49,12 @@ impl<T> Turn<'_, T> {
     }
 }
 
-/// A turn that was abandoned counts as failed. Otherwise a caller with a shorter deadline than
+/// An attempt that was abandoned counts as failed. Otherwise a caller with a shorter deadline than
 /// ours would go back to a silent server for ever.
-impl<T> Drop for Turn<'_, T> {
+impl<T> Drop for Attempt<'_, T> {
     fn drop(&mut self) {
         if !self.answered {
-            // Of many calls that fail together, only the first moves the rota on.
+            // Of many calls that fail together, only the first moves the lane on.
             let _ = self.lane.compare_exchange(self.index, self.next, Relaxed, Relaxed);
         }
     }
@@ -66,10 +66,10 @@ mod tests {
 
     #[test]
     fn calls_that_fail_together_move_on_by_one_server() {
-        let rota = Rota::new(vec!['a', 'b', 'c']).unwrap();
-        let turn = || rota.turns(0).next().unwrap();
-        turn().answered();
-        drop([turn(), turn(), turn()]);
-        assert_eq!(rota.turns(0).map(|turn| *turn.server).collect::<String>(), "bca");
+        let list = FailoverList::new(vec!['a', 'b', 'c']).unwrap();
+        let attempt = || list.attempts(0).next().unwrap();
+        attempt().answered();
+        drop([attempt(), attempt(), attempt()]);
+        assert_eq!(list.attempts(0).map(|attempt| *attempt.server).collect::<String>(), "bca");
     }
 }
