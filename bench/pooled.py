@@ -29,7 +29,7 @@ SETTINGS = {
 
 
 def read(folder):
-    """Each member's columns, and the labels, in the order of the roster."""
+    """Each member's columns, and the labels, in the order of their IDs, which must be unsigned integers."""
     files = sorted(file for file in folder.iterdir() if file.suffix in READERS)
     tables = [READERS[file.suffix](file).astype({"customer_id": "uint64"}).set_index("customer_id") for file in files]
     labels = next(table for table in tables if "default" in table).pop("default").sort_index()

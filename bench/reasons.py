@@ -169,10 +169,12 @@ def main(program, seed="1"):
             answers = [answer for answer in answers if answer["prediction"] == "decline"][:DECLINED]
             declined = [int(answer["customer_id"]) for answer in answers]
             contents = json.loads(run("score", "--receipt", 0))["receipt"]["publication"]["manifest"]["contents"]
+            roster = [int(customer) for customer in run("customers", "--count", CUSTOMERS).split()]
             notices = json.loads(run("reasons", "--json", *declined))["notices"]
         finally:
             run("down")
-        results = dict(compare(folder / "stores", contents, effects, declined))
+        by_row = {name: effect.loc[roster].reset_index(drop=True) for name, effect in effects.items()}
+        results = dict(compare(folder / "stores", contents, by_row, [roster.index(it) for it in declined]))
     reasons = {(it["member"], int(it["customer_id"])): it["reasons"] for it in notices}
     for name, least in itertools.product(MEMBERS, [0, 0.1]):
         named = [[it["column"] for it in reasons[name, customer] if it["log_odds"] > least] for customer in declined]

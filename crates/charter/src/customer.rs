@@ -34,6 +34,16 @@ pub enum InvalidId {
 impl CustomerId {
     pub const MAX_BYTES: usize = 128;
 
+    /// Whether this text is an ID, without copying it.
+    #[inline]
+    pub fn check(text: &str) -> Result<(), InvalidId> {
+        match text.len() {
+            0 => Err(InvalidId::Empty),
+            1..=Self::MAX_BYTES => Ok(()),
+            _ => Err(InvalidId::TooLong),
+        }
+    }
+
     pub fn from_utf8(bytes: &[u8]) -> Result<Self, InvalidId> {
         str::from_utf8(bytes).map_err(|_| InvalidId::NotText)?.parse()
     }
@@ -43,12 +53,13 @@ impl CustomerId {
         itoa::Buffer::new().format(integer).parse().expect("an integer has from 1 to 40 characters")
     }
 
+    #[inline]
     pub fn as_str(&self) -> &str {
         &self.0
     }
 
     pub fn key(&self) -> CustomerKey {
-        CustomerKey(blake3::hash(self.0.as_bytes()).into())
+        CustomerKey::of(self.as_str())
     }
 }
 
@@ -56,9 +67,7 @@ impl FromStr for CustomerId {
     type Err = InvalidId;
 
     fn from_str(text: &str) -> Result<Self, InvalidId> {
-        if text.is_empty() {
-            return Err(InvalidId::Empty);
-        }
+        Self::check(text)?;
         ArrayString::from(text).map(Self).map_err(|_| InvalidId::TooLong)
     }
 }
@@ -133,7 +142,13 @@ impl<'de> Deserialize<'de> for CustomerId {
 pub struct CustomerKey(pub [u8; 32]);
 
 impl CustomerKey {
+    /// The same as [`CustomerId::key`], for text that is known to be an ID.
+    pub fn of(id: &str) -> Self {
+        Self(blake3::hash(id.as_bytes()).into())
+    }
+
     /// The first eight bytes, as a number that rises with the key.
+    #[inline]
     pub fn prefix(&self) -> u64 {
         u64::from_be_bytes(std::array::from_fn(|at| self.0[at]))
     }
@@ -161,6 +176,7 @@ impl Fingerprint {
 
     /// The key's [prefix](CustomerKey::prefix), which is the same in every roster. It is fit to seed a
     /// customer's random numbers, but is too short to tell customers apart.
+    #[inline]
     pub fn stable(&self) -> u64 {
         u64::from_be_bytes(std::array::from_fn(|at| self.0[at]))
     }

@@ -45,7 +45,7 @@ impl Attempt<'_> {
             Some((_, answers)) if self.pinned(|run| run.job) == Job::Refresh => {
                 let lots = Lots::new(&hub.secret);
                 let highest = answers.iter().map(|answer| lots.of(answer.customer)).max();
-                pinned.held_out.filter(|row| Some(lots.of(customers.customer(row).key())) <= highest)
+                pinned.held_out.filter(|row| Some(lots.of(customers.key(row))) <= highest)
             }
             _ => pinned.held_out.clone(),
         };
@@ -66,7 +66,7 @@ impl Attempt<'_> {
             let evidence = Evidence {
                 charter: &charter,
                 heads: &heads,
-                customers: held_out.rows.iter().map(|&row| customers.customer(row).key()).collect(),
+                customers: held_out.rows.iter().map(|&row| customers.key(row)).collect(),
                 defaulted: &held_out.labels,
                 alerts: &exhibits.alerts,
                 embeddings: &exhibits.held_out,

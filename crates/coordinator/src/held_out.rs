@@ -50,7 +50,7 @@ impl Lots {
         let limit = (share * u64::MAX as f64) as u64;
         let lots = (0..customers.len() as u32)
             .into_par_iter()
-            .map(|row| (self.of(customers.customer(Row(row)).key()), Row(row)));
+            .map(|row| (self.of(customers.key(Row(row))), Row(row)));
         let mut held: Vec<_> = lots.filter(|&(lot, _)| lot < limit).collect();
         let labelled =
             |held: &[(u64, Row)]| held.iter().filter(|(_, row)| labels[row.0 as usize].is_some()).count();

@@ -131,7 +131,7 @@ async fn read(
         let (everyone, training) = (customers.clone(), split.training);
         rows = (0..).map(Row).zip(&training).filter_map(|(row, label)| label.map(|_| row)).collect();
         let keyed = move |(row, label): (usize, Option<bool>)| {
-            label.map(|label| (everyone.customer(Row(row as u32)).key(), label))
+            label.map(|label| (everyone.key(Row(row as u32)), label))
         };
         let known: Vec<_> =
             blocking(|| training.into_par_iter().enumerate().filter_map(keyed).collect()).await;

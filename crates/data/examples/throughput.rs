@@ -44,6 +44,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let customers: Vec<_> = scattered(rows).map(|row| list.customer(row)).collect();
     timed("look up", SAMPLES, || black_box(customers.iter().filter_map(|&id| roster.row(id)).count()));
 
+    let key = |index: usize| black_box(customers[index % 64]).key().fingerprint(&roster.salt());
+    timed("hash alone", SAMPLES, || (0..SAMPLES).for_each(|index| _ = black_box(key(index))));
+
     let table = Table::new(preprocessing, shards)?;
     let mut inputs = vec![charter::Input::ZERO; 128 * table.inputs()];
     for (stage, span) in [("decode, any row", table.rows()), ("decode, 4,096 rows", table.rows().min(4_096))]
@@ -59,12 +62,20 @@ fn main() -> Result<(), Box<dyn Error>> {
 fn timed<T>(stage: &str, rows: usize, work: impl FnOnce() -> T) -> T {
     // Linux resets the peak when told to. Elsewhere no peak is printed.
     drop(fs::write("/proc/self/clear_refs", "5"));
-    let start = Instant::now();
+    let (start, cpu_before) = (Instant::now(), cpu_seconds());
     let outcome = work();
     let seconds = start.elapsed().as_secs_f64();
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("?").trim();
-    let (rate, each_ns) = (rows as f64 / seconds, seconds * 1e9 / rows as f64);
-    println!("{stage:18} {seconds:7.2} s {rate:11.0} rows/s {each_ns:8.0} ns a row   peak {peak}");
+    let (rate, each_ns) = (rows as f64 / seconds, (cpu_seconds() - cpu_before) * 1e9 / rows as f64);
+    println!(
+        "{stage:18} {seconds:7.2} s {rate:11.0} rows/s {each_ns:8.0} ns of processor a row   peak {peak}"
+    );
     outcome
+}
+
+/// The processor time of all threads, which a busy machine disturbs less than it does the wall clock.
+fn cpu_seconds() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }

@@ -1,7 +1,8 @@
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use bytes::Bytes;
-use charter::{CustomerId, Row};
+use charter::{CustomerId, CustomerKey, Row};
+use rayon::prelude::*;
 use safetensors::Dtype;
 
 use crate::{DataError, Tensor};
@@ -33,9 +34,7 @@ impl CustomerList {
         let list = Self::unchecked(file)?;
         let ends = || list.ends.as_chunks().0.iter().map(|&end| u64::from_le_bytes(end) as usize);
         let text = str::from_utf8(&list.text).map_err(|_| TEXT.damaged("it is not text"))?;
-        let is_id = |(start, end)| {
-            text.get(start..end).is_some_and(|id: &str| (1..=CustomerId::MAX_BYTES).contains(&id.len()))
-        };
+        let is_id = |(start, end)| text.get(start..end).is_some_and(|id| CustomerId::check(id).is_ok());
         let sound = [0].into_iter().chain(ends()).zip(ends()).all(is_id);
         if sound { Ok(list) } else { Err(TEXT.damaged("it holds something that is not an ID")) }
     }
@@ -60,7 +59,16 @@ impl CustomerList {
     /// # Panics
     /// If the list is not that long.
     pub fn customer(&self, row: Row) -> CustomerId {
-        packed_id(self.ends.as_chunks().0, &self.text, row.0 as usize)
+        self.text(row).parse().expect("a list holds only IDs")
+    }
+
+    pub fn key(&self, row: Row) -> CustomerKey {
+        CustomerKey::of(self.text(row))
+    }
+
+    fn text(&self, row: Row) -> &str {
+        let place = place(self.ends.as_chunks().0, row.0 as usize);
+        str::from_utf8(&self.text[place]).expect("a list holds only IDs")
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = CustomerId> {
@@ -86,30 +94,52 @@ impl fmt::Debug for CustomerList {
 #[derive(Default)]
 pub struct CustomerListBuilder {
     ends: Vec<[u8; 8]>,
-    text: Vec<u8>,
+    text: String,
 }
 
 impl CustomerListBuilder {
     pub fn push(&mut self, customer: &CustomerId) {
-        self.text.extend_from_slice(customer.as_str().as_bytes());
+        self.push_text(customer.as_str());
+    }
+
+    /// The text must be an ID.
+    pub(crate) fn push_text(&mut self, id: &str) {
+        self.text.push_str(id);
         self.ends.push((self.text.len() as u64).to_le_bytes());
     }
 
-    pub(crate) fn customer(&self, position: usize) -> CustomerId {
-        packed_id(&self.ends, &self.text, position)
+    pub(crate) fn text(&self, position: usize) -> &str {
+        &self.text[place(&self.ends, position)]
+    }
+
+    /// The IDs at these positions. Each is two cache misses away, so all threads share the fetching.
+    pub(crate) fn take(&self, positions: &[u32]) -> Self {
+        let place = |&position: &u32| place(&self.ends, position as usize);
+        let mut taken =
+            Self { ends: Vec::with_capacity(positions.len()), text: String::with_capacity(self.text.len()) };
+        for stretch in positions.chunks(1 << 20) {
+            let places: Vec<_> = stretch.par_iter().map(place).collect();
+            let mut end = taken.text.len();
+            taken.ends.extend(places.iter().map(|place| {
+                end += place.len();
+                (end as u64).to_le_bytes()
+            }));
+            taken.text.par_extend(places.into_par_iter().map(|place| &self.text[place]));
+        }
+        taken
     }
 
     pub fn finish(self) -> CustomerList {
         let tensors = [
             (&ENDS, &[self.ends.len()][..], self.ends.as_flattened()),
-            (&TEXT, &[self.text.len()], &self.text),
+            (&TEXT, &[self.text.len()], self.text.as_bytes()),
         ];
         Tensor::write_all(&tensors).and_then(CustomerList::unchecked).expect("each shape fits its elements")
     }
 }
 
-fn packed_id(ends: &[[u8; 8]], text: &[u8], position: usize) -> CustomerId {
+/// Where an ID lies in the text.
+fn place(ends: &[[u8; 8]], position: usize) -> Range<usize> {
     let end = |position: usize| u64::from_le_bytes(ends[position]) as usize;
-    let start = position.checked_sub(1).map_or(0, end);
-    CustomerId::from_utf8(&text[start..end(position)]).expect("a list holds only IDs")
+    position.checked_sub(1).map_or(0, end)..end(position)
 }

@@ -4,7 +4,7 @@
 
 use std::{io, path::PathBuf};
 
-use charter::{CustomerId, InvalidId};
+use charter::InvalidId;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DataError {
@@ -69,7 +69,7 @@ pub enum Problem {
     #[error("column `customer_id`, row {row}: {cause}; correct it")]
     BadId { row: u64, cause: InvalidId },
     #[error("column `customer_id`, row {row}: duplicate ID {customer:?}; keep one row for each customer")]
-    DuplicateId { row: u64, customer: Box<CustomerId> },
+    DuplicateId { row: u64, customer: String },
     #[error(
         "column `customer_id`, row {row}: duplicate of the ID in row {first}; keep one row for each customer"
     )]
@@ -86,10 +86,4 @@ pub enum Problem {
         "column `{column}`, row {row}: the model was trained on {trained_on} here; restore them, or train afresh"
     )]
     KindChanged { column: String, row: u64, trained_on: &'static str },
-}
-
-impl Problem {
-    pub(crate) fn duplicate_id(row: u64, customer: CustomerId) -> Self {
-        Self::DuplicateId { row, customer: Box::new(customer) }
-    }
 }

@@ -86,7 +86,10 @@ impl Seen {
     fn note(&mut self, batch: &Batch, at: usize, row: Option<Row>) -> Result<(), Problem> {
         match row {
             Some(row) if std::mem::replace(&mut self.rows[row.0 as usize], true) => {
-                return Err(Problem::duplicate_id(batch.row_number(at), batch.ids.customer(at)));
+                return Err(Problem::DuplicateId {
+                    row: batch.row_number(at),
+                    customer: batch.ids.customer(at).to_string(),
+                });
             }
             None if self.stranger_rows.len() < MAX_STRANGERS => {
                 self.strangers.push(&batch.ids, at);

@@ -1,4 +1,4 @@
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use bytes::Bytes;
 use charter::{CustomerId, CustomerKey, Digest, Fingerprint, RosterSalt, Row, Secret};
@@ -15,6 +15,8 @@ const SALT: Tensor = Tensor { name: "roster's salt", dtype: Dtype::U8 };
 const LIST_DIGEST: Tensor = Tensor { name: "roster's list digest", dtype: Dtype::U8 };
 /// On average. It makes the buckets cost half a byte a customer.
 const ROWS_PER_BUCKET: usize = 8;
+/// Chance alone makes about one bucket in a million larger than this.
+const MAX_SCANNED_ROWS: usize = 24;
 
 /// The label holder's customers, in the order of their keys. A customer's position is their [`Row`] at
 /// every member.
@@ -38,7 +40,7 @@ impl Roster {
     pub fn new(list: &CustomerList, bank_secret: &Secret) -> Result<Self, DataError> {
         let list_digest = Digest::of(&list.to_bytes());
         let salt = RosterSalt::derive(bank_secret, list_digest);
-        let key = |row: usize| list.customer(Row(row as u32)).key();
+        let key = |row: usize| list.key(Row(row as u32));
         let fingerprints: Vec<_> =
             (0..list.len()).into_par_iter().map(|row| key(row).fingerprint(&salt)).collect();
         let rises = |(row, pair): (usize, &[Fingerprint])| {
@@ -118,14 +120,33 @@ impl Roster {
     }
 
     pub fn row_of_key(&self, key: &CustomerKey) -> Option<Row> {
-        let (wanted, starts) = (key.fingerprint(&self.salt), self.buckets.as_chunks().0);
-        let bucket = bucket(&wanted, starts.len() - 1);
-        let [start, end] = [bucket, bucket + 1].map(|at| u32::from_le_bytes(starts[at]) as usize);
-        let rows = self.fingerprints().get(start..end)?;
-        // Anyone can choose IDs that crowd one bucket, but a binary search makes little of that.
-        let first = rows.partition_point(|row| row.stable() < wanted.stable());
-        let mut same_prefix = rows[first..].iter().take_while(|row| row.stable() == wanted.stable());
-        Some(Row((start + first + same_prefix.position(|row| *row == wanted)?) as u32))
+        let wanted = key.fingerprint(&self.salt);
+        self.search(self.bucket_of(&wanted), &wanted)
+    }
+
+    /// The same for many keys. Each stage is done for all before the next, so their cache misses overlap.
+    pub fn rows_of_keys(&self, keys: &[CustomerKey]) -> Vec<Option<Row>> {
+        let wanted: Vec<_> = keys.iter().map(|key| key.fingerprint(&self.salt)).collect();
+        let buckets: Vec<_> = wanted.iter().map(|wanted| self.bucket_of(wanted)).collect();
+        buckets.into_iter().zip(&wanted).map(|(bucket, wanted)| self.search(bucket, wanted)).collect()
+    }
+
+    fn bucket_of(&self, fingerprint: &Fingerprint) -> Range<usize> {
+        let starts = self.buckets.as_chunks().0;
+        let bucket = bucket(fingerprint, starts.len() - 1);
+        u32::from_le_bytes(starts[bucket]) as usize..u32::from_le_bytes(starts[bucket + 1]) as usize
+    }
+
+    fn search(&self, bucket: Range<usize>, wanted: &Fingerprint) -> Option<Row> {
+        let (mut first, mut rows) = (bucket.start, self.fingerprints().get(bucket)?);
+        // Anyone can choose IDs that crowd one bucket, so a large one is first narrowed by bisection.
+        if rows.len() > MAX_SCANNED_ROWS {
+            let below = rows.partition_point(|row| row.stable() < wanted.stable());
+            let not_above = rows.partition_point(|row| row.stable() <= wanted.stable());
+            (first, rows) = (first + below, rows.get(below..not_above)?);
+        }
+        // A scan, unlike a bisection, waits for all of the bucket's cache lines at once.
+        Some(Row((first + rows.iter().position(|row| row == wanted)?) as u32))
     }
 
     /// # Panics

@@ -1,6 +1,6 @@
 //! The column of IDs: reading it, and putting a whole file's IDs in a roster's order.
 
-use arrow_array::{Array, BinaryArray, cast::AsArray};
+use arrow_array::{Array, BinaryArray, StringArray, cast::AsArray};
 use arrow_cast::cast;
 use arrow_schema::DataType;
 use charter::{CustomerId, CustomerKey, InvalidId};
@@ -14,25 +14,27 @@ pub(super) const ROWS_PER_TASK: usize = 1_024;
 
 /// A batch's IDs. Each is taken exactly as it is written, with any spaces or leading zeros.
 pub(crate) struct Ids {
-    text: BinaryArray,
+    text: StringArray,
     pub keys: Vec<CustomerKey>,
 }
 
 impl Ids {
     pub(super) fn read(cells: &Cells, first_row: u64) -> Result<Self, Problem> {
-        let text = as_text(cells)?;
-        let id = |cell: Option<&[u8]>| cell.map_or(Err(InvalidId::Empty), CustomerId::from_utf8);
-        if let Some((row, Err(cause))) = (first_row..).zip(text.iter().map(id)).find(|(_, id)| id.is_err()) {
-            return Err(Problem::BadId { row, cause });
+        let bad = |at: usize, cause| Problem::BadId { row: first_row + at as u64, cause };
+        let bytes = as_text(cells)?;
+        let text = StringArray::try_from_binary(bytes.clone()).map_err(|_| {
+            let at = bytes.iter().position(|cell| str::from_utf8(cell.unwrap_or_default()).is_err());
+            bad(at.unwrap_or_default(), InvalidId::NotText)
+        })?;
+        for (at, cell) in text.iter().enumerate() {
+            CustomerId::check(cell.unwrap_or_default()).map_err(|cause| bad(at, cause))?;
         }
-        let mut ids = Self { text, keys: Vec::new() };
-        let positions = (0..ids.text.len()).into_par_iter().with_min_len(ROWS_PER_TASK);
-        ids.keys = positions.map(|position| ids.customer(position).key()).collect();
-        Ok(ids)
+        let positions = (0..text.len()).into_par_iter().with_min_len(ROWS_PER_TASK);
+        Ok(Self { keys: positions.map(|at| CustomerKey::of(text.value(at))).collect(), text })
     }
 
     pub fn customer(&self, position: usize) -> CustomerId {
-        CustomerId::from_utf8(self.text.value(position)).expect("every cell was checked")
+        self.text.value(position).parse().expect("every cell was checked")
     }
 }
 
@@ -68,7 +70,7 @@ pub(crate) struct FileIds {
 
 impl FileIds {
     pub fn push(&mut self, ids: &Ids, at: usize) {
-        self.customers.push(&ids.customer(at));
+        self.customers.push_text(ids.text.value(at));
         self.order.push((ids.keys[at].prefix(), self.order.len() as u32));
     }
 
@@ -82,10 +84,10 @@ impl FileIds {
 
     /// Sorts by key. If an ID comes twice, it stops, and returns the two positions.
     pub fn sort(&mut self) -> Result<(), [usize; 2]> {
-        let customer = |&(_, position): &(u64, u32)| self.customers.customer(position as usize);
+        let customer = |&(_, position): &(u64, u32)| self.customers.text(position as usize);
         self.order.par_sort_unstable();
         for tied in self.order.chunk_by_mut(|a, b| a.0 == b.0).filter(|tied| tied.len() > 1) {
-            tied.sort_by_cached_key(|entry| customer(entry).key());
+            tied.sort_by_cached_key(|entry| CustomerKey::of(customer(entry)));
             if let Some([first, again]) =
                 tied.windows(2).find(|pair| customer(&pair[0]) == customer(&pair[1]))
             {
@@ -97,13 +99,11 @@ impl FileIds {
 
     /// For the IDs of every row of a file: the customers in a roster's order, and where each was read.
     pub fn into_sorted(mut self) -> Result<(CustomerList, Vec<u32>), Problem> {
-        self.sort()
-            .map_err(|[_, again]| Problem::duplicate_id(again as u64 + 1, self.customers.customer(again)))?;
+        self.sort().map_err(|[_, again]| Problem::DuplicateId {
+            row: again as u64 + 1,
+            customer: self.customers.text(again).into(),
+        })?;
         let positions: Vec<u32> = self.order.into_iter().map(|(_, position)| position).collect();
-        // Each ID is a cache miss away, so all threads fetch them, a stretch at a time.
-        let fetch = |stretch: &[u32]| -> Vec<_> {
-            stretch.par_iter().map(|&position| self.customers.customer(position as usize)).collect()
-        };
-        Ok((positions.chunks(64 * ROWS_PER_TASK).flat_map(fetch).collect(), positions))
+        Ok((self.customers.take(&positions).finish(), positions))
     }
 }

@@ -91,7 +91,12 @@ impl Batch {
     }
 
     pub fn rows_in(&self, roster: &Roster) -> Vec<Option<Row>> {
-        self.ids.keys.par_iter().with_min_len(ROWS_PER_TASK).map(|key| roster.row_of_key(key)).collect()
+        self.ids
+            .keys
+            .par_chunks(ROWS_PER_TASK)
+            .map(|keys| roster.rows_of_keys(keys))
+            .collect::<Vec<_>>()
+            .concat()
     }
 }
 

@@ -1,6 +1,6 @@
 //! However the same data is exported, it gives the same table.
 
-use std::{fmt::Write, fs};
+use std::{collections::BTreeSet, fmt::Write, fs};
 
 use arrow_array::{
     ArrayRef, BooleanArray, Date32Array, Float64Array, Int64Array, StringArray, TimestampMillisecondArray,
@@ -10,7 +10,9 @@ use arrow_schema::{DataType, TimeUnit};
 use charter::CustomerId;
 use data::{SHARD_ROWS, Table, members_in};
 
-use crate::support::{Export, by_id, column, decode, ids, on_threads, parquet_bytes, roster};
+use crate::support::{
+    Column, Export, by_id, column, decode, ids, on_threads, parquet_bytes, roster, roster_of,
+};
 
 #[test]
 fn the_bytes_do_not_depend_on_format_order_row_groups_or_threads() {
@@ -164,4 +166,29 @@ fn common_spellings_of_missing_leave_a_column_numeric() {
     for spelling in ["n/a", "na", "Null", "None", "<NA>", "NaT", "?", "-", ".", " unknown "] {
         assert_eq!(inputs(spelling), inputs(""), "{spelling}");
     }
+}
+
+#[test]
+fn an_id_is_the_same_customer_only_if_it_is_written_the_same() {
+    let bank = Export::csv(
+        "customer_id,default\n42,\n042,\n+42,\n42 ,\n-1,\n18446744073709551615,\nNA,\n\"a,\"\"b\",",
+    );
+    let (customers, _) = bank.source().unwrap().labels().unwrap();
+    let roster = roster_of(&customers);
+    let held = |ids: Column| {
+        let numbers = column("x", Int64Array::from_iter_values(0..ids.1.len() as i64));
+        let member = Export::parquet(vec![ids, numbers]);
+        let fitted = member.fit(&roster).unwrap();
+        let inputs = decode(&Table::new(fitted.clone(), member.shards(&roster, &fitted).unwrap()).unwrap());
+        // The last input marks a customer whom the member lacks.
+        let held = customers.iter().zip(inputs).filter(|(_, inputs)| inputs.last() == Some(&0.0));
+        held.map(|(customer, _)| customer.to_string())
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(held(column("customer_id", Int64Array::from(vec![42, -1]))), ["-1", "42"]);
+    assert_eq!(held(ids([42, u64::MAX])), ["18446744073709551615", "42"]);
+    let strings = StringArray::from(vec!["042", "42 ", "NA", "a,\"b", "na", " 42"]);
+    assert_eq!(held(column("customer_id", strings)), ["042", "42 ", "NA", "a,\"b"]);
 }

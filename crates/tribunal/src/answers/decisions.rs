@@ -26,7 +26,7 @@ pub struct Decisions {
     #[arg(long, value_name = "YYYY-MM-DD")]
     day: Option<Day>,
     /// Only this customer's
-    #[arg(long, value_name = "ID")]
+    #[arg(long, value_name = "ID", allow_negative_numbers = true)]
     customer: Option<CustomerId>,
     /// Only those with this `application_id`
     #[arg(long, value_name = "ID")]

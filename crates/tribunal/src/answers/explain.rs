@@ -16,6 +16,7 @@ pub struct Explain {
     #[command(flatten)]
     target: Reporting,
     /// An ID, such as one that `tribunal customers` prints
+    #[arg(allow_negative_numbers = true)]
     customer: CustomerId,
 }
 

@@ -52,7 +52,7 @@ pub struct Reasons {
     #[arg(long)]
     json: bool,
     /// The member's file is read once for all of them
-    #[arg(required = true, value_name = "CUSTOMER")]
+    #[arg(required = true, value_name = "CUSTOMER", allow_negative_numbers = true)]
     customers: Vec<CustomerId>,
 }
 

@@ -31,7 +31,7 @@ pub struct Score {
     #[command(flatten)]
     cluster: Target,
     /// IDs, such as those that `tribunal customers` prints
-    #[arg(required = true, value_name = "CUSTOMER")]
+    #[arg(required = true, value_name = "CUSTOMER", allow_negative_numbers = true)]
     customers: Vec<CustomerId>,
     /// Add each panel's risk
     #[arg(long)]

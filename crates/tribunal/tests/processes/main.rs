@@ -6,6 +6,7 @@ mod bad_input;
 mod broken_data;
 mod commands;
 mod console;
+mod customer_ids;
 mod decision_log;
 mod defences;
 mod edge;

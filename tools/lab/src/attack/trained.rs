@@ -86,9 +86,8 @@ impl<'a> Trained<'a> {
         let mut towers: Vec<_> = layout.members().iter().map(begin).collect();
         let mut heads = HeadTraining::new(layout, &plan, seed, epsilon, &scene.secret(charter.bank()));
         let (mut schedule, coins) = (Schedule::new(&plan, seed), Secret::new([0; 32]));
-        let noisy = |&row: &Row| {
-            randomised_response(&coins, epsilon, scene.ids.customer(row).key(), scene.defaults(row))
-        };
+        let noisy =
+            |&row: &Row| randomised_response(&coins, epsilon, scene.ids.key(row), scene.defaults(row));
 
         for step in (0..plan.steps).map(Step) {
             let positions = schedule.positions(step);
