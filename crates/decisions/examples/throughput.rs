@@ -34,7 +34,10 @@ async fn main() -> Result<()> {
     let settings = Settings {
         folder: folder.path().join("decisions"),
         outbox: folder.path().join("outbox"),
-        origin: Origin { gateway: "gateway".into(), members: ["a", "b", "c", "d", "e"].map(String::from).into() },
+        origin: Origin {
+            gateway: "gateway".into(),
+            members: ["a", "b", "c", "d", "e"].map(String::from).into(),
+        },
         file_every: Duration::from_secs(2),
         timeout: Duration::from_secs(60),
         clock: || SystemTime::now().into(),
@@ -86,7 +89,8 @@ async fn offer_on_this_thread(log: Option<Arc<Log>>, thread: u64, rate: u64, sec
             let (log, waits) = (log.clone(), waits.clone());
             tokio::spawn(async move {
                 let random = (number * THREADS + thread).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-                let (customer, application, began) = (random.to_string(), format!("A-{number}"), Instant::now());
+                let (customer, application, began) =
+                    (random.to_string(), format!("A-{number}"), Instant::now());
                 if let Some(log) = log {
                     log.record([decision(&customer, &application, random)].into_iter()).await.unwrap();
                 }
