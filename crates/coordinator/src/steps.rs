@@ -99,7 +99,8 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
             return Err(Stumble::of(member, Setback::Final(reason.into())));
         }
     }
-    Ok((learner(Some(&last)).await?.heads(), last))
+    let trained = learner(Some(&last)).await?;
+    Ok((cluster::blocking(move || trained.heads()).await, last))
 }
 
 /// For each party, the committed steps whose checkpoints it holds.

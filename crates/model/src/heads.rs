@@ -20,6 +20,7 @@ use crate::{
     network::{BLOCK_ROWS, Block, Gradient, Network},
     pace::Pace,
     privacy::{Noise, log_odds, sigmoid},
+    slopes,
     sum_head::{self, GradientRounding},
     tensors::{Reader, WeightsError, Writer},
 };
@@ -38,11 +39,14 @@ pub struct Heads {
     lanes: HeadLanes,
     /// The log-odds of default among the refit's labels. No member has a hand in it.
     base_log_odds: f32,
+    /// By member. They describe the heads that the towers trained through, and the refit leaves them alone.
+    slopes: Vec<Vec<f32>>,
 }
 
 impl Heads {
     fn new(layout: Layout, networks: Vec<Network>, base_log_odds: f32) -> Self {
-        Self { lanes: HeadLanes::new(&layout, &networks), layout, networks, base_log_odds }
+        let slopes = slopes::of_sum_head(&layout);
+        Self { lanes: HeadLanes::new(&layout, &networks), layout, networks, base_log_odds, slopes }
     }
 
     /// Heads that have learned nothing yet.
@@ -56,6 +60,11 @@ impl Heads {
 
     pub fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    /// All that a member may be told about the heads. No true label has a part in it.
+    pub fn slopes(&self, member: MemberId) -> &[f32] {
+        &self.slopes[member.index()]
     }
 
     /// Writes each panel's probability of default for one customer, with the bench's last. It allocates
@@ -141,7 +150,7 @@ impl Heads {
             learner.network
         };
         let networks = self.networks.into_par_iter().enumerate().map(refit).collect();
-        Self::new(self.layout, networks, base_log_odds)
+        Self { slopes: self.slopes, ..Self::new(self.layout, networks, base_log_odds) }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -150,6 +159,10 @@ impl Heads {
             writer.weights(&prefix(panel), head.shape, &head.weights);
         }
         writer.number(BASE_LOG_ODDS, self.base_log_odds);
+        self.layout
+            .members()
+            .iter()
+            .for_each(|member| writer.vector(&slopes_name(member), self.slopes(member)));
         writer.finish()
     }
 
@@ -159,7 +172,9 @@ impl Heads {
         let networks = shapes
             .map(|(panel, shape)| Ok(Network { shape, weights: reader.weights(&prefix(panel), shape)? }));
         let networks = networks.collect::<Result<_, WeightsError>>()?;
-        Ok(Self::new(layout.clone(), networks, reader.number(BASE_LOG_ODDS)?))
+        let slopes = |member| reader.vector(&slopes_name(member), layout.embedding_bytes(member));
+        let slopes = layout.members().iter().map(slopes).collect::<Result<_, _>>()?;
+        Ok(Self { slopes, ..Self::new(layout.clone(), networks, reader.number(BASE_LOG_ODDS)?) })
     }
 }
 
@@ -284,7 +299,11 @@ impl HeadTraining {
             return Heads::seeded(&self.layout, self.seed);
         }
         let networks = self.learners.iter().map(|learner| learner.network.clone()).collect();
-        Heads::new(self.layout.clone(), networks, FIRST_LOG_ODDS)
+        let heads = Heads::new(self.layout.clone(), networks, FIRST_LOG_ODDS);
+        Heads {
+            slopes: self.layout.members().iter().map(|member| slopes::measure(&heads, member)).collect(),
+            ..heads
+        }
     }
 }
 
@@ -309,4 +328,8 @@ fn learn(
 
 fn prefix(panel: usize) -> String {
     format!("head.{panel:02}")
+}
+
+fn slopes_name(member: MemberId) -> String {
+    format!("slopes.{:02}", member.index())
 }

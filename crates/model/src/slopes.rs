@@ -1,23 +1,36 @@
 //! All that a member is told about the heads, so that it can weigh its own columns: how the risk moves
 //! with each value of its embedding.
 //!
-//! The slopes are averaged over random embeddings. They are thus the same for every customer, and no
-//! customer's or other member's embedding has a part in them.
+//! They are the slopes of the heads that the towers trained through, which have met only noisy labels.
+//! The refitted heads would give true labels away: a member could set one value for one customer alone,
+//! and read that customer's label from the sign of its slope.
 
 use charter::MemberId;
+use rayon::prelude::*;
 
 use crate::{
-    Heads,
+    Heads, Layout,
     dice::Dice,
     encoding::{decode_embedding, encode_embedding},
+    sum_head,
 };
 
 const PROBES: usize = 1024;
 /// Each value is moved between this and its negative.
 const SWING: f32 = 0.5;
 
+/// By member. Under a plain sum, every value has the same slope.
+pub(crate) fn of_sum_head(layout: &Layout) -> Vec<Vec<f32>> {
+    let of = |member| {
+        let values = layout.embedding_bytes(member);
+        vec![sum_head::GAIN / values as f32; values]
+    };
+    layout.members().iter().map(of).collect()
+}
+
 /// For each value of the member's embedding, the slope of the mean log-odds of the panels that seat it.
-pub fn of(heads: &Heads, member: MemberId) -> Vec<f32> {
+/// It is averaged over random embeddings, and so is the same for every customer.
+pub(crate) fn measure(heads: &Heads, member: MemberId) -> Vec<f32> {
     let (layout, mut dice) = (heads.layout(), Dice::new(0, "slopes"));
     let mut random = |member| {
         (0..PROBES * layout.embedding_bytes(member)).map(|_| encode_embedding(dice.within(1.0))).collect()
@@ -32,7 +45,10 @@ pub fn of(heads: &Heads, member: MemberId) -> Vec<f32> {
         let seated = layout.panels().iter().cycle().zip(scores).filter(|(panel, _)| panel.contains(member));
         seated.clone().map(|(_, score)| f64::from(score)).sum::<f64>() / seated.count() as f64
     };
-    (0..width).map(|at| (mean_with(at, SWING) - mean_with(at, -SWING)) as f32 / (2.0 * SWING)).collect()
+    (0..width)
+        .into_par_iter()
+        .map(|at| (mean_with(at, SWING) - mean_with(at, -SWING)) as f32 / (2.0 * SWING))
+        .collect()
 }
 
 /// How far some embeddings push the log-odds on average, up to a constant.

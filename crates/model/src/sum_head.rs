@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// What a value of 1 adds to the log-odds.
-const GAIN: f32 = 2.0;
+pub const GAIN: f32 = 2.0;
 /// The gradients that go to members are whole multiples of this.
 const GRADIENT_STEP: f32 = 0.5;
 

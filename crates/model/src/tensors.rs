@@ -52,6 +52,11 @@ impl Writer {
         self.0.push((name.to_owned(), Dtype::F32, Vec::new(), number.to_le_bytes().into()));
     }
 
+    pub fn vector(&mut self, name: &str, values: &[f32]) {
+        let bytes = values.iter().flat_map(|value| value.to_le_bytes()).collect();
+        self.0.push((name.to_owned(), Dtype::F32, vec![values.len()], bytes));
+    }
+
     pub fn count(&mut self, name: &str, count: u64) {
         self.0.push((name.to_owned(), Dtype::U64, Vec::new(), count.to_le_bytes().into()));
     }
@@ -88,6 +93,17 @@ impl<'a> Reader<'a> {
 
     pub fn number(&self, name: &str) -> Result<f32, WeightsError> {
         Ok(f32::from_bits(u32::from_le(bytemuck::pod_read_unaligned(self.bytes(name, Dtype::F32, &[])?))))
+    }
+
+    pub fn vector(&self, name: &str, length: usize) -> Result<Vec<f32>, WeightsError> {
+        Ok(self
+            .bytes(name, Dtype::F32, &[length])?
+            .as_chunks()
+            .0
+            .iter()
+            .copied()
+            .map(f32::from_le_bytes)
+            .collect())
     }
 
     pub fn count(&self, name: &str) -> Result<u64, WeightsError> {

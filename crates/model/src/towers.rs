@@ -50,6 +50,12 @@ impl Towers {
         embeddings
     }
 
+    /// The same towers with as many levels as a byte can hold, for values that never leave their member.
+    #[must_use]
+    pub fn unrounded(self) -> Self {
+        Self { sealed_levels: Levels::new(Levels::FINEST), ..self }
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut writer = Writer::default();
         writer.weights(PREFIX, self.network.shape, &self.network.weights);

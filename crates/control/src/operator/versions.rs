@@ -44,7 +44,7 @@ impl Operator {
             (self.charter_of(&publication).await?, self.heads(Some(publication.version)).await?);
         let id =
             charter.member(member).with_context(|| format!("the charter has no member called {member}"))?;
-        let slopes = model::slopes::of(&Heads::from_bytes(&Layout::of(&charter), &heads)?, id);
+        let slopes = Heads::from_bytes(&Layout::of(&charter), &heads)?.slopes(id).to_vec();
         Ok(Slopes { member: member.into(), version: publication.version, slopes, charter: charter.to_toml() })
     }
 

@@ -11,6 +11,7 @@ use crate::signed;
 
 pub struct Snapshot {
     pub preprocessing: Preprocessing,
+    /// Unrounded, since a column can count against a customer without moving them to another level.
     pub towers: Towers,
     roster: Roster,
     shards: Vec<Digest>,
@@ -47,7 +48,8 @@ impl Snapshot {
                 &layout,
                 member,
                 &objects.load("towers", own(&contents.towers)).await?,
-            )?,
+            )?
+            .unrounded(),
             roster: Roster::from_bytes(objects.load("roster", contents.roster).await?)?,
             shards: wire::document(&objects.load("table", own(&contents.tables)).await?)?,
             objects,

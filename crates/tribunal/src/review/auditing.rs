@@ -30,6 +30,9 @@ pub struct Heads {
 impl Heads {
     pub async fn run(self) -> anyhow::Result<()> {
         let heads = self.cluster.operator()?.heads(self.version).await?;
+        eprintln!(
+            "These heads were fitted to true labels. Give them to an auditor, and never to another member."
+        );
         fs::write(&self.out, heads).with_context(|| format!("cannot write {}", self.out.display()))
     }
 }

@@ -31,10 +31,16 @@ struct Bank {
 
 impl Bank {
     async fn up() -> Self {
+        Self::disclosing("scores").await
+    }
+
+    async fn disclosing(disclosure: &str) -> Self {
         let world = synth::Settings { members: 3, unlabelled: 0.0, ..small_world() };
         let mut consortium = Consortium::up_with(world, |settings| {
             (settings.seed, settings.replicas) = (None, 1);
-            settings.amendments.push("held_out = 0".into());
+            settings
+                .amendments
+                .extend(["held_out = 0".into(), format!("privacy.disclosure = {disclosure:?}")]);
         })
         .await;
         let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
@@ -185,4 +191,23 @@ async fn a_lost_draw_is_replaced_only_when_the_operator_says_so() {
     let second = consortium.train().await.model_digest;
     assert_ne!(second, first);
     assert_eq!((consortium.train().await.model_digest, bank.draws().await), (second, 2));
+}
+
+/// Once the noisy labels are drawn, the true ones can be changed at will. Whatever then stays the
+/// same, to the bit, can tell no attack anything about them.
+#[tokio::test]
+async fn true_labels_change_no_bit_of_the_slopes() {
+    for disclosure in ["scores", "rich"] {
+        let bank = Bank::disclosing(disclosure).await;
+        let (consortium, mut nights) = (&bank.consortium, Vec::new());
+        for label in [false, true] {
+            bank.label_newcomers(|_| Some(label));
+            let model = consortium.train_accepting(&["bank"]).await.model_digest;
+            success(consortium.command(&["refresh"]).await);
+            nights.push((model, consortium.operator().slopes(None, "telecom").await.unwrap().slopes));
+        }
+        assert_ne!(nights[0].0, nights[1].0);
+        assert_eq!(nights[0].1, nights[1].1);
+        assert!(nights[0].1.iter().all(|&slope| slope != 0.0));
+    }
 }
