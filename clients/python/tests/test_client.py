@@ -1,5 +1,6 @@
 """The Python client, as pip installed it, against real gateways over TLS."""
 
+import contextlib
 import json
 import ssl
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import urllib3
-from trial import PATIENCE_S, UNKNOWN
+from trial import PATIENCE_S, UNKNOWN, eventually
 from tribunal_client import Answer, Client, Rejected, Unavailable, gateways
 from tribunal_client.frames import tabulate
 
@@ -153,14 +154,15 @@ def test_a_paused_gateway_is_passed_over_until_it_has_rested(cluster, connection
         assert connections.count(paused) == 2
 
 
-@pytest.mark.parametrize("trouble, reason", [({"rating": 1}, "overload"), ({"ledger": False}, "no version")])
+@pytest.mark.parametrize("trouble, reason", [({"hasty": True}, "overload"), ({"ledger": False}, "no version")])
 def test_a_refusal_stands_only_if_no_gateway_does_better(cluster, trouble, reason):
     customers = cluster.customers[:64]
     answers = expected(cluster, customers)
     cluster.alter_first_gateway(**trouble)
-    # A new client begins with the first gateway.
-    for _ in range(2):
-        assert patient(cluster).score_many(customers) == answers
-    assert patient(cluster).score(customers[0]) == answers[0]
     alone = Client(cluster.urls[:1], cluster.token, authority=cluster.authority, timeout_s=PATIENCE_S)
-    assert alone.score(customers[0]).reason.startswith(reason)
+    with cluster.overloading_first_gateway() if "hasty" in trouble else contextlib.nullcontext():
+        eventually(lambda: (alone.score(customers[0]).reason or "").startswith(reason))
+        # A new client begins with the first gateway.
+        for _ in range(10):
+            assert patient(cluster).score_many(customers) == answers
+            assert patient(cluster).score(customers[0]) == answers[0]

@@ -5,7 +5,7 @@ import pytest
 import requests
 import tritonclient.grpc
 import tritonclient.http
-from trial import UNKNOWN
+from trial import UNKNOWN, eventually
 from tritonclient.grpc import service_pb2
 from tritonclient.utils import InferenceServerException
 
@@ -149,11 +149,11 @@ def test_errors(cluster, module):
             triton.infer(**arguments)
 
 
-def test_the_door_and_a_gateway_with_no_version(cluster, module):
-    triton, ids = Triton(module, cluster, rating=1), numbers(cluster.customers[:64])
+def test_an_overload_and_a_gateway_with_no_version(cluster, module):
+    triton, ids = Triton(module, cluster, hasty=True), numbers(cluster.customers[:64])
     triton.infer(ids)
-    with triton.fails(429):
-        triton.infer(ids)
+    with cluster.overloading_first_gateway(), triton.fails(429):
+        eventually(lambda: triton.infer(ids) is None)
     triton = Triton(module, cluster, ledger=False)
     assert triton.client.is_server_live() and not triton.client.is_server_ready()
     with triton.fails(503):

@@ -2,7 +2,7 @@
 
 import requests
 import schemathesis
-from trial import PLAIN_TOKEN, UNKNOWN
+from trial import PLAIN_TOKEN, UNKNOWN, eventually
 
 INFER = "/v2/models/{name}/infer"
 
@@ -67,13 +67,12 @@ def test_real_answers_and_rejections(cluster):
 
 
 def test_overload(cluster):
-    send = Documented(cluster, rating=1)
+    send = Documented(cluster, hasty=True)
     assert send(INFER, tensor(cluster.customers[:64])) == 200
-    assert [send("/v1/score", one(1)), send(INFER, tensor([1])), send("/v1/score/batch", many([1]))] == [
-        429,
-        429,
-        200,
-    ]
+    with cluster.overloading_first_gateway():
+        eventually(lambda: send("/v1/score", one(1)) == 429)
+        eventually(lambda: send(INFER, tensor([1])) == 429)
+        assert send("/v1/score/batch", many([1])) == 200
 
 
 def test_no_version(cluster):

@@ -1,9 +1,13 @@
 """The cluster under test, whose nodes a test may kill, pause or configure otherwise."""
 
+import contextlib
 import json
 import os
 import signal
+import socket
+import ssl
 import subprocess
+import threading
 import time
 import tomllib
 from functools import cached_property
@@ -32,6 +36,7 @@ class Node:
         self.name, self.pid, self.address = listed["name"], listed["pid"], listed["address"]
         self.program, self.config = listed["command"][0], Path(listed["config"])
         self.readiness = listed["metrics"].replace("/metrics", "/readyz")
+        self.running_config = self.config
         self.disturbed = False
         self.process = None
 
@@ -69,7 +74,7 @@ class Node:
         with self.config.with_suffix(".log").open("a") as log:
             command = [self.program, "node", "--config", config, "--tethered"]
             self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log)
-        self.pid = self.process.pid
+        self.pid, self.running_config = self.process.pid, config
         eventually(lambda: self.status() == (200 if ready else 503))
 
     def status(self):
@@ -115,7 +120,7 @@ class Cluster:
         url = f"{self.urls[-1]}/v1/score/batch"
         return requests.post(url, json=request, headers=self.headers, verify=self.authority).json()["answers"]
 
-    def alter_first_gateway(self, *, tls=True, rating=None, ledger=True):
+    def alter_first_gateway(self, *, tls=True, hasty=False, ledger=True):
         """Returns its address. It also takes `PLAIN_TOKEN`."""
         node = self.gateways[0]
         config = tomllib.loads(node.config.read_text())
@@ -127,13 +132,46 @@ class Cluster:
         gateway["tokens"] = str(self.write("altered-tokens.toml", {"tokens": tokens}))
         if not tls:
             del gateway["tls"]
-        if rating:
-            gateway["limits"]["max_per_second"] = rating
+        if hasty:
+            config["threads"], gateway["limits"]["deadline_ms"] = 1, 1
         if not ledger:
             gateway["ledger"]["urls"] = ["embedded://127.0.0.1:1"]
             gateway["limits"]["deadline_ms"] = 10
         node.restart(self.write("altered-gateway.toml", config), ready=ledger)
         return node.address
+
+    @contextlib.contextmanager
+    def overloading_first_gateway(self):
+        """It must be `hasty`: no thread reads hundreds of requests within a deadline of 1 ms."""
+        host, port = self.gateways[0].address.split(":")
+        body = json.dumps({"customer_id": str(self.customers[0])})
+        head = f"POST /v1/score HTTP/1.1\r\nhost: {host}\r\nauthorization: Bearer {self.token}\r\n"
+        flood = f"{head}content-length: {len(body)}\r\n\r\n{body}".encode() * 20
+        settings = tomllib.loads(self.gateways[0].running_config.read_text())["role"]["gateway"]
+        lines = [socket.create_connection((host, int(port))) for _ in range(800)]
+        if "tls" in settings:
+            context = ssl.create_default_context(cafile=self.authority)
+            lines = [context.wrap_socket(line, server_hostname=host) for line in lines]
+        done = threading.Event()
+
+        def keep_flooding():
+            while not done.is_set():
+                for line in lines:
+                    line.sendall(flood)
+                for line in lines:
+                    replies = b""
+                    while replies.count(b"HTTP/1.1 ") < 20:
+                        replies += line.recv(1 << 16)
+
+        flooding = threading.Thread(target=keep_flooding)
+        flooding.start()
+        try:
+            yield
+        finally:
+            done.set()
+            flooding.join()
+            for line in lines:
+                line.close()
 
     def outlast_presence(self):
         """Returns once no ping that has been sent so far can keep a member present."""

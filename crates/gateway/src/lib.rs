@@ -1,11 +1,12 @@
-//! Answers clients. An application comes in at the [`edge`], passes the [`door`], gets its bundle from
+//! Answers clients. An application comes in at the [`edge`], passes [`admission`], gets its bundle from
 //! [`versions`] and its missing members from [`presence`], and is judged in [`scorer`]. Its answer is
 //! kept in the [`log`].
 
+mod admission;
 mod answer;
 pub mod auditor;
 mod console;
-mod door;
+
 mod edge;
 
 mod log;
@@ -31,8 +32,8 @@ use control::{
 use tokio::net::TcpListener;
 
 use self::{
+    admission::Admission,
     console::Console,
-    door::Door,
     edge::{Api, Edge, buffers::Buffers, listener, tokens::Tokens},
     log::Log,
     metrics::Metrics,
@@ -45,11 +46,10 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let limits = config.limits;
     anyhow::ensure!(
         limits.deadline_ms > 0
-            && limits.max_in_flight > 0
             && limits.max_connections > 0
             && limits.log_every_ms > 0
             && limits.log_timeout_ms > 0,
-        "the gateway's `deadline_ms`, `max_in_flight`, `max_connections`, `log_every_ms` and `log_timeout_ms` \
+        "the gateway's `deadline_ms`,  `max_connections`, `log_every_ms` and `log_timeout_ms` \
          must be at least 1"
     );
     let deadline = Duration::from_millis(limits.deadline_ms);
@@ -66,12 +66,12 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let versions =
         Versions::new(node.clone(), ledger.clone(), cache, members.clone(), metrics.clone(), deadline);
     let versions = Arc::new(versions?);
-    let (door, clients) = (Arc::new(Door::new(&limits)), listener.runtimes.clone());
+
     let console = Arc::new(Console::new(operator.reports()));
     let api = Api::new(Edge {
         node: node.clone(),
         tokens: tokens.clone(),
-        door: door.clone(),
+        admission: Admission::new(deadline, listener.runtimes.len()),
         versions: versions.clone(),
         buffers: Buffers::default(),
         log: log.clone(),
@@ -95,7 +95,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     };
     tokio::select! {
             () = listener.serve(api, node.stopping.clone()) => {}
-            never = door.watch(&clients) => match never {},
+
             never = versions.keep() => match never {},
     never = members.keep_pinging(directory) => match never {},
             never = log.keep_announcing(&ledger) => match never {},

@@ -2,7 +2,6 @@
 
 use std::{
     net::SocketAddr,
-    num::NonZeroU32,
     path::{Path, PathBuf},
 };
 
@@ -103,12 +102,7 @@ pub struct GatewayConfig {
 pub struct Limits {
     /// How long a request may wait at the gateway, for its turn or for the ledger. Then it is refused.
     pub deadline_ms: u64,
-    /// Applications being scored at once. More are refused.
-    pub max_in_flight: usize,
-    /// Applications a second. More are refused. A refusal costs most of what an answer does, so
-    /// only a gateway rated at about a fifth of its peak stays on time at three times its rating.
-    /// Large batch calls take turns instead, and count towards neither this nor `max_in_flight`.
-    pub max_per_second: Option<NonZeroU32>,
+
     /// Beyond this, strangers and then the longest idle are closed. One of HTTP/2 counts as 32.
     pub max_connections: usize,
     /// How often the decision log is sent to the store. A destroyed disk loses what was not sent yet.
@@ -119,15 +113,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self {
-            deadline_ms: 100,
-            max_in_flight: 32_768,
-            max_per_second: None,
-            max_connections: 32_768,
-
-            log_every_ms: 2000,
-            log_timeout_ms: 2000,
-        }
+        Self { deadline_ms: 100, max_connections: 32_768, log_every_ms: 2000, log_timeout_ms: 2000 }
     }
 }
 

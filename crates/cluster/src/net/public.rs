@@ -15,6 +15,8 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     runtime::Handle,
+    sync::Semaphore,
+    task::yield_now,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -29,6 +31,10 @@ use super::{
     connection_table::{Caller, ConnectionTable},
 };
 
+/// How many new connections may wait in one runtime's queue. An idle runtime takes them as fast as they
+/// come. A saturated one takes only this many each time its queue comes round, and the rest stay in the
+/// kernel's backlog, where they cost nothing.
+const ARRIVALS_PER_LAP: usize = 16;
 const MAX_HEAD_BYTES: usize = 16 << 10;
 const MAX_STREAMS: u32 = 256;
 const WINDOW_BYTES: u32 = 256 << 10;
@@ -86,11 +92,20 @@ impl PublicListener {
         let server = Arc::new(Server { site, http, tls, table, stopping });
 
         let connections = TaskTracker::new();
-        for runtime in runtimes.iter().cycle() {
-            let Some(accepted) = server.stopping.run_until_cancelled(socket.accept()).await else { break };
+        let runtimes: Vec<_> =
+            runtimes.into_iter().map(|it| (it, Arc::new(Semaphore::new(ARRIVALS_PER_LAP)))).collect();
+        for (runtime, arrivals) in runtimes.iter().cycle() {
+            let next = async { (arrivals.clone().acquire_owned().await, socket.accept().await) };
+            let Some((arrival, accepted)) = server.stopping.run_until_cancelled(next).await else { break };
             match accepted.and_then(|(stream, _)| stream.into_std()) {
                 Ok(stream) => {
-                    drop(connections.spawn_on(server.clone().attend(stream, server.table.enter()), runtime))
+                    let (server, caller) = (server.clone(), server.table.enter());
+                    let connection = async move {
+                        yield_now().await;
+                        drop(arrival);
+                        server.attend(stream, caller).await;
+                    };
+                    connections.spawn_on(connection, runtime);
                 }
                 Err(_) => sleep(ACCEPT_PAUSE).await,
             }

@@ -33,9 +33,9 @@ use self::{
     tokens::{Holder, Tokens},
 };
 use super::{
+    admission::{APPLICATIONS_PER_TURN, Admission},
     answer::{Answer, Refusal},
     console::{self, Console},
-    door::{Door, SMALL_CALL_ROWS},
     log::Log,
     metrics::Metrics,
     scorer::Scorer,
@@ -45,7 +45,7 @@ use super::{
 pub struct Edge {
     pub node: Arc<Node>,
     pub tokens: Arc<Tokens>,
-    pub door: Arc<Door>,
+    pub admission: Admission,
     pub versions: Arc<Versions>,
     pub buffers: Buffers,
     pub log: Arc<Log>,
@@ -105,16 +105,18 @@ impl Edge {
     }
 
     async fn judge(&self, applications: &[Application]) -> Result<Vec<Answer>, Refusal> {
-        let score = |scorer: Scorer, applications: &[Application]| {
-            applications.iter().map(|it| scorer.score(it.customer, it.explain)).collect()
-        };
-        if applications.len() <= SMALL_CALL_ROWS {
-            let _room = self.door.admit(applications.len() as u32)?;
-            return Ok(score(Scorer::pin(&self.versions).await?, applications));
+        let _turn = self.admission.admit(applications.len()).await?;
+        let (scorer, mut answers) =
+            (Scorer::pin(&self.versions).await?, Vec::with_capacity(applications.len()));
+        for some in applications.chunks(APPLICATIONS_PER_TURN) {
+            if !answers.is_empty() {
+                tokio::task::yield_now().await;
+            }
+            answers.extend(
+                some.iter().map(|application| scorer.score(application.customer, application.explain)),
+            );
         }
-        let turn = self.door.wait_for_turn().await?;
-        let (scorer, applications) = (Scorer::pin(&self.versions).await?, applications.to_vec());
-        Ok(cluster::blocking(move || (score(scorer, &applications), turn).0).await)
+        Ok(answers)
     }
 
     /// Every protocol gets its answers here, so none can send one that is not in the decision log.

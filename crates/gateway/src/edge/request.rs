@@ -34,7 +34,6 @@ struct Batch {
     explain: Value,
 }
 
-#[derive(Clone)]
 pub struct Application {
     pub customer: CustomerId,
     /// The client's own name for it, which the answer and the decision log repeat.

@@ -1,6 +1,6 @@
 //! `tribunal up`.
 
-use std::{num::NonZeroU32, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use charter::Epsilon;
 use clap::Args;
@@ -30,12 +30,10 @@ pub struct Up {
     /// Amend the charter, as in --set learning.commit_steps=1
     #[arg(long, value_name = "FIELD=VALUE")]
     set: Vec<String>,
-    /// How long gateways wait for a member
+    /// How long a request may wait at a gateway before it is refused
     #[arg(long, default_value_t = Limits::default().deadline_ms)]
     deadline_ms: u64,
-    /// Have each gateway refuse applications beyond this many a second, not counting large batch calls
-    #[arg(long, value_name = "RATE")]
-    max_per_second: Option<NonZeroU32>,
+
     /// Use etcd, as this file describes, instead of the embedded ledger
     #[arg(long, value_name = "FILE")]
     ledger: Option<PathBuf>,
@@ -65,11 +63,7 @@ impl Up {
             replicas: self.replicas,
             seed: self.seed,
             amendments,
-            limits: Limits {
-                deadline_ms: self.deadline_ms,
-                max_per_second: self.max_per_second,
-                ..Limits::default()
-            },
+            limits: Limits { deadline_ms: self.deadline_ms, ..Limits::default() },
             ledger: self.ledger.as_deref().map(config::read).transpose()?,
             store: self.store.as_deref().map(config::read).transpose()?,
             tls: self.tls,

@@ -20,7 +20,7 @@ use super::{
     request::{Application, Rejection},
     tokens::Holder,
 };
-use crate::{answer::Refusal, door::SMALL_CALL_ROWS};
+use crate::{admission::APPLICATIONS_PER_TURN, answer::Refusal};
 
 /// Of the server, its one model, and that model's platform.
 const NAME: &str = "tribunal";
@@ -116,8 +116,11 @@ impl Call {
         let write = move || {
             encode(Reply { version, tensors: outputs.iter().map(|output| output.of(&answers)).collect() })
         };
-        let (head, body) =
-            if applications.len() <= SMALL_CALL_ROWS { write() } else { cluster::blocking(write).await }?;
+        let (head, body) = if applications.len() <= APPLICATIONS_PER_TURN {
+            write()
+        } else {
+            cluster::blocking(write).await
+        }?;
         Ok((head, share.hold_until_sent(body, caller)))
     }
 }

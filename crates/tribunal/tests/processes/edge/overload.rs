@@ -1,49 +1,84 @@
-use std::{num::NonZeroU32, time::Instant};
-
 use client::{Answer, Status};
+use cluster::config::RoleConfig;
 use futures::future::join_all;
 use rustix::process::Signal;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+};
 
 use super::*;
 
-#[tokio::test]
-async fn the_excess_over_the_rating_is_refused_and_leaves_no_trace() {
-    let consortium = serving(|limits| limits.max_per_second = NonZeroU32::new(20)).await;
-    let (client, customers, began) = (consortium.client(), consortium.customers(), Instant::now());
-    let replies = join_all(
-        customers[..1000].iter().map(|&customer| client.post(0, "/v1/score", single(customer, false))),
-    );
-    let mut served = 0.0;
-    for (reply, &customer) in replies.await.into_iter().zip(&customers) {
-        let (status, body) = reply.unwrap();
-        let answer: Answer = serde_json::from_slice(&body).unwrap();
-        assert_eq!(answer.customer_id, customer.to_string());
-        match (status.as_u16(), answer.status) {
-            (200, Status::Certified | Status::Flagged) => served += 1.0,
-            (429, Status::Refused) => {}
-            other => panic!("{other:?}"),
+/// Sends requests without waiting for their answers, and then reads those, with their HTTP statuses.
+async fn pipeline(stream: &mut BufReader<TcpStream>, requests: &[Vec<u8>]) -> Vec<(u16, Answer)> {
+    stream.write_all(&requests.concat()).await.unwrap();
+    let mut replies = Vec::new();
+    for _ in requests {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            assert_ne!(stream.read_line(&mut head).await.unwrap(), 0, "the connection was closed");
         }
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+        let mut body = vec![0; length.parse().unwrap()];
+        stream.read_exact(&mut body).await.unwrap();
+        replies.push((head[9..12].parse().unwrap(), serde_json::from_slice(&body).unwrap()));
     }
-    assert!((1.0..=20.0 * began.elapsed().as_secs_f64() + 3.0).contains(&served), "{served}");
-    // Two turns of the rating, however many were refused.
-    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-    assert_eq!(status(&client, "/v1/score", single(customers[0], false)).await, 200);
+    replies
+}
+
+/// No thread reads hundreds of requests within a deadline of 1 ms, so this is an overload on any machine.
+#[tokio::test]
+async fn an_overload_is_refused_in_part_and_the_rest_is_answered_rightly_and_it_leaves_no_trace() {
+    let mut consortium = serving(|_| ()).await;
+    let (client, customers) = (consortium.client(), consortium.customers()[..20].to_vec());
+    let expected = client.score_all(&customers, false).await.unwrap();
+    consortium.kill("gateway").await;
+    edit_config(&consortium.nodes("gateway")[0], |config| {
+        let RoleConfig::Gateway(gateway) = &mut config.role else { unreachable!() };
+        (config.threads, gateway.limits.deadline_ms) = (Some(1), 1);
+    });
+    consortium.start("gateway");
+    consortium.ready("gateway").await;
+
+    let request = |&customer| post("/v1/score", &consortium.cluster.token, &single(customer, false));
+    let requests: Vec<_> = customers.iter().map(request).collect();
+    let (mut refused, mut answered) = (false, false);
+    let connect = async || BufReader::new(TcpStream::connect(address(&consortium, "gateway")).await.unwrap());
+    let mut streams = join_all((0..800).map(|_| connect())).await;
+    eventually("some are refused, and some answered", async || {
+        for replies in join_all(streams.iter_mut().map(|stream| pipeline(stream, &requests))).await {
+            for ((status, answer), expected) in replies.into_iter().zip(&expected) {
+                if status == 429 {
+                    assert_eq!((answer.status, answer.version, answer.risk), (Status::Refused, None, None));
+                    assert_eq!(answer.customer_id, expected.customer_id);
+                    refused = true;
+                } else {
+                    assert_eq!((status, &answer), (200, expected));
+                    answered = true;
+                }
+            }
+        }
+        refused && answered
+    })
+    .await;
+
+    assert!(pipeline(&mut streams[0], &requests).await.iter().all(|&(status, _)| status == 200));
 }
 
 #[tokio::test]
 async fn a_paused_member_cannot_make_applications_pile_up() {
-    let consortium = serving(|limits| limits.max_in_flight = 10).await;
+    let consortium = serving(|_| ()).await;
     let (client, body) = (consortium.client(), single(consortium.customers()[0], false));
     consortium.signal("telecom-embedder", Signal::STOP);
     let statuses = join_all((0..50).map(|_| status(&client, "/v1/score", body.clone()))).await;
-    assert_eq!(statuses, [200; 50], "no application waits for a member, so none finds the gateway full");
+    assert_eq!(statuses, [200; 50]);
     consortium.signal("telecom-embedder", Signal::CONT);
     assert_eq!(status(&client, "/v1/score", body).await, 200);
 }
 
 #[tokio::test]
 async fn large_calls_take_turns_and_get_the_answers_that_single_ones_do() {
-    let consortium = serving(|limits| limits.max_in_flight = 10).await;
+    let consortium = serving(|_| ()).await;
     let (client, customers) = (consortium.client(), consortium.customers());
     let calls = customers.chunks(1000).chain([&customers[..]]).map(async |customers| {
         let (_, reply) = client.post(0, "/v1/score/batch", batch(customers, false)).await.unwrap();
