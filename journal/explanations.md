@@ -36,6 +36,26 @@ cannot show an effect that exists only between two members. That even the heads 
 Many customers have fewer than four causes at one member, so only 62% of the columns named were truly adverse. Among those above 0.1 log-odds
 it was 98%, and they held 93% of the causes. We print the figures and set no threshold, since with hundreds of correlated columns all may be small.
 
+## Slopes that give no label away
+
+The slopes first came from the refitted heads, which have seen true labels. We took an average over the whole refit to be harmless. It is not, because a member chooses
+its embeddings: one that set each of its values for one customer alone read 28 of 28 chosen labels from the signs.
+
+Noise on the slopes would need a bound on one customer's influence through the whole refit, and would spend ε on every version. Instead the slopes now come from the heads
+that the towers trained through, which have met only noisy labels. With `scores` that head is a fixed sum, so the slopes are constants. The test changes half of the true labels under
+a stored draw and requires the same slopes to the bit, which rules out every attack and not only this one.
+
+It cost nothing that we can measure. These are `tribunal reasons` on the planted data above, for seed 1:
+
+| slopes from | `scores`: first is right, causes among the four | `rich`: the same |
+|---|---|---|
+| the refitted heads | 79.1%, 86.0% | 83.9%, 93.5% |
+| the training heads | 79.2%, 86.0% | 83.8%, 93.3% |
+| **the training heads, on unrounded values** | **79.7%, 87.7%** | **86.1%, 94.5%** |
+
+The last row mends something that the test of planted causes found: a column can count against a customer without moving their rounded value to another level, and it was then left out.
+The price is more small and false reasons. With `scores`, the share of named columns that were truly adverse fell from 60% to 55%.
+
 ## The snapshot
 
 A run's table used to be deleted when the run ended. Checking today's file against the sealed embedding would cost no room, but could only

@@ -17,14 +17,13 @@ instructions, and the telecom accuses everyone whose noisy label has changed, as
 
 ## The coins
 
-These are reasons, not measurements.
-
 | option | verdict |
 |---|---|
 | Mix the label into the hash. | No coin meets two labels, and a lost draw comes back. But an unchanged label always gives the same noisy label, so every change that a member sees is a real one. |
 | Mix in the run's number, or the time. | Run numbers go back with the ledger, and clocks go back too. |
 | Draw a random key and store it with the draw. | An old backup holds the key, and the attack works as before. |
-| **Draw a random key for each batch of newcomers, and keep only the noisy labels.** | No state of the bank, old or new, can toss a coin again. |
+| Draw a random key for each attempt at a run, and keep only the noisy labels. | We built this first. A run that failed between storing its draw and pinning it left another copy on every retry, twice a second, at 1.3 GB each for 40 million customers. |
+| **Derive each run's coins from a random key that only the leader's memory holds, and keep only the noisy labels.** | No backup can toss a coin again, and retries store the same object. |
 
 The draw is stored, then pinned by a fenced write that is copied to the store, and only then used. So a coordinator that crashes or is deposed in between has shown
 nobody anything, and a run that is cancelled later leaves its draw in force. The price is that a lost draw is gone. Drawing again spends privacy, and a backup may

@@ -19,7 +19,7 @@ use data::Tensor;
 use model::randomised_response;
 use safetensors::Dtype;
 
-use super::Hub;
+use super::{Hub, leader::Leader};
 
 /// Followed by `<run>/<digest>`.
 const FOLDER: &str = "draws";
@@ -31,11 +31,12 @@ const DRAW: Tensor = Tensor { name: "draw", dtype: Dtype::U8 };
 /// Gives each customer the noisy label that they already have, or their first. Returns the stored
 /// draw, and each customer's true label followed by the noisy one.
 pub async fn add_noise(
-    hub: &Hub,
+    leader: &Leader,
     run: &Run,
     last: Option<Draw>,
     known: Vec<(CustomerKey, bool)>,
 ) -> Result<(Draw, Vec<u8>), Setback> {
+    let hub = &leader.hub;
     let epsilon = hub.charter().privacy.label_epsilon;
     let (kept, privacy) = match last {
         Some(last) if is_in_force(hub, run, &last).await? => (Some(last.clone()), last.privacy),
@@ -50,11 +51,11 @@ pub async fn add_noise(
     };
     let lost = reused.filter(|_| stored.is_none());
     let stored = stored.map(|file| DRAW.read::<2>(&file)).transpose()?.unwrap_or_default().1;
-    let coins = coins(hub, privacy)?;
+    let coins = coins(leader, run.id, privacy);
     let (drawn, labels) = blocking(move || extend(stored.as_chunks().0, &known, &coins, epsilon)).await;
     let file = DRAW.write(&[drawn.len(), 33], drawn.as_flattened())?;
     let (digest, file) = blocking(move || (Digest::of(&file), file)).await;
-    // Only a seeded trial's coins can give a lost draw back, and only while no label has changed.
+    // Only the same coins can give a lost draw back, and only while no label has changed.
     if let Some(lost) = lost.filter(|lost| lost.digest != digest) {
         return Err(Setback::Final(format!(
             "the bank's store has lost the noisy labels, {}/{}; restore them from a backup, or spend more \
@@ -66,7 +67,9 @@ pub async fn add_noise(
 
     // A draw that has gained nobody stays where it is, so that older backups of the store still hold it.
     let filed_under = kept.as_ref().filter(|kept| kept.digest == digest).map_or(run.id, |kept| kept.run);
-    hub.store().save(&folder(filed_under), file).await?;
+    if lost.is_some() || reused.is_none_or(|reused| reused.digest != digest) {
+        hub.store().save(&folder(filed_under), file).await?;
+    }
     let drawn_unix_ms = kept.map_or_else(clock::unix_ms, |kept| kept.drawn_unix_ms);
     Ok((Draw { privacy, drawn_unix_ms, run: filed_under, digest }, labels))
 }
@@ -85,18 +88,25 @@ async fn is_in_force(hub: &Hub, run: &Run, draw: &Draw) -> Result<bool, Setback>
     Ok(draw.privacy.epsilon == terms.label_epsilon && !has_expired && !is_given_up)
 }
 
-/// The key of the coins for one batch of newcomers.
+/// A coordinator makes one when it is elected, and holds it only in memory.
+pub fn random_coin_key() -> Result<Secret, getrandom::Error> {
+    let mut key = [0; 32];
+    getrandom::fill(&mut key).map(|()| Secret::new(key))
+}
+
+/// The coins for one run's newcomers. A run pins its labels once, so members hear of one toss at most. Its
+/// retries get the same coins, or each would leave another copy of the draw in a store that may be full.
 ///
 /// A trial that was founded with `--seed` must repeat its digests, so its coins come from the bank's
 /// secret. No setting asks for that. It happens only if anyone could work the secret out from the charter.
-fn coins(hub: &Hub, privacy: LabelPrivacy) -> Result<Secret, Setback> {
-    let public = Secret::of_trial(hub.charter().seed, &hub.charter().label_holder);
-    if hub.secret.expose() == public.expose() {
-        return Ok(public.derive(&format!("label draw {}", privacy.draws)));
+fn coins(leader: &Leader, run: RunId, privacy: LabelPrivacy) -> Secret {
+    let charter = leader.hub.charter();
+    let public = Secret::of_trial(charter.seed, &charter.label_holder);
+    if leader.hub.secret.expose() == public.expose() {
+        public.derive(&format!("label draw {}", privacy.draws))
+    } else {
+        leader.coin_key.derive(&format!("run {run}"))
     }
-    let mut key = [0; 32];
-    getrandom::fill(&mut key).map_err(|error| Setback::Passing(format!("cannot draw coins: {error}")))?;
-    Ok(Secret::new(key))
 }
 
 /// Merges newcomers into a draw.

@@ -56,7 +56,7 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, Setback> {
         return Ok(pinned);
     }
     let (file, warnings) = read_file(hub, &leader.record(), run).await?;
-    let (inputs, draw) = read(hub, run, file, leader.record().draw.clone()).await?;
+    let (inputs, draw) = read(leader, run, file, leader.record().draw.clone()).await?;
     if run.inputs.as_ref().is_some_and(|pinned| *pinned != inputs) {
         let reason =
             "the bank's store has lost this run's labels, and its file has changed since; start a new run";
@@ -118,12 +118,12 @@ async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, V
 }
 
 async fn read(
-    hub: &Hub,
+    leader: &Leader,
     run: &Run,
     BankFile { roster, customers, outcomes }: BankFile,
     mut draw: Option<Draw>,
 ) -> Result<(Inputs, Option<Draw>), Setback> {
-    let charter = hub.charter();
+    let (hub, charter) = (&leader.hub, leader.hub.charter());
     let (lots, share, everyone) = (Lots::new(&hub.secret), charter.held_out, customers.clone());
     let split = blocking(move || lots.split(share, &everyone, outcomes)).await;
     let (mut rows, mut labels, mut plan) = (Vec::new(), Vec::new(), None);
@@ -142,7 +142,7 @@ async fn read(
             )));
         }
         plan = Some(Plan::new(charter, known.len(), epochs));
-        let (extended, both) = add_noise(hub, run, draw, known).await?;
+        let (extended, both) = add_noise(leader, run, draw, known).await?;
         (draw, labels) = (Some(extended), both);
     }
 

@@ -3,7 +3,7 @@
 
 use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
-use charter::MemberSet;
+use charter::{MemberSet, Secret};
 use cluster::{
     ledger::{LedgerError, Revision},
     store::StoreError,
@@ -24,7 +24,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
-    Hub,
+    Hub, draws,
     progress::{Progress, SLOW},
     rollout, runs,
 };
@@ -106,7 +106,11 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
     let written =
         keys::record(&hub.ledger).await.inspect_err(|error| tracing::warn!(%error, "cannot read the record"));
     let Ok(written) = written else { return sleep(BEAT).await };
+    let coin_key =
+        draws::random_coin_key().inspect_err(|error| tracing::error!(%error, "cannot get random numbers"));
+    let Ok(coin_key) = coin_key else { return sleep(BEAT).await };
     let leader = Arc::new(Leader {
+        coin_key,
         hub: hub.clone(),
         seat,
         written: Arc::new(Mutex::new(written)),
@@ -128,6 +132,7 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
 pub struct Leader {
     pub hub: Arc<Hub>,
     pub progress: Progress,
+    pub coin_key: Secret,
     seat: Revision,
     /// The record as the ledger has it. The lock is held across each write.
     written: Arc<Mutex<(Record, Revision)>>,

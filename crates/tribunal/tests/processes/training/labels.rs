@@ -11,13 +11,14 @@ use cluster::wire::to_trainer::Body;
 use data::synth;
 use lab::{
     attack::Meddler,
+    campaign::disk::StoreOutage,
     privacy::Eavesdropper,
     proxy::{GoBetween, Message},
 };
 use local::Records;
 use model::{Plan, Schedule};
 
-use super::damage::{Backup, empty};
+use super::damage::{Backup, empty, files};
 use crate::support::*;
 
 const STATEFUL_NODES: &[&str] = &["ledger", "coordinator", "gateway", "trainer"];
@@ -191,6 +192,25 @@ async fn a_lost_draw_is_replaced_only_when_the_operator_says_so() {
     let second = consortium.train().await.model_digest;
     assert_ne!(second, first);
     assert_eq!((consortium.train().await.model_digest, bank.draws().await), (second, 2));
+}
+
+#[tokio::test]
+async fn a_draw_that_is_stored_but_never_pinned_costs_neither_privacy_nor_room() {
+    let mut bank = Bank::up().await;
+    let store = bank.consortium.cluster.store("bank");
+    // The run's other inputs are stored after its draw, and before anything is pinned.
+    fs::create_dir_all(store.join("scratch")).unwrap();
+    let outage = StoreOutage::begin(&store.join("scratch")).unwrap();
+    let (train, coordinator) =
+        (tokio::spawn(bank.consortium.train()), &bank.consortium.nodes("coordinator")[0]);
+    eventually("three terms fail", async || coordinator.log().matches("the term has ended").count() >= 3)
+        .await;
+    assert_eq!(files(&store.join("draws")).len(), 1);
+
+    bank.while_down(|_| outage.end().unwrap()).await;
+    let digest = train.await.unwrap().model_digest;
+    assert_eq!((bank.consortium.train().await.model_digest, bank.draws().await), (digest, 1));
+    eventually("the unused draw is deleted", async || files(&store.join("draws")).len() == 1).await;
 }
 
 /// Once the noisy labels are drawn, the true ones can be changed at will. Whatever then stays the
