@@ -27,6 +27,7 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Data
 - [Ingest](ingest.md): from a file in any order to a byte a cell, in bounded memory.
+- [Customer IDs](customer-ids.md): any string in 16 bytes, so that not even a chosen pair collides.
 - [The synthetic world](synthetic-world.md): hard enough not to flatter the model.
 - [Broken data](broken-data.md): comparing each table with the served one, and accepting a change once.
 

@@ -21,8 +21,8 @@ Options without a figure were rejected by arithmetic, not built.
   1% of the roster. So one input marks an absent customer, columns that are null together share a mark, and marks
   are capped at an eighth of the columns (at least 32). Categories get at most 24 inputs and "other". The synthetic
   bank's 399 columns still become 551 inputs, mostly because 20 of them are categories.
-- **The roster is searched through a static B-tree** built on loading (half a byte a customer). Interpolation
-  degrades on clustered IDs, and a hash table would add 200 MB or more at 40M.
+- **The roster is searched by hash**, as [Customer IDs](customer-ids.md) explains. The figures below date from when IDs were
+  integers, and it was a static B-tree.
 
 ## Figures
 `cargo run --release -p data --example throughput -- FOLDER 1000000 1066 3`, and `... 40000000 12 3`. Single runs on

@@ -5,11 +5,21 @@
 Lenders' tools speak OpenAPI and the Open Inference Protocol. Adding them must not slow `/v1/score`, nor open a way round
 the gateway's bounds. All timings below are from a development build on a very busy shared machine.
 
-## The document is written by hand
+## The document is generated from the types
 
-utoipa derives a document from types, but ours would mislead it: requests are read as loose JSON so that errors can name
-their field, and `/v1/score` bypasses the router. So `openapi.json` is a file, and the tests keep it true. Its answers allow
-no other properties, so a new field fails them until it is described.
+At first `openapi.json` was a file of about 600 lines, written by hand and kept true by the tests. Every new field, status or limit
+then had to be written twice. Now schemars derives each schema from the type that serde reads or writes, the lists of statuses
+and reasons and the limits come from the gateway's own constants, and `edge/openapi.rs` lists the operations. When it
+replaced the file, all 13 operations had the same status codes as before.
+
+We chose schemars over utoipa without building both. utoipa's strength is to collect paths from annotated handlers, but
+`/v1/score` bypasses the router, and the handlers take raw requests so that they can check a token before reading the body.
+Two things are still said twice. A request's fields are read as loose JSON, so that errors can name their field, and an attribute
+beside each gives its real type. The list of operations is also separate from the router. The tests hold both to the gateway.
+
+JSON Schema counts a string's characters, and a customer's ID is limited in bytes. A schema that listed only the lengths that always
+fit made schemathesis object, rightly, when the gateway accepted a longer ID. So the schema admits 128 characters, its
+description gives the real limit, and a hook leaves the IDs in between to a test of their own.
 
 Schemathesis (over 800 cases) never guesses a customer on the roster, and cannot overload a gateway or silence a member. So other
 tests provoke 200, 403, 413, 429 and 503, and hold those replies to the same document. Nothing provokes the 500s, or the 429 of a batch

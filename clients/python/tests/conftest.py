@@ -26,8 +26,9 @@ def schemathesis_run(whole_cluster):
     command = [sys.executable, "-S", "-B", "-m", "schemathesis.cli", "--config-file", config, "run", url]
     command += ["--checks=all", "--suppress-health-check=too_slow", "--tls-verify", whole_cluster.authority]
     command += ["--header", f"Authorization: Bearer {whole_cluster.token}"]
+    environment = {**os.environ, "SCHEMATHESIS_HOOKS": str(config.with_name("schemathesis_hooks.py"))}
     with ThreadPoolExecutor() as background:
-        yield background.submit(subprocess.run, command, capture_output=True, text=True)
+        yield background.submit(subprocess.run, command, env=environment, capture_output=True, text=True)
 
 
 @pytest.fixture

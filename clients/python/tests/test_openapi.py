@@ -66,6 +66,15 @@ def test_real_answers_and_rejections(cluster):
     assert send(INFER, tensor([UNKNOWN] * 30_000)) == 413
 
 
+def test_an_id_is_limited_in_bytes(cluster):
+    send = Documented(cluster)
+    for letter in ["a", "é", "語", "🙂"]:
+        longest = letter * (128 // len(letter.encode()))
+        assert [send("/v1/score", one(longest)), send("/v1/score/batch", many([longest]))] == [404, 200]
+        too_long = longest + letter
+        assert [send("/v1/score", one(too_long)), send("/v1/score/batch", many([too_long]))] == [400, 400]
+
+
 def test_overload(cluster):
     send = Documented(cluster, hasty=True)
     assert send(INFER, tensor(cluster.customers[:64])) == 200

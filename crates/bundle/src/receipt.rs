@@ -4,13 +4,17 @@ use std::io;
 
 use charter::{Charter, CustomerId, Publication, Row, Unsigned};
 use model::alerts::Alerts;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{Bundle, excerpt, seal::Opening};
 
-#[derive(Serialize, Deserialize)]
+/// What `tribunal verify` recomputes an answer from.
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
+    /// The version's manifest, and every member's signature.
+    #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
     pub publication: Publication,
     /// The customer's place on the roster. Every member's seal binds the one to the other.
     row: u32,
@@ -18,6 +22,7 @@ pub struct Receipt {
     contributions: Vec<Opening>,
     /// From the customer's alerts to their digest in the manifest.
     #[serde(with = "hex")]
+    #[schemars(with = "String", pattern("^[0-9a-f]*$"))]
     alerts_proof: Vec<u8>,
 }
 

@@ -16,6 +16,7 @@ use cluster::store::Store;
 use data::{DataError, Roster};
 use rayon::prelude::*;
 use safetensors::{Dtype, SafeTensors, tensor::TensorView};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -42,18 +43,22 @@ pub struct SealedEmbeddings {
 }
 
 /// One customer's embedding, with its path to the root of its member's seal.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Opening {
     #[serde(with = "hex")]
+    #[schemars(with = "String", pattern("^[0-9a-f]*$"))]
     embedding: Vec<u8>,
     #[serde(with = "hex")]
+    #[schemars(with = "String", pattern("^[0-9a-f]*$"))]
     salt: Salt,
     /// From the leaf to its page's digest.
     #[serde(with = "hex")]
+    #[schemars(with = "String", pattern("^[0-9a-f]*$"))]
     page_proof: Vec<u8>,
     /// From the page's digest to the root.
     #[serde(with = "hex")]
+    #[schemars(with = "String", pattern("^[0-9a-f]*$"))]
     cap_proof: Vec<u8>,
 }
 

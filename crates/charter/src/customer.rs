@@ -4,10 +4,11 @@
 //! records that must follow a customer from one roster to the next. A [`Fingerprint`] has 16 bytes, and
 //! stands for the customer within one roster and its seals.
 
-use std::{cmp::Ordering, fmt, str::FromStr};
+use std::{borrow::Cow, cmp::Ordering, fmt, str::FromStr};
 
 use arrayvec::ArrayString;
 use bytemuck::{Pod, Zeroable};
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use siphasher::sip::SipHasher24;
 
@@ -133,6 +134,23 @@ impl<'de> Deserialize<'de> for CustomerId {
         }
 
         deserializer.deserialize_str(Text)
+    }
+}
+
+impl JsonSchema for CustomerId {
+    fn schema_name() -> Cow<'static, str> {
+        "CustomerId".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({
+            "description": "A string of 1 to 128 bytes in UTF-8, compared exactly. An integer ID is written in \
+                decimal, with no plus sign and no leading zeros. Outside ASCII, the limit in bytes is stricter than `maxLength`.",
+            "type": "string",
+            "examples": ["42"],
+            "minLength": 1,
+            "maxLength": Self::MAX_BYTES,
+        })
     }
 }
 

@@ -10,9 +10,13 @@ use model::{
     alerts::Alerts,
     verdict::{Prediction, Standing, Verdict, widen},
 };
+use schemars::JsonSchema;
 use serde::{Serialize, Serializer};
 
 use super::mark::Mark;
+
+/// The one kind of alert that names no member.
+const NO_RECORD: &str = "no_record";
 
 pub struct Answer {
     pub customer: CustomerId,
@@ -134,7 +138,7 @@ impl Answer {
     /// The kind of each alert, and the member that it names, if any.
     pub fn each_alert(&self) -> impl Iterator<Item = (&'static str, Option<MemberId>)> {
         let of_kind = |mark: Mark| mark.on(self).iter().map(move |member| (mark.name(), Some(member)));
-        Mark::ALERTS.into_iter().flat_map(of_kind).chain(self.alerts.no_record.then_some(("no_record", None)))
+        Mark::ALERTS.into_iter().flat_map(of_kind).chain(self.alerts.no_record.then_some((NO_RECORD, None)))
     }
 
     /// What the decision log keeps of an answer that has a version.
@@ -223,45 +227,80 @@ impl Serialize for Answer {
     }
 }
 
-#[derive(Serialize)]
-struct AnswerJson<'a> {
+/// What the gateway says about one application.
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Answer", deny_unknown_fields)]
+pub struct AnswerJson<'a> {
     customer_id: CustomerId,
+    /// As the request gave it.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "String")]
     application_id: Option<&'a str>,
+    /// It never falls. Only a refusal can lack one.
+    #[schemars(range(min = 1))]
     version: Option<u64>,
+    #[schemars(extend("enum" = Status::ALL.map(Status::name)))]
     status: &'a str,
+    #[schemars(extend("enum" = ["approve", "decline", null]))]
     prediction: Option<&'a str>,
+    /// The prediction if it is certified, and otherwise `refer`.
+    #[schemars(extend("enum" = ["approve", "decline", "refer"]))]
     action: &'a str,
+    /// The probability of default.
+    #[schemars(range(min = 0, max = 1))]
     risk: Option<f64>,
+    /// Where an honest run's risk lies, whoever the one liar is.
+    #[schemars(inner(range(min = 0, max = 1)))]
     risk_bounds: Option<[f64; 2]>,
+    /// The members that could each have changed the prediction.
     could_flip: Vec<&'a str>,
+    /// The members that are not present.
     missing: Vec<&'a str>,
     alerts: Vec<AlertJson<'a>>,
+    /// Only in a refusal.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "String", extend("enum" = Refusal::ALL.map(Refusal::reason)))]
     reason: Option<&'a str>,
+    /// With `explain`. The bench is last.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Vec<PanelJson>")]
     panels: Option<Vec<PanelJson<'a>>>,
+    /// With `explain`. The default rate that the drivers start from.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "f64", range(min = 0, max = 1))]
     base_risk: Option<f64>,
+    /// With `explain`. What each member added to the log-odds of default, greatest first.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Vec<DriverJson>")]
     drivers: Option<Vec<DriverJson<'a>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Receipt")]
     receipt: Option<&'a Receipt>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Alert", deny_unknown_fields)]
 struct AlertJson<'a> {
+    /// Null for `no_record`, which blames no member.
     member: Option<&'a str>,
+    #[schemars(extend("enum" = alert_kinds()))]
     kind: &'a str,
 }
 
-#[derive(Serialize)]
+fn alert_kinds() -> Vec<&'static str> {
+    Mark::ALERTS.into_iter().map(Mark::name).chain([NO_RECORD]).collect()
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Panel", deny_unknown_fields)]
 struct PanelJson<'a> {
     members: Vec<&'a str>,
+    #[schemars(range(min = 0, max = 1))]
     risk: f64,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Driver", deny_unknown_fields)]
 struct DriverJson<'a> {
     member: &'a str,
     log_odds: f64,

@@ -5,6 +5,7 @@ mod body;
 pub mod buffers;
 mod inference;
 pub mod listener;
+mod openapi;
 mod reply;
 pub mod request;
 pub mod tokens;
@@ -81,7 +82,7 @@ fn routes() -> Router<Arc<Edge>> {
         .route("/v1/score/batch", post(v1::score_batch))
         .route("/healthz", get(StatusCode::OK))
         .route("/readyz", get(async |State(edge): State<Arc<Edge>>| edge.node.readiness()))
-        .route("/openapi.json", get(async || json(StatusCode::OK, include_str!("openapi.json"))))
+        .route("/openapi.json", get(async || json(StatusCode::OK, openapi::DOCUMENT.as_str())))
         .merge(inference::rest::routes())
         .merge(inference::grpc::routes())
         .merge(console::site::routes())

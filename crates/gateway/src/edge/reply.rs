@@ -5,9 +5,18 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use schemars::JsonSchema;
+use serde::Serialize;
 
 use super::request::Rejection;
 use crate::answer::Refusal;
+
+/// Why a request was not answered, and how to mend it.
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Error", deny_unknown_fields)]
+pub struct ErrorJson {
+    error: String,
+}
 
 pub fn json(status: StatusCode, body: impl Into<Body>) -> Response {
     (status, [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body.into())
@@ -15,7 +24,7 @@ pub fn json(status: StatusCode, body: impl Into<Body>) -> Response {
 }
 
 pub fn error(status: StatusCode, error: &impl ToString) -> Response {
-    let mut response = json(status, serde_json::json!({ "error": error.to_string() }).to_string());
+    let mut response = json(status, serde_json::json!(ErrorJson { error: error.to_string() }).to_string());
     if status == StatusCode::UNAUTHORIZED {
         response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }

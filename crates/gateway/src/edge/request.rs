@@ -2,8 +2,9 @@
 
 use charter::CustomerId;
 use cluster::config::Permission;
+use schemars::{JsonSchema, Schema};
 use serde::{Deserialize, de::DeserializeOwned};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 pub use super::tokens::Permissions;
 
@@ -11,27 +12,50 @@ pub const MAX_BATCH_CUSTOMERS: usize = 10_000;
 pub const MAX_APPLICATION_ID_CHARS: usize = 128;
 
 // The fields are read loosely and checked by hand, so that every error can name its field.
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct Single {
+#[schemars(rename = "Application")]
+pub struct Single {
+    #[schemars(with = "CustomerId")]
     customer_id: Value,
+    /// Your own name for an application. The answer and the decision log repeat it.
     #[serde(default)]
+    #[schemars(with = "Option<String>", length(min = 1, max = MAX_APPLICATION_ID_CHARS))]
+    #[schemars(pattern(r"^[^\x00-\x1f\x7f-\x9f]+$"))]
     application_id: Value,
+    /// Adds what lies behind the answer. The token must allow it.
     #[serde(default)]
+    #[schemars(with = "Option<bool>")]
     explain: Value,
+    /// Adds a receipt, and implies `explain`. A batch cannot ask for it.
     #[serde(default)]
+    #[schemars(with = "Option<bool>")]
     receipt: Value,
 }
 
-#[derive(Deserialize)]
+/// It has either `customer_ids` or `applications`.
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct Batch {
+#[schemars(rename = "Applications", extend("oneOf" = [
+    {"required": ["customer_ids"], "properties": {"customer_ids": {"type": "array"}}},
+    {"required": ["applications"], "properties": {"applications": {"type": "array"}}},
+]))]
+pub struct Batch {
     #[serde(default)]
+    #[schemars(with = "Option<Vec<CustomerId>>", length(max = MAX_BATCH_CUSTOMERS))]
     customer_ids: Value,
     #[serde(default)]
+    #[schemars(with = "Option<Vec<Single>>", length(max = MAX_BATCH_CUSTOMERS), transform = without_receipts)]
     applications: Value,
+    /// Adds what lies behind every answer. The token must allow it.
     #[serde(default)]
+    #[schemars(with = "Option<bool>")]
     explain: Value,
+}
+
+fn without_receipts(list: &mut Schema) {
+    let no_receipt = json!({"properties": {"receipt": {"enum": [false, null]}}});
+    list.insert("items".into(), json!({"allOf": [list.get("items"), no_receipt]}));
 }
 
 pub struct Application {

@@ -9,6 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use cluster::{config::Permission, net::Caller};
+use schemars::JsonSchema;
 use serde::Serialize;
 
 use super::{
@@ -17,15 +18,17 @@ use super::{
     reply::json,
     request::{self, Application, Rejection},
 };
-use crate::answer::{Answer, Refusal};
+use crate::answer::{Answer, AnswerJson, Refusal};
 
-const MAX_SINGLE_BYTES: usize = 2 << 10;
+pub const MAX_SINGLE_BYTES: usize = 2 << 10;
 /// Room for one answer in JSON, and for its panels and drivers.
 const ANSWER_BYTES: usize = 320;
 const PANELS_BYTES: usize = 1344;
 
-#[derive(Serialize)]
-struct Answers {
+#[derive(Serialize, JsonSchema)]
+#[schemars(deny_unknown_fields)]
+pub struct Answers {
+    #[schemars(with = "Vec<AnswerJson>")]
     answers: Vec<Answer>,
 }
 

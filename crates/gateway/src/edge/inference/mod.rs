@@ -23,7 +23,7 @@ use super::{
 use crate::{admission::APPLICATIONS_PER_TURN, answer::Refusal};
 
 /// Of the server, its one model, and that model's platform.
-const NAME: &str = "tribunal";
+pub const NAME: &str = "tribunal";
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
 const EXTENSIONS: [&str; 1] = ["binary_tensor_data"];
 /// Room for one customer's part of every output.

@@ -1,6 +1,7 @@
 //! Answers as tensors: one for each of an answer's fields, with a row for each customer.
 
 use charter::MemberSet;
+use schemars::JsonSchema;
 use serde::Serialize;
 
 use super::Failure;
@@ -36,10 +37,14 @@ enum Field {
     Pair(fn(&Answer) -> Option<[f64; 2]>),
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "TensorMetadata")]
 pub struct Metadata {
     pub name: &'static str,
+    #[schemars(extend("enum" = ["BYTES", "FP64"]))]
     pub datatype: &'static str,
+    /// In metadata, -1 stands for any number of rows.
+    #[schemars(inner(range(min = -1)))]
     pub shape: Vec<i64>,
 }
 
@@ -49,11 +54,11 @@ pub struct Tensor {
 }
 
 /// Row by row. JSON has no NaN, and gets null instead.
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 #[serde(untagged)]
 pub enum Elements {
     Texts(Vec<String>),
-    Numbers(Vec<f64>),
+    Numbers(#[schemars(with = "Vec<Option<f64>>")] Vec<f64>),
 }
 
 /// The model's inputs and outputs, where -1 stands for any number of rows. The protocol cannot

@@ -11,6 +11,7 @@ use axum::{
 };
 use charter::CustomerId;
 use cluster::{config::Permission, net::Caller};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -23,11 +24,11 @@ use crate::edge::{
     Edge,
     body::{self, MAX_BATCH_BYTES},
     reply,
-    request::{self, Application, Rejection},
+    request::{self, Application, MAX_BATCH_CUSTOMERS, Rejection},
 };
 
 /// Where the JSON ends and the raw tensors begin.
-const JSON_LENGTH: HeaderName = HeaderName::from_static("inference-header-content-length");
+pub const JSON_LENGTH: HeaderName = HeaderName::from_static("inference-header-content-length");
 
 pub fn routes() -> Router<Arc<Edge>> {
     let model = Router::new()
@@ -42,50 +43,63 @@ pub fn routes() -> Router<Arc<Edge>> {
         .nest("/v2/models/{name}/versions/{version}", model)
 }
 
-#[derive(Deserialize)]
-struct InferRequest {
+#[derive(Deserialize, JsonSchema)]
+#[schemars(example = json!({"inputs": [{"name": input::NAME, "datatype": "BYTES", "shape": [1], "data": ["42"]}]}))]
+pub struct InferRequest {
     id: Option<String>,
     parameters: Option<Parameters>,
+    #[schemars(length(min = 1, max = 2))]
     inputs: Vec<InputJson>,
+    /// Each at most once. To name none is to ask for all.
     outputs: Option<Vec<RequestedOutput>>,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
+#[schemars(rename = "Input")]
 struct InputJson {
+    #[schemars(extend("enum" = [input::NAME, input::APPLICATION_ID]))]
     name: String,
+    #[schemars(extend("enum" = ["BYTES", "INT64", "UINT64"]))]
     datatype: String,
+    /// `[n]` or `[n, 1]`.
+    #[schemars(length(min = 1, max = 2), inner(range(min = 0, max = MAX_BATCH_CUSTOMERS)))]
     shape: Vec<i64>,
     parameters: Option<Parameters>,
+    /// Strings if the datatype is `BYTES`, and otherwise integers.
     data: Option<Vec<Value>>,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct RequestedOutput {
+    #[schemars(extend("enum" = output::ALL.map(|output| output.name)))]
     name: String,
     parameters: Option<Parameters>,
 }
 
-/// Those of the extension. The protocol lets a server ignore any others.
-#[derive(Clone, Copy, Deserialize)]
+/// Those of the extension for raw tensors. The protocol lets a server ignore any others.
+#[derive(Clone, Copy, Deserialize, JsonSchema)]
 struct Parameters {
-    /// On a tensor that is sent raw.
+    /// On a tensor that is sent raw, in place of `data`.
     binary_data_size: Option<usize>,
-    /// On a request, for all its outputs.
+    /// On a request, to have all of its outputs sent raw.
     binary_data_output: Option<bool>,
-    /// On one requested output.
+    /// On one requested output, to have it sent raw.
     binary_data: Option<bool>,
 }
 
-#[derive(Serialize)]
-struct InferResponse<'a> {
+#[derive(Serialize, JsonSchema)]
+#[schemars(deny_unknown_fields)]
+pub struct InferResponse<'a> {
     model_name: &'a str,
     model_version: String,
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "String")]
     id: Option<&'a str>,
     outputs: Vec<OutputJson>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Output")]
 struct OutputJson {
     #[serde(flatten)]
     metadata: Metadata,
@@ -93,11 +107,30 @@ struct OutputJson {
     contents: Contents,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 enum Contents {
     Data(Elements),
     Parameters { binary_data_size: usize },
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(deny_unknown_fields)]
+pub struct ServerMetadata {
+    name: &'static str,
+    version: &'static str,
+    extensions: &'static [&'static str],
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(deny_unknown_fields)]
+pub struct ModelMetadata {
+    name: &'static str,
+    /// Only the served one.
+    versions: [String; 1],
+    platform: &'static str,
+    inputs: Vec<Metadata>,
+    outputs: Vec<Metadata>,
 }
 
 type Shared = State<Arc<Edge>>;
@@ -107,9 +140,9 @@ async fn server_metadata(
     State(edge): Shared,
     Extension(caller): Connection,
     request: Request,
-) -> Result<Json<Value>, Failure> {
+) -> Result<Json<ServerMetadata>, Failure> {
     edge.admit(request, &caller, Permission::Score).map(drop)?;
-    Ok(Json(json!({"name": NAME, "version": RELEASE, "extensions": EXTENSIONS})))
+    Ok(Json(ServerMetadata { name: NAME, version: RELEASE, extensions: &EXTENSIONS }))
 }
 
 async fn model_metadata(
@@ -117,12 +150,10 @@ async fn model_metadata(
     Extension(caller): Connection,
     model: Model,
     request: Request,
-) -> Result<Json<Value>, Failure> {
+) -> Result<Json<ModelMetadata>, Failure> {
     edge.admit(request, &caller, Permission::Score).map(drop)?;
     let (versions, (inputs, outputs)) = ([model.resolve(&edge).await?.to_string()], output::signature());
-    Ok(Json(
-        json!({"name": NAME, "versions": versions, "platform": NAME, "inputs": inputs, "outputs": outputs}),
-    ))
+    Ok(Json(ModelMetadata { name: NAME, versions, platform: NAME, inputs, outputs }))
 }
 
 async fn model_ready(
