@@ -21,7 +21,7 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
-use super::Gateways;
+use crate::Gateways;
 
 /// Few enough that a busy client has a connection on each of a gateway's threads.
 const STREAMS_PER_CONNECTION: usize = 32;

@@ -1,31 +1,48 @@
-//! A plain scoring client, for the command line, the demo and tests.
+//! Scores customers at a consortium's gateways.
+//!
+//! Make one [`Client`] and share it. It spreads calls over the gateways, and moves a call to another
+//! gateway if the first fails or goes silent. When the gateways are overloaded it adds little to their
+//! trouble, because its connections are bounded, its retries have a budget, and every call has a deadline.
+//!
+//! A call that is moved may already have been decided by the first gateway. The application is then
+//! decided and logged twice, though the caller sees only one answer. Give it an `application_id`, so that
+//! the two records can be matched.
+//!
+//! | file | holds |
+//! |---|---|
+//! | `call.rs` | one call, from the queue through its attempts to a reply |
+//! | `balancer.rs` | which gateway to ask, how much to ask of it, and the retry budget, with no I/O |
+//! | `pool.rs`, `endpoint.rs` | the connections to one gateway |
 
 mod answer;
-pub mod endpoint;
-pub mod pool;
+mod balancer;
+mod call;
+mod endpoint;
+mod error;
+mod pool;
 
-use std::{
-    sync::atomic::{AtomicUsize, Ordering},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use charter::CustomerId;
-use http::{Method, StatusCode};
-use serde::{Deserialize, de::DeserializeOwned};
+use futures::future::join_all;
+use http::{Method, StatusCode, uri::PathAndQuery};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
-pub use answer::{Action, Alert, AlertKind, Answer, Driver, PanelRisk, Prediction, Status};
-use endpoint::Endpoint;
+pub use answer::*;
+pub use call::Exchange;
+use call::Shared;
 pub use endpoint::Http;
-use pool::Pool;
+pub use error::Error;
+pub use pool::Reply;
 
 pub const SCORE_PATH: &str = "/v1/score";
 const BATCH_PATH: &str = "/v1/score/batch";
 const BATCH_CUSTOMERS: usize = 1_000;
-const CONNECTIONS_PER_GATEWAY: usize = 256;
-const TIMEOUT: Duration = Duration::from_secs(5);
+/// How long [`Client::post`] waits for a reply, and [`Client::connect`] for its connections.
+const DIRECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Where to score, and with what right.
 #[derive(Clone)]
@@ -36,89 +53,138 @@ pub struct Gateways {
     pub authority_pem: Option<String>,
 }
 
-/// Stays with one gateway until it fails or answers 5xx, and then moves to the next.
-pub struct Client {
-    pools: Vec<Pool>,
-    current: AtomicUsize,
+/// The defaults suit commands and batches. For live applications, set `deadline` to about 150 ms.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// How long a call may take, with all its attempts. The client's other times follow from it. A gateway
+    /// whose replies are overdue by a third of it is silent. A call that has queued for two thirds of it is shed.
+    /// A reply that is slower than the gateway's best by a fifth of it is a sign of overload.
+    pub deadline: Duration,
+    /// How long after the deadline a late answer is still wanted.
+    pub grace: Duration,
+    /// The most connections to each gateway. Over HTTP/2 this counts streams, 32 to a connection.
+    pub connections: usize,
+    pub http: Http,
 }
 
+impl Default for Options {
+    fn default() -> Self {
+        Self { deadline: Duration::from_secs(15), grace: Duration::ZERO, connections: 256, http: Http::One }
+    }
+}
+
+/// One request for a decision.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Application<'a> {
+    pub customer_id: CustomerId,
+    /// The lender's own name for the application, which the decision log keeps.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub application_id: Option<&'a str>,
+    pub explain: bool,
+}
+
+impl Application<'_> {
+    pub fn new(customer_id: CustomerId, explain: bool) -> Self {
+        Self { customer_id, application_id: None, explain }
+    }
+
+    pub fn to_json(&self) -> Bytes {
+        serde_json::to_vec(self).expect("strings and booleans can always be written").into()
+    }
+}
+
+/// Clones share their connections, their view of the gateways and their retry budget.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
 impl Client {
-    pub fn new(gateways: Gateways) -> Result<Self> {
-        let pools =
-            Endpoint::all(&gateways, Http::One)?.into_iter().map(|to| Pool::new(to, CONNECTIONS_PER_GATEWAY));
-        Ok(Self { pools: pools.collect(), current: AtomicUsize::new(0) })
+    pub fn new(gateways: Gateways) -> Result<Self, Error> {
+        Self::with_options(&gateways, Options::default())
+    }
+
+    pub fn with_options(gateways: &Gateways, options: Options) -> Result<Self, Error> {
+        Ok(Self(Arc::new(Shared::new(gateways, options)?)))
+    }
+
+    /// Opens this many connections to each gateway that is ready, so that the first calls need not. It
+    /// fails only if no gateway can be reached.
+    pub async fn connect(&self, connections: usize) -> Result<(), Error> {
+        let connect = async |gateway: usize| {
+            if self.0.probe(gateway).await? {
+                // Connections that are not open by then are opened by the calls that need them.
+                let _ = timeout(DIRECT_TIMEOUT, self.0.pools[gateway].warm(connections)).await;
+            }
+            Ok(())
+        };
+        join_all((0..self.0.pools.len()).map(connect)).await.into_iter().reduce(Result::or).unwrap_or(Ok(()))
     }
 
     /// A refusal is an answer. An error means that no gateway gave one.
-    pub async fn score(&self, customer: CustomerId, explain: bool) -> Result<Answer> {
-        self.ask(SCORE_PATH, application(customer, explain), |_| true).await
+    pub async fn decide(&self, application: &Application<'_>) -> Result<Answer, Error> {
+        parse(self.exchange(application).await)
+    }
+
+    pub async fn score(&self, customer: CustomerId, explain: bool) -> Result<Answer, Error> {
+        self.decide(&Application::new(customer, explain)).await
+    }
+
+    /// Like [`Self::decide`], but leaves the reply unparsed, and says what it took to get it.
+    pub async fn exchange(&self, application: &Application<'_>) -> Exchange {
+        self.0.call(SCORE_PATH, application.to_json(), |_| false).await
     }
 
     /// An answer with its receipt, with nothing left out or added.
-    pub async fn receipt(&self, customer: CustomerId) -> Result<Value> {
-        let body = json!({"customer_id": customer.to_string(), "receipt": true}).to_string();
-        let answer: Value = self.ask(SCORE_PATH, body.into(), |_| true).await?;
-        ensure!(answer.get("status").is_some(), "the gateway sent no answer: {answer}");
-        Ok(answer)
+    pub async fn receipt(&self, customer: CustomerId) -> Result<Value, Error> {
+        let body = json!({"customer_id": customer, "receipt": true}).to_string();
+        let reply = self.0.call(SCORE_PATH, body.into(), |_| false).await.reply?;
+        let answer = serde_json::from_slice::<Value>(&reply.1).ok();
+        answer.filter(|answer| answer.get("status").is_some()).ok_or_else(|| Error::not_an_answer(&reply))
     }
 
-    /// One answer for each customer, in order.
-    pub async fn score_all(&self, customers: &[CustomerId], explain: bool) -> Result<Vec<Answer>> {
-        #[derive(Deserialize)]
-        struct Batch {
-            answers: Vec<Answer>,
-        }
-        // A batch has no status of its own to say that this gateway cannot score and another might.
-        let scored = |batch: &Batch| batch.answers.iter().any(|answer| answer.status != Status::Refused);
-
+    /// One answer for each customer, in order. Each thousand customers are one call, with its own deadline.
+    pub async fn score_all(&self, customers: &[CustomerId], explain: bool) -> Result<Vec<Answer>, Error> {
         let mut all = Vec::with_capacity(customers.len());
         for customers in customers.chunks(BATCH_CUSTOMERS) {
-            let ids: Vec<_> = customers.iter().map(CustomerId::to_string).collect();
-            let body = json!({"customer_ids": ids, "explain": explain}).to_string();
-            let Batch { answers } = self.ask(BATCH_PATH, body.into(), scored).await?;
-            ensure!(answers.len() == ids.len(), "{} answers came for {} customers", answers.len(), ids.len());
+            let body = json!({"customer_ids": customers, "explain": explain}).to_string();
+            let Batch { answers } = parse(self.0.call(BATCH_PATH, body.into(), batch_failed).await)?;
+            if answers.len() != customers.len() {
+                return Err(Error::WrongCount { asked: customers.len(), answered: answers.len() });
+            }
             all.extend(answers);
         }
         Ok(all)
     }
 
-    /// Posts any body to the gateway at this position in `urls`, with no failover.
-    pub async fn post(&self, gateway: usize, path: &str, body: Bytes) -> Result<(StatusCode, Bytes)> {
-        let pool = self.pools.get(gateway).with_context(|| format!("there is no gateway {gateway}"))?;
-        tokio::time::timeout(TIMEOUT, pool.send(Method::POST, path.parse()?, body))
-            .await
-            .with_context(|| format!("gateway {} did not answer within {TIMEOUT:?}", pool.endpoint.url))?
-            .map_err(Into::into)
-    }
-
-    async fn ask<T: DeserializeOwned>(&self, path: &str, body: Bytes, is_final: fn(&T) -> bool) -> Result<T> {
-        let first = self.current.load(Ordering::Relaxed);
-        let mut best = Err(anyhow!("no gateway to ask"));
-        for gateway in (first..self.pools.len()).chain(0..first) {
-            let outcome = match self.post(gateway, path, body.clone()).await {
-                Ok((status, reply)) => {
-                    let outcome =
-                        serde_json::from_slice(&reply).with_context(|| not_an_answer(status, &reply));
-                    if !status.is_server_error() && outcome.as_ref().map_or(true, is_final) {
-                        self.current.store(gateway, Ordering::Relaxed);
-                        return outcome;
-                    }
-                    outcome
-                }
-                Err(error) => Err(error),
-            };
-            best = best.or(outcome);
-        }
-        best
+    /// Posts any body to the gateway at this position in `urls`, with no failover. This is for diagnosis.
+    pub async fn post(&self, gateway: usize, path: &str, body: Bytes) -> Result<(StatusCode, Bytes), Error> {
+        let pool = self
+            .0
+            .pools
+            .get(gateway)
+            .ok_or_else(|| Error::setup(format!("there is no gateway {gateway}")))?;
+        let path: PathAndQuery = path.parse().map_err(Error::setup)?;
+        pool.send_within(DIRECT_TIMEOUT, Method::POST, path, body).await
     }
 }
 
-pub fn application(customer: CustomerId, explain: bool) -> Bytes {
-    format!(r#"{{"customer_id":{},"explain":{explain}}}"#, json!(customer)).into()
+#[derive(Deserialize)]
+struct Batch<T> {
+    answers: Vec<T>,
 }
 
-pub fn not_an_answer(status: StatusCode, body: &[u8]) -> String {
-    const QUOTED_BYTES: usize = 200;
-    let quote = String::from_utf8_lossy(&body[..body.len().min(QUOTED_BYTES)]);
-    format!("the gateway sent HTTP {status} and no answer: {quote}")
+/// A batch comes with HTTP 200 even from a gateway that cannot score, so its answers have to tell.
+fn batch_failed(body: &[u8]) -> bool {
+    #[derive(Deserialize)]
+    struct Summary {
+        status: Status,
+        reason: Option<String>,
+    }
+    let failed =
+        |it: &Summary| it.status == Status::Refused && it.reason.as_deref() != Some("unknown customer");
+    serde_json::from_slice(body).is_ok_and(|Batch { answers }| answers.iter().any(failed))
+}
+
+fn parse<T: DeserializeOwned>(exchange: Exchange) -> Result<T, Error> {
+    let reply = exchange.reply?;
+    serde_json::from_slice(&reply.1).map_err(|_| Error::not_an_answer(&reply))
 }

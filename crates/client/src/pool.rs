@@ -1,4 +1,5 @@
-//! A bounded set of lanes to one gateway.
+//! A bounded set of lanes to one gateway. A lane carries one request at a time, and is a connection of
+//! HTTP/1.1 or a stream of HTTP/2.
 //!
 //! A request that finds none idle takes whichever comes first: one that is given back, or a turn to
 //! open a connection. If each opened its own, a moment's delay would start thousands of TLS handshakes,
@@ -7,7 +8,7 @@
 use std::{
     io,
     sync::{Mutex, MutexGuard, PoisonError},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -19,17 +20,23 @@ use tokio::{
     time::timeout,
 };
 
-use super::endpoint::{Endpoint, Lane};
+use crate::{
+    Error,
+    endpoint::{Endpoint, Lane},
+};
 
 const MAX_REPLY_BYTES: usize = 64 << 20;
 const OPENED_AT_ONCE: usize = 4;
 /// An attempt that was lost on the way must not keep its turn for long.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a connection fails to open, requests fail at once for this long, so that a gateway that is down or
+/// starting up is not sent one for each of them.
+const RECONNECT_PAUSE: Duration = Duration::from_millis(10);
 
 pub type Reply = (StatusCode, Bytes);
 
 pub struct Pool {
-    pub endpoint: Endpoint,
+    endpoint: Endpoint,
     /// The newest is used first, which keeps the set in use small and in the processor's cache.
     idle: Mutex<Vec<Lane>>,
     /// Counts `idle`, and serves those who wait for one in order.
@@ -38,17 +45,26 @@ pub struct Pool {
     /// One is held for each request under way.
     permits: Semaphore,
     max_lanes: usize,
+    /// When a connection last failed to open, and why.
+    last_failure: Mutex<Option<(Instant, String)>>,
 }
 
 impl Pool {
     pub fn new(endpoint: Endpoint, max_lanes: usize) -> Self {
         let [available, opening, permits] = [0, OPENED_AT_ONCE, max_lanes].map(Semaphore::new);
-        Self { endpoint, idle: Mutex::default(), available, opening, permits, max_lanes }
+        Self {
+            endpoint,
+            idle: Mutex::default(),
+            available,
+            opening,
+            permits,
+            max_lanes,
+            last_failure: Mutex::default(),
+        }
     }
 
     /// Waits for a free lane and then for the reply, for ever: the caller sets the deadline.
-    /// The error is not `anyhow`'s, whose backtrace costs more than a request.
-    pub async fn send(&self, method: Method, path: PathAndQuery, body: Bytes) -> io::Result<Reply> {
+    pub async fn send(&self, method: Method, path: PathAndQuery, body: Bytes) -> Result<Reply, Error> {
         let _permit = self.permits.acquire().await;
         let request = || self.endpoint.request(method.clone(), path.clone(), body.clone());
         let turn = tokio::select! {
@@ -62,16 +78,30 @@ impl Pool {
         };
         // Boxed because a TLS handshake's state would otherwise make every request's future larger.
         let afresh = Box::pin(async { self.exchange(self.open(turn).await?, request()).await });
-        afresh.await.map_err(|error| io::Error::other(format!("gateway {}: {error}", self.endpoint.url)))
+        afresh
+            .await
+            .map_err(|cause| Error::Connection { url: self.endpoint.url.clone(), cause: cause.to_string() })
+    }
+
+    pub async fn send_within(
+        &self,
+        waited: Duration,
+        method: Method,
+        path: PathAndQuery,
+        body: Bytes,
+    ) -> Result<Reply, Error> {
+        let reply = timeout(waited, self.send(method, path, body)).await;
+        reply.map_err(|_| Error::Silent { url: self.endpoint.url.clone(), waited })?
+    }
+
+    pub fn close_idle(&self) {
+        for _ in 0..self.available.forget_permits(usize::MAX) {
+            self.idle().pop();
+        }
     }
 
     /// Opens connections until there are `count` lanes.
     pub async fn warm(&self, count: usize) -> io::Result<()> {
-        let idle = self.available.forget_permits(usize::MAX);
-        let kept: Vec<_> =
-            (0..idle).filter_map(|_| self.idle().pop()).filter(|lane| !lane.is_closed()).collect();
-        kept.into_iter().rev().for_each(|lane| self.give_back(lane));
-
         let open_enough = async || {
             while self.available.available_permits() + self.under_way() < count.min(self.max_lanes) {
                 self.give_back(self.open(self.opening.acquire().await).await?);
@@ -81,13 +111,19 @@ impl Pool {
         try_join_all((0..OPENED_AT_ONCE).map(|_| open_enough())).await.map(drop)
     }
 
-    pub fn under_way(&self) -> usize {
+    fn under_way(&self) -> usize {
         self.max_lanes - self.permits.available_permits()
     }
 
     /// Returns one lane of a new connection, and leaves any others idle.
     async fn open(&self, _turn: Result<SemaphorePermit<'_>, AcquireError>) -> io::Result<Lane> {
-        let mut lanes = timeout(CONNECT_TIMEOUT, self.endpoint.connect()).await??;
+        let last_failure = || self.last_failure.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, cause)) = last_failure().as_ref().filter(|(at, _)| at.elapsed() < RECONNECT_PAUSE) {
+            return Err(io::Error::other(cause.clone()));
+        }
+        let opened = timeout(CONNECT_TIMEOUT, self.endpoint.connect()).await?;
+        let mut lanes =
+            opened.inspect_err(|cause| *last_failure() = Some((Instant::now(), cause.to_string())))?;
         let first = lanes.pop().expect("a connection has a lane");
         lanes.into_iter().for_each(|lane| self.give_back(lane));
         Ok(first)

@@ -2,17 +2,16 @@
 
 use std::{
     fs::File,
-    io::{BufWriter, Write},
+    io::Write,
     path::{Path, PathBuf},
     time::{Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
-use client::{Answer, Status, not_an_answer};
+use charter::CustomerId;
+use client::{Answer, Error, Exchange, Status};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-
-use crate::failover::Outcome;
 
 /// One request. Times are seconds since the load started, on a monotonic clock.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,42 +47,63 @@ impl Line {
         self.answer.as_ref().map(|answer| serde_json::from_str(answer.get())).transpose()
     }
 
-    pub fn new(outcome: Outcome, requests: usize, clock: Clock) -> (Self, Option<Status>) {
-        let http_status = outcome.reply.as_ref().ok().map(|(status, _)| status.as_u16());
-        let read = outcome
-            .reply
-            .and_then(|(status, body)| read_answer(&body).ok_or_else(|| not_an_answer(status, &body)));
-        let error = read.as_ref().err().cloned();
-        let (answer, status) = read.ok().unzip();
-        let line = Self {
-            request: outcome.request.number,
-            requests,
-            due: clock.seconds(outcome.request.due),
-            sent: clock.seconds(outcome.sent),
-            received: clock.seconds(outcome.received),
-            started_unix: clock.started_unix,
-            customer_id: outcome.request.customer.to_string(),
-            explain: outcome.explain,
-            gateway: outcome.gateway,
-            http_status,
-            retries: outcome.retries,
-            hedges: outcome.hedges,
-            answer,
-            error,
-        };
-        (line, status)
+    pub fn append_to(&self, lines: &mut Vec<u8>) {
+        serde_json::to_writer(&mut *lines, self).expect("a line can always be written to memory");
+        lines.push(b'\n');
     }
 }
 
-fn read_answer(body: &[u8]) -> Option<(Box<RawValue>, Status)> {
-    #[derive(Deserialize)]
-    struct WithStatus {
-        status: Status,
+#[derive(Clone, Copy)]
+pub struct Request {
+    /// Its position in the schedule.
+    pub number: usize,
+    pub customer: CustomerId,
+    pub due: Instant,
+}
+
+/// What became of one request.
+pub struct Outcome {
+    pub request: Request,
+    pub explain: bool,
+    pub sent: Instant,
+    pub received: Instant,
+    pub exchange: Exchange,
+}
+
+impl Outcome {
+    /// The answer's status and its JSON, or why there is no answer.
+    pub(crate) fn answer(&self) -> Result<(Status, &str), Error> {
+        #[derive(Deserialize)]
+        struct WithStatus {
+            status: Status,
+        }
+        let reply = self.exchange.reply.as_ref().map_err(Error::clone)?;
+        let read = |text| Some((serde_json::from_str::<WithStatus>(text).ok()?.status, text));
+        str::from_utf8(&reply.1).ok().and_then(read).ok_or_else(|| Error::not_an_answer(reply))
     }
-    let text = str::from_utf8(body).ok()?;
-    let WithStatus { status } = serde_json::from_str(text).ok()?;
-    // In JSON a line break can only be white space, and here it would split the line.
-    Some((RawValue::from_string(text.replace('\n', " ")).ok()?, status))
+
+    /// `requests` is how many the whole load has.
+    pub fn line(&self, requests: usize, clock: Clock) -> Line {
+        let Self { request, exchange, .. } = self;
+        let answer = self.answer();
+        Line {
+            request: request.number,
+            requests,
+            due: clock.seconds(request.due),
+            sent: clock.seconds(self.sent),
+            received: clock.seconds(self.received),
+            started_unix: clock.started_unix,
+            customer_id: request.customer.to_string(),
+            explain: self.explain,
+            gateway: exchange.gateway,
+            http_status: exchange.reply.as_ref().ok().map(|(status, _)| status.as_u16()),
+            retries: exchange.retries,
+            hedges: exchange.hedges,
+            error: answer.as_ref().err().map(Error::to_string),
+            // In JSON a line break can only be white space, and here it would split the line.
+            answer: answer.ok().and_then(|(_, text)| RawValue::from_string(text.replace('\n', " ")).ok()),
+        }
+    }
 }
 
 /// The moment the load started, on both clocks.
@@ -104,29 +124,24 @@ impl Clock {
         std::cmp::min_by_key(read(), read(), |(gap, _)| *gap).1
     }
 
-    fn seconds(self, at: Instant) -> f64 {
+    pub(crate) fn seconds(self, at: Instant) -> f64 {
         at.duration_since(self.started).as_secs_f64()
     }
 }
 
 pub struct History {
     path: PathBuf,
-    file: BufWriter<File>,
+    file: File,
 }
 
 impl History {
     pub fn create(path: &Path) -> Result<Self> {
         let file = File::create(path).with_context(|| cannot_write(path))?;
-        Ok(Self { path: path.to_owned(), file: BufWriter::with_capacity(1 << 16, file) })
+        Ok(Self { path: path.to_owned(), file })
     }
 
-    pub fn append(&mut self, line: &Line) -> Result<()> {
-        let written = serde_json::to_writer(&mut self.file, line).map_err(Into::into);
-        written.and_then(|()| self.file.write_all(b"\n")).with_context(|| cannot_write(&self.path))
-    }
-
-    pub fn finish(mut self) -> Result<()> {
-        self.file.flush().with_context(|| cannot_write(&self.path))
+    pub fn write(&mut self, lines: &[u8]) -> Result<()> {
+        self.file.write_all(lines).with_context(|| cannot_write(&self.path))
     }
 }
 

@@ -2,12 +2,10 @@
 //! doing, and each is timed from when it was due.
 //!
 //! The calling thread keeps the schedule and deals the requests to senders. A sender is a thread
-//! with its own connections and its own view of the gateways. One more thread keeps the record.
+//! with a [`client::Client`] of its own, which does all the failing over. One more thread keeps the record.
 
-mod failover;
 mod history;
 mod keys;
-mod link;
 mod report;
 mod sender;
 mod tally;
@@ -23,26 +21,25 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use client::{Gateways, Http, endpoint::Endpoint};
+use client::{Gateways, Http};
 
-pub use failover::{Outcome, Request};
-pub use history::{Clock, History, Line};
+pub use history::{Clock, History, Line, Outcome, Request};
 pub use keys::Keys;
 pub use report::{ByStatus, Report, Second};
-use sender::{Connections, MAX_ROUND, Sender};
+use sender::{Batch, MAX_ROUND, Plan, Sender, Start};
 use tally::Tally;
 pub use traffic::Traffic;
 use traffic::{Arrival, Schedule};
 
 /// The users' deadline for an answer.
 const DEADLINE: Duration = Duration::from_millis(150);
-/// A request is given up when it has waited this long to be sent, or this long to be answered.
+/// A request is given up when it has waited this long for its answer.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The schedule's shortest sleep. Waking for every request would cost more than sending it.
 const TICK: Duration = Duration::from_micros(200);
 /// Leaves a sender room, even over TLS, for bursts, for failing over and for catching up after a stall.
 const REQUESTS_PER_THREAD_PER_S: f64 = 8_000.0;
-const MAX_UNRECORDED_BUNDLES: usize = 1 << 10;
+const MAX_UNRECORDED_BATCHES: usize = 1 << 10;
 
 pub struct Load {
     pub gateways: Gateways,
@@ -61,23 +58,23 @@ impl Load {
     }
 
     pub fn run_over(self, http: Http) -> Result<Report> {
-        let endpoints = Endpoint::all(&self.gateways, http)?;
         let schedule = self.traffic.schedule()?;
         let threads = self.threads.unwrap_or_else(|| threads_for(schedule.per_second()));
         ensure!(threads > 0, "the load needs at least one thread");
-        let connections = Connections::plan(schedule.per_second(), threads * endpoints.len());
+        let mut plan = Plan::new(schedule.per_second(), threads, self.gateways.urls.len(), http);
+        (plan.explain, plan.keeps_history) = (self.explain, self.history.is_some());
         let tally = Tally::new(schedule.seconds)?;
         let history = self.history.as_deref().map(History::create).transpose()?;
 
         thread::scope(|scope| {
-            let (outcomes, unrecorded) = sync_channel(MAX_UNRECORDED_BUNDLES);
-            let start = |_| Sender::start(scope, &endpoints, connections, self.explain, outcomes.clone());
-            let senders: Vec<_> = (0..threads).map(start).collect::<Result<_>>()?;
-            drop(outcomes);
+            let spawn = |_| Sender::spawn(scope, &self.gateways, plan);
+            let senders: Vec<_> = (0..threads).map(spawn).collect::<Result<_>>()?;
             senders.iter().try_for_each(Sender::wait_until_warm)?;
 
-            let (requests, clock) = (schedule.arrivals.len(), Clock::start());
-            let recorder = scope.spawn(move || record(unrecorded, requests, clock, tally, history));
+            let ((recorder, unrecorded), clock) = (sync_channel(MAX_UNRECORDED_BATCHES), Clock::start());
+            let start = Start { clock, requests: schedule.arrivals.len(), recorder };
+            senders.iter().try_for_each(move |sender| sender.start(start.clone()))?;
+            let recorder = scope.spawn(move || record(unrecorded, clock, tally, history));
             let dealt = deal(schedule, clock.started, senders);
             let report = recorder.join().map_err(|_| anyhow!("the load's recorder panicked"))??;
             dealt.map(|()| report)
@@ -111,17 +108,14 @@ fn deal(schedule: Schedule, started: Instant, senders: Vec<Sender>) -> Result<()
 }
 
 fn record(
-    outcomes: Receiver<Vec<Outcome>>,
-    requests: usize,
+    batches: Receiver<Batch>,
     clock: Clock,
     mut tally: Tally,
     mut history: Option<History>,
 ) -> Result<Report> {
-    for outcome in outcomes.into_iter().flatten() {
-        let (line, status) = Line::new(outcome, requests, clock);
-        tally.add(&line, status);
-        history.iter_mut().try_for_each(|history| history.append(&line))?;
+    for Batch { samples, lines } in batches {
+        samples.into_iter().for_each(|sample| tally.add(sample));
+        history.iter_mut().try_for_each(|history| history.write(&lines))?;
     }
-    history.map(History::finish).transpose()?;
     tally.report(clock.started_unix)
 }

@@ -24,12 +24,15 @@ pub struct Report {
     pub worst_10s_p99_ms: f64,
     pub worst_10s_on_time_per_s: f64,
     pub worst_10s_degraded_share: f64,
+    /// Requests that never left, because the gateways or the generator had no room for them in time. They
+    /// count as sent, and as unanswered.
+    pub shed: u64,
     /// Further attempts after an error or a 5xx.
     pub retries: u64,
-    /// Further attempts beside one that was still waiting.
+    /// Further attempts beside one whose gateway had gone silent.
     pub hedges: u64,
-    /// How late the generator itself sent, for want of processor time or of a free connection. It is
-    /// part of every latency above.
+    /// How late the generator itself sent, for want of processor time. It is part of
+    /// every latency above.
     pub send_lag_p99_ms: f64,
     pub send_lag_max_ms: f64,
     /// Why the first unanswered request had no answer.
@@ -97,9 +100,13 @@ impl AddAssign for ByStatus {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { sent, on_time, seconds, retries, hedges, p50_ms, p99_ms, p999_ms, max_ms, .. } = self;
+        let Self { sent, on_time, seconds, shed, retries, hedges, p50_ms, p99_ms, p999_ms, max_ms, .. } =
+            self;
         let on_time_percent = 100.0 * *on_time as f64 / *sent as f64;
-        writeln!(f, "sent        {sent} in {seconds:.1} s, with {retries} retries and {hedges} hedges")?;
+        writeln!(
+            f,
+            "sent        {sent} in {seconds:.1} s, with {shed} shed, {retries} retries and {hedges} hedges"
+        )?;
         writeln!(
             f,
             "on time     {on_time} ({on_time_percent:.2}%) certified or flagged within {DEADLINE:?}"

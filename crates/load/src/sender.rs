@@ -1,54 +1,67 @@
-//! A thread that sends its share of the requests.
+//! A thread that sends its share of the requests, through a [`Client`] of its own.
 
 use std::{
     mem,
     panic::resume_unwind,
-    sync::{Arc, mpsc as blocking},
+    sync::mpsc as blocking,
     thread::Scope,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use client::endpoint::Endpoint;
+use client::{Application, Client, Error, Exchange, Gateways, Http, Options};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     sync::mpsc,
     task::{JoinSet, yield_now},
 };
 
-use crate::{
-    DEADLINE,
-    failover::{Failover, Outcome, Request},
-    link::Link,
-};
+use crate::{Clock, DEADLINE, Outcome, PATIENCE, Request, tally::Sample};
 
 /// A sender that is behind starts this many, and then does all the other work that is ready. If it
 /// started all it could, they would spread over thousands of cold connections and it would slow down.
 pub const MAX_ROUND: usize = 64;
 /// Enough that the runtime runs out of ready tasks before it starts the next round.
 const POLLS_PER_ROUND: u32 = 4096;
-/// Outcomes go to the recorder in bundles, since waking it costs more than recording one.
-const BUNDLE: usize = 256;
+/// Outcomes go to the recorder in batches, since waking it costs more than recording one.
+const BATCH: usize = 256;
 const MAX_QUEUED_ROUNDS: usize = 1 << 12;
-/// One address has some 28,000 ports from which to reach another.
-const MAX_CONNECTIONS: u64 = 24_000;
+/// A sender that is fewer requests behind than this sends them all, however late they are.
+const SHORT_BACKLOG: f64 = 1000.0;
+/// By default there are connections for every answer to take this long.
+const LONGEST_LATENCY_S: f64 = 0.05;
+/// Enough are opened beforehand for every answer to take this long.
+const USUAL_LATENCY_S: f64 = 0.015;
 
 type Round = Vec<Request>;
 
-/// How many connections one sender keeps to one gateway.
+/// How each sender of one load works.
 #[derive(Clone, Copy)]
-pub struct Connections {
-    pub warm: usize,
-    pub max: usize,
+pub struct Plan {
+    pub explain: bool,
+    pub keeps_history: bool,
+    pub options: Options,
+    warm_connections: usize,
+    /// A sender that is this late sheds requests unsent, so that those it does send can be on time.
+    max_lag: Duration,
 }
 
-impl Connections {
-    /// HTTP/1.1 needs a connection for each request in flight. Enough are opened beforehand for every
-    /// answer to take until the deadline, and up to four times as many when they take longer.
-    pub fn plan(per_second: f64, links: usize) -> Self {
-        let warm = (per_second * DEADLINE.as_secs_f64() / links as f64).ceil() as usize + 4;
-        let affordable = (raise_file_limit() / 8 * 7).min(MAX_CONNECTIONS) as usize / links;
-        let max = (4 * warm).max(256).min(affordable).max(1);
-        Self { warm: warm.min(max), max }
+impl Plan {
+    pub fn new(per_second: f64, threads: usize, gateways: usize, http: Http) -> Self {
+        let pools = threads * gateways.max(1);
+        let in_flight = |latency_s: f64| (per_second * latency_s / pools as f64).ceil() as usize;
+        let affordable =
+            if http == Http::One { (raise_file_limit() / 8 * 7) as usize / pools } else { usize::MAX };
+        let connections =
+            in_flight(LONGEST_LATENCY_S).max(Options::default().connections).min(affordable).max(1);
+        let short_backlog = Duration::from_secs_f64(SHORT_BACKLOG * threads as f64 / per_second);
+        Self {
+            explain: false,
+            keeps_history: false,
+            options: Options { deadline: DEADLINE, grace: PATIENCE - DEADLINE, connections, http },
+            warm_connections: in_flight(USUAL_LATENCY_S) + 4,
+            max_lag: short_backlog.clamp(DEADLINE / 2, PATIENCE),
+        }
     }
 }
 
@@ -59,39 +72,52 @@ fn raise_file_limit() -> u64 {
     raised.map_or(current, |()| maximum).unwrap_or(u64::MAX)
 }
 
+/// Outcomes, ready to be recorded. The senders do the parsing and the formatting, because one thread could
+/// not do it for all of them.
+#[derive(Default)]
+pub struct Batch {
+    pub samples: Vec<Sample>,
+    /// Their lines of the history.
+    pub lines: Vec<u8>,
+}
+
+/// What a sender needs to know once the load has started.
+#[derive(Clone)]
+pub struct Start {
+    pub clock: Clock,
+    pub requests: usize,
+    pub recorder: blocking::SyncSender<Batch>,
+}
+
 /// The thread finishes what it was given, and ends, once this is dropped.
 pub struct Sender {
     requests: mpsc::Sender<Round>,
-    warm: blocking::Receiver<Result<()>>,
+    warm: blocking::Receiver<Result<(), Error>>,
+    start: blocking::Sender<Start>,
 }
 
 impl Sender {
-    pub fn start<'scope>(
-        scope: &'scope Scope<'scope, '_>,
-        endpoints: &[Endpoint],
-        connections: Connections,
-        explain: bool,
-        outcomes: blocking::SyncSender<Vec<Outcome>>,
-    ) -> Result<Self> {
+    pub fn spawn<'scope>(scope: &'scope Scope<'scope, '_>, gateways: &Gateways, plan: Plan) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .event_interval(POLLS_PER_ROUND)
             .build()?;
-        let links = endpoints.iter().map(|endpoint| Arc::new(Link::new(endpoint, connections))).collect();
-        let failover = Arc::new(Failover::new(links, explain));
+        let client = Client::with_options(gateways, plan.options)?;
         let (requests, queue) = mpsc::channel(MAX_QUEUED_ROUNDS);
-        let (report_warm, warm) = blocking::channel();
-        let max_in_flight = connections.max * endpoints.len();
+        let ((report_warm, warm), (start, started)) = (blocking::channel(), blocking::channel());
         scope.spawn(move || {
-            if report_warm.send(runtime.block_on(failover.connect())).is_ok() {
-                runtime.block_on(send_all(failover, max_in_flight, queue, outcomes));
-            }
+            report_warm.send(runtime.block_on(client.connect(plan.warm_connections))).ok()?;
+            runtime.block_on(send_all(client, plan, queue, started.recv().ok()?))
         });
-        Ok(Self { requests, warm })
+        Ok(Self { requests, warm, start })
     }
 
     pub fn wait_until_warm(&self) -> Result<()> {
         self.warm.recv()?.context("no gateway can be reached: is the cluster up?")
+    }
+
+    pub fn start(&self, start: Start) -> Result<()> {
+        Ok(self.start.send(start)?)
     }
 
     pub fn send(&self, round: Round) -> Result<()> {
@@ -100,34 +126,42 @@ impl Sender {
     }
 }
 
-/// Requests beyond `max_in_flight` would only wait for a connection. They wait in the queue instead,
-/// where they cost nothing, and are still timed from when they were due.
-async fn send_all(
-    failover: Arc<Failover>,
-    max_in_flight: usize,
-    mut queue: mpsc::Receiver<Round>,
-    outcomes: blocking::SyncSender<Vec<Outcome>>,
-) {
-    let (mut in_flight, mut bundle) = (JoinSet::new(), Vec::new());
+/// Returns `None` if the recorder has stopped, which then reports why.
+async fn send_all(client: Client, plan: Plan, mut queue: mpsc::Receiver<Round>, start: Start) -> Option<()> {
+    let (Start { clock, requests, recorder }, explain) = (start, plan.explain);
+    let (mut in_flight, mut batch) = (JoinSet::new(), Batch::default());
+    let mut record = |outcome: Outcome| {
+        if plan.keeps_history {
+            outcome.line(requests, clock).append_to(&mut batch.lines);
+        }
+        batch.samples.push(Sample::of(&outcome, clock));
+        if batch.samples.len() == BATCH { recorder.send(mem::take(&mut batch)).ok() } else { Some(()) }
+    };
     loop {
         tokio::select! {
             biased;
             Some(ended) = in_flight.join_next() => {
-                bundle.push(ended.unwrap_or_else(|error| resume_unwind(error.into_panic())));
-                if bundle.len() == BUNDLE && outcomes.send(mem::take(&mut bundle)).is_err() {
-                    return;
-                }
+                record(ended.unwrap_or_else(|error| resume_unwind(error.into_panic())))?;
             }
-            Some(round) = queue.recv(), if in_flight.len() < max_in_flight => {
-                let gateway = failover.favourite();
+            Some(round) = queue.recv() => {
+                let sent = Instant::now();
                 for request in round {
-                    in_flight.spawn(failover.clone().score(request, gateway));
+                    if sent > request.due + plan.max_lag {
+                        let exchange = Exchange::failed(Error::Shed);
+                        record(Outcome { request, explain, sent, received: sent, exchange })?;
+                    } else {
+                        in_flight.spawn(send(client.clone(), request, explain));
+                    }
                 }
                 yield_now().await;
             }
-            else => break,
+            else => return recorder.send(batch).ok(),
         }
     }
-    // If the recorder has stopped, it reports why.
-    let _ = outcomes.send(bundle);
+}
+
+async fn send(client: Client, request: Request, explain: bool) -> Outcome {
+    let sent = Instant::now();
+    let exchange = client.exchange(&Application::new(request.customer, explain)).await;
+    Outcome { request, explain, sent, received: Instant::now(), exchange }
 }

@@ -1,18 +1,38 @@
 //! Counts requests by the second in which they were due, so memory does not grow with the rate.
 
 use anyhow::Result;
-use client::Status;
+use client::{Error, Status};
 use hdrhistogram::Histogram;
 
-use crate::{ByStatus, DEADLINE, Line, PATIENCE, Report, Second};
+use crate::{ByStatus, Clock, DEADLINE, Outcome, PATIENCE, Report, Second};
 
 const WINDOW_S: usize = 10;
 const UNITS_PER_MS: f64 = 100.0;
+
+/// All that the tally needs of one request. Times are seconds since the load started.
+pub struct Sample {
+    due: f64,
+    sent: f64,
+    received: f64,
+    status: Result<Status, Error>,
+    retries: u32,
+    hedges: u32,
+}
+
+impl Sample {
+    pub fn of(outcome: &Outcome, clock: Clock) -> Self {
+        let [due, sent, received] =
+            [outcome.request.due, outcome.sent, outcome.received].map(|at| clock.seconds(at));
+        let (retries, hedges) = (outcome.exchange.retries, outcome.exchange.hedges);
+        Self { due, sent, received, status: outcome.answer().map(|(status, _)| status), retries, hedges }
+    }
+}
 
 pub struct Tally {
     seconds: f64,
     by_second: Vec<Span>,
     send_lags: Durations,
+    shed: u64,
     retries: u64,
     hedges: u64,
     first_error: Option<String>,
@@ -24,26 +44,29 @@ impl Tally {
             seconds,
             by_second: vec![Span::sum(&[])?; seconds.ceil() as usize],
             send_lags: Durations::new()?,
+            shed: 0,
             retries: 0,
             hedges: 0,
             first_error: None,
         })
     }
 
-    pub fn add(&mut self, line: &Line, status: Option<Status>) {
-        let taken_s = line.received - line.due;
+    pub fn add(&mut self, sample: Sample) {
+        let status = sample.status.as_ref().ok().copied();
+        let taken_s = sample.received - sample.due;
         let is_full = matches!(status, Some(Status::Certified | Status::Flagged));
-        let second = (line.due as usize).min(self.by_second.len() - 1);
+        let second = (sample.due as usize).min(self.by_second.len() - 1);
         let span = &mut self.by_second[second];
         span.by_status.count(status);
         span.on_time += u64::from(is_full && taken_s <= DEADLINE.as_secs_f64());
         span.latencies.add(if status.is_some() { taken_s } else { taken_s.max(PATIENCE.as_secs_f64()) });
 
-        self.send_lags.add(line.sent - line.due);
-        self.retries += u64::from(line.retries);
-        self.hedges += u64::from(line.hedges);
+        self.send_lags.add(sample.sent - sample.due);
+        self.shed += u64::from(matches!(sample.status, Err(Error::Shed)));
+        self.retries += u64::from(sample.retries);
+        self.hedges += u64::from(sample.hedges);
         if self.first_error.is_none() {
-            self.first_error.clone_from(&line.error);
+            self.first_error = sample.status.err().map(|error| error.to_string());
         }
     }
 
@@ -60,6 +83,7 @@ impl Tally {
             worst_10s_p99_ms: 0.0,
             worst_10s_on_time_per_s: f64::INFINITY,
             worst_10s_degraded_share: 0.0,
+            shed: self.shed,
             retries: self.retries,
             hedges: self.hedges,
             send_lag_p99_ms: self.send_lags.quantile_ms(0.99),
@@ -141,7 +165,8 @@ mod tests {
         let mut tally = Tally::new(seconds).unwrap();
         for due in (0..(seconds * 10.0) as u32).map(|tenth| f64::from(tenth) / 10.0) {
             let (taken_s, status) = fate(due);
-            tally.add(&Line { due, sent: due, received: due + taken_s, ..Line::default() }, status);
+            let status = status.ok_or(Error::Shed);
+            tally.add(Sample { due, sent: due, received: due + taken_s, status, retries: 0, hedges: 0 });
         }
         tally.report(0.0).unwrap()
     }

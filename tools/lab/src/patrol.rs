@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::Result;
 use charter::CustomerId;
-use client::{Client, Gateways, SCORE_PATH, application};
+use client::{Application, Client, Exchange, Gateways, SCORE_PATH};
 use load::{Clock, History, Line, Outcome, Request};
 use tokio::time::sleep;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
@@ -26,7 +26,7 @@ pub struct Patrol {
 impl Patrol {
     /// Asks each gateway about the next customer, once every `pace`.
     pub fn start(gateways: Gateways, customers: Vec<CustomerId>, pace: Duration) -> Result<Self> {
-        let (count, client) = (gateways.urls.len(), Arc::new(Client::new(gateways)?));
+        let (count, client) = (gateways.urls.len(), Client::new(gateways)?);
         let (clock, requests, outcomes) =
             (Clock::start(), TaskTracker::new(), Arc::<Mutex<Vec<_>>>::default());
         let (tracker, ended) = (requests.clone(), outcomes.clone());
@@ -60,26 +60,18 @@ impl Patrol {
         let mut outcomes = std::mem::take(&mut *self.outcomes.lock().unwrap_or_else(PoisonError::into_inner));
         outcomes.sort_by_key(|outcome| outcome.request.number);
         let requests = outcomes.len();
-        let lines: Vec<_> =
-            outcomes.into_iter().map(|outcome| Line::new(outcome, requests, self.clock).0).collect();
-        let mut history = History::create(path)?;
-        lines.iter().try_for_each(|line| history.append(line))?;
-        history.finish().map(|()| lines)
+        let lines: Vec<_> = outcomes.iter().map(|outcome| outcome.line(requests, self.clock)).collect();
+        let mut text = Vec::new();
+        lines.iter().for_each(|line| line.append_to(&mut text));
+        History::create(path)?.write(&text).map(|()| lines)
     }
 }
 
 async fn ask(client: &Client, gateway: usize, request: Request) -> Outcome {
     let sent = Instant::now();
-    let reply = client.post(gateway, SCORE_PATH, application(request.customer, true)).await;
-    let reply = reply.map(|(status, body)| (status, body.to_vec())).map_err(|error| format!("{error:#}"));
-    Outcome {
-        request,
-        explain: true,
-        sent,
-        received: Instant::now(),
-        gateway: Some(gateway),
-        reply,
-        retries: 0,
-        hedges: 0,
-    }
+    let reply = client.post(gateway, SCORE_PATH, Application::new(request.customer, true).to_json()).await;
+    // Copied, since the body is a slice of the connection's buffer and would keep all of it alive.
+    let reply = reply.map(|(status, body)| (status, body.to_vec().into()));
+    let exchange = Exchange { reply, gateway: Some(gateway), retries: 0, hedges: 0 };
+    Outcome { request, explain: true, sent, received: Instant::now(), exchange }
 }

@@ -3,20 +3,19 @@
 from __future__ import annotations
 
 import json
-import math
 import operator
 import random
 import time
 from collections.abc import Iterable, Sequence
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self, SupportsIndex, TypedDict, Unpack
+from typing import TYPE_CHECKING, Any, NamedTuple, Self, SupportsIndex, TypedDict, Unpack
 
 import urllib3
 
 from .answer import Answer
 from .errors import Rejected, Unavailable
-from .gateways import Gateway, Rota
+from .gateways import Balancer, Gateway
 
 if TYPE_CHECKING:
     import pandas
@@ -25,14 +24,31 @@ CustomerId = SupportsIndex | str
 
 # Customers in one request.
 CHUNK = 1000
-# The longest wait before each round of all the gateways.
-BACKOFFS_S = (0.0, 0.1, 0.4)
+MAX_ATTEMPTS = 4
+# The longest wait before a gateway is asked a second time in one call.
+BACKOFF_S = 0.2
+# Unless a deadline is given, a call may take this many timeouts.
+TIMEOUTS_PER_DEADLINE = 3
 
 
 class Options(TypedDict, total=False):
     connections: int
     timeout_s: float
     batch_timeout_s: float
+    deadline_s: float
+    batch_deadline_s: float
+
+
+class _Patience(NamedTuple):
+    timeout_s: float
+    deadline_s: float
+
+    @classmethod
+    def of(cls, timeout_s: float, deadline_s: float | None) -> Self:
+        patience = cls(timeout_s, TIMEOUTS_PER_DEADLINE * timeout_s if deadline_s is None else deadline_s)
+        if not all(seconds > 0 for seconds in patience):
+            raise ValueError("timeouts and deadlines must be above zero")
+        return patience
 
 
 class Client:
@@ -40,7 +56,12 @@ class Client:
 
     `authority` is a PEM file, trusted instead of the system's authorities. `connections` is the most
     that are open to each gateway. A gateway that is silent for `timeout_s`, or `batch_timeout_s` in
-    a call for many customers, is passed over for the next.
+    a call for many customers, is passed over for the next. With all its attempts, and any wait for a
+    connection, a call gets `deadline_s` or `batch_deadline_s`, by default three timeouts. When most
+    calls fail, only one in ten is tried again, so that retries cannot swamp the gateways.
+
+    A gateway that was passed over may have decided all the same. The application is then logged
+    twice, though the caller sees one answer.
     """
 
     def __init__(
@@ -52,13 +73,15 @@ class Client:
         connections: int = 8,
         timeout_s: float = 0.5,
         batch_timeout_s: float = 5.0,
+        deadline_s: float | None = None,
+        batch_deadline_s: float | None = None,
     ) -> None:
         if connections < 1:
             raise ValueError("`connections` must be at least 1")
-        self._rota = Rota([Gateway(url, authority, connections) for url in gateways])
+        self._balancer = Balancer([Gateway(url, authority, connections) for url in gateways])
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        self._timeout_s = timeout_s
-        self._batch_timeout_s = batch_timeout_s
+        self._single = _Patience.of(timeout_s, deadline_s)
+        self._batch = _Patience.of(batch_timeout_s, batch_deadline_s)
 
     @classmethod
     def from_cluster(cls, file: str | PathLike[str], **options: Unpack[Options]) -> Self:
@@ -69,7 +92,7 @@ class Client:
     def score(self, customer: CustomerId, *, application_id: str | None = None, explain: bool = False) -> Answer:
         """The answer and the decision log repeat `application_id`."""
         request = {**_application(customer, application_id), "explain": explain}
-        return self._ask("/v1/score", request, self._timeout_s)[0]
+        return self._ask("/v1/score", request, self._single)[0]
 
     def score_many(
         self,
@@ -90,7 +113,7 @@ class Client:
         answers: list[Answer] = []
         for start in range(0, len(items), CHUNK):
             request = {field: items[start : start + CHUNK], "explain": explain}
-            answers += self._ask("/v1/score/batch", request, self._batch_timeout_s)
+            answers += self._ask("/v1/score/batch", request, self._batch)
         return answers
 
     def score_frame(self, frame: pandas.DataFrame, column: str = "customer_id") -> pandas.DataFrame:
@@ -104,7 +127,7 @@ class Client:
         return tabulate(self.score_many(ids.tolist(), application_ids=application_ids(frame)), frame.index)
 
     def close(self) -> None:
-        self._rota.close()
+        self._balancer.close()
 
     def __enter__(self) -> Self:
         return self
@@ -112,41 +135,46 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _ask(self, path: str, request: dict[str, Any], timeout_s: float) -> list[Answer]:
-        """Scoring changes nothing, so it is safe to repeat. If none does better, a refusal stands."""
-        body = json.dumps(request).encode()
+    def _ask(self, path: str, request: dict[str, Any], patience: _Patience) -> list[Answer]:
+        """If no gateway does better, a refusal stands."""
+        body, give_up = json.dumps(request).encode(), time.monotonic() + patience.deadline_s
+
+        def left_s() -> float:
+            return max(give_up - time.monotonic(), 0)
+
         refused: list[Answer] = []
+        tried: list[Gateway] = []
         failures: dict[str, Exception] = {}
-        for backoff_s in BACKOFFS_S:
-            if backoff_s:
-                time.sleep(random.uniform(backoff_s / 2, backoff_s))
-            for gateway in self._rota.order():
-                try:
-                    answers = self._post(gateway, path, body, timeout_s)
-                except (urllib3.exceptions.HTTPError, Unavailable) as failure:
-                    failures[gateway.url] = failure
-                    self._rota.note(gateway, well=False)
-                    continue
+        while gateway := self._balancer.acquire(tried, left_s()):
+            tried.append(gateway)
+            well = True
+            try:
+                answers = self._post(gateway, path, body, min(patience.timeout_s, max(left_s(), 0.001)))
                 # To shun an overloaded gateway would only overload the others.
-                self._rota.note(
-                    gateway, well=all(each.is_final or each.reason == "overload" for each in answers)
-                )
+                well = all(answer.is_final or answer.reason == "overload" for answer in answers)
                 if all(answer.is_final for answer in answers):
                     return answers
                 refused = answers
+            except (urllib3.exceptions.HTTPError, Unavailable) as failure:
+                failures[gateway.url] = failure
+                # A gateway is not to blame if the call had little of its time left to give it.
+                well = len(tried) > 1 and not left_s()
+            finally:
+                self._balancer.release(gateway, well=well)
+
+            has_tried_all = len(tried) >= len(self._balancer.gateways)
+            pause_s = random.uniform(BACKOFF_S / 2, BACKOFF_S) if has_tried_all else 0
+            if len(tried) == MAX_ATTEMPTS or left_s() <= pause_s or not self._balancer.spend_retry():
+                break
+            time.sleep(pause_s)
         if refused:
             return refused
-        raise Unavailable("; ".join(f"{url}: {failure}" for url, failure in failures.items()))
+        problems = "; ".join(f"{url}: {failure}" for url, failure in failures.items())
+        raise Unavailable(problems or f"no connection was free within {patience.deadline_s} s")
 
     def _post(self, gateway: Gateway, path: str, body: bytes, timeout_s: float) -> list[Answer]:
-        response = gateway.pool.urlopen(
-            "POST",
-            gateway.prefix + path,
-            body,
-            self._headers,
-            timeout=timeout_s,
-            pool_timeout=math.ceil(timeout_s),
-        )
+        timeout = urllib3.Timeout(total=timeout_s)
+        response = gateway.pool.urlopen("POST", gateway.prefix + path, body, self._headers, timeout=timeout)
         try:
             reply = json.loads(response.data)
         except ValueError:

@@ -18,4 +18,4 @@ class Rejected(TribunalError):
 
 
 class Unavailable(TribunalError):
-    """No gateway answered. The message says what became of each."""
+    """No gateway answered before the deadline. The message says what became of each."""

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Health {
     Well,
-    /// Scores after this long, but answers heartbeats at once.
+    /// Scores after this long, but says at once that it is ready.
     Slow(Duration),
     /// Answers 503 to everything.
     Behind,
@@ -35,6 +35,7 @@ pub enum Health {
 struct Shared {
     health: watch::Sender<Health>,
     requests: Arc<Mutex<u64>>,
+    connections: Arc<Mutex<u64>>,
 }
 
 pub struct Gateway {
@@ -48,7 +49,11 @@ impl Gateway {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let address = listener.local_addr().unwrap();
-        let shared = Shared { health: watch::Sender::new(health), requests: Arc::default() };
+        let shared = Shared {
+            health: watch::Sender::new(health),
+            requests: Arc::default(),
+            connections: Arc::default(),
+        };
         let for_thread = shared.clone();
         Self { address, shared, thread: Some(thread::spawn(move || serve(listener, for_thread))) }
     }
@@ -60,6 +65,11 @@ impl Gateway {
     /// How many scoring requests have reached it.
     pub fn requests(&self) -> u64 {
         *self.shared.requests.lock().unwrap()
+    }
+
+    /// How many connections it has accepted.
+    pub fn connections(&self) -> u64 {
+        *self.shared.connections.lock().unwrap()
     }
 }
 
@@ -78,6 +88,11 @@ pub fn gateways(all: &[&Gateway]) -> Gateways {
 #[tokio::main(flavor = "current_thread")]
 async fn serve(listener: TcpListener, shared: Shared) {
     let mut health = shared.health.subscribe();
+    let connections = shared.connections.clone();
+    let accepted = move |stream: &mut tokio::net::TcpStream| {
+        *connections.lock().unwrap() += 1;
+        stream.set_nodelay(true).ok();
+    };
     let routes = Router::new()
         .route("/v1/score", post(score))
         .route("/v1/score/batch", post(score))
@@ -87,7 +102,7 @@ async fn serve(listener: TcpListener, shared: Shared) {
     tokio::select! {
         biased;
         _ = health.wait_for(|health| *health == Health::Killed) => {}
-        _ = axum::serve(listener.tap_io(|stream| drop(stream.set_nodelay(true))), routes) => {}
+        _ = axum::serve(listener.tap_io(accepted), routes) => {}
     }
 }
 

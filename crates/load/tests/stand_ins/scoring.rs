@@ -1,7 +1,8 @@
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use charter::CustomerId;
-use client::{Client, Gateways, Status};
+use client::{Client, Error, Gateways, Options, Status};
+use futures::future::join_all;
 use rustls::{ServerConfig, pki_types::PrivateKeyDer};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -58,4 +59,27 @@ async fn https_needs_a_trusted_certificate() {
     };
     assert!(format!("{:#}", score(None).await.unwrap_err()).contains("certificate"));
     assert_eq!(score(Some(identity.cert.pem())).await.unwrap().status, Status::Certified);
+}
+
+#[tokio::test]
+async fn a_crowd_of_calls_to_a_silent_gateway_opens_few_connections_and_ends_by_the_deadline() {
+    let gateway = Gateway::start(Health::Paused);
+    let options = Options { deadline: Duration::from_millis(600), connections: 8, ..Options::default() };
+    let client = Client::with_options(&gateways(&[&gateway]), options).unwrap();
+    let outcomes = join_all((0..1000u64).map(|number| client.score(number.into(), false))).await;
+    let shed = outcomes.iter().filter(|outcome| matches!(outcome, Err(Error::Shed))).count();
+    let late = outcomes.iter().filter(|outcome| matches!(outcome, Err(Error::Deadline(_)))).count();
+    assert_eq!((shed, late), (992, 8));
+    assert!(gateway.connections() <= 8 && gateway.requests() <= 8);
+}
+
+#[tokio::test]
+async fn gateways_that_all_fail_get_a_tenth_more_requests_at_most() {
+    let failing = [Health::Behind; 3].map(Gateway::start);
+    let options = Options { connections: 8, ..Options::default() };
+    let client = Client::with_options(&gateways(&failing.each_ref()), options).unwrap();
+    for answer in join_all((0..1000u64).map(|number| client.score(number.into(), false))).await {
+        assert_eq!(answer.unwrap().status, Status::Refused);
+    }
+    assert!((1000..=1108).contains(&failing.iter().map(Gateway::requests).sum::<u64>()));
 }

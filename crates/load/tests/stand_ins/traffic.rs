@@ -144,3 +144,18 @@ fn a_load_with_no_gateway_to_reach_does_not_start() {
     let error = load(gateways(&[&gateway]), 1.0).run().unwrap_err();
     assert!(error.to_string().contains("no gateway can be reached"));
 }
+
+#[test]
+fn a_request_that_is_shed_still_counts_as_sent() {
+    let gateway = Gateway::start(Health::Well);
+    let mut flood = load(gateways(&[&gateway]), 1.0);
+    let Traffic::Rate { per_second, .. } = &mut flood.traffic else { unreachable!() };
+    *per_second = 3000.0;
+    let (report, history) = run(flood, || {
+        wait_for_requests(&gateway, 1);
+        gateway.set(Health::Paused);
+    });
+    assert_eq!((report.sent, history.len()), (3000, 3000));
+    assert!(report.shed > 1000 && report.by_status.unanswered >= report.shed, "{report}");
+    assert!(gateway.connections() <= 2 * 256, "{}", gateway.connections());
+}

@@ -1,0 +1,48 @@
+"""How little the client asks of gateways that are in trouble. These use stand-ins, on real sockets."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from tribunal_client import Client, Unavailable, client
+
+
+@pytest.fixture
+def troubled():
+    """Two gateways that answer 503, or nothing at all while `awake` is clear."""
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+        requests, awake = [], threading.Event()
+
+        def do_POST(self):
+            self.requests.append(self.rfile.read(int(self.headers["Content-Length"])))
+            self.awake.wait()
+            self.wfile.write(b"HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n")
+
+    servers = [ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(2)]
+    for server in servers:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+    Handler.urls = [f"http://127.0.0.1:{server.server_port}" for server in servers]
+    yield Handler
+    Handler.awake.set()
+    for server in servers:
+        server.shutdown()
+
+
+def test_when_every_call_fails_one_in_ten_is_tried_again(troubled, monkeypatch):
+    monkeypatch.setattr(client, "BACKOFF_S", 0)
+    troubled.awake.set()
+    with Client(troubled.urls, "token", connections=2, timeout_s=60) as scorer:
+        for customer in range(100):
+            with pytest.raises(Unavailable, match="503"):
+                scorer.score(customer)
+    assert 110 <= len(troubled.requests) <= 114
+
+
+def test_the_deadline_ends_calls_that_wait_for_a_gateway_or_for_a_connection(troubled):
+    scorer = Client(troubled.urls, "token", connections=1, timeout_s=3600, deadline_s=0.5)
+    with scorer, ThreadPoolExecutor(8) as threads:
+        calls = [threads.submit(scorer.score, customer) for customer in range(8)]
+        assert all(isinstance(call.exception(60), Unavailable) for call in calls)

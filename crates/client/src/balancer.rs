@@ -1,0 +1,286 @@
+//! Which gateway to ask, and how much to ask of it. This is a state machine with no sockets or clocks.
+//!
+//! - A call goes to the healthy gateway with the fewest requests in flight, for its limit ("least
+//!   outstanding requests"). A slow gateway therefore gets less, and a silent one soon gets nothing.
+//! - Each gateway has a limit on requests in flight. It falls by a quarter when replies show that requests
+//!   are queueing there, and grows back when they do not, much as TCP Vegas treats its window. The queue
+//!   then stands in the client, where shedding a request costs no gateway anything.
+//! - Second attempts draw on a budget, as in Finagle and gRPC. There is enough for all that one gateway had
+//!   in flight when it died, and after that for one call in ten.
+
+use std::time::{Duration, Instant};
+
+use crate::Options;
+
+/// A stall cannot take the limit below this, so a client with little traffic never sheds any.
+const LEAST_LIMIT: f64 = 32.0;
+const DECREASE: f64 = 0.75;
+/// Added for each prompt reply, which makes a quarter more in each round trip at full use.
+const INCREASE: f64 = 0.25;
+const CALLS_PER_RETRY: usize = 10;
+/// How long a gateway that failed is left alone before it is asked whether it is ready.
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How an attempt ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Answered,
+    Overloaded,
+    /// The connection failed, or the gateway said that it cannot score.
+    Failed,
+    /// Nobody waited for the reply any longer.
+    Abandoned,
+}
+
+pub struct Balancer {
+    options: Options,
+    gateways: Vec<Gateway>,
+    /// Gateways that are equally good take turns.
+    turn: usize,
+    /// Each call earns one, and a retry or a hedge costs `CALLS_PER_RETRY`.
+    credit: usize,
+}
+
+struct Gateway {
+    state: State,
+    in_flight: usize,
+    limit: f64,
+    last_decrease: Instant,
+    fastest_reply: Option<Duration>,
+    /// When it last replied, or when it was given work after having none, whichever is later.
+    quiet_since: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Up,
+    Down { probe_at: Instant },
+    Probing,
+}
+
+impl Balancer {
+    pub fn new(gateways: usize, options: Options, now: Instant) -> Self {
+        let gateway = |_| Gateway {
+            state: State::Up,
+            in_flight: 0,
+            limit: options.connections as f64,
+            last_decrease: now,
+            fastest_reply: None,
+            quiet_since: now,
+        };
+        let credit = options.connections * CALLS_PER_RETRY;
+        Self { options, gateways: (0..gateways).map(gateway).collect(), turn: 0, credit }
+    }
+
+    /// The gateway for a call's first attempt, or `None` if the call must wait for room. Unhealthy
+    /// gateways are asked only when there is no healthy one.
+    pub fn begin(&mut self, now: Instant) -> Option<usize> {
+        let chosen = self.best(&[], now)?;
+        let gateway = &self.gateways[chosen];
+        if gateway.in_flight as f64 >= gateway.limit {
+            return None;
+        }
+        self.turn = chosen + 1;
+        self.credit = (self.credit + 1).min(self.options.connections * CALLS_PER_RETRY);
+        Some(self.occupy(chosen, now))
+    }
+
+    /// The gateway for another attempt, after those at the gateways in `tried` have failed.
+    pub fn retry(&mut self, tried: &[usize], now: Instant) -> Option<usize> {
+        let chosen = self.best(tried, now)?;
+        self.credit = self.credit.checked_sub(CALLS_PER_RETRY)?;
+        Some(self.occupy(chosen, now))
+    }
+
+    /// The gateway for another attempt beside one that is still waiting. A gateway that is merely slow is
+    /// not hedged, since overload makes them all slow, and hedges would make that worse.
+    pub fn hedge(&mut self, tried: &[usize], now: Instant) -> Option<usize> {
+        let is_stranded = !tried.iter().any(|&gateway| self.is_healthy(gateway, now));
+        let has_refuge = self.best(tried, now).is_some_and(|other| self.is_healthy(other, now));
+        if is_stranded && has_refuge { self.retry(tried, now) } else { None }
+    }
+
+    /// Takes note of how the attempt that was `sent` to this gateway ended. It stays in flight until
+    /// it is released.
+    pub fn observe(&mut self, at: usize, ending: Ending, sent: Instant, now: Instant) {
+        let (is_silent, options) = (self.is_silent(at, now), self.options);
+        let gateway = &mut self.gateways[at];
+        match ending {
+            Ending::Abandoned if !is_silent => {}
+            Ending::Abandoned | Ending::Failed => gateway.mark_down(now),
+            Ending::Overloaded => {
+                gateway.quiet_since = now;
+                gateway.decrease_limit(sent, now);
+            }
+            Ending::Answered => {
+                let took = now.saturating_duration_since(sent);
+                let fastest = gateway.fastest_reply.map_or(took, |fastest| fastest.min(took));
+                (gateway.quiet_since, gateway.fastest_reply) = (now, Some(fastest));
+                if took - fastest > options.deadline / 5 {
+                    gateway.decrease_limit(sent, now);
+                } else {
+                    gateway.limit = (gateway.limit + INCREASE).min(options.connections as f64);
+                }
+            }
+        }
+    }
+
+    pub fn release(&mut self, gateway: usize) {
+        self.gateways[gateway].in_flight -= 1;
+    }
+
+    /// A gateway that should now be asked whether it is ready. Report what it says to [`Self::probed`].
+    pub fn take_probe(&mut self, now: Instant) -> Option<usize> {
+        let is_due = |it: &Gateway| matches!(it.state, State::Down { probe_at } if probe_at <= now);
+        let due = self.gateways.iter().position(is_due)?;
+        self.gateways[due].state = State::Probing;
+        Some(due)
+    }
+
+    pub fn probed(&mut self, at: usize, is_ready: bool, now: Instant) {
+        let gateway = &mut self.gateways[at];
+        // It may have come back on another machine, or by another route.
+        (gateway.state, gateway.quiet_since, gateway.fastest_reply) = (State::Up, now, None);
+        if !is_ready {
+            gateway.mark_down(now);
+        }
+    }
+
+    fn best(&self, tried: &[usize], now: Instant) -> Option<usize> {
+        let count = self.gateways.len();
+        let untried = (self.turn..self.turn + count).map(|at| at % count).filter(|at| !tried.contains(at));
+        // Floats that are not negative have the same order as their bits.
+        let fullness = |gateway: &Gateway| (gateway.in_flight as f64 / gateway.limit).to_bits();
+        untried.min_by_key(|&at| (!self.is_healthy(at, now), fullness(&self.gateways[at])))
+    }
+
+    fn occupy(&mut self, at: usize, now: Instant) -> usize {
+        let gateway = &mut self.gateways[at];
+        if gateway.in_flight == 0 {
+            gateway.quiet_since = now;
+        }
+        gateway.in_flight += 1;
+        at
+    }
+
+    fn is_healthy(&self, at: usize, now: Instant) -> bool {
+        self.gateways[at].state == State::Up && !self.is_silent(at, now)
+    }
+
+    /// The time that even its fastest reply takes does not count, or a distant gateway would often seem silent.
+    fn is_silent(&self, at: usize, now: Instant) -> bool {
+        let gateway = &self.gateways[at];
+        let reply_due = gateway.quiet_since + gateway.fastest_reply.unwrap_or_default();
+        gateway.in_flight > 0 && now >= reply_due + self.options.silence()
+    }
+}
+
+impl Gateway {
+    fn mark_down(&mut self, now: Instant) {
+        if self.state == State::Up {
+            self.state = State::Down { probe_at: now + PROBE_INTERVAL };
+        }
+    }
+
+    /// Only a request that was sent under the present limit says anything about it.
+    fn decrease_limit(&mut self, sent: Instant, now: Instant) {
+        let in_use = self.limit.min(self.in_flight as f64);
+        if sent >= self.last_decrease && in_use > LEAST_LIMIT {
+            (self.limit, self.last_decrease) = ((in_use * DECREASE).max(LEAST_LIMIT), now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Gateways that serve their queues in order, each at its own pace, a millisecond at a time.
+    struct Simulation {
+        balancer: Balancer,
+        now: Instant,
+        queues: Vec<VecDeque<Instant>>,
+    }
+
+    impl Simulation {
+        fn new(gateways: usize) -> Self {
+            let (options, now) =
+                (Options { deadline: 150 * MS, connections: 4096, ..Options::default() }, Instant::now());
+            Self {
+                balancer: Balancer::new(gateways, options, now),
+                now,
+                queues: vec![VecDeque::new(); gateways],
+            }
+        }
+
+        /// Runs for a second, at rates per millisecond. Returns the latency of each call that was answered.
+        fn run(&mut self, offered: usize, capacities: &[usize]) -> Vec<Duration> {
+            let mut latencies = Vec::new();
+            for _ in 0..1000 {
+                for _ in 0..offered {
+                    if let Some(gateway) = self.balancer.begin(self.now) {
+                        self.queues[gateway].push_back(self.now);
+                    }
+                }
+                self.now += MS;
+                for (gateway, (queue, &capacity)) in self.queues.iter_mut().zip(capacities).enumerate() {
+                    for sent in queue.drain(..capacity.min(queue.len())) {
+                        self.balancer.observe(gateway, Ending::Answered, sent, self.now);
+                        self.balancer.release(gateway);
+                        latencies.push(self.now - sent);
+                    }
+                }
+            }
+            latencies
+        }
+    }
+
+    fn within(latencies: &[Duration], limit: Duration) -> usize {
+        latencies.iter().filter(|&&latency| latency <= limit).count()
+    }
+
+    #[test]
+    fn overload_leaves_the_gateways_busy_and_on_time_and_ends_when_the_traffic_does() {
+        let mut simulation = Simulation::new(2);
+        simulation.run(60, &[10, 10]);
+        assert_eq!(within(&simulation.run(60, &[10, 10]), 150 * MS), 20_000);
+        simulation.run(10, &[10, 10]);
+        assert_eq!(within(&simulation.run(10, &[10, 10]), MS), 10_000);
+    }
+
+    #[test]
+    fn gateways_of_unequal_speed_are_all_used_in_full() {
+        let latencies = Simulation::new(4).run(95, &[5, 15, 30, 50]);
+        assert!(within(&latencies, 25 * MS) > 94_000);
+    }
+
+    #[test]
+    fn a_silent_gateway_strands_few_calls_and_only_those_are_hedged() {
+        let mut simulation = Simulation::new(2);
+        simulation.run(30, &[40, 40]);
+        assert!(within(&simulation.run(30, &[0, 40]), MS) > 29_900);
+        let Simulation { mut balancer, now, .. } = simulation;
+        assert_eq!((balancer.hedge(&[0], now), balancer.hedge(&[1], now)), (Some(1), None));
+    }
+
+    #[test]
+    fn when_every_attempt_fails_one_call_in_ten_is_retried() {
+        let (now, options) = (Instant::now(), Options::default());
+        let (mut balancer, mut retries) = (Balancer::new(3, options, now), 0);
+        for _ in 0..100_000 {
+            let (mut tried, mut next) = (Vec::new(), balancer.begin(now));
+            while let Some(gateway) = next {
+                balancer.observe(gateway, Ending::Failed, now, now);
+                balancer.release(gateway);
+                tried.push(gateway);
+                next = balancer.retry(&tried, now);
+            }
+            retries += tried.len() - 1;
+        }
+        assert!((10_000..=10_000 + options.connections).contains(&retries), "{retries}");
+    }
+}

@@ -1,0 +1,236 @@
+//! One call's way to a reply: wait for room at a gateway, send, and ask another gateway if need be.
+//!
+//! A *retry* follows an attempt that failed. A *hedge* is a second attempt beside one whose gateway has gone
+//! silent, as a gateway does when it is paused, is cut off or loses power.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use http::{Method, StatusCode, uri::PathAndQuery};
+use tokio::{
+    sync::Notify,
+    time::{sleep, sleep_until, timeout, timeout_at},
+};
+
+use crate::{
+    Error, Gateways, Options, Reply,
+    balancer::{Balancer, Ending},
+    endpoint::Endpoint,
+    pool::Pool,
+};
+
+const MAX_ATTEMPTS: usize = 4;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Dropping an HTTP/1.1 request closes its connection, and opening another costs the gateway more than the
+/// request did. So an attempt that nobody waits for gets this long to finish.
+const LINGER: Duration = Duration::from_secs(2);
+/// A request that was refused for overload counts as in flight for this much longer. Otherwise the gateway
+/// that refuses at once would look the quickest, and be sent the most.
+const BACK_OFF: Duration = Duration::from_millis(30);
+
+/// What came of a call.
+pub struct Exchange {
+    pub reply: Result<Reply, Error>,
+    /// Who replied or failed, as a position in the list of URLs.
+    pub gateway: Option<usize>,
+    pub retries: u32,
+    pub hedges: u32,
+}
+
+impl Exchange {
+    pub fn failed(error: Error) -> Self {
+        Self { reply: Err(error), gateway: None, retries: 0, hedges: 0 }
+    }
+}
+
+impl Options {
+    pub(crate) fn silence(&self) -> Duration {
+        self.deadline / 3
+    }
+}
+
+pub(crate) struct Shared {
+    options: Options,
+    /// By gateway.
+    pub pools: Vec<Pool>,
+    balancer: Mutex<Balancer>,
+    /// Wakes the calls that wait for room, newest first. Under overload the newest can still be on time,
+    /// whereas serving the oldest would make every call late.
+    room: Notify,
+}
+
+/// One attempt's share of a gateway's limit.
+struct Slot {
+    shared: Arc<Shared>,
+    gateway: usize,
+    sent: Instant,
+    has_ended: bool,
+}
+
+impl Shared {
+    pub fn new(gateways: &Gateways, options: Options) -> Result<Self, Error> {
+        if options.connections == 0 || options.deadline.is_zero() {
+            return Err(Error::setup("a client needs at least one connection, and a deadline above zero"));
+        }
+        let endpoints = Endpoint::all(gateways, options.http).map_err(Error::setup)?;
+        Ok(Self {
+            options,
+            balancer: Mutex::new(Balancer::new(endpoints.len(), options, Instant::now())),
+            pools: endpoints.into_iter().map(|endpoint| Pool::new(endpoint, options.connections)).collect(),
+            room: Notify::new(),
+        })
+    }
+
+    /// `has_failed` tells from a reply's body that another gateway might do better, where its status does not.
+    pub async fn call(
+        self: &Arc<Self>,
+        path: &'static str,
+        body: Bytes,
+        has_failed: fn(&[u8]) -> bool,
+    ) -> Exchange {
+        let (began, patience) = (Instant::now(), self.options.deadline + self.options.grace);
+        let Some(first) = self.wait_for_room(began).await else { return Exchange::failed(Error::Shed) };
+
+        let mut exchange = Exchange::failed(Error::Deadline(patience));
+        let (mut tried, mut attempts, mut next) = (Vec::new(), FuturesUnordered::new(), Some(first));
+        let (give_up, mut review) = (began + patience, began);
+        loop {
+            if let Some(slot) = next.take() {
+                tried.push(slot.gateway);
+                review = slot.sent + self.options.silence();
+                attempts.push(slot.attempt(path, body.clone(), has_failed));
+            }
+            tokio::select! {
+                biased;
+                ended = attempts.next() => {
+                    let Some((gateway, ending, reply)) = ended else { break };
+                    // A refusal says more than an error does.
+                    if reply.is_ok() || exchange.reply.is_err() {
+                        (exchange.gateway, exchange.reply) = (Some(gateway), reply);
+                    }
+                    if ending != Ending::Failed {
+                        break;
+                    }
+                    if attempts.is_empty() {
+                        next = self.another_slot(&tried, Balancer::retry);
+                        exchange.retries += u32::from(next.is_some());
+                    }
+                }
+                () = sleep_until(review.min(give_up).into()) => {
+                    let now = Instant::now();
+                    if now >= give_up {
+                        break;
+                    }
+                    next = self.another_slot(&tried, Balancer::hedge);
+                    exchange.hedges += u32::from(next.is_some());
+                    // Ever more rarely, or a long stall's timers would keep the thread busy.
+                    review = now + (now - began) / 4;
+                }
+            }
+        }
+        if !attempts.is_empty() {
+            tokio::spawn(timeout(LINGER, attempts.count()));
+        }
+        exchange
+    }
+
+    /// Asks a gateway whether it is ready, and takes it into use if it is.
+    pub async fn probe(&self, gateway: usize) -> Result<bool, Error> {
+        let (pool, path) = (&self.pools[gateway], PathAndQuery::from_static("/readyz"));
+        let reply = pool.send_within(PROBE_TIMEOUT, Method::GET, path, Bytes::new()).await;
+        if reply.is_err() {
+            // A machine that lost power closed none of its connections, and each would cost a probe.
+            pool.close_idle();
+        }
+        let is_ready = reply.map(|(status, _)| status == StatusCode::OK);
+        self.balancer().probed(gateway, matches!(is_ready, Ok(true)), Instant::now());
+        self.room.notify_last();
+        is_ready
+    }
+
+    async fn wait_for_room(self: &Arc<Self>, began: Instant) -> Option<Slot> {
+        if let Some(slot) = self.first_slot(began) {
+            return Some(slot);
+        }
+        let shed_at = began + self.options.deadline * 2 / 3;
+        while timeout_at(shed_at.into(), self.room.notified()).await.is_ok() {
+            let now = Instant::now();
+            if let Some(slot) = self.first_slot(now) {
+                // There may be room for more than one.
+                self.room.notify_last();
+                return Some(slot);
+            }
+        }
+        None
+    }
+
+    fn first_slot(self: &Arc<Self>, now: Instant) -> Option<Slot> {
+        let mut balancer = self.balancer();
+        let (to_probe, chosen) = (balancer.take_probe(now), balancer.begin(now));
+        drop(balancer);
+        if let Some(gateway) = to_probe {
+            let shared = self.clone();
+            tokio::spawn(async move { shared.probe(gateway).await });
+        }
+        Some(Slot { shared: self.clone(), gateway: chosen?, sent: now, has_ended: false })
+    }
+
+    fn another_slot(
+        self: &Arc<Self>,
+        tried: &[usize],
+        choose: fn(&mut Balancer, &[usize], Instant) -> Option<usize>,
+    ) -> Option<Slot> {
+        let sent = Instant::now();
+        let gateway = (tried.len() < MAX_ATTEMPTS).then(|| choose(&mut self.balancer(), tried, sent))??;
+        Some(Slot { shared: self.clone(), gateway, sent, has_ended: false })
+    }
+
+    fn balancer(&self) -> MutexGuard<'_, Balancer> {
+        self.balancer.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Slot {
+    async fn attempt(
+        mut self,
+        path: &'static str,
+        body: Bytes,
+        has_failed: fn(&[u8]) -> bool,
+    ) -> (usize, Ending, Result<Reply, Error>) {
+        let gateway = self.gateway;
+        let reply =
+            self.shared.pools[gateway].send(Method::POST, PathAndQuery::from_static(path), body).await;
+        let ending = match &reply {
+            Ok((StatusCode::TOO_MANY_REQUESTS, _)) => Ending::Overloaded,
+            Ok((status, body)) if !status.is_server_error() && !has_failed(body) => Ending::Answered,
+            _ => Ending::Failed,
+        };
+        self.end(ending);
+        if ending == Ending::Overloaded {
+            tokio::spawn(async move {
+                sleep(BACK_OFF).await;
+                drop(self);
+            });
+        }
+        (gateway, ending, reply)
+    }
+
+    fn end(&mut self, ending: Ending) {
+        self.has_ended = true;
+        self.shared.balancer().observe(self.gateway, ending, self.sent, Instant::now());
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        if !self.has_ended {
+            self.end(Ending::Abandoned);
+        }
+        self.shared.balancer().release(self.gateway);
+        self.shared.room.notify_last();
+    }
+}
