@@ -7,7 +7,7 @@ import { drawMembers, drawPanels } from "./panels.js";
 
 const MAX_ID_BYTES = 128;
 const ALERTS = {
-  replay: "sealed what looks like another customer's data",
+  replay: "finds this customer much safer than it used to, and the other members do not",
   anomaly: "sealed something implausible for this customer",
   no_record: "Most members hold no record of this customer, so the identity may be invented",
 };

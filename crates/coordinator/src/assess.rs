@@ -1,11 +1,8 @@
 //! Measuring a candidate on the held-out customers, beside the served version and against the gates.
 
 use bytes::Bytes;
-use charter::{CustomerKey, Digest, Manifest, Version};
-use cluster::{
-    Setback, blocking, folders,
-    store::{Store, unless_lost},
-};
+use charter::{CustomerKey, Manifest, Version};
+use cluster::{Setback, blocking, store::Store};
 use commit::Job;
 use control::clock;
 use data::{CustomerList, Tensor};
@@ -14,6 +11,7 @@ use report::{Answer, Comparison, Evidence, Report};
 use safetensors::Dtype;
 
 use super::{
+    attachments,
     examine::Exhibits,
     held_out::{Lots, Sample},
     labels::Pinned,
@@ -80,7 +78,7 @@ impl Attempt<'_> {
             (answers, figures, comparison)
         })
         .await;
-        hub.store().save(&folder(manifest), write(&answers)?).await?;
+        attachments::save(hub.store(), ANSWERS.name, manifest, write(&answers)?).await?;
         let gates = hub.charter().gates.clone().unwrap_or_default();
         Ok(Report {
             run: self.run,
@@ -109,11 +107,6 @@ impl Attempt<'_> {
     }
 }
 
-/// A member may seal differently in another term, and that is then another candidate.
-fn folder(manifest: &Manifest) -> String {
-    format!("{}/{}", folders::sealed(manifest.contents.run, "answers"), Digest::of_json(manifest))
-}
-
 fn write(answers: &[Answer]) -> Result<Bytes, Setback> {
     let entry = |answer: &Answer| {
         answer.customer.0.into_iter().chain(answer.risk.to_le_bytes()).chain([answer.certified.into()])
@@ -123,22 +116,16 @@ fn write(answers: &[Answer]) -> Result<Bytes, Setback> {
 
 /// Their loss must not stop every later version, so it is no error.
 async fn load(store: &Store, manifest: &Manifest) -> Result<Option<Vec<Answer>>, Setback> {
-    let folder = folder(manifest);
-    let digests =
-        store.list(&folder).await?.into_iter().filter_map(|name| name.rsplit('/').next()?.parse().ok());
-    for digest in digests {
-        if let Some(file) = unless_lost(store.load(&folder, digest).await)? {
-            let answer = |&[key @ .., a, b, c, d, certified]: &[u8; 37]| Answer {
-                customer: CustomerKey(key),
-                risk: f32::from_le_bytes([a, b, c, d]),
-                certified: certified == 1,
-            };
-            return Ok(Some(ANSWERS.read::<2>(&file)?.1.as_chunks().0.iter().map(answer).collect()));
-        }
-    }
-    tracing::warn!(
-        folder,
-        "the served version's held-out answers are lost, so the gates that compare are waived"
-    );
-    Ok(None)
+    let Some(file) = attachments::load(store, ANSWERS.name, manifest).await? else {
+        tracing::warn!(
+            "the served version's held-out answers are lost, so the gates that compare are waived"
+        );
+        return Ok(None);
+    };
+    let answer = |&[key @ .., a, b, c, d, certified]: &[u8; 37]| Answer {
+        customer: CustomerKey(key),
+        risk: f32::from_le_bytes([a, b, c, d]),
+        certified: certified == 1,
+    };
+    Ok(Some(ANSWERS.read::<2>(&file)?.1.as_chunks().0.iter().map(answer).collect()))
 }

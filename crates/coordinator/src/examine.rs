@@ -7,7 +7,7 @@ use cluster::{Setback, blocking, wire};
 use data::Roster;
 use model::{
     Heads,
-    alerts::{self, Alerts, Examined, Records},
+    alerts::{self, Alerts, Examined, History, Records},
 };
 use tokio::sync::Semaphore;
 
@@ -27,14 +27,15 @@ pub struct Exhibits {
 }
 
 impl Attempt<'_> {
-    /// Stores every member's sealed embeddings. Returns their seals, the digest of the alerts, and what
-    /// was picked out on the way.
+    /// Stores every member's sealed embeddings. Returns their seals, the digest of the alerts, the
+    /// history brought up to date, and what was picked out on the way.
     pub async fn examine(
         &self,
         contents: &Contents,
         (roster, heads): (&Roster, &Heads),
         assessment: &Assessment,
-    ) -> Result<(Vec<Seal>, Digest, Exhibits), Stumble> {
+        mut history: History,
+    ) -> Result<(Vec<Seal>, Digest, History, Exhibits), Stumble> {
         // With `rich`, one member's embeddings for 40 million customers are over a gigabyte. With two at a
         // time, one can be on its way while the other is examined.
         let turns = Semaphore::new(2);
@@ -75,11 +76,14 @@ impl Attempt<'_> {
         });
         let (seals, examined, held_out, trained): (_, Vec<_>, _, Vec<_>) =
             examine.await?.into_iter().collect::<Result<_, _>>()?;
-        let alerts: Bytes =
-            blocking(move || alerts::raise(&examined).into_iter().flat_map(Alerts::to_bytes).collect()).await;
+        let raise = move || {
+            let alerts = alerts::raise(&examined, &mut history);
+            (alerts.into_iter().flat_map(Alerts::to_bytes).collect::<Bytes>(), history)
+        };
+        let (alerts, history) = blocking(raise).await;
         let picked = assessment.held_out.pick(&alerts, Alerts::BYTES);
         let picked = picked.as_chunks().0.iter().copied().map(Alerts::from_bytes).collect();
         let exhibits = Exhibits { held_out, alerts: picked, trained: trained.concat() };
-        Ok((seals, self.leader.hub.store().save(&bundle::folder(self.run), alerts).await?, exhibits))
+        Ok((seals, self.leader.hub.store().save(&bundle::folder(self.run), alerts).await?, history, exhibits))
     }
 }

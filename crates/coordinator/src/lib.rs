@@ -1,7 +1,9 @@
 //! Carries out the operator's orders, one run at a time. Several coordinators may run. One leads,
 //! and the others take over when its pulse stops.
 
+mod alert_history;
 mod assess;
+mod attachments;
 mod draws;
 mod examine;
 mod held_out;

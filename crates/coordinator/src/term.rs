@@ -286,9 +286,11 @@ impl Attempt<'_> {
         };
         let heads = Heads::from_bytes(&self.layout, &heads)?;
         let assessment = self.assessment(pinned).await?;
-        let (seals, alerts, exhibits) =
-            self.examine(&contents, (&pinned.roster, &heads), &assessment).await?;
+        let history = self.alert_history(pinned).await?;
+        let (seals, alerts, history, exhibits) =
+            self.examine(&contents, (&pinned.roster, &heads), &assessment, history).await?;
         let manifest = Manifest { contents, customers: pinned.roster.len() as u32, seals, alerts };
+        self.keep_alert_history(&manifest, history).await?;
         let report = self.assess((&manifest, heads), assessment, exhibits).await?;
         Ok(Candidate { manifest, report: Some(report) })
     }

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 
 use crate::{
     Layout, Plan, Schedule,
+    alerts::Scale,
     dice::Dice,
     drivers::{self, Drivers},
     embeddings::{Embeddings, Replies},
@@ -41,12 +42,14 @@ pub struct Heads {
     base_log_odds: f32,
     /// By member. They describe the heads that the towers trained through, and the refit leaves them alone.
     slopes: Vec<Vec<f32>>,
+    /// For each member, how it moved its panels on the refit's rows. Only the alerts use them.
+    scales: Vec<Scale>,
 }
 
 impl Heads {
     fn new(layout: Layout, networks: Vec<Network>, base_log_odds: f32) -> Self {
-        let slopes = slopes::of_sum_head(&layout);
-        Self { lanes: HeadLanes::new(&layout, &networks), layout, networks, base_log_odds, slopes }
+        let (slopes, scales) = (slopes::of_sum_head(&layout), vec![Scale::UNIT; layout.members().len()]);
+        Self { lanes: HeadLanes::new(&layout, &networks), layout, networks, base_log_odds, slopes, scales }
     }
 
     /// Heads that have learned nothing yet.
@@ -70,9 +73,18 @@ impl Heads {
     /// Writes each panel's probability of default for one customer, with the bench's last. It allocates
     /// nothing, and gives the same bits as [`Self::risks`].
     pub fn customer_risks(&self, embeddings: &[&[u8]], risks: &mut [f32]) {
-        assert!(embeddings.len() == self.layout.members().len() && risks.len() == self.networks.len());
-        self.lanes.score(&self.layout, embeddings, risks);
+        self.customer_scores(embeddings, risks);
         risks.iter_mut().for_each(|score| *score = sigmoid(*score));
+    }
+
+    /// The same, in log-odds.
+    pub(crate) fn customer_scores(&self, embeddings: &[&[u8]], scores: &mut [f32]) {
+        assert!(embeddings.len() == self.layout.members().len() && scores.len() == self.networks.len());
+        self.lanes.score(&self.layout, embeddings, scores);
+    }
+
+    pub(crate) fn scale(&self, member: MemberId) -> Scale {
+        self.scales[member.index()]
     }
 
     /// Each panel's probability of default, row by row. A panel that seats a missing member gives NaN.
@@ -119,11 +131,11 @@ impl Heads {
     /// Fits the heads to true labels, over frozen towers. Nothing of this may be sent to a member,
     /// and the result must never start a run.
     #[must_use]
-    pub fn refit(self, embeddings: &[&[u8]], true_labels: &[bool], seed: u64) -> Self {
+    pub fn refit(self, tables: &[&[u8]], true_labels: &[bool], seed: u64) -> Self {
         if true_labels.is_empty() {
             return self;
         }
-        let embeddings = Embeddings::sealed(&self.layout, embeddings, true_labels.len());
+        let embeddings = Embeddings::sealed(&self.layout, tables, true_labels.len());
         let plan = Plan::refit(true_labels.len());
         let defaults = true_labels.iter().filter(|&&defaulted| defaulted).count();
         let base_log_odds = log_odds((defaults + 1) as f64 / (true_labels.len() + 2) as f64);
@@ -150,7 +162,9 @@ impl Heads {
             learner.network
         };
         let networks = self.networks.into_par_iter().enumerate().map(refit).collect();
-        Self { slopes: self.slopes, ..Self::new(self.layout, networks, base_log_odds) }
+        let heads = Self { slopes: self.slopes, ..Self::new(self.layout, networks, base_log_odds) };
+        let measure = |(member, table): (_, &&[u8])| Scale::measure(&heads, member, table);
+        Self { scales: heads.layout.members().iter().zip(tables).map(measure).collect(), ..heads }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -159,10 +173,10 @@ impl Heads {
             writer.weights(&prefix(panel), head.shape, &head.weights);
         }
         writer.number(BASE_LOG_ODDS, self.base_log_odds);
-        self.layout
-            .members()
-            .iter()
-            .for_each(|member| writer.vector(&slopes_name(member), self.slopes(member)));
+        for member in self.layout.members().iter() {
+            writer.vector(&slopes_name(member), self.slopes(member));
+            self.scale(member).write(member, &mut writer);
+        }
         writer.finish()
     }
 
@@ -174,7 +188,9 @@ impl Heads {
         let networks = networks.collect::<Result<_, WeightsError>>()?;
         let slopes = |member| reader.vector(&slopes_name(member), layout.embedding_bytes(member));
         let slopes = layout.members().iter().map(slopes).collect::<Result<_, _>>()?;
-        Ok(Self { slopes, ..Self::new(layout.clone(), networks, reader.number(BASE_LOG_ODDS)?) })
+        let scales = layout.members().iter().map(|member| Scale::read(member, &reader));
+        let scales = scales.collect::<Result<_, _>>()?;
+        Ok(Self { slopes, scales, ..Self::new(layout.clone(), networks, reader.number(BASE_LOG_ODDS)?) })
     }
 }
 

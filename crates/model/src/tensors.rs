@@ -61,6 +61,11 @@ impl Writer {
         self.0.push((name.to_owned(), Dtype::U64, Vec::new(), count.to_le_bytes().into()));
     }
 
+    pub fn integers(&mut self, name: &str, integers: &[i16]) {
+        let bytes = integers.iter().flat_map(|integer| integer.to_le_bytes()).collect();
+        self.0.push((name.to_owned(), Dtype::I16, vec![integers.len()], bytes));
+    }
+
     /// There is no metadata, whose order safetensors does not keep stable.
     pub fn finish(self) -> Vec<u8> {
         let views = self.0.iter().map(|(name, dtype, dimensions, bytes)| {
@@ -108,6 +113,17 @@ impl<'a> Reader<'a> {
 
     pub fn count(&self, name: &str) -> Result<u64, WeightsError> {
         Ok(u64::from_le(bytemuck::pod_read_unaligned(self.bytes(name, Dtype::U64, &[])?)))
+    }
+
+    pub fn integers(&self, name: &str, count: usize) -> Result<Vec<i16>, WeightsError> {
+        Ok(self
+            .bytes(name, Dtype::I16, &[count])?
+            .as_chunks()
+            .0
+            .iter()
+            .copied()
+            .map(i16::from_le_bytes)
+            .collect())
     }
 
     fn bytes(&self, name: &str, dtype: Dtype, dimensions: &[usize]) -> Result<&'a [u8], WeightsError> {

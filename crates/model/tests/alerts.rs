@@ -2,156 +2,348 @@
 
 use std::sync::LazyLock;
 
-use charter::{Learning, MemberId, MemberSet};
+use charter::{Charter, Disclosure, Member, MemberId, MemberSet, PublicKey, Row, Secret};
 use model::{
     Heads, Layout,
-    alerts::{Alerts, Examined, Records, raise},
+    alerts::{Alerts, Examined, History, Records, raise},
     verdict::{Rule, Standing},
 };
 use proptest::prelude::*;
 
-const WIDTH: usize = 28;
+const ROWS: usize = 10_000;
+const MEMBERS: usize = 5;
 const LIAR: MemberId = MemberId(2);
-/// The safest-looking customer that there could be.
-const DONOR: [f32; 4] = [-1.9, 0.3, -0.2, 0.5];
+const HONEST: MemberId = MemberId(1);
+/// What a member makes of its safest customer, and of one at the tenth percentile.
+const STRONGEST: f32 = -3.0;
+const GOOD: f32 = -1.3;
 
-/// Uniform in -1..1, and a fixed function of its arguments.
+/// Nearly normal, and a fixed function of its arguments.
 fn noise(a: usize, b: usize, c: usize) -> f32 {
     let hash = blake3::hash(&[a, b, c].map(usize::to_le_bytes).concat());
-    f32::from(i16::from_le_bytes([hash.as_bytes()[0], hash.as_bytes()[1]])) / 32768.0
+    hash.as_bytes()[..12].iter().map(|&byte| (f32::from(byte) - 127.5) / 256.0).sum()
 }
 
 fn risk(row: usize) -> f32 {
     noise(row, 99, 0)
 }
 
-/// The first is the member's view of the risk.
-fn columns(member: usize, row: usize) -> [f32; 4] {
-    std::array::from_fn(|at| noise(row, member, at) + if at == 0 { risk(row) } else { 0.0 })
-}
-
-static WEIGHTS: LazyLock<[[f32; 4]; WIDTH]> =
-    LazyLock::new(|| std::array::from_fn(|at| std::array::from_fn(|column| noise(at, column, 7))));
-
-fn embed(columns: [f32; 4]) -> [u8; WIDTH] {
-    std::array::from_fn(|at| {
-        let others: f32 = (1..4).map(|column| WEIGHTS[at][column] * columns[column]).sum();
-        (30.0 * columns[0] + 15.0 * others).round() as i8 as u8
+/// Heads for each mode of disclosure, fitted to the honest world.
+static HEADS: LazyLock<[Heads; 2]> = LazyLock::new(|| {
+    let member = |at: usize| Member {
+        name: at.to_string(),
+        public_key: PublicKey::of(&Secret::new([at as u8; 32])),
+        authority: String::new(),
+    };
+    [Disclosure::Scores, Disclosure::Rich].map(|disclosure| {
+        let mut charter = Charter::new((0..MEMBERS).map(member).collect(), "0", 0);
+        charter.privacy.disclosure = disclosure;
+        let untrained = Heads::seeded(&Layout::of(&charter), 0);
+        let embeddings = World::new(&untrained).embeddings();
+        let labels: Vec<_> = (0..ROWS).map(|row| risk(row) + noise(row, 99, 1) > 1.5).collect();
+        untrained.refit(&embeddings.iter().map(Vec::as_slice).collect::<Vec<_>>(), &labels, 0)
     })
-}
-
-static HEADS: LazyLock<Heads> = LazyLock::new(|| {
-    let everyone = MemberSet::all(5);
-    let layout = Layout::new([everyone.panels(), vec![everyone]].concat(), &Learning::default());
-    let labels: Vec<_> = (0..4000).map(|row| risk(row) > 0.5).collect();
-    let world = World::new(labels.len(), columns);
-    let embeddings: Vec<_> = world.embeddings.iter().map(|rows| rows.as_flattened()).collect();
-    Heads::seeded(&layout, 0).refit(&embeddings, &labels, 0)
 });
 
-struct World {
-    embeddings: Vec<Vec<[u8; WIDTH]>>,
+#[derive(Clone)]
+struct World<'a> {
+    heads: &'a Heads,
+    /// How risky each member finds each customer, as a standard normal.
+    opinions: Vec<Vec<f32>>,
+    history: History,
+    nights: usize,
 }
 
-impl World {
-    fn new(rows: usize, columns: impl Fn(usize, usize) -> [f32; 4]) -> Self {
-        let sealed = |member| (0..rows).map(|row| embed(columns(member, row))).collect();
-        Self { embeddings: (0..5).map(sealed).collect() }
+impl<'a> World<'a> {
+    fn new(heads: &'a Heads) -> Self {
+        let opinions = |member| (0..ROWS).map(|row| 0.7 * (risk(row) + noise(row, member, 0))).collect();
+        let opinions = (0..MEMBERS).map(opinions).collect();
+        Self { heads, opinions, history: History::empty(MEMBERS, ROWS), nights: 0 }
     }
 
-    fn alerts(&self) -> Vec<Alerts> {
-        let examine = |(member, rows): (u8, &Vec<[u8; WIDTH]>)| {
-            let records = Records::from_fn(rows.len(), |row| rows[row] != embed([-1.5; 4]));
-            Examined::new(&HEADS, MemberId(member), rows.as_flattened(), records, 1)
+    /// In each mode, a world whose first, honest version has been published.
+    fn published() -> impl Iterator<Item = World<'static>> {
+        HEADS.iter().map(World::new).map(|mut world| {
+            world.publish();
+            world
+        })
+    }
+
+    /// Every value follows the member's opinion, and each rounds at a slightly different point.
+    fn embeddings(&self) -> Vec<Vec<u8>> {
+        let layout = self.heads.layout();
+        let of_member = |(member, opinions): (MemberId, &Vec<f32>)| {
+            let (width, levels) = (layout.embedding_bytes(member), layout.sealed_levels(member));
+            let value = move |opinion: f32, at: usize| {
+                levels.nearest((35.0 * opinion + 5.0 * (at % 7) as f32 - 15.0) as i8 as u8)
+            };
+            opinions.iter().flat_map(|&opinion| (0..width).map(move |at| value(opinion, at))).collect()
         };
-        raise(&(0..).zip(&self.embeddings).map(examine).collect::<Vec<_>>())
+        layout.members().iter().zip(&self.opinions).map(of_member).collect()
     }
 
-    /// Forges the embeddings of some risky customers, and returns their alerts.
-    fn forge(&mut self, victims: usize, forgery: impl Fn(usize) -> [u8; WIDTH]) -> Vec<Alerts> {
-        let victims: Vec<_> = (0..).filter(|&row| risk(row) > 0.5).take(victims).collect();
-        victims.iter().for_each(|&row| self.embeddings[LIAR.index()][row] = forgery(row));
-        let alerts = self.alerts();
-        victims.iter().map(|&row| alerts[row]).collect()
+    fn publish(&mut self) -> Vec<Alerts> {
+        self.publish_sealed(&self.embeddings())
+    }
+
+    fn publish_sealed(&mut self, embeddings: &[Vec<u8>]) -> Vec<Alerts> {
+        let rows = self.opinions[0].len();
+        let examine = |(member, embeddings): (u8, &Vec<u8>)| {
+            Examined::new(self.heads, MemberId(member), embeddings, Records::from_fn(rows, |_| true), 1)
+        };
+        raise(&(0..).zip(embeddings).map(examine).collect::<Vec<_>>(), &mut self.history)
+    }
+
+    /// Each member's opinion of a tenth of the customers moves a little.
+    fn pass_a_night(&mut self) {
+        self.nights += 1;
+        for (member, opinions) in self.opinions.iter_mut().enumerate() {
+            for row in ((3 * member + self.nights) % 10..ROWS).step_by(10) {
+                opinions[row] = 0.95 * opinions[row] + 0.31 * noise(row, member, self.nights);
+            }
+        }
+    }
+
+    fn set(&mut self, member: MemberId, rows: &[usize], opinion: impl Fn(usize) -> f32) {
+        rows.iter().for_each(|&row| self.opinions[member.index()][row] = opinion(row));
     }
 }
 
-fn share(alerts: &[Alerts], counts: impl Fn(&Alerts) -> bool) -> f64 {
-    alerts.iter().filter(|alerts| counts(alerts)).count() as f64 / alerts.len() as f64
+/// Risky customers, of whom the liar knows it.
+fn victims(count: usize) -> Vec<usize> {
+    (0..ROWS)
+        .filter(|&row| risk(row) > 0.8 && risk(row) + noise(row, LIAR.index(), 0) > 0.5)
+        .take(count)
+        .collect()
 }
 
-fn noisy_donor(row: usize, levels: f32) -> [u8; WIDTH] {
-    let donor = embed(DONOR);
-    std::array::from_fn(|at| donor[at].wrapping_add_signed((levels * noise(row, at, 8)).round() as i8))
+fn share(alerts: &[Alerts], rows: &[usize], counts: impl Fn(Alerts) -> bool) -> f64 {
+    rows.iter().filter(|&&row| counts(alerts[row])).count() as f64 / rows.len() as f64
+}
+
+fn replayed(alerts: &[Alerts], rows: &[usize]) -> f64 {
+    share(alerts, rows, |alerts| alerts.replay.contains(LIAR))
+}
+
+fn everyone_but(rows: &[usize]) -> Vec<usize> {
+    (0..ROWS).filter(|row| rows.binary_search(row).is_err()).collect()
+}
+
+#[track_caller]
+fn assert_few(alerts: &[Alerts], rows: &[usize]) {
+    let alerted = share(alerts, rows, |alerts| !alerts.is_empty());
+    assert!(alerted < 0.01, "{alerted} of honest customers have an alert");
 }
 
 #[test]
 fn honest_members_raise_few_alerts_however_alike_their_customers() {
-    type Columns = fn(usize, usize) -> [f32; 4];
-    let worlds: [(&str, Columns); 5] = [
-        ("continuous", columns),
-        ("discrete", |member, row| columns(member, row).map(f32::round)),
-        ("constant", |_, _| [0.0; 4]),
-        ("unknown", |member, row| if noise(row, member, 9) > 0.7 { [-1.5; 4] } else { columns(member, row) }),
-        ("dormant", |member, row| if member == 1 && risk(row) < -0.8 { DONOR } else { columns(member, row) }),
+    type Opinion = fn(usize, usize, f32) -> f32;
+    let worlds: [Opinion; 5] = [
+        |_, _, opinion| opinion,
+        |_, _, opinion| opinion.round(),
+        |_, _, _| 0.0,
+        // One member's code for "no record" looks safe to it.
+        |member, row, opinion| if member == 1 && row % 20 == 0 { STRONGEST } else { opinion },
+        // Every member has the code, and only one finds it safe.
+        |member, row, opinion| {
+            if row % 20 == 0 { [1.0, STRONGEST][usize::from(member == 1)] } else { opinion }
+        },
     ];
-    for (name, columns) in worlds {
-        for rows in [1, 2, 50, 1000, 20_000] {
-            let alerted = share(&World::new(rows, columns).alerts(), |alerts| {
-                !(alerts.replay.is_empty() && alerts.anomaly.is_empty())
-            });
-            assert!(alerted <= 0.005, "{alerted} of {rows} {name} customers");
+    for (heads, opinion) in HEADS.iter().flat_map(|heads| worlds.map(|opinion| (heads, opinion))) {
+        for rows in [1, 2, 50, 1000, ROWS] {
+            let mut world = World { history: History::empty(MEMBERS, rows), ..World::new(heads) };
+            for (member, opinions) in world.opinions.iter_mut().enumerate() {
+                *opinions = (0..rows).map(|row| opinion(member, row, opinions[row])).collect();
+            }
+            assert_few(&world.publish(), &Vec::from_iter(0..rows));
         }
     }
 }
 
 #[test]
-fn copies_of_a_strong_donor_are_replays() {
-    for victims in [4, 100, 3000] {
-        let alerts = World::new(20_000, columns).forge(victims, |_| embed(DONOR));
-        assert_eq!(share(&alerts, |alerts| alerts.replay == MemberSet::only(LIAR)), 1.0, "{victims} victims");
+fn honest_alerts_do_not_pile_up_over_sixty_nights() {
+    for mut world in World::published() {
+        for _ in 0..60 {
+            world.pass_a_night();
+            assert_few(&world.publish(), &everyone_but(&[]));
+        }
     }
-    let alerts = World::new(20_000, columns).forge(2000, |row| noisy_donor(row, 1.0));
-    assert!(share(&alerts, |alerts| alerts.replay.contains(LIAR)) > 0.8);
 }
 
 #[test]
-fn what_is_implausible_alone_or_beside_the_others_is_an_anomaly() {
-    let noisy = World::new(20_000, columns).forge(200, |row| noisy_donor(row, 12.0));
-    assert_eq!(share(&noisy, |alerts| alerts.anomaly.contains(LIAR)), 1.0);
-    let discordant = World::new(20_000, columns).forge(3, |row| embed([-1.9, noise(row, 0, 9), 0.0, 0.0]));
-    assert_eq!(share(&discordant, |alerts| alerts.anomaly.contains(LIAR)), 1.0);
+fn a_replay_is_alerted_however_many_it_is_for() {
+    for world in World::published() {
+        for (victims, donor) in [(1, STRONGEST), (100, GOOD), (2000, STRONGEST), (2000, GOOD)] {
+            let (mut world, victims) = (world.clone(), self::victims(victims));
+            world.pass_a_night();
+            world.set(LIAR, &victims, |_| donor);
+            let alerts = world.publish();
+            assert!(replayed(&alerts, &victims) > 0.95, "{} victims of {donor}", victims.len());
+            assert_few(&alerts, &everyone_but(&victims));
+        }
+    }
 }
 
 #[test]
-fn a_member_whose_favourites_look_risky_to_the_others_raises_anomalies() {
-    let plausible =
-        |row| embed([-2.2 + 0.2 * noise(row, 0, 9), noise(row, 1, 9), noise(row, 2, 9), noise(row, 3, 9)]);
-    let alerts = World::new(20_000, columns).forge(2000, plausible);
-    assert!(share(&alerts, |alerts| alerts.anomaly.contains(LIAR)) > 0.9);
+fn a_leap_stays_alerted_until_it_is_taken_back_or_borne_out_or_has_faded() {
+    for mut world in World::published() {
+        let (victims, honest) = (victims(100), world.opinions.clone());
+        world.set(LIAR, &victims, |_| GOOD);
+        for _ in 0..20 {
+            assert_eq!(replayed(&world.publish(), &victims), 1.0, "nothing else has changed");
+        }
+
+        let mut taken_back = World { opinions: honest, ..world.clone() };
+        assert_eq!(replayed(&taken_back.publish(), &victims), 0.0);
+
+        let mut borne_out = world.clone();
+        let fall = |member: usize, row: usize| {
+            world.opinions[member][row] - (taken_back.opinions[LIAR.index()][row] - GOOD)
+        };
+        borne_out.set(MemberId(0), &victims, |row| fall(0, row));
+        assert_eq!(replayed(&borne_out.clone().publish(), &victims), 1.0, "one accomplice is not enough");
+        [1, 3, 4]
+            .into_iter()
+            .for_each(|at| borne_out.set(MemberId(at), &victims, |row| fall(at.into(), row)));
+        assert!(replayed(&borne_out.publish(), &victims) < 0.05);
+
+        let mut after = |nights| {
+            let night = |_| {
+                world.pass_a_night();
+                world.set(LIAR, &victims, |_| GOOD);
+                replayed(&world.publish(), &victims)
+            };
+            (0..nights).map(night).collect::<Vec<_>>()[nights - 1]
+        };
+        assert!(after(7) > 0.9);
+        assert!(after(120) < 0.2);
+    }
+}
+
+#[test]
+fn small_steps_add_up_to_a_leap() {
+    for mut world in World::published() {
+        let (victims, honest) = (victims(100), world.opinions[LIAR.index()].clone());
+        let creep = |night: u8| {
+            world.pass_a_night();
+            world
+                .set(LIAR, &victims, |row| honest[row] + f32::from(night) / 15.0 * (STRONGEST - honest[row]));
+            replayed(&world.publish(), &victims)
+        };
+        let alerted: Vec<_> = (1..=15).map(creep).collect();
+        assert!(alerted[0] < 0.1 && alerted[14] == 1.0, "{alerted:?}");
+    }
+}
+
+#[test]
+fn a_liar_that_fakes_change_everywhere_raises_its_threshold_only_so_far() {
+    for mut world in World::published() {
+        let (victims, decoys) = (victims(100), Vec::from_iter((0..ROWS).filter(|&row| risk(row) < 0.0)));
+        world.set(LIAR, &decoys, |_| 3.0);
+        world.set(LIAR, &victims, |_| STRONGEST);
+        assert_eq!(replayed(&world.publish(), &victims), 1.0);
+    }
+}
+
+#[test]
+fn a_liar_that_lowers_every_customer_does_not_shift_the_scale() {
+    for mut world in World::published() {
+        world.opinions[LIAR.index()].iter_mut().for_each(|opinion| *opinion -= 1.5);
+        assert!(replayed(&world.publish(), &victims(100)) > 0.7);
+    }
+}
+
+#[test]
+fn a_crowd_that_moves_as_one_is_excused_except_where_the_others_find_it_risky() {
+    for heads in &*HEADS {
+        let (mut world, victims) = (World::new(heads), victims(100));
+        let crowd: Vec<_> = everyone_but(&victims).into_iter().step_by(25).collect();
+        for opinion in [0.0, -2.0] {
+            world.set(LIAR, &[&crowd[..], &victims].concat(), |_| opinion);
+            world.publish();
+        }
+        let alerts = world.publish();
+        assert_few(&alerts, &everyone_but(&victims));
+        assert!(replayed(&alerts, &victims) > 0.5);
+    }
+}
+
+#[test]
+fn with_no_history_the_strongest_donor_is_an_anomaly() {
+    for heads in &*HEADS {
+        for victims in [10, 500].map(victims) {
+            let mut world = World::new(heads);
+            world.set(LIAR, &victims, |_| STRONGEST);
+            let caught = share(&world.publish(), &victims, |alerts| alerts.anomaly.contains(LIAR));
+            assert!(caught >= 0.6, "{caught} of {}", victims.len());
+        }
+    }
+}
+
+#[test]
+fn towers_that_pull_opposite_ways_are_an_anomaly() {
+    for mut world in World::published() {
+        let (mut embeddings, victims) = (world.embeddings(), victims(20));
+        let width = world.heads.layout().embedding_bytes(LIAR);
+        for &row in &victims {
+            let (down, up) = embeddings[LIAR.index()][row * width..][..width].split_at_mut(3 * width / 7);
+            down.fill(-127i8 as u8);
+            up.fill(127);
+        }
+        let alerts = world.publish_sealed(&embeddings);
+        assert_eq!(share(&alerts, &victims, |alerts| alerts.anomaly.contains(LIAR)), 1.0);
+    }
 }
 
 #[test]
 fn a_liar_cannot_pile_alerts_on_an_honest_member() {
-    let dormant = |row| risk(row) < -0.8;
-    let framed = World::new(20_000, |member, row| match member {
-        1 if dormant(row) => DONOR,
-        2 if dormant(row) => [3.0, noise(row, 0, 9), 0.0, 0.0],
-        _ => columns(member, row),
-    });
-    let honest = |members: MemberSet| !members.without(LIAR).is_empty();
-    assert!(share(&framed.alerts(), |alerts| honest(alerts.replay) || honest(alerts.anomaly)) <= 0.005);
+    for mut world in World::published() {
+        let favourites = world.opinions[HONEST.index()].clone();
+        for direction in [1.0, -1.0, 1.0] {
+            world.pass_a_night();
+            world.set(LIAR, &everyone_but(&[]), |row| -3.0 * direction * (favourites[row] + 0.8).signum());
+            let names_the_honest = |alerts: Alerts| {
+                !alerts.replay.without(LIAR).is_empty() || !alerts.anomaly.without(LIAR).is_empty()
+            };
+            assert!(share(&world.publish(), &everyone_but(&[]), names_the_honest) < 0.01);
+        }
+    }
 }
 
 #[test]
-fn the_threads_do_not_change_the_alerts() {
-    let world =
-        World::new(80_000, |member, row| if row % 50 == member { DONOR } else { columns(member, row) });
-    LazyLock::force(&HEADS);
-    let with = |threads| {
-        rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(|| world.alerts())
-    };
-    assert_eq!(with(1), with(5));
+fn the_history_follows_each_customer_through_a_file_and_into_another_roster() {
+    for mut world in World::published() {
+        // The roster is reversed, and its first half is given to customers who are new.
+        let earlier: Vec<_> =
+            (0..ROWS).map(|row| (row >= ROWS / 2).then(|| Row((ROWS - 1 - row) as u32))).collect();
+        let file = world.history.into_bytes();
+        assert!(History::from_bytes(&file, MEMBERS, ROWS - 1).is_err());
+        world.history = History::from_bytes(&file, MEMBERS, ROWS).unwrap().reordered(&earlier);
+        let victims = victims(100);
+        world.set(LIAR, &victims, |_| GOOD);
+        for (member, opinions) in world.opinions.iter_mut().enumerate() {
+            opinions.reverse();
+            (0..ROWS / 2).for_each(|row| opinions[row] = noise(row, member, 7));
+        }
+        let (alerts, moved) =
+            (world.publish(), Vec::from_iter(victims.iter().rev().map(|row| ROWS - 1 - row)));
+        assert_eq!(replayed(&alerts, &moved), 1.0);
+        assert_eq!(share(&alerts, &everyone_but(&moved), |alerts| !alerts.replay.is_empty()), 0.0);
+    }
+}
+
+#[test]
+fn the_threads_change_neither_the_alerts_nor_the_history() {
+    for mut world in World::published() {
+        world.pass_a_night();
+        world.set(LIAR, &victims(500), |_| STRONGEST);
+        let with = |threads| {
+            let (mut world, pool) =
+                (world.clone(), rayon::ThreadPoolBuilder::new().num_threads(threads).build());
+            (pool.unwrap().install(|| world.publish()), world.history)
+        };
+        assert!(with(1) == with(5));
+    }
 }
 
 proptest! {

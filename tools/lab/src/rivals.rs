@@ -40,6 +40,7 @@ impl TopLayer {
 }
 
 /// A top layer under one charter.
+#[derive(Clone)]
 pub struct Court {
     pub layout: Layout,
     cutoff: f64,

@@ -1,47 +1,69 @@
-//! The customers whom a member finds safest. Forged embeddings, whatever their shape, must be among
-//! them to be of use. Honest favourites may look ordinary to the other members, but not risky.
+//! Customers whom one member finds very safe and most of the others find risky.
+//!
+//! A forgery is of no use unless it looks safe, and is not needed unless the customer is risky. So this
+//! test needs no history. But honest members disagree too, and it notices only the strongest forgeries,
+//! or those that are so many that they outnumber the honest customers who look the same.
+
+use std::collections::HashMap;
 
 use charter::Row;
 use rayon::prelude::*;
 
 use super::{
-    SIGNIFICANT, STRONG,
-    crowds::Crowd,
-    view::{Comparison, View},
+    Examined, others_view,
+    view::{Steps, deviations},
 };
 
-/// Favourites are judged in bands of a thousandth of the roster, or of this many if that is more.
-const MIN_BAND_ROWS: usize = 64;
-/// In standard deviations. On a large roster, far less than this is significant.
-const RISKY: f32 = 0.2;
+/// The other members find a customer risky if most of their views are above this.
+const RISKY: Steps = deviations(0.3);
+/// Only customers whom the member finds safer than this are its favourites.
+const FAVOURITE: Steps = deviations(-0.8);
+/// Among this share of the roster, the member's very safest, one disputed customer is already suspect.
+const SAFEST_SHARE: f64 = 0.004;
+/// Favourites are judged in bands of at least this many, so that a majority is unlikely to be chance.
+const MIN_BAND_ROWS: usize = 32;
 
-/// Safest first.
-#[derive(Clone)]
-pub struct Favourites(Vec<Row>);
+struct Favourite {
+    view: Steps,
+    others: Steps,
+    row: Row,
+}
 
-impl Favourites {
-    /// Exact copies are left out. One honest value of a discrete column may be misjudged by the
-    /// heads, and would then fill band after band.
-    pub fn new(embeddings: &[u8], blank: &[u8], copies: &[Crowd], view: &View) -> Self {
-        let mut copied = vec![false; view.rows()];
-        copies.iter().flatten().for_each(|row| copied[row.0 as usize] = true);
-        let rows = embeddings.par_chunks(embeddings.len() / view.rows()).zip(0..view.rows() as u32);
-        let known = rows
-            .filter(|&(embedding, row)| embedding != blank && !copied[row as usize])
-            .map(|(_, row)| Row(row));
-        let mut rows: Vec<_> = known.filter(|&row| view.mean(&[row]) < -STRONG).collect();
-        rows.par_sort_unstable_by_key(|&row| (view.steps(row.0 as usize), row));
-        Self(rows)
+/// The member's favourites that the others dispute, where there are too many of them to be honest.
+pub fn disputed(members: &[Examined], member: usize) -> Vec<Row> {
+    let own = &members[member].views;
+    let favourite = |(row, &view): (usize, &Steps)| {
+        (view < FAVOURITE).then(|| Favourite {
+            view,
+            others: others_view(members, member, row),
+            row: Row(row as u32),
+        })
+    };
+    let mut favourites: Vec<_> = own.par_iter().enumerate().filter_map(favourite).collect();
+    favourites.par_sort_unstable_by_key(|favourite| favourite.view);
+
+    let (mut disputed, mut start) = (Vec::new(), 0);
+    while start < favourites.len() {
+        // Customers with the same view are in the same band, so their order does not matter.
+        let last = favourites[favourites.len().min(start + MIN_BAND_ROWS) - 1].view;
+        let end = favourites.partition_point(|favourite| favourite.view <= last);
+        let risky: Vec<_> = favourites[start..end].iter().filter(|it| it.others > RISKY).collect();
+        if end as f64 <= SAFEST_SHARE * own.len() as f64 || is_majority(&risky, end - start) {
+            disputed.extend(risky.iter().map(|favourite| favourite.row));
+        }
+        start = end;
     }
+    disputed
+}
 
-    /// The rows of every band that most of the other members find risky.
-    pub fn disowned(&self, others: &[Comparison]) -> impl Iterator<Item = &Row> {
-        let finds_risky = |views: &Comparison, band: &[Row]| {
-            let expected = (views.correlation * views.own.mean(band)).max(0.0);
-            views.other.mean(band) - expected > RISKY.max(SIGNIFICANT / (band.len() as f32).sqrt())
-        };
-        let bands = self.0.chunks(MIN_BAND_ROWS.max(others[0].own.rows() / 1000));
-        let against = move |band| others.iter().filter(|views| finds_risky(views, band)).count();
-        bands.filter(move |band| 2 * against(band) > others.len()).flatten()
+/// Customers who share a code for "no record", such as -9, look alike to every member. The others then
+/// hold a single opinion about all of them, which is no evidence however often it is repeated.
+fn is_majority(risky: &[&Favourite], band_rows: usize) -> bool {
+    let outnumber = |rows: usize| 2 * rows > band_rows.max(MIN_BAND_ROWS);
+    outnumber(risky.len()) && {
+        let mut opinions = HashMap::<Steps, usize>::new();
+        risky.iter().for_each(|favourite| *opinions.entry(favourite.others).or_default() += 1);
+        let commonest = opinions.into_values().max().unwrap_or(0);
+        2 * commonest < risky.len()
     }
 }

@@ -1,94 +1,98 @@
-//! One member's view of each customer: how far its embedding pushes the panels towards default.
+//! A member's *view* of a customer: how far its embedding pushes its panels towards default.
+//!
+//! The view is read from the real heads, so it means the same whatever a member's embeddings look like,
+//! and it can be compared from one set of weights to the next.
 
-use charter::{MemberId, Row};
+use charter::MemberId;
 use rayon::prelude::*;
 
-use super::value;
-use crate::Heads;
+use crate::{
+    Heads,
+    tensors::{Reader, WeightsError, Writer},
+};
 
-/// Steps in one standard deviation.
-const STEPS: f32 = 1024.0;
-/// How far each value is nudged to see what the heads make of it. It must reach another level.
-const NUDGE_LEVELS: f32 = 43.0;
+/// Views are whole numbers, so that no result depends on how the work was split between threads.
+pub type Steps = i16;
 
-/// For each row, in standard deviations from the member's mean. Whole steps keep every sum exact,
-/// whatever the threads.
-#[derive(Clone)]
-pub struct View(Vec<i16>);
+const STEPS_PER_DEVIATION: f32 = 256.0;
+/// A member that the heads ignore has no spread at all, and this stands in for it. In log-odds.
+const MIN_DEVIATION: f32 = 0.01;
+const SCALE_SAMPLE_ROWS: usize = 1 << 16;
+const TASK_ROWS: usize = 1 << 10;
 
-impl View {
-    pub fn new(heads: &Heads, member: MemberId, mean: &[f32], embeddings: &[u8]) -> Self {
-        let slopes = slopes(heads, member, mean);
-        let push = |row: &[u8]| row.iter().zip(&slopes).map(|(&byte, slope)| value(byte) * slope).sum();
-        Self::standardised(&embeddings.par_chunks(mean.len()).map(push).collect::<Vec<_>>())
+/// So many of a member's standard deviations, in steps.
+pub const fn deviations(count: f32) -> Steps {
+    (count * STEPS_PER_DEVIATION) as Steps
+}
+
+/// The mean and the standard deviation of a member's effect on its panels, in log-odds.
+///
+/// They are measured on the customers that the heads were fitted to, and are kept with the heads. If
+/// they were measured on the seal, a member could hide a lie by telling it about many customers at once.
+#[derive(Clone, Copy, Debug)]
+pub struct Scale {
+    pub mean: f32,
+    pub deviation: f32,
+}
+
+impl Scale {
+    /// For heads that have not been fitted.
+    pub const UNIT: Self = Self { mean: 0.0, deviation: 1.0 };
+
+    pub fn measure(heads: &Heads, member: MemberId, embeddings: &[u8]) -> Self {
+        let sample_bytes = SCALE_SAMPLE_ROWS * heads.layout().embedding_bytes(member);
+        let effects = effects(heads, member, &embeddings[..embeddings.len().min(sample_bytes)], f64::from);
+        let mean = effects.iter().sum::<f64>() / effects.len() as f64;
+        let variance =
+            effects.iter().map(|effect| (effect - mean).powi(2)).sum::<f64>() / effects.len() as f64;
+        Self { mean: mean as f32, deviation: (variance.sqrt() as f32).max(MIN_DEVIATION) }
     }
 
-    /// Among three or more, a single liar cannot drag it outside the honest ones.
-    pub fn median(views: &[&Self]) -> Self {
-        let median = |steps: &mut Vec<i16>, row: usize| {
-            steps.clear();
-            steps.extend(views.iter().map(|view| view.0[row]));
-            steps.sort_unstable();
-            f32::from(steps[(steps.len() - 1) / 2].midpoint(steps[steps.len() / 2]))
-        };
-        let rows = (0..views[0].rows()).into_par_iter();
-        Self::standardised(&rows.map_init(Vec::new, median).collect::<Vec<_>>())
+    pub fn write(self, member: MemberId, writer: &mut Writer) {
+        writer.number(&format!("scale.{}.mean", member.0), self.mean);
+        writer.number(&format!("scale.{}.deviation", member.0), self.deviation);
     }
 
-    fn standardised(values: &[f32]) -> Self {
-        let average = |of: fn(f64) -> f64| {
-            values.iter().map(|&value| of(value.into())).sum::<f64>() / values.len() as f64
-        };
-        let mean = average(|value| value);
-        let deviation = (average(|value| value * value) - mean * mean).sqrt().max(1e-6);
-        let (mean, scale) = (mean as f32, STEPS / deviation as f32);
-        Self(values.par_iter().map(|value| ((value - mean) * scale) as i16).collect())
+    pub fn read(member: MemberId, reader: &Reader) -> Result<Self, WeightsError> {
+        let number = |name| reader.number(&format!("scale.{}.{name}", member.0));
+        Ok(Self { mean: number("mean")?, deviation: number("deviation")? })
     }
 
-    pub fn rows(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn steps(&self, row: usize) -> i16 {
-        self.0[row]
-    }
-
-    pub fn mean(&self, rows: &[Row]) -> f32 {
-        let sum: i64 = rows.iter().map(|row| i64::from(self.0[row.0 as usize])).sum();
-        sum as f32 / rows.len() as f32 / STEPS
+    /// A change of so many log-odds, in steps.
+    pub fn steps(self, log_odds: f32) -> Steps {
+        deviations(log_odds / self.deviation)
     }
 }
 
-/// One member's view, beside another.
-pub struct Comparison<'a> {
-    pub own: &'a View,
-    pub other: &'a View,
-    pub correlation: f32,
+/// The member's view of each row. Zero is its average customer, and lower is safer.
+pub fn views(heads: &Heads, member: MemberId, embeddings: &[u8]) -> Vec<Steps> {
+    let scale = heads.scale(member);
+    effects(heads, member, embeddings, |effect| scale.steps(effect - scale.mean))
 }
 
-impl<'a> Comparison<'a> {
-    pub fn new(own: &'a View, other: &'a View) -> Self {
-        let sum: i64 = own.0.par_iter().zip(&other.0).map(|(&a, &b)| i64::from(a) * i64::from(b)).sum();
-        Self { own, other, correlation: sum as f32 / own.rows() as f32 / (STEPS * STEPS) }
-    }
-
-    /// For each row, how far the member's view is from what the other would lead one to expect.
-    pub fn surprises(&self) -> Vec<f32> {
-        let surprise = |(&own, &other)| (f32::from(own) - self.correlation * f32::from(other)).abs();
-        self.own.0.par_iter().zip(&self.other.0).map(surprise).collect()
-    }
-}
-
-/// How the panels' log-odds move with each of the member's values, near its mean. The other members
-/// are held at zero, so what they seal has no part in it.
-fn slopes(heads: &Heads, member: MemberId, mean: &[f32]) -> Vec<f32> {
-    let layout = heads.layout();
-    let log_odds = |at: usize, nudge: f32| {
-        let mut row: Vec<_> = layout.members().iter().map(|m| vec![0; layout.embedding_bytes(m)]).collect();
-        let nudged = mean.iter().enumerate().map(|(i, mean)| if i == at { mean + nudge } else { *mean });
-        row[member.index()] = nudged.map(|value| value as i8 as u8).collect();
-        let scores = heads.scores(&row.iter().map(|bytes| Some(&bytes[..])).collect::<Vec<_>>(), 1);
-        scores.into_iter().filter(|score| score.is_finite()).sum::<f32>()
-    };
-    (0..mean.len()).map(|at| log_odds(at, NUDGE_LEVELS) - log_odds(at, -NUDGE_LEVELS)).collect()
+/// For each row, the mean log-odds of the member's panels. The other members' values are held at zero,
+/// so nothing that they seal has a part in it.
+fn effects<T: Clone + Default + Send>(
+    heads: &Heads,
+    member: MemberId,
+    embeddings: &[u8],
+    convert: impl Fn(f32) -> T + Sync,
+) -> Vec<T> {
+    let (layout, width) = (heads.layout(), heads.layout().embedding_bytes(member));
+    let seats: Vec<_> =
+        (0..layout.panels().len()).filter(|&at| layout.panels()[at].contains(member)).collect();
+    let zeros: Vec<_> = layout.members().iter().map(|other| vec![0; layout.embedding_bytes(other)]).collect();
+    let mut effects = vec![T::default(); embeddings.len() / width];
+    effects.par_chunks_mut(TASK_ROWS).zip(embeddings.par_chunks(TASK_ROWS * width)).for_each(
+        |(effects, rows)| {
+            let mut customer: Vec<_> = zeros.iter().map(Vec::as_slice).collect();
+            let mut scores = vec![0.0; layout.panels().len()];
+            for (effect, embedding) in effects.iter_mut().zip(rows.chunks(width)) {
+                customer[member.index()] = embedding;
+                heads.customer_scores(&customer, &mut scores);
+                *effect = convert(seats.iter().map(|&at| scores[at]).sum::<f32>() / seats.len() as f32);
+            }
+        },
+    );
+    effects
 }

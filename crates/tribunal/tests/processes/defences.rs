@@ -13,7 +13,7 @@ use crate::support::*;
 
 pub async fn up() -> Consortium {
     Consortium::up_with(small_world(), |settings| {
-        settings.amendments.extend([RICH, "privacy.label_epsilon = 4"].map(Into::into))
+        settings.amendments.push("privacy.label_epsilon = 4".into())
     })
     .await
 }
@@ -52,8 +52,13 @@ async fn a_replay_before_sealing_is_flagged_under_its_member_and_tallied() {
     success(consortium.command(&["refresh"]).await);
 
     let (attacked, replay) = (consortium.answers().await, Alert::at("telecom", AlertKind::Replay));
-    for answer in victims.iter().map(|&index| &attacked[index as usize]) {
-        assert!(answer.status == Status::Flagged && answer.alerts.contains(&replay), "{answer:?}");
+    // A victim whom the telecom already found safe has hardly leapt, but is one of its disputed favourites.
+    let of_victims = || victims.iter().map(|&index| &attacked[index as usize]);
+    let replayed = of_victims().filter(|answer| answer.alerts.contains(&replay)).count();
+    assert!(100 * replayed >= 95 * victims.len(), "{replayed} of {} have the alert", victims.len());
+    for answer in of_victims() {
+        let accused = answer.alerts.iter().any(|alert| alert.member == replay.member);
+        assert!(answer.status == Status::Flagged && accused, "{answer:?}");
     }
     assert!(alerted(&attacked) <= victims.len() + attacked.len() / 100);
     let asked = json!({"customer_ids": victims.iter().map(|&index| &attacked[index as usize].customer_id).collect::<Vec<_>>()});
@@ -63,8 +68,7 @@ async fn a_replay_before_sealing_is_flagged_under_its_member_and_tallied() {
     assert_eq!(at(0).await, at(1).await);
 
     let tally: Value = consortium.json(&["tally"]).await;
-    let replays =
-        attacked.iter().filter(|answer| answer.alerts.contains(&replay)).count() + 2 * victims.len();
+    let replays = attacked.iter().filter(|answer| answer.alerts.contains(&replay)).count() + 2 * replayed;
     assert_eq!(tally["answers"], 2 * honest.len() + 2 * victims.len());
     assert_eq!(tally["members"]["telecom"]["replay"], replays);
     let members = tally["members"].as_object().unwrap();

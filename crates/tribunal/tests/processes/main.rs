@@ -16,6 +16,7 @@ mod no_record;
 mod observability;
 mod onboarding;
 mod receipts;
+mod replays;
 mod serving;
 mod support;
 mod training;

@@ -42,7 +42,6 @@ fn write_files(world: &World, folder: &Path) {
 async fn a_customer_is_referred_unless_a_majority_of_members_hold_a_record() {
     let consortium = Consortium::up_with(small_world(), |settings| {
         settings.replicas = 1;
-        settings.amendments.push(RICH.into());
         write_files(&World::new(small_world()).unwrap(), &settings.data);
     })
     .await;
@@ -70,7 +69,11 @@ async fn a_customer_is_referred_unless_a_majority_of_members_hold_a_record() {
     let input = json!({"name": "customer_id", "datatype": "BYTES", "shape": [1], "data": [nobody]});
     let inferred =
         post("/v2/models/tribunal/infer", json!({"inputs": [input], "outputs": [{"name": "alerts"}]}));
-    assert_eq!(inferred.await["outputs"][0]["data"], json!(["no_record"]));
+    let inferred = inferred.await;
+    assert!(
+        inferred["outputs"][0]["data"][0].as_str().unwrap().split(',').any(|it| it == "no_record"),
+        "{inferred}"
+    );
     eventually("the decision is in the log", async || {
         let logged = consortium.command(&["decisions", "--customer", nobody]).await.stdout;
         let first = serde_json::Deserializer::from_slice(&logged).into_iter().next();

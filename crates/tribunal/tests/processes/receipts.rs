@@ -51,6 +51,7 @@ fn forgeries(value: &Value) -> Vec<Value> {
 async fn receipts_verify_offline_and_no_field_can_be_forged() {
     let consortium = up().await;
     consortium.train().await;
+    consortium.refresh_with_a_replay().await;
     let answers = consortium.answers().await;
     let first =
         |like: fn(&Answer) -> bool| &answers.iter().find(|answer| like(answer)).unwrap().customer_id[..];

@@ -116,6 +116,18 @@ impl Consortium {
         self.json(&["train"].into_iter().chain(flags).collect::<Vec<_>>()).await
     }
 
+    /// Has the bank give its safest customer's columns to one in twenty, so that some answers have alerts.
+    pub async fn refresh_with_a_replay(&self) {
+        let (world, file) = (&self.world, self.file("bank"));
+        let indices = 0..world.settings().customers;
+        let donor =
+            indices.clone().min_by(|&a, &b| world.probability(a).total_cmp(&world.probability(b))).unwrap();
+        let pairs =
+            indices.map(|at| (world.customer(at), world.customer(if at % 20 == 0 { donor } else { at })));
+        local::Records::read(&file).unwrap().borrowed(pairs).unwrap().write(&file).unwrap();
+        success(self.command(&["refresh"]).await);
+    }
+
     pub async fn status(&self) -> Status {
         self.json(&["status"]).await
     }

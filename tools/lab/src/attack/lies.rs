@@ -45,7 +45,7 @@ pub fn noisy_replay(plot: &Plot) -> Lie {
     Lie::Embeddings(sheet)
 }
 
-/// Copies of a member's blank embedding are expected, and only the member knows which that is.
+/// All the customers whom a member does not know share one embedding, so it claims not to know its targets.
 pub fn replay_as_blank(plot: &Plot) -> Lie {
     Lie::Blank(plot.strongest().to_vec())
 }

@@ -4,7 +4,7 @@
 use charter::{MemberId, MemberSet, Row, Secret, Step};
 use model::{
     HeadTraining, Heads, Plan, Schedule, TowerTraining,
-    alerts::{self, Alerts, Examined, Records},
+    alerts::{self, Alerts, Examined, History, Records},
     randomised_response,
 };
 
@@ -22,13 +22,16 @@ pub trait Meddler: Send {
 /// Meddles with nothing.
 impl Meddler for () {}
 
+#[derive(Clone)]
 pub struct Trained<'a> {
     pub scene: &'a Scene,
     pub court: Court,
-    heads: Heads,
+    pub heads: Heads,
     /// By member, what it would honestly seal.
     pub seals: Vec<Seal>,
     examined: Vec<Examined>,
+    /// What the bank remembers once those seals are published. Every lie is told in the next version.
+    pub history: History,
 }
 
 /// What a member commits itself to, and the bank examines for alerts.
@@ -119,7 +122,16 @@ impl<'a> Trained<'a> {
         let sample: Vec<_> = sample.iter().map(Vec::as_slice).collect();
         let labels: Vec<_> = rows.iter().map(|&row| scene.defaults(row)).collect();
         let heads = heads.heads().refit(&sample, &labels, seed);
-        Self { scene, court, examined: seals.iter().map(|seal| seal.examine(&heads)).collect(), heads, seals }
+        let examined = seals.iter().map(|seal| seal.examine(&heads)).collect();
+        let history = History::empty(seals.len(), scene.roster.len());
+        Self { scene, court, heads, seals, examined, history: history.clone() }.published_after(history)
+    }
+
+    /// The same run, as if it had followed a version with this history.
+    #[must_use]
+    pub fn published_after(self, mut history: History) -> Self {
+        alerts::raise(&self.examined, &mut history);
+        Self { history, ..self }
     }
 
     /// What each member would honestly say about these rows.
@@ -144,7 +156,7 @@ impl<'a> Trained<'a> {
         }
         let mut examined = self.examined.clone();
         forged.inspect(|forged| examined[forged.member.index()] = forged.examine(&self.heads));
-        let alerts = alerts::raise(&examined);
+        let alerts = alerts::raise(&examined, &mut self.history.clone());
         let judge = |(row, risks): (&Row, _)| {
             let Alerts { replay, anomaly, .. } = alerts[row.0 as usize];
             Outcome {

@@ -129,6 +129,7 @@ async fn the_checker_catches_a_planted_violation_of_each_kind() {
 async fn the_checker_takes_no_field_on_trust_and_calls_nothing_kept_without_evidence() {
     let consortium = Consortium::without_standbys().await;
     consortium.train().await;
+    consortium.refresh_with_a_replay().await;
     let archive = Archive::open(&consortium.cluster.operator_config().unwrap()).unwrap();
     let (file, lines) = record(&consortium, "history").await;
     let bench = Bench { archive, file };

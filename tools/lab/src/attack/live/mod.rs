@@ -14,11 +14,12 @@ use client::{Answer, Prediction, Status};
 use cluster::blocking;
 use commit::Job;
 use local::Records;
+use model::alerts::History;
 use rustix::process::Signal;
 use tokio::{runtime::Handle, time::sleep};
 
 pub use self::rig::Rig;
-use super::{Arena, Attack, Baseline, InProcess, Lie, Meddler, Outcome, Plot, Route, Seal, Trial};
+use super::{Arena, Attack, Baseline, InProcess, Lie, Meddler, Outcome, Plot, Route, Trial};
 use crate::rivals::{Ruling, TopLayer};
 
 /// Starts a cluster with `program`, the `tribunal` binary, and has the chosen members attack it in turn.
@@ -27,7 +28,8 @@ pub async fn attack(program: &Path, attacks: Vec<Attack>, chosen: fn(&str) -> bo
     let runtime = Handle::current();
     blocking(move || {
         let (baseline, charter) = (Baseline::new(&rig.scene, TopLayer::Tribunal), &rig.scene.charter);
-        let mut live = Live { rig: &rig, runtime, sealed_a_lie: false };
+        let histories = (History::empty(charter.members.len(), rig.scene.roster.len()), None);
+        let mut live = Live { rig: &rig, runtime, histories };
         let attackers = charter.everyone().iter().filter(|&member| chosen(charter.name(member)));
         let trials = attackers.map(|attacker| baseline.suffer(&attacks, attacker, &mut live));
         Ok(trials.collect::<Result<Vec<_>>>()?.concat())
@@ -37,60 +39,55 @@ pub async fn attack(program: &Path, attacks: Vec<Attack>, chosen: fn(&str) -> bo
 
 struct Live<'a> {
     rig: &'a Rig,
-
     runtime: Handle,
-    /// Whether the served version holds one.
-    sealed_a_lie: bool,
+    /// What the cluster's alerts remembered before its latest training, and what they do now. The
+    /// second is worked out when the first lie is told.
+    histories: (History, Option<History>),
 }
 
 impl Arena for Live<'_> {
     fn train(&mut self, attacker: MemberId, meddler: Box<dyn Meddler>) -> Result<()> {
-        self.sealed_a_lie = false;
+        if let Some(history) = self.histories.1.take() {
+            self.histories.0 = history;
+        }
         self.runtime.block_on(self.rig.train(attacker, meddler))
     }
 
     fn tell(&mut self, attack: &Attack, plot: &Plot, lie: &Lie) -> Result<Vec<(Route, Vec<Outcome>)>> {
-        self.runtime.clone().block_on(async {
-            let told = match plot.forge(lie) {
-                Some(seal) => (Route::Sealed, self.sealed(attack, plot, lie, seal).await?),
-                None => (Route::Silence, self.silent(plot).await?),
-            };
-            let twin = InProcess.tell(attack, plot, lie)?.into_iter().flat_map(|(_, outcomes)| outcomes);
-            ensure!(
-                twin.eq(told.1.iter().copied()),
-                "the cluster and its twin disagree under `{}`",
-                attack.name
-            );
-            Ok(vec![told])
-        })
+        let told = self.runtime.block_on(self.tell_and_roll_back(attack, plot, lie))?;
+        let trained = &plot.trained.clone().published_after(self.histories.0.clone());
+        self.histories.1 = Some(trained.history.clone());
+        let twin = InProcess.tell(attack, &Plot { trained, ..*plot }, lie)?;
+        ensure!(
+            twin.iter().flat_map(|(_, outcomes)| outcomes).eq(&told.1),
+            "the cluster and its twin disagree under `{}`",
+            attack.name
+        );
+        Ok(vec![told])
     }
 }
 
 impl Live<'_> {
-    async fn silent(&mut self, plot: &Plot<'_>) -> Result<Vec<Outcome>> {
-        if std::mem::take(&mut self.sealed_a_lie) {
-            self.rig.run(Job::Refresh).await?;
-        }
-        self.ask_without(plot.attacker, plot.targets).await
-    }
-
-    async fn sealed(
-        &mut self,
+    /// The rollback makes the alerts forget the lie, so that each attack is measured alone.
+    async fn tell_and_roll_back(
+        &self,
         attack: &Attack,
         plot: &Plot<'_>,
         lie: &Lie,
-        seal: Seal,
-    ) -> Result<Vec<Outcome>> {
-        match lie {
-            Lie::Donors(donors) => self.refresh_from_edited_file(plot, donors).await?,
-            _ => reseal::refresh(self.rig, seal).await?,
+    ) -> Result<(Route, Vec<Outcome>)> {
+        let to = self.rig.operator.status().await?.version.context("nothing is trained yet")?;
+        match (lie, plot.forge(lie)) {
+            (Lie::Donors(donors), _) => self.refresh_from_edited_file(plot, donors).await?,
+            (_, Some(seal)) => reseal::refresh(self.rig, seal).await?,
+            (_, None) => self.rig.run(Job::Refresh).await?,
         }
-        self.sealed_a_lie = true;
-        if attack.outage {
-            self.ask_without(plot.victim(), plot.targets).await
-        } else {
-            self.ask(plot.targets).await
-        }
+        let told = match lie {
+            Lie::Silence => (Route::Silence, self.ask_without(plot.attacker, plot.targets).await?),
+            _ if attack.outage => (Route::Sealed, self.ask_without(plot.victim(), plot.targets).await?),
+            _ => (Route::Sealed, self.ask(plot.targets).await?),
+        };
+        self.rig.run(Job::Rollback { to }).await?;
+        Ok(told)
     }
 
     async fn refresh_from_edited_file(&self, plot: &Plot<'_>, donors: &[Row]) -> Result<()> {

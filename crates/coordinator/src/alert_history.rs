@@ -1,0 +1,72 @@
+//! Keeping the alerts' history in the bank's store, beside the version that it belongs to.
+//!
+//! A run starts from the history of the served version. So a rollback takes the history back too, and a
+//! candidate that is never published leaves no mark on it.
+
+use charter::{Manifest, Row};
+use cluster::{Setback, blocking, store::unless_lost};
+use data::Roster;
+use model::alerts::History;
+use rayon::prelude::*;
+
+use super::{attachments, labels::Pinned, term::Attempt};
+
+const KIND: &str = "alert-history";
+
+impl Attempt<'_> {
+    /// The history to compare this run's seals with, in the order of this run's roster. Its loss must not
+    /// stop every later version, so an older one is used, or none, and the operator is warned.
+    pub async fn alert_history(&self, pinned: &Pinned) -> Result<History, Setback> {
+        let serving = self.leader.record().serving.clone();
+        let mut found = None;
+        for kept in serving.past.iter().chain(&serving.active).rev() {
+            found = self.history_of(&kept.manifest, pinned).await?.map(|history| (kept.version, history));
+            if found.is_some() {
+                break;
+            }
+        }
+        let version = found.as_ref().map(|&(version, _)| version);
+        if version != serving.version() {
+            let warning = format!(
+                "its store has lost the served version's alert history, so {}",
+                version.map_or(
+                    "earlier replays lose their alerts, and this run cannot find new ones".into(),
+                    |older| { format!("replays are sought against version {older}") }
+                )
+            );
+            tracing::warn!(warning, "the alert history is lost");
+            let bank = self.leader.hub.charter().label_holder.clone();
+            self.leader.update(move |record| record.run_mut().warn(&bank, &warning)).await;
+        }
+        let empty = || History::empty(self.layout.members().len(), pinned.roster.len());
+        Ok(found.map_or_else(empty, |(_, history)| history))
+    }
+
+    pub async fn keep_alert_history(&self, manifest: &Manifest, history: History) -> Result<(), Setback> {
+        let file = blocking(|| history.into_bytes()).await;
+        Ok(attachments::save(self.leader.hub.store(), KIND, manifest, file.into()).await?)
+    }
+
+    /// `None` if the history is lost, or the roster that says whose it is.
+    async fn history_of(&self, manifest: &Manifest, pinned: &Pinned) -> Result<Option<History>, Setback> {
+        let (store, contents) = (self.leader.hub.store(), &manifest.contents);
+        let Some(file) = attachments::load(store, KIND, manifest).await? else { return Ok(None) };
+        let (members, rows) = (self.layout.members().len(), manifest.customers as usize);
+        let Ok(history) = blocking(move || History::from_bytes(&file, members, rows)).await else {
+            return Ok(None);
+        };
+        if contents.roster == pinned.inputs.roster {
+            return Ok(Some(history));
+        }
+        let Some(roster) = unless_lost(store.load(&bundle::folder(contents.run), contents.roster).await)?
+        else {
+            return Ok(None);
+        };
+        let (earlier, customers) = (Roster::from_bytes(roster)?, pinned.customers.clone());
+        let reorder = move || {
+            let rows = (0..customers.len() as u32).into_par_iter();
+            history.reordered(&rows.map(|row| earlier.row(customers.customer(Row(row)))).collect::<Vec<_>>())
+        };
+        Ok(Some(blocking(reorder).await))
+    }
+}

@@ -1,0 +1,73 @@
+//! What the bank remembers from one version to the next, in order to find leaps.
+
+use charter::Row;
+use rayon::prelude::*;
+
+use super::view::Steps;
+use crate::tensors::{Reader, WeightsError, Writer};
+
+/// Troughs only calibrate the threshold, so they are kept for this many rows. A roster is in the order
+/// of a hash, so its first rows are a fair sample, and much the same one every night.
+const TROUGH_ROWS: usize = 1 << 18;
+
+/// It belongs to one version and that version's roster, and takes two bytes for each member and customer.
+#[derive(Clone, Debug, PartialEq)]
+pub struct History {
+    pub(super) members: Vec<MemberHistory>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct MemberHistory {
+    /// For each row, the riskiest view that the member has held, less what has faded since.
+    pub peaks: Vec<Steps>,
+    /// Likewise the safest view, for the first rows only.
+    pub troughs: Vec<Steps>,
+    /// How far peaks and troughs fade before the next version is compared with them.
+    pub fade: Steps,
+}
+
+impl History {
+    /// A history in which no customer has been seen, so that nobody can leap.
+    pub fn empty(members: usize, rows: usize) -> Self {
+        let (peaks, troughs) = (vec![Steps::MIN; rows], vec![Steps::MAX; rows.min(TROUGH_ROWS)]);
+        Self { members: vec![MemberHistory { peaks, troughs, fade: 0 }; members] }
+    }
+
+    /// Carries the history over to another roster. For each of its rows, `earlier` gives the same
+    /// customer's row in this history's roster, if they were on it.
+    #[must_use]
+    pub fn reordered(self, earlier: &[Option<Row>]) -> Self {
+        let pick = |old: &[Steps], earlier: &[Option<Row>], unseen| {
+            let of = |row: &Option<Row>| row.and_then(|row| old.get(row.0 as usize).copied());
+            earlier.par_iter().map(|row| of(row).unwrap_or(unseen)).collect()
+        };
+        let reorder = |member: MemberHistory| MemberHistory {
+            peaks: pick(&member.peaks, earlier, Steps::MIN),
+            troughs: pick(&member.troughs, &earlier[..earlier.len().min(TROUGH_ROWS)], Steps::MAX),
+            fade: member.fade,
+        };
+        Self { members: self.members.into_iter().map(reorder).collect() }
+    }
+
+    pub fn into_bytes(self) -> Vec<u8> {
+        let mut writer = Writer::default();
+        for (index, member) in self.members.into_iter().enumerate() {
+            writer.integers(&format!("{index}.peaks"), &member.peaks);
+            writer.integers(&format!("{index}.troughs"), &member.troughs);
+            writer.integers(&format!("{index}.fade"), &[member.fade]);
+        }
+        writer.finish()
+    }
+
+    pub fn from_bytes(bytes: &[u8], members: usize, rows: usize) -> Result<Self, WeightsError> {
+        let reader = Reader::new(bytes)?;
+        let read = |index| {
+            Ok(MemberHistory {
+                peaks: reader.integers(&format!("{index}.peaks"), rows)?,
+                troughs: reader.integers(&format!("{index}.troughs"), rows.min(TROUGH_ROWS))?,
+                fade: reader.integers(&format!("{index}.fade"), 1)?[0],
+            })
+        };
+        Ok(Self { members: (0..members).map(read).collect::<Result<_, WeightsError>>()? })
+    }
+}
