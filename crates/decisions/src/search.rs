@@ -133,9 +133,8 @@ impl Search {
         }
         // Days before the oldest in the store are taken to have been deleted on purpose.
         let oldest = streams.keys().next().map(|stream| stream.day);
-        let named = named.into_iter().flatten().filter(|stream| Some(stream.day) >= oldest);
-        for stream in named.chain(self.witnessed.begun.iter().cloned()) {
-            if self.day.is_none_or(|day| day == stream.day) {
+        for stream in named.into_iter().flatten().chain(self.witnessed.begun.iter().cloned()) {
+            if self.day.map_or(Some(stream.day) >= oldest, |day| day == stream.day) {
                 streams.entry(stream).or_default();
             }
         }

@@ -12,7 +12,7 @@ use std::{
 use charter::{Digest, MemberId, MemberSet, Version};
 use chrono::DateTime;
 use cluster::store::{Store, StoreConfig};
-use decisions::{Counts, Decision, Log, Loss, Origin, Search, Settings, Stream, Unavailable};
+use decisions::{Counts, Decision, Log, Loss, Origin, Search, Settings, Stream, Unavailable, Witnessed};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -171,6 +171,7 @@ async fn decisions_are_found_by_day_customer_and_application_with_every_alert() 
     let mut site = Site::with_one_segment();
     site.settings.clock = || DateTime::from_timestamp_micros(NOW_US.load(SeqCst)).unwrap();
     let log = site.start(&[0..2, 2..5000]).await;
+    let yesterday = stream_of(&log);
     NOW_US.store(MIDNIGHT_US, SeqCst);
     let (replay, anomaly) = (MemberSet::only(MemberId(2)), MemberSet::all(2));
     let alerted =
@@ -184,6 +185,8 @@ async fn decisions_are_found_by_day_customer_and_application_with_every_alert() 
     assert_eq!(gaps, []);
     fs::remove_dir_all(site.path("store/decisions/day=2027-01-01")).unwrap();
     assert_eq!(site.logged().await, (vec![7, 4999], vec![]), "a day can be deleted by itself");
+    let witnessed = Witnessed { begun: [yesterday].into(), ..Witnessed::default() };
+    assert_eq!(site.search(Search { witnessed, ..Search::default() }).await.1, []);
 
     let (found, _) =
         site.search(Search { day, application_id: Some("A-1".into()), ..Search::default() }).await;

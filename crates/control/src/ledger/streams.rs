@@ -5,17 +5,21 @@
 
 use std::time::Duration;
 
+use charter::Role;
 use cluster::ledger::{Entry, Ledger, LedgerError};
+use tokio::time::{Instant, sleep};
 
 use super::{
     heartbeat::Heartbeat,
     keys::{HEARTBEATS, LOG_STREAMS},
 };
 
-/// Entries are removed once the store knows of them. While it is away, the oldest go beyond this many.
-const MAX_ENTRIES: usize = 256;
-/// A gateway whose heartbeat is older than this is taken to have stopped.
-const ALIVE: Duration = Duration::from_secs(5);
+/// A gateway's entries are removed once its next stream's opening record is in the store. Beyond this many,
+/// the oldest go regardless: those of retired gateways, and those from a very long outage of the store.
+const MAX_ENTRIES: usize = 4096;
+/// A gateway whose heartbeat does not change for this long is taken to have stopped.
+const SILENCE: Duration = Duration::from_secs(3);
+const POLL: Duration = Duration::from_millis(100);
 
 pub struct Listed {
     pub stream: String,
@@ -27,10 +31,9 @@ pub struct Listed {
 pub async fn enter(ledger: &Ledger, gateway: &str, stream: &str) -> Result<Vec<String>, LedgerError> {
     ledger.put(&format!("{LOG_STREAMS}{stream}"), gateway.to_owned().into(), &[]).await?;
     let entries = newest_first(ledger).await?;
+    remove(ledger, &Vec::from_iter(entries.iter().skip(MAX_ENTRIES).map(name))).await?;
     let own = entries.iter().filter(|entry| entry.value == gateway).map(name);
-    let mut earlier: Vec<_> = own.filter(|name| name != stream).collect();
-    remove(ledger, &earlier.split_off(MAX_ENTRIES.min(earlier.len()))).await?;
-    Ok(earlier)
+    Ok(own.filter(|name| name != stream).collect())
 }
 
 pub async fn remove(ledger: &Ledger, streams: &[String]) -> Result<(), LedgerError> {
@@ -40,14 +43,30 @@ pub async fn remove(ledger: &Ledger, streams: &[String]) -> Result<(), LedgerErr
     Ok(())
 }
 
+/// Takes a second or so, to see which gateways are running.
 pub async fn list(ledger: &Ledger) -> Result<Vec<Listed>, LedgerError> {
-    let beats = ledger.list(HEARTBEATS).await?;
-    let mut running: Vec<_> = beats.iter().filter_map(Heartbeat::of).filter(|it| it.age() < ALIVE).collect();
+    let mut running = running_gateways(ledger).await?;
     let listed = |entry: &Entry| {
         let gateway = running.iter().position(|beat| entry.value == beat.name);
         Listed { stream: name(entry), open: gateway.map(|at| running.swap_remove(at)).is_some() }
     };
     Ok(newest_first(ledger).await?.iter().map(listed).collect())
+}
+
+/// Those whose heartbeats change while we watch. That needs no clock but ours, and leaves out one that has
+/// only just died.
+async fn running_gateways(ledger: &Ledger) -> Result<Vec<Heartbeat>, LedgerError> {
+    let prefix = format!("{HEARTBEATS}{}/", Role::Gateway);
+    let (before, deadline) = (ledger.list(&prefix).await?, Instant::now() + SILENCE);
+    loop {
+        sleep(POLL).await;
+        let mut beats = ledger.list(&prefix).await?;
+        let known = beats.len();
+        beats.retain(|beat| !before.iter().any(|old| old.key == beat.key && old.revision == beat.revision));
+        if beats.len() == known || Instant::now() >= deadline {
+            return Ok(beats.iter().filter_map(Heartbeat::of).collect());
+        }
+    }
 }
 
 async fn newest_first(ledger: &Ledger) -> Result<Vec<Entry>, LedgerError> {

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::common::Target;
 
-const LEDGER_PATIENCE: Duration = Duration::from_secs(5);
+const LEDGER_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct Decisions {
@@ -56,6 +56,11 @@ impl Decisions {
             None => search.print(&store, io::stdout()).await?,
         };
         coverage.gaps.iter().for_each(|gap| eprintln!("warning: {gap}"));
+        for stream in &coverage.open {
+            eprintln!(
+                "The stream {stream} is still being written, so its last few seconds are not here yet."
+            );
+        }
         if check {
             println!("{}", serde_json::to_string(&coverage)?);
             anyhow::ensure!(coverage.gaps.is_empty(), "the decision log is not complete");

@@ -86,8 +86,9 @@ async fn no_answer_is_lost_to_a_stop_or_a_crash_and_a_destroyed_disk_is_a_gap() 
         consortium.cluster.store("bank").join(format!("decisions/day={}/{stream}", &stream[..10])),
     )
     .ok();
-    restart(&mut consortium).await;
     let gap = json!([{"stream": stream, "from": 0, "until": null, "loss": "unclosed"}]);
+    assert_eq!(coverage(&consortium).await["gaps"], gap, "even before the gateway is back");
+    restart(&mut consortium).await;
     eventually("the gap is stated", async || coverage(&consortium).await["gaps"] == gap).await;
     assert_fails_naming(consortium.command(&["decisions", "--check"]).await, &["not complete"]);
     let export = consortium.cluster.dir.join("decisions.parquet");
