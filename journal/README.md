@@ -55,7 +55,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Serving under faults](serving-faults.md): the bugs found, and what clients see.
 
 ## Operation
-- [The decision log](decision-log.md): what it costs, and what a crash loses.
+- [The decision log](decision-log.md): syncing every answer before it leaves, stating gaps, and what that costs.
 - [Explaining a decision](explanations.md): members from the panels, and columns from one set of slopes.
 - [Metrics, readiness and logs](observability.md): one format, and what timing each request costs.
 - [Once a night](once-a-night.md), through failovers and jumps of the clock.

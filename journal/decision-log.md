@@ -1,14 +1,81 @@
 # The decision log
 
-**Problem.** Every answer must reach the bank's store, and no answer may wait for that.
+**Problem.** A lender must keep a record of every decision. [The first design](#the-first-design) let answers leave before their records
+were on a disk, so one `kill -9` lost up to 12,000 of them while the counter of dropped answers read 0. A deleted file went unnoticed
+too. Now an answer waits for its sync, and the log states its own gaps. [The guide](../docs/decision-log.md) says how it behaves.
 
-**Where to note an answer.** A batch at a time, in the scorer, would miss refusals at the door and include answers whose clients had gone.
-So each serving thread copies its answers to a tray of its own, under a lock that only the filer shares, once in 2 s.
+## Choices
 
-**Disk first.** We considered, and did not build, two others. Trying the store first needs a timeout, and a write to a hung folder cannot
-be called back, so threads would pile up. A write-ahead file would shrink a crash's loss, but is a second format, and does nothing for a
-disk that is wiped. Files go to the disk and on to the store, in the same form, so an outage has no path of its own. The interval trades
-a crash's loss against the number of files: 2 s is 43,200 a day for each gateway.
+**Group commit, with one wake-up for each thread.** Waking a task from another thread costs a system call. So each client thread fills
+a group of its own, and one task on that thread waits for the writer and then wakes the group's answers locally.
+
+**MessagePack on the disk, and Parquet in the store.** We did not build the alternatives. Arrow IPC repeats every column's metadata in each
+group, and a group often holds only a few decisions. `prost` would allocate every string, in both directions. Serde's MessagePack borrows
+them, so one struct serves for writing and reading. Segments are converted on the gateway, so an outage of the store fills its disk at
+Parquet's rate, which is about a fifth of MessagePack's.
+
+**A failed sync ends the stream.** Linux may drop the pages that it failed to write, and then report success for the next sync.
+
+**A stream ends at midnight.** With one chain for a process's whole life, checking a day would need its neighbours, and deleting old days
+would look like a gap.
+
+**The ledger witnesses each stream.** A gateway can start, answer and lose its disk within one outage of the store. Making it wait for the
+store would have closed that hole too, but then no gateway could restart during an outage.
+
+**Refusals with no version are not logged.** They say nothing about the customer, and logging them would make overload cost disk.
+
+## Crashes
+
+`bench/lost_answers.py` compares the log with what eight real clients received. These ran on virtual machines whose power could be cut,
+which drops every write that was not synced.
+
+| faults | answers received | lost | gaps stated |
+|---|---|---|---|
+| six losses of power under load | 919,620 | **0** | 0 |
+| the same, with `fdatasync` made to do nothing | 952,205 | 126,751 | 6 |
+| no store, then a full disk as well, then room again, then `kill -9` | 1,724,239 | **0** | 0 |
+
+The second row shows that the test can fail. In the third, a file was made every 10 ms, so that 3,477 piled up. That is as many as two
+hours of outage would leave, though we did not wait a real hour. The gateway was not ready while the disk was full, and recovered by itself.
+A first attempt at that row swapped the store out in two steps, and so moved the first files away for good. The log stated exactly those
+17,674 decisions as missing.
+
+## Cost
+
+`cargo run --release -p decisions --example throughput` measures the log alone, from `record` to Parquet in the store. These are two
+virtual machines of the same kind, with the program held to two cores. A decision took 22 bytes in the store.
+
+| decisions a second | µs of processor each | syncs a second | p99 of the wait, ms |
+|---|---|---|---|
+| 30,000 | 5.6 and 9.4 | 1,780 and 1,590 | 1.1 and 2.8 |
+| 100,000, two runs | 2.9 and 4.2 | 1,670 and 1,490 | 1.6 to 1.7, and 3.0 to 31 |
+| 300,000 | 1.4 and 2.7 | 1,620 and 1,200 | 1.8 and 83 |
+
+On the faster machine that fits about 1 µs for a decision and 90 µs for a sync. **We aimed for under 2 µs in all, and at 100,000 a second we
+miss it**, because a virtual disk's sync is dear. We did not find the cause of the slower machine's long waits.
+
+Next is a whole gateway on two cores under `wrk`, in a development build, with two runs of each. Runs differed by a fifth.
+
+| thousand answers a second | 16 connections | 256 connections | p99 at 256, ms |
+|---|---|---|---|
+| with no log at all | 130, 115 | 142, 132 | 2.5, 2.9 |
+| **as built** | 24, 22 | 94, 75 | 6.3, 8.3 |
+| appending, with no zeros written ahead | 9, 10 | 62, 56 | 8.8, 10.5 |
+| at most one sync a millisecond | 14, 14 | 72, 78 | 8.7, 7.9 |
+
+A client that waits for each answer now waits for a sync too, so it needs more requests in flight for the same rate. Writing zeros ahead
+wins clearly. `fallocate` is no substitute, since the first write to each block still changes metadata: on a busy machine, a median
+sync took 330 µs when appending, 310 µs after `fallocate`, and 170 µs over zeros.
+
+At 256 connections the cores were idle for a fifth of the time, and we guessed that each thread ran out of work while its one large group
+synced. The commit "Try handing a group to the writer as soon as it has 32 decisions" overlaps the two. In three alternating runs it gave
+76, 103 and 111 thousand against 70, 109 and 87, and at 1,024 connections 87, 74 and 86 against 71, 95 and 96. That is no gain that we could
+see, for up to twelve times the syncs, so it was reverted.
+
+## The first design
+
+Each thread copied its answers to a buffer, which was written as Parquet every 2 s. No answer waited. We had rejected a write-ahead file as
+a second format that does nothing for a wiped disk. That was the wrong trade, since crashes are far more common than wiped disks.
 
 **Crashes.** One gateway under `tribunal load --rate 8000 --history`, struck at a random moment, and the log compared with the history in
 pandas. The disk was wiped after every second kill and after both stops.
@@ -44,6 +111,3 @@ Later we timed `03a1a45` against `9aa7a9e` in turns, on a quiet machine. Between
 
 **So a full core serves about a tenth less.** A profile puts 5 points on the log, its page faults and timing, and does not explain the rest.
 At the users' rate the cost shows only in the last thousandth.
-
-**A trap.** A gateway stops waiting for its connections after 2 s, so one could still have been answered after the last file was
-written. Once the log has closed, answers are held back until the process ends.
