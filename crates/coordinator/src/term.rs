@@ -326,11 +326,12 @@ impl Attempt<'_> {
 
 /// Joins a stream of pieces that must come to exactly `bytes`.
 pub async fn collect<T>(
-    mut pieces: impl Stream<Item = Result<T, Status>> + Unpin,
+    pieces: impl Stream<Item = Result<T, Status>> + Unpin,
     mut data: impl FnMut(T) -> Bytes,
     bytes: usize,
 ) -> Result<Vec<u8>, Setback> {
-    let mut joined = Vec::with_capacity(bytes);
+    // An honest piece is a mebibyte. Without a limit, a member could send empty ones for ever.
+    let (mut joined, mut pieces) = (Vec::with_capacity(bytes), pieces.take(bytes / 1024 + 16));
     while joined.len() <= bytes
         && let Some(piece) = pieces.next().await
     {
@@ -339,5 +340,18 @@ pub async fn collect<T>(
     match joined.len() {
         sent if sent == bytes => Ok(joined),
         sent => Err(Setback::Final(format!("it sent {sent} bytes where {bytes} were due"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reply_cannot_go_on_for_ever_in_empty_pieces() {
+        let padded =
+            |empty| stream::repeat(Bytes::new()).take(empty).chain(stream::iter(["four".into()])).map(Ok);
+        assert!(collect(padded(3), |piece| piece, 4).await.is_ok());
+        assert!(collect(padded(100_000), |piece| piece, 4).await.is_err());
     }
 }

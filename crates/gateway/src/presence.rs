@@ -59,7 +59,8 @@ const DIAL_SPACING: Duration = Duration::from_millis(40);
 const DISCOVER_EVERY: Duration = Duration::from_millis(250);
 /// An embedder that has left the directory may come back while there is no coordinator to tell.
 const REMEMBERED: Duration = Duration::from_hours(2);
-/// If a member has more embedders than this, those that have left the directory are forgotten at once.
+/// If more of a member's embedders than this have answered, those that have left the directory are
+/// forgotten at once.
 const MAX_EMBEDDERS: usize = 16;
 
 /// Until when each member is present for one version. Scoring reads it without a lock.
@@ -215,7 +216,9 @@ impl Members {
 
     fn discover(self: &Arc<Self>, member: MemberId, addresses: &[String]) {
         let mut embedders = lock(&self.pools[member.index()].embedders);
-        let has_room = embedders.len() <= MAX_EMBEDDERS;
+        // Addresses that never answered do not count, or listing made-up ones would displace the real ones.
+        let answering = embedders.values().filter(|(it, _)| lock(it).answered_within(REMEMBERED));
+        let has_room = answering.count() <= MAX_EMBEDDERS;
         embedders.retain(|address, (embedder, _)| {
             addresses.contains(address) || has_room && lock(embedder).answered_within(REMEMBERED)
         });

@@ -24,7 +24,10 @@ use cluster::{
 };
 use futures::{StreamExt, TryFutureExt, stream, stream::BoxStream};
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::net::TcpListener;
+use tokio::{
+    net::TcpListener,
+    sync::{OwnedSemaphorePermit, Semaphore},
+};
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
 use self::session::Session;
@@ -32,6 +35,8 @@ use crate::{draw_notes, enlist::Enlistment, signed, witness::Witness};
 
 /// Fits a roster of 250 million customers.
 const MAX_INPUT_BYTES: usize = 2 << 30;
+/// One for the current term, and one that a paused coordinator may have left unread.
+const MAX_LONG_REPLIES: usize = 2;
 
 pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) -> anyhow::Result<()> {
     let enlistment = Enlistment::new(&node, &config.enlist)?;
@@ -46,7 +51,12 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         node: node.clone(),
     };
     let witness = Witness::new(home.cache.store().clone());
-    let trainer = Trainer { home: Arc::new(home), witness, session: Mutex::default() };
+    let trainer = Trainer {
+        home: Arc::new(home),
+        witness,
+        session: Mutex::default(),
+        long_replies: Semaphore::new(MAX_LONG_REPLIES).into(),
+    };
     let service =
         trainer_server::TrainerServer::new(trainer).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
 
@@ -74,6 +84,7 @@ struct Trainer {
     home: Arc<Home>,
     witness: Witness,
     session: Mutex<Option<Arc<Session>>>,
+    long_replies: Arc<Semaphore>,
 }
 
 type Reply<T> = Result<Response<T>, Status>;
@@ -89,6 +100,10 @@ impl Trainer {
         session.ok_or_else(|| Status::aborted(format!("term {term} is not open here")))
     }
 
+    async fn room_for_a_long_reply(&self) -> OwnedSemaphorePermit {
+        self.long_replies.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
     fn open(&self, run: RunId, term: Term) -> Result<Arc<Session>, Status> {
         let mut current = self.current();
         if let Some(later) = current.as_ref().filter(|current| current.term > term) {
@@ -101,6 +116,14 @@ impl Trainer {
         }
         Ok(session)
     }
+}
+
+/// Streams a reply that lies in memory, and keeps its room until the coordinator has read it or hung up.
+fn long_reply<T>(
+    pieces: impl Iterator<Item = Result<T, Status>> + Send + 'static,
+    room: OwnedSemaphorePermit,
+) -> Response<Replies<T>> {
+    Response::new(stream::iter(pieces).inspect(move |_| _ = &room).boxed())
 }
 
 #[tonic::async_trait]
@@ -210,14 +233,17 @@ impl trainer_server::Trainer for Trainer {
 
     async fn embed(&self, request: Request<wire::EmbedRequest>) -> Reply<Self::EmbedStream> {
         let session = self.session(request.get_ref().term)?;
+        let room = self.room_for_a_long_reply().await;
         let embeddings = session.in_turn(session.refit_embeddings()).await?;
-        Ok(Response::new(stream::iter(wire::chunks(embeddings)).map(|data| Ok(wire::Chunk { data })).boxed()))
+        Ok(long_reply(wire::chunks(embeddings).map(|data| Ok(wire::Chunk { data })), room))
     }
 
     async fn seal(&self, request: Request<wire::SealRequest>) -> Reply<Self::SealStream> {
         let contents = wire::document(&request.get_ref().contents_json)?;
         let session = self.session(request.get_ref().term)?;
-        let ((embeddings, salt_key), records) = (session.seal(&contents).await?, session.records().await?);
+        let room = self.room_for_a_long_reply().await;
+        let (embeddings, salt_key) = session.in_turn(session.seal(&contents)).await?;
+        let records = session.in_turn(session.records()).await?;
         let mut pieces = (wire::chunks(embeddings), wire::chunks(records));
         let replies = std::iter::from_fn(move || match (pieces.0.next(), pieces.1.next()) {
             (None, None) => None,
@@ -227,7 +253,7 @@ impl trainer_server::Trainer for Trainer {
                 records: records.unwrap_or_default(),
             })),
         });
-        Ok(Response::new(stream::iter(replies).boxed()))
+        Ok(long_reply(replies, room))
     }
 
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {

@@ -211,7 +211,7 @@ mod tests {
             advance(Duration::from_secs(1)).await;
         }
         advance(Duration::from_secs(6)).await;
-        let backlog: Result<Vec<_>, _> = (0..64 * 40 * 6).map(|_| account.admit_call()).collect();
+        let backlog: Result<Vec<_>, _> = (0..64 * 16).map(|_| account.admit_call()).collect();
         assert!(backlog.is_ok() && account.breaches().is_empty());
     }
 

@@ -44,6 +44,7 @@ pub(super) struct Quota {
 impl Quota {
     /// At most 32 nodes, each of which calls `Enlist` every 2 s, or 10 times a second while that fails.
     /// It also covers a member that has no business at a node, and may only probe it with a handshake.
+    /// The replies are the registry's, or those to one gateway's 160 pings a second.
     const ENLISTING: Self = Self {
         handshakes: Rate::per_second(100),
         connections: 128,
@@ -66,16 +67,14 @@ impl Quota {
         ..Self::ENLISTING
     };
 
-    /// The bank at an embedder: 64 gateways, each of which asks 40 times a second. An embedder that
-    /// wakes from a pause finds up to 6 s of those calls waiting.
+    /// The bank at an embedder: 64 gateways, each of which pings 40 times a second with up to 16 pings
+    /// in flight, and dials again 5 times a second while that fails.
     const SERVING: Self = Self {
         handshakes: Rate::per_second(1000),
         connections: 512,
-        calls_in_flight: 32_768,
-        calls: Rate::per_second(200_000),
-        message_bytes: 128 << 10,
-        window_bytes: 1 << 20,
-        bytes: Rate::per_second(64 << 20),
+        calls_in_flight: 4096,
+        calls: Rate::per_second(5000),
+        bytes: Rate::per_second(4 << 20),
         ..Self::ENLISTING
     };
 
@@ -93,11 +92,10 @@ impl Quota {
         match role {
             // Its replies are embeddings, which should arrive as fast as the line can carry them.
             Role::Coordinator => Self { reply_bytes: Rate::UNLIMITED, ..Self::ENLISTING },
-            Role::Gateway | Role::Operator => Self { reply_bytes: Rate::UNLIMITED, ..Self::ENLISTING },
             Role::Trainer if for_the_bank => Self::TRAINING,
             Role::Embedder if for_the_bank => Self::SERVING,
             Role::Ledger if for_the_bank => Self::LEDGER,
-            Role::Trainer | Role::Embedder | Role::Ledger => Self::ENLISTING,
+            _ => Self::ENLISTING,
         }
     }
 }

@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use cluster::{config::RoleConfig, ledger::Ledger, net::quota::MAX_ADDRESSES};
-use control::ledger::directory::Directory;
+use control::ledger::directory::{Directory, Nodes};
 use lab::flood::{Attack, Flood, GreedyBank};
 use serde_json::Value;
 use servers::Etcd;
@@ -19,14 +19,18 @@ use super::*;
 const WATCH: Duration = Duration::from_secs(3);
 const MAX_GROWTH_BYTES: f64 = 100e6;
 
+fn directory(consortium: &Consortium) -> Directory {
+    let (operator, gateway) =
+        (consortium.cluster.operator_config().unwrap(), identity(consortium, "gateway"));
+    let ledger = Ledger::connect(&operator.ledger, &gateway).unwrap().patient(PATIENCE);
+    Directory { ledger, charter: gateway.charter().clone() }
+}
+
 /// Floods the coordinator with the telecom's keys, until `status` names it for `resource`.
 async fn withstands(consortium: &mut Consortium, attack: Attack, resource: &str) {
     consortium.flooder = Some("telecom");
     let [from, coordinator] = ["telecom-embedder", "coordinator"].map(|it| consortium.nodes(it).remove(0));
-    let (operator, gateway) =
-        (consortium.cluster.operator_config().unwrap(), identity(consortium, "gateway"));
-    let ledger = Ledger::connect(&operator.ledger, &gateway).unwrap().patient(PATIENCE);
-    let directory = Directory { ledger, charter: gateway.charter().clone() };
+    let directory = directory(consortium);
     let memory = async || coordinator.metric("process_anonymous_memory_bytes").await.unwrap();
     let (answers, memory_before) = (consortium.answers().await, memory().await);
     let (lines_before, began) = (coordinator.events().len(), Instant::now());
@@ -95,6 +99,7 @@ async fn messages_left_one_byte_short_take_no_memory() {
 async fn every_other_flood_is_bounded_and_named() {
     let mut consortium = serving(|_| ()).await;
     for (attack, resource) in [
+        (Attack::Replies, "reply_bytes_per_second"),
         (Attack::Churn, "address_changes"),
         (Attack::Connections, "connections"),
         (Attack::Frames, "bytes_per_second"),
@@ -166,4 +171,18 @@ async fn the_bank_cannot_fill_a_members_store() {
     // The space comes back when runs are retired, and then an honest run fits.
     GreedyBank::begin(&coordinator, &trainer).await.unwrap().retire().await.unwrap();
     consortium.train().await;
+}
+
+#[tokio::test]
+async fn a_gateway_keeps_pinging_an_embedder_that_made_up_addresses_have_displaced() {
+    let consortium = serving(|_| ()).await;
+    let (directory, answers) = (directory(&consortium), consortium.answers().await);
+    consortium.kill("coordinator").await;
+    let made_up: Nodes = (0..MAX_ADDRESSES).map(|n| (format!("127.0.1.{n}:1"), String::new())).collect();
+    let telecom = identity(&consortium, "telecom-embedder").peer();
+    directory.update(telecom, |nodes| nodes.clone_from(&made_up)).await.unwrap();
+    for _ in 0..2 {
+        outlast_presence().await;
+    }
+    assert!(consortium.answers().await == answers);
 }
