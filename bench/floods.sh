@@ -12,7 +12,7 @@ if [ -z "$BUILT" ]; then
     cargo build --release --quiet
     BUILT=target/release
 fi
-[ $# -gt 0 ] || set -- none enlist churn half-sent connections handshakes frames replies none
+[ $# -gt 0 ] || set -- none enlist churn half-sent connections sockets handshakes frames replies none
 tribunal=$BUILT/tribunal work=$(mktemp -d) && dir=$work/cluster
 trap '$tribunal down --dir "$dir" >/dev/null 2>&1; rm -rf "$work"' EXIT
 ulimit -n hard

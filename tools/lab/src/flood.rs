@@ -23,6 +23,7 @@ use local::LocalNode;
 use tokio::{
     io::{self, AsyncRead, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
+    runtime::{self, Runtime},
     task::JoinSet,
     time::sleep,
 };
@@ -47,6 +48,8 @@ pub enum Attack {
     HalfSent,
     /// Holds 1,000 connections open
     Connections,
+    /// Opens and drops sockets 1,000 at a time, without ever saying who it is
+    Sockets,
     /// Completes TLS handshakes as fast as it can
     Handshakes,
     /// Sends HTTP/2 pings, which never become a call
@@ -58,7 +61,14 @@ pub enum Attack {
 /// An attack that goes on until this is dropped.
 pub struct Flood {
     attacker: Attacker,
-    _tasks: JoinSet<()>,
+    /// The attacker's own threads. On the caller's, it would starve whoever is watching the victim.
+    runtime: Option<Runtime>,
+}
+
+impl Drop for Flood {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 #[derive(Clone)]
@@ -81,15 +91,19 @@ impl Flood {
         let (workers, connections) = match attack {
             Attack::Enlist => (10_000, 4),
             Attack::HalfSent => (750, 4),
-            Attack::Connections => (1000, 1000),
+            Attack::Sockets => (1000, 1),
+            Attack::Connections => (4, 1),
             Attack::Handshakes | Attack::Frames => (32, 1),
             Attack::Churn | Attack::Replies => (1, 1),
         };
+        let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let (handle, flood) =
+            (runtime.handle().clone(), Self { attacker: attacker.clone(), runtime: Some(runtime) });
+        let _entered = handle.enter();
         let channels = (0..connections).map(|_| attacker.channel()).collect::<Result<Vec<_>>>()?;
-        let mut tasks = JoinSet::new();
         for channel in channels.into_iter().cycle().take(workers) {
             let attacker = attacker.clone();
-            tasks.spawn(async move {
+            handle.spawn(async move {
                 loop {
                     if attacker.attempt(attack, channel.clone()).await.is_err() {
                         sleep(REST).await;
@@ -97,7 +111,7 @@ impl Flood {
                 }
             });
         }
-        Ok(Self { attacker, _tasks: tasks })
+        Ok(flood)
     }
 
     /// How many calls or connections the attacker has begun.
@@ -118,9 +132,12 @@ impl Attacker {
                 enlist(channel, new_address, true).await
             }
             Attack::HalfSent => send_all_but_one_byte(channel, ENLIST, 4_000_000).await,
-            Attack::Connections => {
-                channel.oneshot(http::Request::new(tonic::body::Body::empty())).await?;
-                std::future::pending().await
+            Attack::Connections => self.hold_connections(250).await,
+            Attack::Sockets => {
+                // A reset frees the port at once, so that the attacker's machine does not run out of them.
+                TcpStream::connect(&self.address).await?.set_zero_linger()?;
+                sleep(REST).await;
+                Ok(())
             }
             Attack::Handshakes => Ok(self.connect().await?.write_all(CLIENT_PREFACE).await?),
             Attack::Frames => {
@@ -134,6 +151,20 @@ impl Attacker {
 
     fn channel(&self) -> Result<Channel> {
         Ok(net::channel(&self.identity, &self.address, self.victim)?)
+    }
+
+    /// Opens them one after another, since handshakes that all began at once would displace each other.
+    async fn hold_connections(&self, count: usize) -> Result<()> {
+        let mut held = Vec::new();
+        while held.len() < count {
+            let channel = self.channel()?;
+            self.attempts.fetch_add(1, Relaxed);
+            match channel.clone().oneshot(http::Request::new(tonic::body::Body::empty())).await {
+                Ok(_) => held.push(channel),
+                Err(_) => sleep(REST).await,
+            }
+        }
+        std::future::pending().await
     }
 
     async fn connect(&self) -> Result<TlsStream<TcpStream>> {

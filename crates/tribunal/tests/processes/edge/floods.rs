@@ -26,8 +26,9 @@ fn directory(consortium: &Consortium) -> Directory {
     Directory { ledger, charter: gateway.charter().clone() }
 }
 
-/// Floods the coordinator with the telecom's keys, until `status` names it for `resource`.
-async fn withstands(consortium: &mut Consortium, attack: Attack, resource: &str) {
+/// Floods the coordinator with the telecom's keys, until `status` names it for `resource`, if there is one.
+async fn withstands(consortium: &mut Consortium, attack: Attack, resource: impl Into<Option<&str>>) {
+    let resource = resource.into();
     consortium.flooder = Some("telecom");
     let [from, coordinator] = ["telecom-embedder", "coordinator"].map(|it| consortium.nodes(it).remove(0));
     let directory = directory(consortium);
@@ -36,7 +37,7 @@ async fn withstands(consortium: &mut Consortium, attack: Attack, resource: &str)
     let (lines_before, began) = (coordinator.events().len(), Instant::now());
 
     let _flood = Flood::start(attack, &from, &coordinator).unwrap();
-    eventually(&format!("{attack:?} is named for {resource}"), async || {
+    eventually(&format!("{attack:?} is named for {resource:?}"), async || {
         let listings = directory.listings().await.unwrap();
         let listed = listings.iter().filter(|it| it.peer == from.identity().unwrap().peer()).count();
         assert!(listed <= MAX_ADDRESSES, "{attack:?}: the telecom has {listed} entries");
@@ -47,7 +48,8 @@ async fn withstands(consortium: &mut Consortium, attack: Attack, resource: &str)
         let status: Value = consortium.json(&["status"]).await;
         let breaches = status["quota_breaches"].as_array().cloned().unwrap_or_default();
         assert!(breaches.iter().all(|breach| breach["member"] == "telecom"), "{breaches:?}");
-        began.elapsed() > WATCH && breaches.iter().any(|breach| breach["resource"] == resource)
+        began.elapsed() > WATCH
+            && resource.is_none_or(|it| breaches.iter().any(|breach| breach["resource"] == it))
     })
     .await;
 
@@ -107,6 +109,7 @@ async fn every_other_flood_is_bounded_and_named() {
     ] {
         withstands(&mut consortium, attack, resource).await;
     }
+    withstands(&mut consortium, Attack::Sockets, None).await;
 }
 
 #[tokio::test]

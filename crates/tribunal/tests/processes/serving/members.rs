@@ -55,6 +55,8 @@ async fn one_member_away_degrades_answers_and_two_refuse_them_until_they_return(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lying_embedder_can_make_its_own_member_missing_and_nothing_else() {
     let mut scene = Scene::up().await;
+    // Its bloated replies exceed its quota.
+    scene.flooder = Some("telecom");
     let liar = Liar::stand_before(&mut scene.cluster, "telecom-embedder-0").await.unwrap();
     scene.in_use("telecom-embedder-0").await;
     let lies = [Lie::Disowning, Lie::Garbled, Lie::Bloated, Lie::Late(TOO_LATE), Lie::Ahead];
