@@ -62,6 +62,9 @@ pub async fn serve(
 ) -> Result<(), NetError> {
     let mut tls = identity.server_tls()?;
     tls.alpn_protocols.extend(probe::protocols(identity.charter()));
+    // No node resumes a session. Sending tickets would also let a peer that hangs up at once make its
+    // handshake fail after the work is done, and before it has been charged.
+    tls.send_tls13_tickets = 0;
     let acceptor = TlsAcceptor::from(Arc::new(tls));
     let (identity, admit, routes) = (identity.clone(), Box::new(admit), routes.prepare());
     let server = Server { acceptor, identity, admit, routes, shutdown };
