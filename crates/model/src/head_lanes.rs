@@ -10,8 +10,7 @@ use charter::{MAX_EMBEDDING_WIDTH, MAX_MEMBERS};
 use crate::{Layout, encoding::decode_embedding, kernel::widely, network::Network};
 
 const LANES: usize = 16;
-/// Hidden units that are summed together, so that no multiply-add waits for the one before it.
-const UNITS: usize = 8;
+
 /// The most inputs that a head has with the default widths. Only wider heads pay to clear a larger buffer.
 const USUAL_INPUTS: usize = 20;
 const MAX_INPUTS: usize = MAX_MEMBERS * MAX_EMBEDDING_WIDTH;
@@ -42,8 +41,8 @@ struct Group {
     /// For each member, where its values go.
     routes: Vec<Vec<Route>>,
     inputs: usize,
-    /// For each tile of hidden units: their biases, their weights from each input, and their output weights.
-    weights: Vec<[Lanes; UNITS]>,
+    /// For each hidden unit: its bias, its weight from each input, and its output weight.
+    weights: Vec<Lanes>,
     output_bias: Lanes,
 }
 
@@ -81,7 +80,7 @@ impl Group {
         let mut group = Self {
             routes: vec![Vec::new(); layout.members().len()],
             inputs,
-            weights: vec![Zeroable::zeroed(); hidden.div_ceil(UNITS) * (inputs + 2)],
+            weights: vec![Zeroable::zeroed(); hidden * (inputs + 2)],
             output_bias: Lanes::zeroed(),
         };
         for (lane, head) in heads.iter().enumerate() {
@@ -94,7 +93,7 @@ impl Group {
             let ends = [(0, &head.weights[at.hidden_bias]), (inputs + 1, &head.weights[at.output_weight])];
             for (place, units) in from_inputs.chain(ends) {
                 for (unit, &weight) in units.iter().enumerate() {
-                    group.weights[unit / UNITS * (inputs + 2) + place][unit % UNITS].0[lane] = weight;
+                    group.weights[unit * (inputs + 2) + place].0[lane] = weight;
                 }
             }
             group.output_bias.0[lane] = head.weights[at.output_bias.start];
@@ -116,20 +115,18 @@ impl Group {
         )
     }
 
+    /// One unit at a time. Given several side by side, the compiler vectorises across them instead of
+    /// across the lanes, and the code is forty times slower.
     #[inline(always)]
     fn forward(&self, inputs: &[Lanes]) -> Lanes {
         let mut output = self.output_bias;
-        for tile in self.weights.chunks_exact(self.inputs + 2) {
-            let [biases, from_inputs @ .., to_output] = tile else { continue };
-            let mut hidden = *biases;
-            for (input, weights) in inputs.iter().zip(from_inputs) {
-                for unit in 0..UNITS {
-                    hidden[unit].add_product(input, &weights[unit]);
-                }
+        for unit in self.weights.chunks_exact(self.inputs + 2) {
+            let [bias, from_inputs @ .., to_output] = unit else { continue };
+            let mut hidden = *bias;
+            for (input, weight) in inputs.iter().zip(from_inputs) {
+                hidden.add_product(input, weight);
             }
-            for unit in 0..UNITS {
-                output.add_product(&hidden[unit].rectified(), &to_output[unit]);
-            }
+            output.add_product(&hidden.rectified(), to_output);
         }
         output
     }

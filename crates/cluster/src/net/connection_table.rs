@@ -6,13 +6,16 @@
 
 use std::{
     collections::HashMap,
+    future::poll_fn,
+    pin::pin,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    task::Poll,
 };
 
-use tokio_util::sync::CancellationToken;
+use futures::task::AtomicWaker;
 
 /// An HTTP/2 connection can hold about as much memory as this many of HTTP/1.1.
 const MULTIPLEXED_WEIGHT: usize = 32;
@@ -41,7 +44,34 @@ pub struct Caller {
     last_heard: AtomicU64,
     vouched_for: AtomicBool,
     multiplexed: AtomicBool,
-    pub(super) dismissed: CancellationToken,
+    pub(super) dismissed: Signal,
+    /// The listener is stopping, so the connection should end after the requests under way.
+    pub(super) draining: Signal,
+}
+
+/// Tells a connection's task to stop. That task looks at it whenever it wakes, which is several times for
+/// each request, so it takes no lock as a `CancellationToken` would.
+#[derive(Default)]
+pub(super) struct Signal {
+    raised: AtomicBool,
+    waker: AtomicWaker,
+}
+
+impl Signal {
+    fn raise(&self) {
+        self.raised.store(true, Relaxed);
+        self.waker.wake();
+    }
+
+    /// `None` if the signal came first. Only one task may wait for it.
+    pub async fn run_until_raised<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            self.waker.register(context.waker());
+            if self.raised.load(Relaxed) { Poll::Ready(None) } else { work.as_mut().poll(context).map(Some) }
+        })
+        .await
+    }
 }
 
 impl Caller {
@@ -52,7 +82,7 @@ impl Caller {
 
     /// Closes the connection at once.
     pub fn dismiss(&self) {
-        self.dismissed.cancel();
+        self.dismissed.raise();
     }
 }
 
@@ -68,7 +98,8 @@ impl ConnectionTable {
             last_heard: arrival.into(),
             vouched_for: false.into(),
             multiplexed: false.into(),
-            dismissed: CancellationToken::new(),
+            dismissed: Signal::default(),
+            draining: Signal::default(),
         });
         self.weigh(&caller, 1);
         caller
@@ -79,6 +110,10 @@ impl ConnectionTable {
         if multiplexed && !caller.multiplexed.swap(true, Relaxed) {
             self.weigh(caller, MULTIPLEXED_WEIGHT.min(self.capacity.div_ceil(2 * STRANGERS_PART)));
         }
+    }
+
+    pub fn drain(&self) {
+        self.entries().callers.values().for_each(|(caller, _)| caller.draining.raise());
     }
 
     pub fn leave(&self, caller: &Caller) {
@@ -135,7 +170,7 @@ mod tests {
     }
 
     fn staying(callers: &[Arc<Caller>]) -> usize {
-        callers.iter().filter(|caller| !caller.dismissed.is_cancelled()).count()
+        callers.iter().filter(|caller| !caller.dismissed.raised.load(Relaxed)).count()
     }
 
     #[test]

@@ -74,7 +74,6 @@ struct Server<S> {
     http: Builder<TokioExecutor>,
     tls: Option<Tls>,
     table: ConnectionTable,
-    stopping: CancellationToken,
 }
 
 impl PublicListener {
@@ -89,14 +88,14 @@ impl PublicListener {
             .initial_connection_window_size(WINDOW_BYTES)
             .initial_stream_window_size(WINDOW_BYTES);
         let (site, table) = (Arc::new(site), ConnectionTable::new(max_connections));
-        let server = Arc::new(Server { site, http, tls, table, stopping });
+        let server = Arc::new(Server { site, http, tls, table });
 
         let connections = TaskTracker::new();
         let runtimes: Vec<_> =
             runtimes.into_iter().map(|it| (it, Arc::new(Semaphore::new(ARRIVALS_PER_LAP)))).collect();
         for (runtime, arrivals) in runtimes.iter().cycle() {
             let next = async { (arrivals.clone().acquire_owned().await, socket.accept().await) };
-            let Some((arrival, accepted)) = server.stopping.run_until_cancelled(next).await else { break };
+            let Some((arrival, accepted)) = stopping.run_until_cancelled(next).await else { break };
             match accepted.and_then(|(stream, _)| stream.into_std()) {
                 Ok(stream) => {
                     let (server, caller) = (server.clone(), server.table.enter());
@@ -111,6 +110,7 @@ impl PublicListener {
             }
         }
         drop(socket);
+        server.table.drain();
         connections.close();
         timeout(DRAIN_TIMEOUT, connections.wait()).await.ok();
     }
@@ -131,7 +131,7 @@ impl<S: Site> Server<S> {
             };
             Box::pin(secure).await;
         };
-        caller.dismissed.run_until_cancelled(conversation).await;
+        caller.dismissed.run_until_raised(conversation).await;
         self.table.leave(&caller);
     }
 
@@ -145,8 +145,7 @@ impl<S: Site> Server<S> {
             self.site.clone().respond(request.map(Body::new), caller.clone()).map(Ok::<_, Infallible>)
         });
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
-        // A token of its own, since the parent's lock would be shared by every request.
-        if self.stopping.child_token().run_until_cancelled(connection.as_mut()).await.is_none() {
+        if caller.draining.run_until_raised(connection.as_mut()).await.is_none() {
             connection.as_mut().graceful_shutdown();
             connection.await.ok();
         }
