@@ -113,7 +113,7 @@ impl CustomerListBuilder {
     }
 
     /// The IDs at these positions. Each is two cache misses away, so all threads share the fetching.
-    pub(crate) fn take(&self, positions: &[u32]) -> Self {
+    pub(crate) fn into_reordered(self, positions: &[u32]) -> Self {
         let place = |&position: &u32| place(&self.ends, position as usize);
         let mut taken =
             Self { ends: Vec::with_capacity(positions.len()), text: String::with_capacity(self.text.len()) };

@@ -103,7 +103,8 @@ impl FileIds {
             row: again as u64 + 1,
             customer: self.customers.text(again).into(),
         })?;
-        let positions: Vec<u32> = self.order.into_iter().map(|(_, position)| position).collect();
-        Ok((self.customers.take(&positions).finish(), positions))
+        let positions: Vec<u32> = self.order.iter().map(|&(_, position)| position).collect();
+        drop(self.order);
+        Ok((self.customers.into_reordered(&positions).finish(), positions))
     }
 }

@@ -1,6 +1,6 @@
 //! What the decision log costs by itself, from `record` to Parquet in a store.
 //!
-//!     cargo run --release -p decisions --example throughput -- FOLDER RATE [SECONDS]
+//!     cargo run --release -p decisions --example log_throughput -- FOLDER RATE [SECONDS]
 //!
 //! Two threads start a task for each decision, at a steady rate in all, as a gateway's client threads
 //! would. The same is first run with no log, and its processor time is subtracted.
