@@ -4,8 +4,10 @@ mod eavesdropper;
 mod features;
 mod labels;
 mod nights;
+mod recording;
 
 pub use eavesdropper::Eavesdropper;
 pub use features::FeatureLeak;
 pub use labels::{Guesses, LabelLeak, bound};
 pub use nights::{Night, listen_nightly};
+pub use recording::record;

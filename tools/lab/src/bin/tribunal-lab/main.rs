@@ -4,6 +4,7 @@
 mod attack;
 mod campaign;
 mod flood;
+mod record;
 mod simulate;
 
 use std::path::PathBuf;
@@ -24,6 +25,8 @@ enum Command {
     Campaign(campaign::Campaign),
     /// Flood one node of a running trial cluster, using another member's keys
     Flood(flood::Flood),
+    /// Train a running trial cluster once, and write down every embedding and gradient that crosses the wire
+    Record(record::Record),
     /// Drive the training and roll-out protocols through seeded schedules of faults, with no processes
     Simulate(simulate::Simulate),
 }
@@ -56,6 +59,7 @@ async fn main() {
         Command::Attack(attack) => attack.run().await,
         Command::Campaign(campaign) => campaign.run().await,
         Command::Flood(flood) => flood.run().await,
+        Command::Record(record) => record.run().await,
         Command::Simulate(simulate) => simulate.run(),
     };
     if let Err(error) = result {
