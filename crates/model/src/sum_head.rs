@@ -48,12 +48,17 @@ impl GradientRounding {
         self.dithers.one(customer)
     }
 
-    /// Each member's gradient for one customer in one panel.
+    /// The gradient at a panel's bias for one customer, and the gradient for each of its members.
+    ///
+    /// It is the predicted noisy rate minus the noisy label. The likelihood's own slope would scale that by
+    /// the predicted risk, which is what the rounding must hide. The bias and the bank's towers follow the
+    /// same gradient unrounded. With any other, they and the members would pull the intercept opposite ways.
     pub fn gradients(&self, log_odds: f32, label: bool, dither: f32) -> (f32, impl Fn(MemberId) -> f32) {
-        let exact = self.noise.loss_slope(log_odds, label);
-        let rate = self.noise.noisy_rate(log_odds);
-        let rounded = (rate / GRADIENT_STEP + dither + 0.5) as u8 as f32 * GRADIENT_STEP - f32::from(label);
+        let (rate, label) = (self.noise.noisy_rate(log_odds), f32::from(label));
+        let rounded_rate = f32::from((rate / GRADIENT_STEP + dither + 0.5) as u8) * GRADIENT_STEP;
+        // Without label noise the gradient's sign is the true label, and rounding would protect nothing.
         let (bank, is_private) = (self.bank, self.noise.is_some());
-        (exact, move |member| if is_private && Some(member) != bank { rounded } else { exact })
+        let rate_for = move |member| if is_private && Some(member) != bank { rounded_rate } else { rate };
+        (rate - label, move |member| rate_for(member) - label)
     }
 }

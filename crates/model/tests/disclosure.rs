@@ -173,3 +173,19 @@ fn gradients_of_scores_are_rounded_alike_for_a_customer_every_time() {
     assert!(gradients(2, &secret(0), &Vec::from_iter(CUSTOMERS.rev())).iter().eq(first.iter().rev()));
     assert_ne!(gradients(1, &secret(9), &Vec::from_iter(CUSTOMERS)), first);
 }
+
+/// A panel's intercept is shared among its head's bias and its towers' biases. If they followed different
+/// losses, they would pull against each other until the towers' values were pressed against ±1.
+#[test]
+fn the_bank_and_the_members_are_pulled_alike_on_average() {
+    let (charter, customers) = (charter(Disclosure::Scores), Vec::from_iter(CUSTOMERS));
+    let (layout, labels) = (Layout::of(&charter), Vec::from_iter(CUSTOMERS.map(|at| at % 2 == 0)));
+    let mut heads = HeadTraining::new(&layout, &plan(&charter), 1, Epsilon::default(), &secret(0));
+    let sent = heads.step(&customers, &slices(&arbitrary(&layout)), &labels);
+    // Every member's last tower is the bench's.
+    let mean = |member: MemberId| {
+        let rows = sent[member.index()].as_chunks().0.chunks(layout.embedding_bytes(member));
+        rows.map(|towers| decode_gradient(towers[towers.len() - 1])).sum::<f32>() / customers.len() as f32
+    };
+    assert!((mean(BANK) - mean(TELECOM)).abs() < 0.015, "{} and {}", mean(BANK), mean(TELECOM));
+}
