@@ -64,4 +64,4 @@ early model in PyTorch, whose figures are marked as such.
 - [Gates](gates.md): why a candidate is judged after sealing and before signing.
 - [The console](console.md): seeing every node without asking any, and a report behind a token.
 - [Standard interfaces](interfaces.md): a document written by hand, gRPC inside the gateway's bounds, and the Python client.
-- [Auditing from outside](auditing-from-outside.md): a twin for an oracle, and a liar with no protocol code.
+- [Auditing from outside](auditing-from-outside.md): a twin for an oracle, and why one audit replaced two.

@@ -30,4 +30,29 @@ A twin shares the binary, so it cannot show that the model is good, only that fa
 - In the first four rounds, nearly all of the shortfall came from the few faults that took away a whole member, both gateways or the ledger. So the share of full answers says more of
   the mix of faults than of the system, and `check` also lists each bad spell with the faults around it.
 
+## From two audits to one
+
+There were three checkers of histories: `tribunal check`, this audit, and the earlier one in Python. When gateways began to score from a local bundle, the rule for degraded
+answers, the meaning of a silence and the decision log's guarantee all changed, and each change had to be made three times. We kept the Rust audit, since only it can record
+30,000 requests a second, and moved into it what only the Python one did:
+
+- Starting and striking a cluster on one machine became `audit local`.
+- Its stricter checks joined the rest: a paused run names the silent member, the run's number never falls, no node dies or panics, and every customer is served in the end.
+- Its cases of odd consortia, bad input, lost stores and the schedule became `audit surface`. The case of a poisoner went, since the twins cover it, and so did the case of a
+  gateway's rating, which no longer exists. Fetching each node's metrics, and killing `train` in the midst of other faults, were not carried over.
+
+We gave up having two outside checkers that were written apart. And the first versions were written without reading the implementation, which is not true of this revision.
+
+The twins used to be made first, for every pairing of weights and data. An alert may compare a version with the one before, so a version's answers can depend on the whole
+sequence of orders. The twins now repeat the record's orders afterwards. A rollback is still held to the version that it repeats, and not to the twin's own rollback.
+
+The first run of `audit local` raised one false alarm. It logs a kill of every node as one fault, and the check on silent members took that for a silence with no other fault.
+
+## `tribunal check` trusted too much
+
+It built the expected answer from the recorded one, and overwrote only the fields that it knew how to compute. So it passed a dropped alert, wrong drivers, a missing explanation, a known
+customer refused as unknown, and any HTTP status. It also printed "kept" for a history with no answers. A test of 14 such histories found that it passed them all. It now spells out every field of the expected
+answer, so that a new field cannot compile unchecked, and counts the evidence for each promise. A promise with none is "untested", and a history with no prediction fails. It still has to believe
+`missing`, since a history does not show who was present. The audit checks that against its fault log.
+
 The results are in [the promises](../docs/promises.md).

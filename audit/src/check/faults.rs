@@ -1,0 +1,145 @@
+//! What must happen while a member or the ledger is silent, and once the faults are over.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use super::availability::ON_TIME_US;
+use super::{Evidence, Findings, Promise::*};
+use crate::answer::{DEGRADED, FLAGGED, REFUSED};
+use crate::faults::Fault;
+use crate::record::{NOT_LOAD, Poll, Reply, SECOND_US};
+use crate::world::MEMBERS;
+
+/// A commit that was under way may land, and `status` calls a run paused only after 4 s.
+const NOTICE_US: u64 = 5 * SECOND_US;
+const RECOVERY_US: u64 = 30 * SECOND_US;
+/// A member counts as present for this long after the last ping that it answered was sent.
+const PRESENCE_US: u64 = 250_000;
+/// A lease of 60 s must carry scoring through this long without a ledger.
+const LEDGER_OUTAGE_US: u64 = 45 * SECOND_US;
+
+impl Evidence {
+    /// Whether no other fault was in force from the start of this one until the given time.
+    fn is_alone(&self, fault: &Fault, until_us: u64) -> bool {
+        self.faults.iter().filter(|other| other.overlaps(fault.from_us, until_us)).count() == 1
+    }
+
+    fn replies_within(&self, from_us: u64, to_us: u64) -> impl Iterator<Item = &Reply> {
+        self.record.replies.iter().filter(move |reply| from_us < reply.sent_us && reply.received_us < to_us)
+    }
+}
+
+pub fn check(evidence: &Evidence, findings: &mut Findings) {
+    for fault in &evidence.faults {
+        findings.count("faults", true);
+        for (index, member) in MEMBERS.iter().enumerate() {
+            if fault.silences(member, "embedder") {
+                without_embedders(evidence, fault, 1 << index, findings);
+                after_embedders_return(evidence, fault, 1 << index, findings);
+            }
+            if fault.silences(member, "trainer") {
+                without_trainers(evidence, fault, findings);
+            }
+        }
+        if fault.silences("bank", "ledger") {
+            without_ledger(evidence, fault, findings);
+        }
+    }
+    on_time_without_embedders(evidence, findings);
+    afterwards(evidence, findings);
+}
+
+fn without_embedders(evidence: &Evidence, fault: &Fault, member: u8, findings: &mut Findings) {
+    for reply in evidence.replies_within(fault.from_us + PRESENCE_US, fault.to_us) {
+        let kept = reply.answer.status < DEGRADED || reply.answer.missing == member;
+        findings.hold(SilentMembersAreMissing, kept, (fault, reply));
+    }
+}
+
+/// Between one and two seconds after a member's return, at most 1 reply in 100 may still lack it.
+fn after_embedders_return(evidence: &Evidence, fault: &Fault, member: u8, findings: &mut Findings) {
+    let Some(lifted_us) = fault.lifted_us else { return };
+    let (from_us, to_us) = (lifted_us + SECOND_US, lifted_us + 2 * SECOND_US);
+    let replies: Vec<_> =
+        evidence.replies_within(from_us, to_us).filter(|reply| reply.answer.version != 0).collect();
+    if evidence.is_alone(fault, to_us) && !replies.is_empty() {
+        let lacking = replies.iter().filter(|reply| reply.answer.missing & member != 0).count();
+        findings.hold(
+            MembersReturnWithinASecond,
+            lacking * 100 <= replies.len(),
+            (fault, lacking, replies.len()),
+        );
+    }
+}
+
+/// A switch of versions needs the ledger, so this holds only for an outage that met no order.
+fn without_ledger(evidence: &Evidence, fault: &Fault, findings: &mut Findings) {
+    let to_us = fault.from_us + LEDGER_OUTAGE_US;
+    let met_an_order =
+        evidence.record.orders.iter().any(|order| fault.overlaps(order.sent_us, order.received_us));
+    if to_us <= fault.to_us && evidence.is_alone(fault, to_us) && !met_an_order {
+        for reply in evidence.replies_within(fault.from_us, to_us).filter(|reply| reply.batched == 0) {
+            let scored = reply.answer.version != 0 || reply.http == 429;
+            findings.hold(ScoringOutlivesTheLedger, scored, (fault, reply));
+        }
+    }
+}
+
+/// Waiting for a silent member would also keep it out of every answer. So over all the silences that met
+/// no other fault, 99 in 100 applications must get an answer or a refusal on time. One line of the log can
+/// strike gateways along with a member, and that is another fault too.
+fn on_time_without_embedders(evidence: &Evidence, findings: &mut Findings) {
+    let lone_silences = evidence.faults.iter().filter(|fault| {
+        MEMBERS.iter().any(|member| fault.silences(member, "embedder"))
+            && fault.gateways.is_empty()
+            && evidence.is_alone(fault, fault.to_us)
+    });
+    let mut applications: BTreeMap<u32, bool> = BTreeMap::new();
+    for fault in lone_silences {
+        let load = evidence.record.replies.iter().filter(|reply| reply.application != NOT_LOAD);
+        for reply in load.filter(|reply| (fault.from_us..fault.to_us).contains(&reply.due_us)) {
+            *applications.entry(reply.application).or_default() |=
+                reply.answer.status >= REFUSED && reply.received_us <= reply.due_us + ON_TIME_US;
+        }
+    }
+    let (due, late) = (applications.len(), applications.values().filter(|on_time| !**on_time).count());
+    findings.hold(SilentMembersDelayNobody, due > 0 && late * 100 <= due, ("due", due, "late", late));
+    for on_time in applications.into_values() {
+        findings.count(if on_time { "on time in a lone silence" } else { "late in a lone silence" }, true);
+    }
+}
+
+fn without_trainers(evidence: &Evidence, fault: &Fault, findings: &mut Findings) {
+    let during = |poll: &&Poll| fault.from_us + NOTICE_US < poll.sent_us && poll.received_us < fault.to_us;
+    let polls: Vec<&Poll> = evidence.record.polls.iter().filter(during).collect();
+    for pair in polls.windows(2) {
+        let (before, now) = (&pair[0].status.training, &pair[1].status.training);
+        let still = match now.run.cmp(&before.run) {
+            Ordering::Equal => now.committed_step == before.committed_step,
+            Ordering::Greater => now.committed_step == 0,
+            Ordering::Less => before.committed_step == 0,
+        };
+        findings.hold(SilentMembersStopCommits, still, (fault, pair));
+        if now.stage.as_deref() == Some("training") {
+            let silent = MEMBERS.into_iter().filter(|member| fault.silences(member, "trainer"));
+            let is_named = !evidence.is_alone(fault, fault.to_us) || silent.eq(&now.waiting_for);
+            findings.hold(SilentMembersPauseTraining, now.state == "paused" && is_named, (fault, pair[1]));
+        }
+    }
+}
+
+/// Every gateway gives full answers again, to at least 99 in 100 requests, and versions are published.
+fn afterwards(evidence: &Evidence, findings: &mut Findings) {
+    let calm_us = evidence.faults.iter().map(|fault| fault.to_us).max().unwrap_or(0) + RECOVERY_US;
+    let replies = &evidence.record.replies;
+    for gateway in 0..=replies.iter().map(|reply| reply.gateway).max().unwrap_or(0) {
+        let (mut asked, mut full) = (0u64, 0u64);
+        for reply in replies.iter().filter(|reply| reply.gateway == gateway && reply.sent_us > calm_us) {
+            asked += u64::from(reply.http != 404);
+            full += u64::from(reply.answer.status >= FLAGGED);
+        }
+        findings.hold(AllRecovers, full > 0 && full * 100 >= asked * 99, ("gateway", gateway, asked, full));
+    }
+    let published = evidence.record.orders.iter().any(|o| o.received_us > calm_us && o.outcome.is_ok());
+    findings.hold(AllRecovers, published, "no version was published after the faults");
+}

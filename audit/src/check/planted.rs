@@ -1,0 +1,243 @@
+//! A small record that keeps every promise, and for each promise a change to it that must be caught.
+
+use serde_json::json;
+
+use super::{Evidence, Fault, Promise, Promise::*, examine, log::decision};
+use crate::answer::{APPROVE, Answer, CERTIFIED, DECLINE, FLAGGED, GARBLED, REFER, REFUSED, Written};
+use crate::decisions::{Gap, Log};
+use crate::operator::{Order, Published, Status, Training};
+use crate::record::{NOT_LOAD, Ordered, Poll, Record, Reply, SECOND_US};
+use crate::twin::{Known, Twin};
+use crate::verdict::Truth;
+use crate::world::{BROKEN_NIGHT, LIAR, customer_id};
+
+const INSURER: u8 = 2;
+/// Places among the replies.
+const SAFE: usize = 0;
+const DOUBTFUL: usize = 1;
+const WITHOUT_INSURER: usize = 2;
+const STRANGER: usize = 3;
+const REFRESHED: usize = 4;
+const ROLLED_BACK: usize = 5;
+const AFTER_RETURN: usize = 6;
+const WITHOUT_LEDGER: usize = 7;
+/// A place among the faults.
+const WIPE: usize = 1;
+
+/// All panels approve customer 0, and only some approve customer 1.
+fn truth(night: u8, customer: u32) -> Truth {
+    let step = if customer == 0 { 0.005 } else { 0.02 };
+    let risks = std::array::from_fn(|panel| 0.01 + step * panel as f32 + 0.001 * f32::from(night));
+    Truth { risks, ..Truth::default() }
+}
+
+fn published(version: u64) -> Published {
+    Published { version, steps: 100, model_digest: "weights".into() }
+}
+
+fn reply(at_s: u64, customer: u32, version: u64, answer: Answer) -> Reply {
+    let (sent_us, answer) = (at_s * SECOND_US, Answer { version, ..answer });
+    let times = Reply { due_us: sent_us, sent_us, received_us: sent_us + 1, ..Reply::default() };
+    Reply { customer, http: 200, explained: 1, answer, ..times }
+}
+
+fn ordered(from_s: u64, to_s: u64, order: Order, version: u64) -> Ordered {
+    Ordered {
+        sent_us: from_s * SECOND_US,
+        received_us: to_s * SECOND_US,
+        order,
+        outcome: Ok(published(version)),
+    }
+}
+
+fn paused(at_s: u64) -> Poll {
+    let (state, stage) = ("paused".into(), Some("training".into()));
+    let (run, waiting_for) = (Some(2), vec!["insurer".into()]);
+    let training = Training { run, state, stage, committed_step: 8, steps: 100, waiting_for, reason: None };
+    let status = Status { version: Some(1), model_digest: Some("weights".into()), training };
+    Poll { sent_us: at_s * SECOND_US, received_us: at_s * SECOND_US + 1, status }
+}
+
+fn faithful() -> Evidence {
+    let known = |night| {
+        let known = Known { published: published(1), customers: vec![truth(night, 0), truth(night, 1)] };
+        (u64::from(night) + 1, known)
+    };
+    let twin = Twin::from([known(0), known(1)]);
+    let replies = vec![
+        reply(10, 0, 1, truth(0, 0).full()),
+        reply(11, 1, 1, truth(0, 1).full()),
+        reply(22, 0, 1, truth(0, 0).degraded(INSURER)),
+        Reply { http: 404, ..reply(35, 2, 1, Answer { action: REFER, ..Answer::bare(REFUSED) }) },
+        reply(45, 0, 2, truth(1, 0).full()),
+        reply(180, 0, 3, truth(0, 0).full()),
+        Reply { sent_us: 31_500_000, received_us: 31_500_001, ..reply(31, 1, 1, truth(0, 1).full()) },
+        reply(144, 1, 3, truth(0, 1).full()),
+    ];
+    let orders = vec![
+        ordered(0, 9, Order::Train { night: 0, epochs: 1 }, 1),
+        ordered(12, 50, Order::Refresh { night: 1 }, 2),
+        ordered(55, 70, Order::Rollback { to: 1 }, 3),
+        Ordered {
+            outcome: Err("below min_auc".into()),
+            ..ordered(71, 75, Order::Refresh { night: BROKEN_NIGHT }, 0)
+        },
+        ordered(185, 190, Order::Rollback { to: 3 }, 4),
+    ];
+    let fault = |from_s, to_s, silenced: &[&str]| Fault {
+        from_us: from_s * SECOND_US,
+        to_us: to_s * SECOND_US,
+        silenced: silenced.iter().map(|role| role.to_string()).collect(),
+        ..Fault::default()
+    };
+    let faults = vec![
+        Fault { lifted_us: Some(30 * SECOND_US), ..fault(20, 30, &["insurer-embedder", "insurer-trainer"]) },
+        Fault { gateways: vec![0], lost_disks: true, ..fault(47, 48, &[]) },
+        fault(100, 146, &["bank-ledger"]),
+    ];
+    // The log lacks what the gateway answered just before its disk was wiped, and says so.
+    let decisions = replies.iter().filter(|reply| reply.answer.version != 2).map(decision).collect();
+    let log =
+        Log { decisions, gaps: vec![Gap { stream: "bank-gateway-0/1".into(), loss: "unclosed".into() }] };
+    let record = Record { replies, orders, polls: vec![paused(26), paused(28)] };
+    Evidence { record, honest_twin: twin.clone(), twin, log, faults }
+}
+
+fn answer(evidence: &mut Evidence, place: usize) -> &mut Answer {
+    &mut evidence.record.replies[place].answer
+}
+
+fn last_poll(evidence: &mut Evidence) -> &mut Training {
+    &mut evidence.record.polls[1].status.training
+}
+
+fn honest_risks(evidence: &mut Evidence, risks: [f32; 11]) {
+    evidence.honest_twin.values_mut().for_each(|known| known.customers[0].risks = risks);
+}
+
+type Plant = fn(&mut Evidence);
+
+const PLANTS: &[(Promise, Plant)] = &[
+    (RepliesFollowTheTable, |e| answer(e, SAFE).status = GARBLED),
+    (RepliesFollowTheTable, |e| answer(e, STRANGER).action = APPROVE),
+    (RepliesFollowTheTable, |e| answer(e, WITHOUT_INSURER).missing |= LIAR),
+    (RepliesFollowTheTable, |e| e.record.replies[STRANGER].http = 500),
+    (RepliesFollowTheTable, |e| e.record.replies[STRANGER].http = 503),
+    (OnlyStrangersAreUnknown, |e| e.record.replies[STRANGER].customer = 0),
+    (OnlyStrangersAreUnknown, |e| e.record.replies[SAFE].customer = 2),
+    (EveryVersionWasOrdered, |e| answer(e, ROLLED_BACK).version = 5),
+    (FullAnswersAreTheTwins, |e| answer(e, SAFE).risk = answer(e, SAFE).risk.next_up()),
+    (FullAnswersAreTheTwins, |e| e.twin.values_mut().for_each(|known| known.customers[0].no_record = 1)),
+    (FullAnswersAreTheTwins, |e| answer(e, SAFE).panels ^= 1),
+    (FullAnswersAreTheTwins, |e| answer(e, DOUBTFUL).status = CERTIFIED),
+    (FullAnswersAreTheTwins, |e| answer(e, DOUBTFUL).could_flip = 0),
+    (FullAnswersAreTheTwins, |e| e.record.replies[DOUBTFUL].customer = 0),
+    (FullAnswersAreTheTwins, |e| answer(e, REFRESHED).version = 1),
+    (FullAnswersAreTheTwins, |e| e.record.orders[2].order = Order::Rollback { to: 2 }),
+    (DegradedAnswersAreTheTwins, |e| answer(e, WITHOUT_INSURER).action = APPROVE),
+    (SilentMembersAreMissing, |e| answer(e, WITHOUT_INSURER).missing = LIAR),
+    (DegradedAnswersAreTheTwins, |e| answer(e, WITHOUT_INSURER).risk_bounds = [0.0; 2]),
+    (CertifiedIsTheHonestPrediction, |e| answer(e, SAFE).prediction = DECLINE),
+    (HonestRiskIsWithinBounds, |e| honest_risks(e, [0.11; 11])),
+    (LiarTouchesNoOtherPanel, |e| honest_risks(e, truth(1, 0).risks)),
+    (VersionsNeverGoBack, |e| e.record.replies.push(reply(46, 0, 1, truth(0, 0).full()))),
+    (VersionsNeverGoBack, |e| e.record.replies.push(reply(71, 0, 2, truth(1, 0).full()))),
+    (VersionsNeverGoBack, |e| e.record.polls.push(paused(46))),
+    (OrdersSucceed, |e| e.record.orders[2].outcome = Err("gave up".into())),
+    (OrdersRaiseTheVersion, |e| e.record.orders[2].outcome = Ok(published(1))),
+    (ModelsAreTheTwins, |e| e.record.orders[0].outcome = Ok(Published { steps: 101, ..published(1) })),
+    (ModelsAreTheTwins, |e| e.twin.values_mut().for_each(|known| known.published.model_digest.clear())),
+    (CommittedStepNeverFalls, |e| last_poll(e).committed_step = 0),
+    (CommittedStepNeverFalls, |e| last_poll(e).run = Some(1)),
+    (CommittedStepNeverFalls, |e| last_poll(e).committed_step = 101),
+    (RunsNeverHalt, |e| last_poll(e).state = "halted".into()),
+    (SilentMembersAreMissing, |e| e.record.replies.push(reply(23, 0, 1, truth(0, 0).full()))),
+    (SilentMembersDelayNobody, |e| e.record.replies[WITHOUT_INSURER].received_us += SECOND_US),
+    (SilentMembersDelayNobody, |e| *answer(e, WITHOUT_INSURER) = Answer::default()),
+    (MembersReturnWithinASecond, |e| answer(e, AFTER_RETURN).missing = INSURER),
+    (ScoringOutlivesTheLedger, |e| *answer(e, WITHOUT_LEDGER) = Answer::bare(REFUSED)),
+    (SilentMembersPauseTraining, |e| last_poll(e).waiting_for = vec!["payroll".into()]),
+    (SilentMembersStopCommits, |e| last_poll(e).committed_step = 16),
+    (SilentMembersPauseTraining, |e| last_poll(e).state = "running".into()),
+    (GatesRejectBrokenData, |e| e.record.orders[3].outcome = Ok(published(9))),
+    (EveryAnswerIsLogged, |e| e.log.decisions[SAFE].answer ^= 1),
+    (EveryAnswerIsLogged, |e| e.faults[WIPE].gateways = vec![1]),
+    (EveryAnswerIsLogged, |e| e.faults[WIPE].lost_disks = false),
+    (EveryAnswerIsLogged, |e| {
+        (e.faults[WIPE].from_us, e.faults[WIPE].to_us) = (51 * SECOND_US, 52 * SECOND_US)
+    }),
+    (EveryAnswerIsLogged, |e| e.record.replies[SAFE].application += 1),
+    (GapsAreStatedTruly, |e| e.log.gaps.clear()),
+    (GapsAreStatedTruly, |e| {
+        e.log.gaps.push(Gap { stream: "bank-gateway-1/1".into(), loss: "missing".into() })
+    }),
+    (EveryAnswerIsLogged, |e| e.record.replies.push(e.record.replies[SAFE])),
+    (NothingElseIsLogged, |e| e.log.decisions.push(e.log.decisions[DOUBTFUL])),
+    (AllRecovers, |e| e.record.replies.push(reply(181, 0, 3, truth(0, 0).degraded(INSURER)))),
+    (AllRecovers, |e| drop(e.record.orders.pop())),
+];
+
+#[test]
+fn a_faithful_record_tests_and_keeps_every_promise() {
+    let findings = examine(&faithful());
+    for (promise, tally) in &findings.promises {
+        assert_eq!(tally.broken, 0, "{promise:?}: {:?}", tally.examples);
+        assert!(PLANTS.iter().any(|plant| plant.0 == *promise), "{promise:?} has no plant");
+    }
+    assert!(findings.tested_everything());
+}
+
+#[test]
+fn every_plant_is_caught_by_its_own_check() {
+    for (place, (promise, plant)) in PLANTS.iter().enumerate() {
+        let mut evidence = faithful();
+        plant(&mut evidence);
+        assert!(examine(&evidence).promises[promise].broken > 0, "plant {place} of {promise:?} was missed");
+    }
+}
+
+#[test]
+fn an_answer_about_another_customer_is_garbled() {
+    let text = format!(
+        r#"{{"customer_id": "{}", "version": 3, "status": "flagged", "prediction": "approve", "action": "refer",
+        "risk": 0.081, "risk_bounds": [0.052, 0.139], "could_flip": ["telecom"], "missing": [], "alerts": []}}"#,
+        customer_id(42)
+    );
+    let written: Written = serde_json::from_str(&text).unwrap();
+    assert_eq!((written.about(42, NOT_LOAD).status, written.about(43, NOT_LOAD).status), (FLAGGED, GARBLED));
+    assert_eq!(written.about(42, 7).status, GARBLED);
+}
+
+#[test]
+fn drivers_that_do_not_add_up_are_garbled() {
+    let status_with = |last_driver: f64| {
+        let drivers = [1.0, 0.5, 0.0, -0.5, last_driver].map(|log_odds| json!({"log_odds": log_odds}));
+        let text = json!({
+            "customer_id": "0", "version": 3, "status": "flagged", "prediction": "decline", "action": "refer",
+            "risk": 0.2, "could_flip": ["bank"], "missing": [], "alerts": [],
+            "panels": [{"members": ["bank"], "risk": 0.2}], "base_risk": 0.2, "drivers": drivers,
+        });
+        serde_json::from_str::<Written>(&text.to_string()).unwrap().about(0, NOT_LOAD).status
+    };
+    assert_eq!((status_with(-1.0), status_with(-0.999)), (FLAGGED, GARBLED));
+}
+
+#[test]
+fn a_run_that_outlives_an_old_ledger_is_held_to_its_order() {
+    let broken = |fault: &str, version: u64, night: u8| {
+        let mut evidence = faithful();
+        evidence.record.orders.pop();
+        let order = Order::Rollback { to: 2 };
+        let failed = Ordered { outcome: Err("the ledger is behind".into()), ..ordered(90, 91, order, 0) };
+        evidence.record.orders.extend([failed, ordered(95, 99, order, 6)]);
+        evidence.record.replies.push(reply(94, 0, version, truth(night, 0).full()));
+        let (from_us, to_us) = (90 * SECOND_US, 93 * SECOND_US);
+        evidence.faults.push(Fault { kind: fault.into(), from_us, to_us, ..Fault::default() });
+        let findings = examine(&evidence);
+        [EveryVersionWasOrdered, FullAnswersAreTheTwins].map(|promise| findings.promises[&promise].broken)
+    };
+    assert_eq!(broken("old ledger", 4, 1), [0, 0]);
+    assert_eq!(broken("old ledger", 4, 0), [0, 1]);
+    assert_eq!(broken("old ledger", 5, 1), [1, 0]);
+    assert_eq!(broken("pause", 4, 1), [1, 0]);
+}

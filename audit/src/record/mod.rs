@@ -1,0 +1,186 @@
+//! Everything that clients and the operator send and get back, timed by one clock that never jumps.
+
+mod clients;
+mod load;
+mod orders;
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytemuck::{Pod, Zeroable};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+
+use crate::answer::{Answer, GARBLED, SILENCE, Written};
+use crate::files;
+use crate::gateway::Gateway;
+use crate::operator::{Operator, Order, Published, Status};
+use crate::timing::{self, Clock};
+use crate::world::mix;
+
+pub const ORDERS: &str = "orders.jsonl";
+pub const POLLS: &str = "polls.jsonl";
+/// This file exists while the operator rests, so that the members' files can be changed safely.
+pub const RESTING: &str = "resting";
+pub const SECOND_US: u64 = 1_000_000;
+/// The `application` of a reply to one of the clients that never fail over.
+pub const NOT_LOAD: u32 = u32::MAX;
+/// One call of `status` can take two seconds, which is too long between looks.
+const POLLERS: usize = 3;
+const MAX_UNWRITTEN_REPLIES: usize = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub operator: Operator,
+    #[arg(long)]
+    pub customers: u32,
+    /// Applications a second
+    #[arg(long)]
+    pub rate: u32,
+    /// A file that says which night's data the members hold. While it is empty no orders are given, and OUT/resting exists
+    #[arg(long)]
+    pub night: PathBuf,
+    /// Where to tell the time to the machines that are struck, over UDP
+    #[arg(long, default_value = "0.0.0.0:7123")]
+    pub clock: String,
+    #[arg(long)]
+    pub out: PathBuf,
+}
+
+/// One try at one gateway, for one customer. Times are since 1970.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct Reply {
+    pub due_us: u64,
+    pub sent_us: u64,
+    pub received_us: u64,
+    pub application: u32,
+    pub customer: u32,
+    pub gateway: u32,
+    pub http: u16,
+    pub batched: u8,
+    pub explained: u8,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ordered {
+    pub sent_us: u64,
+    pub received_us: u64,
+    pub order: Order,
+    pub outcome: Result<Published, String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Poll {
+    pub sent_us: u64,
+    pub received_us: u64,
+    pub status: Status,
+}
+
+#[derive(Clone, Default)]
+pub struct Record {
+    pub replies: Vec<Reply>,
+    pub orders: Vec<Ordered>,
+    pub polls: Vec<Poll>,
+}
+
+impl Record {
+    pub fn read(folder: &Path) -> Result<Self> {
+        Ok(Self {
+            polls: files::read_lines(&folder.join(POLLS))?,
+            replies: files::read_rows(&folder.join("replies"))?,
+            orders: files::read_lines(&folder.join(ORDERS))?,
+        })
+    }
+}
+
+struct Recorder {
+    args: Args,
+    clock: Clock,
+    ending: AtomicBool,
+    replies: mpsc::SyncSender<Reply>,
+}
+
+impl Recorder {
+    fn now_us(&self) -> u64 {
+        self.clock.now_us()
+    }
+
+    /// One in a thousand is not on the roster.
+    fn any_customer(&self, draw: u64) -> u32 {
+        (mix(draw) % u64::from(self.args.customers + self.args.customers / 1000)) as u32
+    }
+
+    fn note_single(&self, asked: Reply, heard: Result<(u16, Bytes)>) -> Reply {
+        let Ok((http, body)) = heard else {
+            return self.note(Reply { answer: Answer::bare(SILENCE), ..asked });
+        };
+        let answer = serde_json::from_slice(&body)
+            .map(|written: Written| written.about(asked.customer, asked.application));
+        let answer = answer.unwrap_or(Answer::bare(GARBLED));
+        if answer.status == GARBLED {
+            eprintln!("at {} µs, HTTP {http}: {}", self.now_us(), String::from_utf8_lossy(&body));
+        }
+        self.note(Reply { http, answer, ..asked })
+    }
+
+    fn note(&self, reply: Reply) -> Reply {
+        let reply = Reply { received_us: self.now_us(), ..reply };
+        // Only a writer that has failed is gone, and that ends the recording with its error.
+        let _ = self.replies.send(reply);
+        reply
+    }
+}
+
+pub async fn run(args: Args, clock: Clock, end: impl Future<Output = ()>) -> Result<()> {
+    std::fs::create_dir(&args.out).context("--out must be a new folder")?;
+    let gateways = Gateway::all(&args.operator.dir)?;
+    let mut file = BufWriter::new(File::create(args.out.join("replies"))?);
+    let (replies, unwritten) = mpsc::sync_channel(MAX_UNWRITTEN_REPLIES);
+    let socket = timing::listen(&args.clock)?;
+    std::thread::spawn(move || clock.tell(socket));
+    let recorder = Arc::new(Recorder { args, clock, ending: false.into(), replies });
+
+    let mut tasks = JoinSet::new();
+    tasks.spawn_blocking(move || {
+        unwritten.iter().try_for_each(|reply: Reply| file.write_all(bytemuck::bytes_of(&reply)))?;
+        Ok(file.flush()?)
+    });
+    tasks.spawn(orders::order(recorder.clone()));
+    for _ in 0..POLLERS {
+        tasks.spawn(orders::poll(recorder.clone()));
+    }
+    tasks.spawn(load::send(recorder.clone(), gateways.clone()));
+    for (index, gateway) in (0..).zip(gateways.clone()) {
+        tasks.spawn(clients::persist(recorder.clone(), gateway.clone(), index));
+        tasks.spawn(clients::take_turns(recorder.clone(), gateway, index));
+    }
+    let ended = tokio::select! {
+        failed = tasks.join_next() => failed,
+        () = end => {
+            for (index, gateway) in (0..).zip(&gateways) {
+                clients::sweep(&recorder, gateway, index).await?;
+            }
+            // The order under way must return first, or its version would be nobody's.
+            recorder.ending.store(true, Relaxed);
+            tasks.join_next().await
+        }
+    };
+    // A batch that is under way still gets its reply.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    tasks.abort_all();
+    // The writer ends once the single tries that are under way have had theirs.
+    drop(recorder);
+    while let Some(task) = tasks.join_next().await {
+        task.unwrap_or(Ok(()))?;
+    }
+    ended.context("nothing was recorded")??
+}
