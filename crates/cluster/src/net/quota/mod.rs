@@ -46,7 +46,7 @@ impl Quota {
     /// It also covers a member that has no business at a node, and may only probe it with a handshake.
     /// The replies are the registry's, or those to one gateway's 160 pings a second.
     const ENLISTING: Self = Self {
-        handshakes: Rate::per_second(100),
+        handshakes: Rate::per_second(25),
         connections: 128,
         calls_in_flight: 256,
         calls: Rate::per_second(400),
@@ -58,6 +58,7 @@ impl Quota {
 
     /// The bank at a trainer: a few coordinators, of which one makes a call at a time and pings.
     const TRAINING: Self = Self {
+        handshakes: Rate::per_second(100),
         connections: 64,
         calls_in_flight: 64,
         calls: Rate::per_second(500),
