@@ -23,6 +23,7 @@ early model in PyTorch, whose figures are marked as such.
 - [An authority for each member](an-authority-for-each-member.md), so that none can speak as another.
 - [The signed charter](signed-charter.md): what is signed, and who vouches for the signers.
 - [Rotation](rotation.md): certificates in place, and authorities by amendment.
+- [Quotas](quotas.md): what a flooding member could do, and what it costs now.
 - [Handshake probes](handshake-probes.md): how `doctor` questions a node that will not let it in.
 
 ## Data
