@@ -14,11 +14,14 @@ pub struct Schedule {
     pub at_utc: TimeOfDay,
     /// From one night to the next. Any period counts from `at_utc` on the first day of 1970.
     pub every_seconds: u32,
+    /// New towers are trained on one night in this many. The nights between only refit the heads, on new
+    /// data, which is quicker and tells the bank less about the members' columns.
+    pub towers_every_nights: u32,
 }
 
 impl Default for Schedule {
     fn default() -> Self {
-        Self { at_utc: TimeOfDay::default(), every_seconds: DAY_SECONDS }
+        Self { at_utc: TimeOfDay::default(), every_seconds: DAY_SECONDS, towers_every_nights: 1 }
     }
 }
 
@@ -43,6 +46,7 @@ impl Schedule {
     }
 
     pub(crate) fn validate(&self) -> Result<(), CharterError> {
+        require(self.towers_every_nights > 0, "schedule.towers_every_nights", "must be at least 1")?;
         let sensible = (2..=366 * DAY_SECONDS).contains(&self.every_seconds);
         require(sensible, "schedule.every_seconds", "must be from 2 seconds to a year")
     }

@@ -1,7 +1,7 @@
-use charter::{Digest, Manifest, Publication, RunId, Term, Version};
+use charter::{Digest, Manifest, Night, Publication, RunId, Schedule, Term, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, Commit, Draw, DrawNote, Nights, Order, Outcome, ReportEntry, Run};
+use crate::{Chain, Commit, Draw, DrawNote, Job, Nights, Order, Outcome, ReportEntry, Run};
 
 /// Enough that a store restored from a recent copy rarely sends training back to step 0.
 const KEPT_COMMITS: usize = 4;
@@ -26,6 +26,8 @@ pub struct Record {
     pub serving: Serving,
     #[serde(default)]
     pub nights: Nights,
+    /// How many scheduled nights have only refitted the heads since new towers were last published.
+    pub refit_nights: u32,
     /// When the served version was published, by the wall clock.
     pub published_unix_ms: Option<u64>,
     /// The last candidate to be rejected, unless a version has been published since.
@@ -96,6 +98,22 @@ impl Record {
         push_bounded(&mut self.runs, run, KEPT_RUNS);
     }
 
+    /// What the next scheduled night should do, under the charter with this digest.
+    pub fn nightly_job(&self, schedule: &Schedule, charter: Digest) -> Job {
+        // An amendment may have changed the model's shape, or what the members are willing to disclose.
+        let has_towers =
+            self.serving.active.as_ref().is_some_and(|it| it.manifest.contents.charter == charter);
+        let are_due = self.refit_nights >= schedule.towers_every_nights - 1;
+        if has_towers && !are_due { Job::Refit } else { Job::Train { epochs: None } }
+    }
+
+    /// Starts a night's run. Towers stay due until a run publishes some, so a failed night is tried again.
+    pub fn start_night(&mut self, run: Run, night: Night) {
+        self.refit_nights += u32::from(run.job == Job::Refit);
+        self.nights.mark(night);
+        self.start(run);
+    }
+
     pub fn commit(&mut self, commit: Commit) {
         let run = self.run_mut();
         assert!(commit.step > run.committed_step(), "the committed step only rises");
@@ -137,6 +155,9 @@ impl Record {
         }
         self.published_unix_ms = self.run_mut().reached_unix_ms.values().last().copied();
         self.rejected = None;
+        if let Job::Train { .. } = self.run_mut().job {
+            self.refit_nights = 0;
+        }
         self.end(Outcome::Served);
     }
 

@@ -24,9 +24,17 @@ impl Order {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Job {
-    Train { epochs: Option<u32> },
+    /// New towers and new heads.
+    Train {
+        epochs: Option<u32>,
+    },
+    /// New data and new heads, under the served towers. No gradient is sent.
+    Refit,
+    /// New data under the served towers and heads.
     Refresh,
-    Rollback { to: Version },
+    Rollback {
+        to: Version,
+    },
 }
 
 /// One job's progress. Each field is pinned once, and every later term must agree with it.

@@ -39,8 +39,8 @@ impl Attempt<'_> {
             None => None,
         };
         let held_out = match &served {
-            // The weights are old, and may have been trained when fewer customers were held out.
-            Some((_, answers)) if self.pinned(|run| run.job) == Job::Refresh => {
+            // The towers are old, and may have been trained when fewer customers were held out.
+            Some((_, answers)) if matches!(self.pinned(|run| run.job), Job::Refit | Job::Refresh) => {
                 let lots = Lots::new(&hub.secret);
                 let highest = answers.iter().map(|answer| lots.of(answer.customer)).max();
                 pinned.held_out.filter(|row| Some(lots.of(customers.key(row))) <= highest)

@@ -127,7 +127,7 @@ async fn read(
     let (lots, share, everyone) = (Lots::new(&hub.secret), charter.held_out, customers.clone());
     let split = blocking(move || lots.split(share, &everyone, outcomes)).await;
     let (mut rows, mut labels, mut plan) = (Vec::new(), Vec::new(), None);
-    if let Job::Train { epochs } = run.job {
+    if let Job::Train { .. } | Job::Refit = run.job {
         let (everyone, training) = (customers.clone(), split.training);
         rows = (0..).map(Row).zip(&training).filter_map(|(row, label)| label.map(|_| row)).collect();
         let keyed = move |(row, label): (usize, Option<bool>)| {
@@ -141,9 +141,14 @@ async fn read(
                 "every `default` in {bank}'s file is null, so there is nothing to learn"
             )));
         }
-        plan = Some(Plan::new(charter, known.len(), epochs));
-        let (extended, both) = add_noise(leader, run, draw, known).await?;
-        (draw, labels) = (Some(extended), both);
+        if let Job::Train { epochs } = run.job {
+            plan = Some(Plan::new(charter, known.len(), epochs));
+            let (extended, both) = add_noise(leader, run, draw, known).await?;
+            (draw, labels) = (Some(extended), both);
+        } else {
+            // A refit sends no gradient, so nobody needs a noisy label.
+            labels = known.iter().flat_map(|&(_, label)| [label.into(), 0]).collect();
+        }
     }
 
     let folder = folders::scratch(run.id, "labels");

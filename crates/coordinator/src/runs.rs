@@ -53,9 +53,9 @@ pub async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
     let mut run = Run::new(order, charter.digest(), charter.members.len());
     run.reach(Stage::Ingest, clock::unix_ms());
     leader.progress.begin_run();
-    let start = move |record: &mut Record| {
-        record.start(run);
-        night.into_iter().for_each(|night| record.nights.mark(night));
+    let start = move |record: &mut Record| match night {
+        Some(night) => record.start_night(run, night),
+        None => record.start(run),
     };
     leader.update(start).await;
 }

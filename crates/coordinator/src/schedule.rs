@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use charter::{Night, RunId};
-use commit::{Job, Order, Record, Stillness, Tonight};
+use commit::{Order, Record, Stillness, Tonight};
 use control::clock;
 
 use super::{leader::Leader, runs};
@@ -24,13 +24,14 @@ impl Scheduler {
         if self.0.observe((night, record.last_run()), clock::now()) < STEADY {
             return;
         }
-        let order = Order::new(record.last_run().next(), Job::Train { epochs: None });
+        let order =
+            Order::new(record.last_run().next(), record.nightly_job(schedule, leader.hub.charter().digest()));
         match record.nights.judge(night) {
             Tonight::Done => {}
             Tonight::First => drop(leader.update(move |record| record.nights.mark(night)).await),
             Tonight::Due => {
                 runs::start(leader, &order, Some(night)).await;
-                tracing::info!(run = %order.run, %night, "the night's run has begun");
+                tracing::info!(run = %order.run, %night, job = ?order.job, "the night's run has begun");
             }
         }
     }

@@ -40,7 +40,9 @@ pub async fn work(leader: &Arc<Leader>, seating: &mut Seating) -> Result<Ending,
     }
     let task = match run.job {
         Job::Train { epochs } => Task::Train(labels::pin(leader, run).await?, epochs),
-        Job::Refresh => Task::Refresh(labels::pin(leader, run).await?, earlier(&record, None)?.contents),
+        Job::Refit | Job::Refresh => {
+            Task::Refresh(labels::pin(leader, run).await?, earlier(&record, None)?.contents)
+        }
         Job::Rollback { to } => Task::Rollback(to, earlier(&record, Some(to))?),
     };
     let seats = seating.seat(leader).await;
@@ -126,13 +128,24 @@ impl Attempt<'_> {
         self.seal(pinned, &ingested, towers, heads.to_bytes().into()).await
     }
 
+    /// Seals new data under the served towers, and under the served heads unless the job is to refit them.
     async fn refresh(&self, pinned: &Pinned, served: &Contents) -> Result<Candidate, Stumble> {
         let heads = self.leader.hub.store().load(&bundle::folder(served.run), served.heads).await;
-        let heads = heads.map_err(Setback::irreplaceable)?;
-        Heads::from_bytes(&self.layout, &heads)?;
+        let mut heads = heads.map_err(Setback::irreplaceable)?;
+        let served_heads = Heads::from_bytes(&self.layout, &heads)?;
         let ingested = self.ingest(pinned, None, Some(served)).await?;
         let earlier = |member: MemberId| wire::Earlier::new(served.run, served.towers[member.index()]);
         let towers = self.freeze(|member| freeze_request::From::Towers(earlier(member))).await?;
+        if self.pinned(|run| run.job) == Job::Refit {
+            self.reach(Stage::Refit).await;
+            let charter = self.leader.hub.charter();
+            let plan = Plan::new(charter, pinned.labelled.count(), None);
+            heads = self
+                .refit(served_heads.for_another_refit(charter.seed), pinned, &plan)
+                .await?
+                .to_bytes()
+                .into();
+        }
         self.seal(pinned, &ingested, towers, heads).await
     }
 

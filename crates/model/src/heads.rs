@@ -61,6 +61,16 @@ impl Heads {
         Self::new(layout.clone(), layout.panels().iter().map(seeded).collect(), FIRST_LOG_ODDS)
     }
 
+    /// What a refit over the same towers starts from, in place of [`HeadTraining::heads`].
+    #[must_use]
+    pub fn for_another_refit(self, seed: u64) -> Self {
+        match self.layout.disclosure() {
+            Disclosure::Scores => Self::seeded(&self.layout, seed),
+            // A refit is too short to find products of members' values from nothing.
+            Disclosure::Rich => self,
+        }
+    }
+
     pub fn layout(&self) -> &Layout {
         &self.layout
     }

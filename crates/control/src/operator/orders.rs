@@ -90,7 +90,7 @@ impl Operator {
         let serving = &seen.record.serving;
         match job {
             Job::Train { .. } => {}
-            Job::Refresh => {
+            Job::Refit | Job::Refresh => {
                 ensure!(serving.active.is_some(), "there are no weights to refresh yet; run `tribunal train`")
             }
             Job::Rollback { to } => {

@@ -56,6 +56,7 @@ impl Report {
                 "Run " (self.run)
                 @match self.job {
                     Job::Train { .. } => " trained model ",
+                    Job::Refit => " refitted the heads over the served towers, giving model ",
                     Job::Refresh => " sealed new data under model ",
                     Job::Rollback { to } => { " returned to version " (to) ", whose figures these are. It has model " },
                 }

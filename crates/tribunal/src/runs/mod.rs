@@ -31,6 +31,9 @@ pub enum Command {
     Refresh {
         #[command(flatten)]
         target: Reporting,
+        /// Also fit the heads again, to the current labels. The members' towers stay as they are
+        #[arg(long)]
+        refit: bool,
         #[command(flatten)]
         accepted: Accepted,
     },
@@ -62,7 +65,9 @@ impl Command {
             Self::Train { target, epochs, accepted } => {
                 publish(&target, Job::Train { epochs }, accepted).await
             }
-            Self::Refresh { target, accepted } => publish(&target, Job::Refresh, accepted).await,
+            Self::Refresh { target, refit, accepted } => {
+                publish(&target, if refit { Job::Refit } else { Job::Refresh }, accepted).await
+            }
             Self::Rollback { target, to } => roll_back(&target, to).await,
             Self::Cancel(target) => cancel(&target).await,
             Self::Status(target) => status(&target).await,

@@ -9,7 +9,7 @@ use charter::{RunId, Version};
 use commit::{Job, Outcome, Record};
 use control::operator::Operator;
 use data::synth;
-use local::LocalNode;
+use local::{LocalNode, Records};
 use rustix::process::Signal;
 use tokio::time::sleep;
 
@@ -41,10 +41,12 @@ struct Calendar {
 
 impl Calendar {
     /// The real time of day is far from the schedule's, so only [`Self::go_to_day`] begins a night.
-    async fn up() -> Self {
+    async fn up(towers_every_nights: u32) -> Self {
         let hour = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 + 12) % 24;
         let world = synth::Settings { customers: 1000, features: 6, members: 3, ..Default::default() };
-        let schedule = format!("schedule.at_utc = \"{hour:02}:00\"");
+        let schedule = format!(
+            "schedule = {{ at_utc = \"{hour:02}:00\", towers_every_nights = {towers_every_nights} }}"
+        );
         let mut consortium = Consortium::up_with(world, |settings| settings.amendments.push(schedule)).await;
 
         let preload = consortium.preload("clock", MOVABLE_CLOCK);
@@ -90,7 +92,7 @@ impl Calendar {
 
 #[tokio::test]
 async fn each_night_has_one_run_through_failovers_outages_and_jumps_of_the_clock() {
-    let mut calendar = Calendar::up().await;
+    let mut calendar = Calendar::up(1).await;
     let noted = calendar.until("the schedule begins", |record| !record.nights.done().is_empty()).await;
     assert_eq!(noted.last_run(), RunId(0));
 
@@ -145,4 +147,28 @@ async fn each_night_has_one_run_through_failovers_outages_and_jumps_of_the_clock
         assert!(calendar.consortium.nodes("").iter().all(|node| !node.log().contains(failure)), "{failure}");
     }
     assert_eq!((record.last_run(), record.serving.version()), (RunId(6), Some(Version(6))));
+}
+
+#[tokio::test]
+async fn towers_are_trained_every_third_night_and_the_heads_follow_the_labels_in_between() {
+    let calendar = Calendar::up(3).await;
+    calendar.until("the schedule begins", |record| !record.nights.done().is_empty()).await;
+    let night = async |day: u64| {
+        calendar.go_to_day(day as i64);
+        let served = |record: &Record| record.serving.version() == Some(Version(day));
+        let mut record = calendar.until("the night's version is served", served).await;
+        (record.runs.pop().unwrap(), record.serving.active.unwrap().manifest.contents, record.draw)
+    };
+    let ((first, trained, draw), (second, unchanged, _)) = (night(1).await, night(2).await);
+    assert_eq!((first.job, second.job), (Job::Train { epochs: None }, Job::Refit));
+    assert_eq!(unchanged.model_digest(), trained.model_digest());
+
+    let bank = calendar.consortium.file("bank");
+    let relabelled = Records::read(&bank).unwrap().with_labels(|customer| Some(customer.key().0[0] < 64));
+    relabelled.unwrap().write(&bank).unwrap();
+    let (third, refitted, same_draw) = night(3).await;
+    assert_eq!((third.job, third.committed_step().0, same_draw), (Job::Refit, 0, draw));
+    assert!(refitted.towers == trained.towers && refitted.heads != trained.heads);
+
+    assert_eq!([night(4).await.0.job, night(5).await.0.job], [Job::Train { epochs: None }, Job::Refit]);
 }
