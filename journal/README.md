@@ -43,10 +43,12 @@ early model in PyTorch, whose figures are marked as such.
 - [Step size](step-size.md): rows in a step, against round trips.
 
 ## Serving
+- [The bundle](the-bundle.md): scoring from memory, and how a gateway verifies 200 million embeddings.
+- [Presence](presence.md): a ping that names no customer, and a lease that is a term of the charter.
 - [Versions never go back](versions-never-go-back.md): a lease that a gateway yields.
 - [Switching on an ailing ledger](switching-on-an-ailing-ledger.md): a slow server, or a gateway that dies in the switch.
-- [Batching](batching.md): how long to gather applications.
-- [Hedging](hedging.md): when to ask a second embedder.
+- [Batching](batching.md): how long to gather applications, when they still went to the members.
+- [Hedging](hedging.md): when to ask a second embedder, likewise.
 - [Gateway efficiency](gateway-efficiency.md): what one core serves.
 - [Scaling](scaling.md): from one gateway to eight, by counting packets.
 - [Overload](overload.md): why a gateway must be rated well below its peak.

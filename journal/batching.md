@@ -1,5 +1,7 @@
 # How long to gather a batch
 
+*Gateways now [score from a bundle](the-bundle.md), and gather no batches. This entry describes the first design.*
+
 **Problem.** A batch costs five gRPC calls whatever its size. With a rest of 1 ms between batches, 1,000 requests a second took 0.28 of a
 gateway core and as much again at the embedders. And a call with 1,000 customers shared a thread and a deadline with single requests.
 

@@ -1,5 +1,7 @@
 # When to ask a second embedder
 
+*Gateways now [score from a bundle](the-bundle.md), and ask no embedder about a customer. This entry describes the first design.*
+
 **Problem.** A stalled embedder sends no error. The batch that waits for it loses the whole deadline, though another replica could answer.
 
     REPLICAS=2 RATES=10000 bench/gateway.sh efficiency stutter

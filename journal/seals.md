@@ -1,5 +1,7 @@
 # Seals: pages of sixteen, under a crown
 
+*A gateway now holds every embedding, and the tree is simpler. See [the bundle](the-bundle.md). This entry describes the first design.*
+
 ## Problem
 
 Every contribution comes with a proof that it was sealed for this customer and version. At 40 million customers a full Merkle

@@ -1,0 +1,36 @@
+# Presence, and a longer lease
+
+**Problem.** Once gateways [score from a bundle](the-bundle.md), nothing in an answer depends on the members. But the users were promised that a slow or cut-off member makes answers degraded or refused,
+and the members' memory of the ledger is the last defence against a bank that has been restored from old backups. Both need a live signal from each member that says nothing about any applicant.
+
+## The ping
+
+A member is present if a ping *sent* within the last 250 ms has been answered. Timing from the send means that one clock decides, and that a reply which sat in a paused gateway's socket proves nothing.
+
+- **Pings do not wait for each other.** One goes out every 31 ms. With one ping at a time, a single lost packet would wait for TCP's retransmission timer, which is at least 200 ms on Linux, and the member would be absent.
+  With several in flight, the next packet shows the loss and it is repaired in about one more round trip. We chose this by reasoning, and did not build the other. [The result on a bad link](lookup-against-bundle.md) is measured.
+- **A silent connection is made afresh after 500 ms**, because TCP backs off for seconds on a line that was cut, and full answers must be back within a second.
+- **Scoring reads one atomic number for each member**: the moment until which it is present. So a gateway that was frozen finds everyone absent when it wakes, with no timer needing to fire first.
+- **A member cannot multiply the gateway's work by listing more embedders.** All of one member's embedders share the pings of four, and 25 dials a second. Dials and pings have separate limits. With one limit for both, ten dead
+  addresses would have taken the turns of the two live ones.
+
+## What "stands by" means
+
+An embedder used to serve any seal that a gateway named, including one that its member had never signed. We considered having it look the version up in its member's record of signatures. But then a store that is down,
+or restored from last week, would make the member absent, and scoring is meant to outlive every store. Instead the ping carries the member's own signature on the version, and the embedder verifies it.
+That needs no disk and no store.
+
+The member's memory of the ledger works as before: the reply carries the newest link of the hash chain that the member has stored, and a gateway whose ledger lacks that link does not count the reply.
+
+## The lease
+
+Scoring stopped 15 s into an outage of the ledger. The lease is now a term of the charter, and 60 s by default. Making it a term raised two problems that a constant did not have.
+
+- **An amendment could cut a lease short.** A coordinator restarted under a charter with 15 s would have activated a version while a cut-off gateway still served under its 60 s. So each gateway writes its own lease's length
+  in the ledger, and that is what the coordinator waits for. An entry that cannot be read is given the longest lease that any charter allows. `restore-ledger`, which has no entries to go by, waits for the longer of the present charter's lease and the active version's.
+- **A fixed second of slack no longer covers clocks that tick at different rates.** The simulator lets each drift by 1%, which is 1.2 s between two clocks over a minute. The slack is now a fifteenth of the lease.
+
+## The tests
+
+The tests run with a presence limit of 2 s, so that a busy machine makes nobody absent. That nearly made several of them unable to fail: a test that kills one embedder and then watches 20 answers is over
+in 0.4 s, and the dead embedder's last ping would have kept its member present. Each now outlasts the limit before it looks.
