@@ -30,7 +30,9 @@ pub struct Run {
 impl Run {
     pub fn run(self) -> anyhow::Result<()> {
         let config = enter_node(&self.config)?;
-        let _pid_file = config.pid_file.as_deref().map(PidFile::claim).transpose()?;
+        // The lock must last until the process has gone. Whoever saw it free any sooner would start the node
+        // again while its ports were still taken.
+        std::mem::forget(config.pid_file.as_deref().map(PidFile::claim).transpose()?);
         if self.tethered {
             std::thread::spawn(|| {
                 io::copy(&mut io::stdin(), &mut io::sink()).ok();

@@ -151,12 +151,27 @@ async fn a_trainer_dies_halfway_through_writing_a_table_a_checkpoint_and_a_seal(
     let mut trial = Trial::up().await;
     trial.set(Trap::Call(Call::Ingest));
     let train = trial.order();
-    for next in [Call::Train, Call::Seal, Call::Sign] {
+    // All that a member stores of a seal is a short note of its digests.
+    for (bytes, next) in [(4096, Call::Train), (4096, Call::Seal), (64, Call::Sign)] {
         let seated = trial.sprung().await;
-        limit_files(&seated, Some(4096));
+        limit_files(&seated, Some(bytes));
         trial.set(Trap::Call(next));
         trial.until("the write kills it", async || seated.running().is_none()).await;
         trial.revive(&[&seated.name]).await;
     }
+    trial.finish(train).await;
+}
+
+#[tokio::test]
+async fn a_coordinator_dies_halfway_through_writing_a_members_embeddings_to_the_bundle() {
+    let mut trial = Trial::up().await;
+    trial.set(Trap::Call(Call::Seal));
+    let train = trial.order();
+    trial.sprung().await;
+    let leader = trial.leader().await;
+    limit_files(&leader, Some(20_000));
+    trial.set(Trap::Call(Call::Sign));
+    trial.until("the write kills it", async || leader.running().is_none()).await;
+    trial.revive(&[&leader.name]).await;
     trial.finish(train).await;
 }
