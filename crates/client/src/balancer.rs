@@ -2,9 +2,9 @@
 //!
 //! - A call goes to the healthy gateway with the fewest requests in flight, for its limit ("least
 //!   outstanding requests"). A slow gateway therefore gets less, and a silent one soon gets nothing.
-//! - Each gateway has a limit on requests in flight. It falls by a quarter when replies show that requests
-//!   are queueing there, and grows back when they do not, much as TCP Vegas treats its window. The queue
-//!   then stands in the client, where shedding a request costs no gateway anything.
+//! - Each gateway has a limit on requests in flight. It falls by a quarter or more when replies show a standing
+//!   queue there, and grows back when they do not, much as TCP Vegas treats its window. The queue then
+//!   stands in the client, where shedding a request costs no gateway anything.
 //! - Second attempts draw on a budget, as in Finagle and gRPC. There is enough for all that one gateway had
 //!   in flight when it died, and after that for one call in ten.
 
@@ -46,6 +46,8 @@ struct Gateway {
     in_flight: usize,
     limit: f64,
     last_decrease: Instant,
+    /// When the present run of slow replies began.
+    slow_since: Option<Instant>,
     fastest_reply: Option<Duration>,
     /// When it last replied, or when it was given work after having none, whichever is later.
     quiet_since: Instant,
@@ -65,6 +67,7 @@ impl Balancer {
             in_flight: 0,
             limit: options.connections as f64,
             last_decrease: now,
+            slow_since: None,
             fastest_reply: None,
             quiet_since: now,
         };
@@ -110,15 +113,21 @@ impl Balancer {
             Ending::Abandoned | Ending::Failed => gateway.mark_down(now),
             Ending::Overloaded => {
                 gateway.quiet_since = now;
-                gateway.decrease_limit(sent, now);
+                gateway.decrease_limit(DECREASE, sent, now);
             }
             Ending::Answered => {
                 let took = now.saturating_duration_since(sent);
                 let fastest = gateway.fastest_reply.map_or(took, |fastest| fastest.min(took));
                 (gateway.quiet_since, gateway.fastest_reply) = (now, Some(fastest));
-                if took - fastest > options.deadline / 5 {
-                    gateway.decrease_limit(sent, now);
+                let prompt = fastest + options.deadline / 5;
+                if took > prompt {
+                    // As in CoDel, only a queue that stands is overload. A burst or a stall clears by itself.
+                    if now >= *gateway.slow_since.get_or_insert(now) + options.deadline * 2 / 3 {
+                        // By Little's law, this share of the requests in flight would make replies prompt.
+                        gateway.decrease_limit(prompt.div_duration_f64(took).min(DECREASE), sent, now);
+                    }
                 } else {
+                    gateway.slow_since = None;
                     gateway.limit = (gateway.limit + INCREASE).min(options.connections as f64);
                 }
             }
@@ -183,10 +192,10 @@ impl Gateway {
     }
 
     /// Only a request that was sent under the present limit says anything about it.
-    fn decrease_limit(&mut self, sent: Instant, now: Instant) {
+    fn decrease_limit(&mut self, factor: f64, sent: Instant, now: Instant) {
         let in_use = self.limit.min(self.in_flight as f64);
         if sent >= self.last_decrease && in_use > LEAST_LIMIT {
-            (self.limit, self.last_decrease) = ((in_use * DECREASE).max(LEAST_LIMIT), now);
+            (self.limit, self.last_decrease) = ((in_use * factor).max(LEAST_LIMIT), now);
         }
     }
 }
@@ -217,10 +226,14 @@ mod tests {
             }
         }
 
-        /// Runs for a second, at rates per millisecond. Returns the latency of each call that was answered.
         fn run(&mut self, offered: usize, capacities: &[usize]) -> Vec<Duration> {
+            self.run_for(1000, offered, capacities)
+        }
+
+        /// The rates are per millisecond. Returns the latency of each call that was answered.
+        fn run_for(&mut self, ms: usize, offered: usize, capacities: &[usize]) -> Vec<Duration> {
             let mut latencies = Vec::new();
-            for _ in 0..1000 {
+            for _ in 0..ms {
                 for _ in 0..offered {
                     if let Some(gateway) = self.balancer.begin(self.now) {
                         self.queues[gateway].push_back(self.now);
@@ -250,6 +263,16 @@ mod tests {
         assert_eq!(within(&simulation.run(60, &[10, 10]), 150 * MS), 20_000);
         simulation.run(10, &[10, 10]);
         assert_eq!(within(&simulation.run(10, &[10, 10]), MS), 10_000);
+    }
+
+    #[test]
+    fn stalls_that_the_gateways_catch_up_from_shed_nothing() {
+        let (mut simulation, mut answered) = (Simulation::new(2), 0);
+        for _ in 0..10 {
+            answered +=
+                simulation.run_for(60, 30, &[0, 0]).len() + simulation.run_for(100, 30, &[30, 30]).len();
+        }
+        assert_eq!(answered, 10 * 160 * 30);
     }
 
     #[test]
