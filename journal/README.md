@@ -54,7 +54,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Overload](overload.md): why a gateway must be rated well below its peak.
 - [Loitering connections](loitering-connections.md): close nothing until room runs out.
 - [Failover](failover.md): the storm of TLS handshakes when a gateway dies at peak.
-- [The load generator](load-generator.md): failing over in time without doubling the load.
+- [The client and the load generator](load-generator.md): failing over in time, without making overload worse.
 - [Serving under faults](serving-faults.md): the bugs found, and what clients see.
 
 ## Operation

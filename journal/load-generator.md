@@ -1,43 +1,58 @@
-# A load generator that fails over in time
+# A client that fails over, and does not make overload worse
 
-**Problem.** The headline figure is on-time answers a second in the worst ten seconds, with gateways failing. A paused gateway
-sends no error, so its requests must be hedged. But degraded answers take about 100 ms, so a hedge on a timer alone would
-double the load just when a member is down.
+**The problem.** Offered more than it could answer, a gateway gave almost nothing on time, and stayed that way after the traffic fell. Much of that was the client's doing.
+`tribunal load` had failover logic of its own, which opened another connection whenever it had to wait, kept requests for 5 s, and served the oldest first. The Python client tried
+every gateway three times, with no deadline. And the plain Rust client shared no logic with either, so what we measured was not what a user would run.
 
-**Choice.** Each sending thread asks every gateway for `/readyz` every 15 ms. A gateway that has sent nothing at all for 50 ms
-is sick, and a request that has waited 60 ms on a sick gateway is hedged freely. Other hedges are rationed to one for ten requests.
-After an error or a 5xx a gateway rests for 400 ms, must report ready, has its connections reopened, and is taken back.
-We reasoned our way to this policy and measured no rival. It assumes a round trip under about 35 ms from client to gateway.
+**The choice.** There is now one Rust client, and `load` sends through it. The Python client has the same deadline, budget and bound in a simpler form, with no hedges and no adaptive limit.
 
-HTTP/1.1 needs a connection for each request in flight: 3,000 at 30,000 a second and 100 ms. Enough for 150 ms are opened before
-the clock starts, if the file limit allows, and a hedge's loser is left to finish, since dropping it would close its connection.
+| question | we weighed | and chose |
+|---|---|---|
+| How is a silent gateway noticed? | The old `load` asked each gateway for `/readyz` every 15 ms from every thread. With 40 threads and 8 gateways that is 21,000 requests a second. | By its replies alone. The gateway with the fewest requests in flight gets the next, so a silent one stops getting any almost at once. Only a gateway that has failed is probed. |
+| When is a request hedged? | On a timer, which adds work exactly when all gateways are slow. | Only when its gateway has sent nothing at all, and another is healthy. Hedges and retries share a budget of one call in ten, after a reserve. |
+| How much is kept in flight? | A fixed bound has to suit both a distant gateway and a small one. | A fixed bound on connections, and under it a limit that follows the queueing delay that replies show. |
+| What waits, and for how long? | Oldest first makes every request late once a queue stands. | Newest first, and a request that has waited two thirds of its deadline is shed unsent. |
+| What happens to an attempt that lost? | Dropping it closes its HTTP/1.1 connection, and a handshake costs more than a request. | It gets 2 s to finish, and counts as in flight until then. |
+
+The price of retries and hedges is that [an application may be decided twice](../docs/interfaces.md#an-application-may-be-decided-twice).
 
 ## Figures
-Two `constant` servers on loopback, runs of 4 to 6 s. **All come from a busy shared machine** (32 cores, load average 23 to 41).
-Cores include the kernel's time. No ten-minute run has been made yet.
 
-    cargo run --release -p load --example constant -- 127.0.0.1:8081 --delay-ms 44    # and again on 8082
-    cargo run --release -p load --example generate -- --rate 30000 http://127.0.0.1:8081 http://127.0.0.1:8082
+**All of these come from a badly overloaded machine** (32 cores, at a load average of 100 to 230), and each run was made once. They show large differences and processor time. They cannot show
+latencies of a few milliseconds, so the p99 while a gateway goes silent, and scaling over many gateways, remain to be measured on machines of their own.
 
-| requests a second | servers | on time | p99 | hedges | generator |
-|---|---|---|---|---|---|
-| 30,000, one thread | no delay | 100% | 2.1 ms | 0 | 0.9 cores, 77 MB |
-| 30,000 | 100 ms | 100% | 104 ms | 10% | 1.5 cores, 134 MB |
-| 30,000 | 44 ms, one paused for 2 s | 100% | 55 ms | 1,501 | 1.2 cores |
-| 30,000 | 44 ms, one killed | 99.95% | 98 ms | 106 | 1.2 cores |
-| 300,000, with history | no delay | 100% | 33 ms | 14 | about 9 cores |
-| 300,000 | no delay | 48% | 1,031 ms | 22,637 | about 9 cores, 675 MB |
+**Overload.** One real gateway with one thread, in a debug build, over TLS. A trace offered 3,000 a second for 1 s, 75,000 for 4 s, and 3,000 for 3 s, from six threads.
+The old client is that of commit `06e0beb`, against the same gateway. The two limits are explained under "What failed".
 
-The servers took 0.6 of a core for 30,000 a second. Every miss came with the generator itself sending late (p99 of 32 ms and
-1,021 ms), so read `send_lag_p99_ms` before blaming a cluster, and give the generator cores of its own. Earlier builds on the same busy machine
-fell to 83% at 100 ms, 78% with the pause and 93% with the kill, each with a send lag of over 130 ms.
+| client | HTTP | on time in each second of overload | on time in the 3 s after |
+|---|---|---|---|
+| old | 1.1 | 1,311; 0; 0; 0 | none |
+| new, first limit | 1.1 | 26,698; 23,210; 25,893; 26,434 | all |
+| new, final limit | 1.1 | 13,484; 14,524; 19,596; 16,986 | 99.7% |
+| old | 2 | 14,160; 0; 0; 0 | 1% |
+| new, first limit | 2 | 39,158; 36,117; 35,718; 39,356 | all |
+| new, final limit | 2 | 11,468; 29,483; 17,490; 32,390 | all |
+
+No run had a retry or a hedge. With the final limit there were at most 1,611 connections over HTTP/1.1, and 66 over HTTP/2. The machine was busier in those runs, and the generator itself sent up to 220 ms late,
+against 35 ms with the first limit. So the table does not settle which limit does better under overload.
+
+**A silent gateway.** One of two gateways was paused for 5 s. At 30,000 a second the client hedged 367 requests, and at 10,000 it hedged 257. That is well under the 1% of a 10 s window that a p99 may leave out.
+
+**The generator's cost.** Against stand-ins that answer at once, 30,000 a second took 21 µs of processor time for each request over HTTP/1.1, and 19 µs over HTTP/2. That is about 21 cores for a million a second,
+which we have not run. The old generator took about 30 µs, on another day. `perf` puts 59% of the time in the kernel, and no function of ours above 2%.
+
+    cargo run --release -p load --example constant -- 127.0.0.1:8081    # and again on 8082
+    time cargo run --release -p load --example generate -- --rate 30000 --threads 1 http://127.0.0.1:8081 http://127.0.0.1:8082
+
+The old generator's one recording thread took 0.7 of a core at 300,000 a second, and so could not have passed about 430,000. The sending threads now parse the answers and format the history.
 
 ## What failed
-The first version managed 30,000 a second, but once it fell behind it stayed behind. At 300,000 a second, answers came up to 15 s late.
 
-1. Each waiting request had a task and a hedge timer, and the timers ate the thread. Now the backlog waits in a queue.
-2. A late sender started requests faster than it read answers, and so spread over thousands of cold connections. Now it starts
-   64 and then does all ready work. One thread asked for 60,000 a second went from a p99 of 5.6 s to 1.1 s.
-3. We blamed the cost of backtraces in errors, and then the schedule waking a thread for each request. Fixing them did not cure 300,000 a second.
-4. Handing outcomes to the recorder in bundles did. Our reading is that once its channel was full, it paid for a wake-up with every
-   outcome and could never empty it. With a history the recorder takes 0.7 of a core at that rate, so it is the next limit.
+- **A slow gateway was taken for a silent one.** With answers that took 100 ms and little traffic, a third of all requests were hedged. Silence is now counted from when the gateway's fastest reply would have come.
+- **The first limit fell at any slow reply.** At 30,000 a second on the busy machine, the client shed 5% of the requests, where the old one lost almost none. We think that stalls of the machine kept cutting the limit.
+  In a simulation of 60 ms stalls it shed 4%. The final limit falls only once replies have been slow for 100 ms, and sheds nothing there.
+- **Waiting made the limit fall too slowly.** A quarter less in each round trip took over a second to drain a queue of 400 ms. It now falls in proportion to the delay.
+- **A higher bound on connections did not help.** `load` allows enough for answers that take 50 ms. With enough for 150 ms, the first second of overload had 7,461 on time in place of 17,672.
+
+Two lessons from the first generator still shape this one. A sender that is behind starts only 64 requests before it reads answers again, or it spreads over thousands of cold connections. And outcomes go to the recorder in
+batches, since waking it costs more than recording one. When a load looks bad, read `send_lag_p99_ms` before blaming the cluster.
