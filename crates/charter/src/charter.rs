@@ -3,7 +3,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, PublicKey, Schedule, ServingTerms,
+    Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Policy, PublicKey, Schedule, ServingTerms,
 };
 
 /// The most values that one tower may send about a customer.
@@ -27,6 +27,8 @@ pub struct Charter {
     /// The share of customers that is never trained on, so that each candidate can be measured on them.
     #[serde(default = "default_held_out")]
     pub held_out: f64,
+    #[serde(default)]
+    pub policy: Policy,
     #[serde(default)]
     pub privacy: Privacy,
     #[serde(default)]
@@ -147,6 +149,7 @@ impl Charter {
             seed,
             keep_versions: default_keep_versions(),
             held_out: default_held_out(),
+            policy: Policy::default(),
             privacy: Privacy::default(),
             learning: Learning::default(),
             serving: ServingTerms::default(),
@@ -219,6 +222,7 @@ impl Charter {
         require((0.0..=0.5).contains(&self.held_out), "held_out", "must be from 0 to 0.5")?;
         self.schedule.iter().try_for_each(Schedule::validate)?;
         self.gates.iter().try_for_each(|gates| gates.validate(self.held_out))?;
+        self.policy.validate()?;
         self.serving.validate()?;
         self.learning.validate()
     }
@@ -336,6 +340,11 @@ mod tests {
             ("held_out = 0.05", "gates.min_auc = 70", "gates.min_auc"),
             ("held_out = 0.05", "schedule.at_utc = \"25:00\"", "schedule.at_utc"),
             ("held_out = 0.05", "schedule.every_seconds = 0", "schedule.every_seconds"),
+            ("flagged = \"refer\"", "flagged = \"approve\"", "`refer`, `strict`, `offer`"),
+            ("max_discount = 0.2", "max_discount = -0.2", "policy.max_discount"),
+            ("max_surcharge = 0.6", "max_surcharge = nan", "policy.max_surcharge"),
+            ("reduced_limit = 0.25", "reduced_limit = 25", "policy.reduced_limit"),
+            ("absence_grace_seconds = 0", "absence_grace_seconds = 86400", "policy.absence_grace_seconds"),
             ("tower_hidden = 32", "tower_hidden = 0", "learning.tower_hidden"),
             ("label_holder = \"bank\"", "label_holder = \"baker\"", "label_holder"),
             ("name = \"insurer\"", "name = \"bank\"", "members"),

@@ -17,6 +17,7 @@ mod learner;
 mod levels;
 mod matrix;
 mod network;
+pub mod offer;
 mod pace;
 mod plan;
 mod privacy;

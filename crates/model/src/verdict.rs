@@ -46,6 +46,11 @@ pub fn widen(risk: f32) -> f64 {
     if risk.is_finite() { risk.into() } else { 1.0 }
 }
 
+/// The least and the greatest of some risks.
+pub(crate) fn range(risks: impl Iterator<Item = f64>) -> [f64; 2] {
+    risks.fold([f64::MAX, f64::MIN], |[low, high], risk| [low.min(risk), high.max(risk)])
+}
+
 /// The verdict rule. Its methods take one risk for each panel, then the bench's.
 #[derive(Clone, Debug)]
 pub struct Rule {
@@ -80,9 +85,7 @@ impl Rule {
         let mut bounds = [f64::MAX, f64::MIN];
         let mut could_flip = MemberSet::EMPTY;
         for (member, panels) in (0..).map(MemberId).zip(&self.absent_from) {
-            let untouched = panels.iter().map(|&at| widen(risks[at]));
-            let (least, greatest) =
-                untouched.fold((f64::MAX, f64::MIN), |(low, high), risk| (low.min(risk), high.max(risk)));
+            let [least, greatest] = range(panels.iter().map(|&at| widen(risks[at])));
             floor = floor.max(least);
             ceiling = ceiling.min(greatest);
             bounds = [bounds[0].min(least), bounds[1].max(greatest)];

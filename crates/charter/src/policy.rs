@@ -1,0 +1,88 @@
+//! What the lender does with an answer that is not certified. `docs/policies.md` compares the choices.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CharterError, charter::require};
+
+/// An absent member's data may be out of date, and lending on it for longer than this is no stopgap.
+const MAX_GRACE_SECONDS: u32 = 3600;
+/// In log-odds. It is a factor of 150 in the odds, which is as good as no bound.
+const MAX_SHIFT: f64 = 5.0;
+
+/// The terms that turn an answer into an action. None of them changes its status or its prediction.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    pub flagged: FlaggedPolicy,
+    /// Whether offers and the `strict` policy take the label holder at its word. They then use only the
+    /// panels that seat it, and protect against the other members alone.
+    pub trust_label_holder: bool,
+    /// How far one member's word may lower an offer's risk below the others' view, in log-odds.
+    pub max_discount: f64,
+    /// How far one member's word may raise an offer's risk above the others' view, in log-odds.
+    pub max_surcharge: f64,
+    /// The share of the full amount that `approve_limited` lends.
+    pub reduced_limit: f64,
+    /// For this long after a member was last present, answers are acted on as if it still were.
+    pub absence_grace_seconds: u32,
+}
+
+/// What becomes of an application that one member could have swayed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FlaggedPolicy {
+    /// A person decides.
+    #[default]
+    Refer,
+    /// It is approved only if every panel approves.
+    Strict,
+    /// It gets the full amount, a reduced one or nothing, by the offer's limit.
+    Offer,
+}
+
+impl FlaggedPolicy {
+    pub const ALL: [Self; 3] = [Self::Refer, Self::Strict, Self::Offer];
+
+    pub fn name(self) -> &'static str {
+        ["refer", "strict", "offer"][self as usize]
+    }
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            flagged: FlaggedPolicy::default(),
+            trust_label_holder: false,
+            max_discount: 0.2,
+            max_surcharge: 0.6,
+            reduced_limit: 0.25,
+            absence_grace_seconds: 0,
+        }
+    }
+}
+
+impl Policy {
+    pub fn absence_grace(&self) -> Duration {
+        Duration::from_secs(self.absence_grace_seconds.into())
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), CharterError> {
+        for (field, shift) in
+            [("policy.max_discount", self.max_discount), ("policy.max_surcharge", self.max_surcharge)]
+        {
+            require((0.0..=MAX_SHIFT).contains(&shift), field, format!("must be from 0 to {MAX_SHIFT}"))?;
+        }
+        require(
+            (0.0..1.0).contains(&self.reduced_limit),
+            "policy.reduced_limit",
+            "must be at least 0 and less than 1",
+        )?;
+        require(
+            self.absence_grace_seconds <= MAX_GRACE_SECONDS,
+            "policy.absence_grace_seconds",
+            format!("must be at most {MAX_GRACE_SECONDS}"),
+        )
+    }
+}

@@ -1,0 +1,190 @@
+//! From the panels' probabilities to something that a lender can do about every application.
+//!
+//! A member whose data decides a case can flip it, and no rule can prevent that. But the harm has a bound.
+//! In log-odds, let `lo`, `mean` and `hi` describe the panels that a member is not on. Whatever that member
+//! does, in training or in scoring, the offer's risk stays between
+//! `max(lo, min(mean − max_discount, lo + max_surcharge))` and `hi + max_surcharge`.
+//!
+//! This module reads a [`Verdict`] and never makes one, so no policy can change a status or a prediction.
+
+use charter::{Charter, FlaggedPolicy, MemberId, MemberSet, Policy};
+
+use crate::{
+    alerts::Alerts,
+    verdict::{Standing, Verdict, range, widen},
+};
+
+/// Probabilities are kept this far from 0 and 1 when they become odds, so that a product of odds is finite.
+const LEAST_RISK: f64 = 1e-15;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Approve,
+    /// Lend the charter's `policy.reduced_limit` of the full amount.
+    ApproveLimited,
+    Decline,
+    /// A person decides.
+    Refer,
+}
+
+impl Action {
+    pub const ALL: [Self; 4] = [Self::Approve, Self::ApproveLimited, Self::Decline, Self::Refer];
+
+    pub fn name(self) -> &'static str {
+        ["approve", "approve_limited", "decline", "refer"][self as usize]
+    }
+
+    /// The share of the full amount that is lent without a review.
+    pub fn share_lent(self, policy: &Policy) -> f64 {
+        match self {
+            Self::Approve => 1.0,
+            Self::ApproveLimited => policy.reduced_limit,
+            Self::Decline | Self::Refer => 0.0,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Offer {
+    /// A cautious probability of default, which one member can move only so far.
+    pub risk: f64,
+    /// The share of the full amount that this risk justifies.
+    pub limit: f64,
+}
+
+/// What is served beside a verdict.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Advice {
+    pub offer: Offer,
+    pub action: Action,
+    /// A member is missing, but so briefly that the action is what it would be with the member present.
+    pub within_grace: bool,
+}
+
+/// All that any policy needs to know of one application's panels, at any cut-off.
+///
+/// The panels that *count* are all of them, or those that seat the label holder if it is trusted.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Assessment {
+    /// The lowest and the highest of all the panels. A cut-off between them leaves the answer flagged.
+    pub range: [f64; 2],
+    /// The bench's risk, clamped as the verdict rule does it, by the panels that count.
+    pub clamped_risk: f64,
+    pub offer_risk: f64,
+    /// The highest of the panels that count.
+    pub highest_risk: f64,
+}
+
+impl Assessment {
+    /// The action when every member is present and there is no alert.
+    pub fn action(&self, policy: &Policy, cutoff: f64) -> Action {
+        let [lowest, highest] = self.range;
+        match policy.flagged {
+            _ if highest <= cutoff => Action::Approve,
+            _ if lowest > cutoff => Action::Decline,
+            FlaggedPolicy::Refer => Action::Refer,
+            FlaggedPolicy::Strict if self.highest_risk <= cutoff => Action::Approve,
+            FlaggedPolicy::Strict => Action::Decline,
+            FlaggedPolicy::Offer => self.action_by_limit(policy, cutoff),
+        }
+    }
+
+    pub fn offer(&self, policy: &Policy, cutoff: f64) -> Offer {
+        Offer { risk: self.offer_risk, limit: self.action_by_limit(policy, cutoff).share_lent(policy) }
+    }
+
+    fn action_by_limit(&self, policy: &Policy, cutoff: f64) -> Action {
+        if self.offer_risk <= cutoff {
+            Action::Approve
+        } else if self.clamped_risk <= cutoff && policy.reduced_limit > 0.0 {
+            Action::ApproveLimited
+        } else {
+            Action::Decline
+        }
+    }
+}
+
+/// The offer rule. Its methods take one risk for each panel, then the bench's.
+#[derive(Clone, Debug)]
+pub struct OfferRule {
+    policy: Policy,
+    cutoff: f64,
+    bench: usize,
+    /// For each member that may be lying, the positions of the panels that count and that it cannot touch.
+    /// Every member has as many.
+    untouched: Vec<Vec<usize>>,
+    /// The policy's two bounds, as factors in the odds.
+    discount: f64,
+    surcharge: f64,
+}
+
+impl OfferRule {
+    pub fn of(charter: &Charter) -> Self {
+        Self::new(charter.everyone(), charter.bank(), charter.policy, charter.cutoff)
+    }
+
+    pub fn new(everyone: MemberSet, label_holder: MemberId, policy: Policy, cutoff: f64) -> Self {
+        let panels = everyone.panels();
+        let suspects = if policy.trust_label_holder { everyone.without(label_holder) } else { everyone };
+        let counts = |at: usize| !policy.trust_label_holder || panels[at].contains(label_holder);
+        let untouched =
+            |member| (0..panels.len()).filter(|&at| counts(at) && !panels[at].contains(member)).collect();
+        Self {
+            policy,
+            cutoff,
+            bench: panels.len(),
+            untouched: suspects.iter().map(untouched).collect(),
+            discount: libm::exp(-policy.max_discount),
+            surcharge: libm::exp(policy.max_surcharge),
+        }
+    }
+
+    /// The offer and the action for a verdict on the same risks. `recently_present` says whether the
+    /// missing member, if there is one, was present within the charter's grace.
+    pub fn advise(&self, verdict: &Verdict, alerts: Alerts, recently_present: bool, risks: &[f32]) -> Advice {
+        let assessment = self.assess(risks);
+        let degraded = matches!(verdict.standing, Standing::Degraded { .. });
+        let within_grace = degraded && recently_present && self.policy.absence_grace_seconds > 0;
+        let action = if alerts.is_empty() && (within_grace || !degraded) {
+            assessment.action(&self.policy, self.cutoff)
+        } else {
+            Action::Refer
+        };
+        Advice { offer: assessment.offer(&self.policy, self.cutoff), action, within_grace }
+    }
+
+    /// Minima and maxima are taken of the probabilities themselves, so that they compare with the cut-off
+    /// exactly as the verdict's do. A mean of log-odds is a geometric mean of odds, which takes one root
+    /// instead of a logarithm for each panel. `libm` gives the same bits on every processor.
+    pub fn assess(&self, risks: &[f32]) -> Assessment {
+        let (mut floor, mut ceiling, mut highest_risk) = (f64::MIN, f64::MAX, f64::MIN);
+        let mut greatest_product = 0.0f64;
+        for panels in &self.untouched {
+            let untouched = panels.iter().map(|&at| widen(risks[at]));
+            let [least, greatest] = range(untouched.clone());
+            floor = floor.max(least);
+            ceiling = ceiling.min(greatest);
+            highest_risk = highest_risk.max(greatest);
+            greatest_product = greatest_product.max(untouched.map(odds).product());
+        }
+        let greatest_mean = libm::exp(libm::log(greatest_product) / self.untouched[0].len() as f64);
+        let cap = probability(odds(ceiling) * self.surcharge).clamp(ceiling, highest_risk);
+        let bench = widen(risks[self.bench]);
+        Assessment {
+            range: range(risks[..self.bench].iter().copied().map(widen)),
+            // Any two suspects are both absent from a panel that counts, so the floor is never above the ceiling.
+            clamped_risk: bench.clamp(floor, ceiling),
+            offer_risk: bench.max(probability(greatest_mean * self.discount)).clamp(floor, cap),
+            highest_risk,
+        }
+    }
+}
+
+fn odds(risk: f64) -> f64 {
+    let risk = risk.clamp(LEAST_RISK, 1.0 - LEAST_RISK);
+    risk / (1.0 - risk)
+}
+
+fn probability(odds: f64) -> f64 {
+    odds / (1.0 + odds)
+}
