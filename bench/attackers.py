@@ -109,7 +109,7 @@ def recover(views, table, known):
         return 1 - np.nanmean((guesses - judged) ** 2, axis=0) / np.nanvar(judged, axis=0)
 
     best, all_guesses = np.zeros(truth.shape[1]), []
-    for view in views[-2:]:
+    for view in views:
         x = whitened(view)
         guesses = by_network(x, truth, known)
         best = np.maximum(best, explained(guesses))

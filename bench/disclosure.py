@@ -146,18 +146,20 @@ def attack(measures, recordings, columns, labels, known):
 
     others, figures = [member for member in columns if member != BANK], {}
 
-    def read_columns(name, views_of):
+    def read_columns(name, views_of, at_least=0):
         r2 = np.hstack([attackers.recover(views_of(member), columns[member], known) for member in others])
+        r2 = np.maximum(r2, at_least)
         figures.update({f"{name}_mean_r2": r2.mean(), f"{name}_highest_r2": r2.max()})
+        return r2
 
     if "columns" in measures:
-        read_columns("sealed", lambda member: attackers.views(recordings, member)[:1])
-        read_columns("run", lambda member: attackers.views(recordings, member))
+        sealed = read_columns("sealed", lambda member: attackers.views(recordings, member)[:1])
+        read_columns("run", lambda member: attackers.views(recordings, member)[1:], sealed)
     if "columns-with-context" in measures:
         own = attackers.normal_scores(columns[BANK]).fillna(0).to_numpy()
         context = np.hstack([own, *(recordings[-1].sealed[member] for member in others)])
         read_columns("bank_columns_alone", lambda _: [own])
-        read_columns("with_context", lambda m: [np.hstack([v, context]) for v in attackers.views(recordings, m)])
+        read_columns("with_context", lambda m: [np.hstack([v, context]) for v in attackers.views(recordings, m)[1:]])
     if "labels" in measures:
         guesses = [attackers.rank_labels(recordings, member, labels.to_numpy(), known) for member in others]
         figures["label_auc"], figures["label_auc_floor"] = max(guesses)

@@ -19,7 +19,7 @@ from xxhash import xxh3_64_intdigest
 
 MISSING, OTHER, FIRST_FREQUENT = 0, 1, 2
 # The sealed levels on each side of zero, for each `privacy.disclosure` and for the label holder.
-LEVELS, LABEL_HOLDER_LEVELS = {"scores": 6, "rich": 3}, 127
+LEVELS, LABEL_HOLDER_LEVELS = {"scores": 7, "rich": 3}, 127
 
 
 def binned(cells, bins):

@@ -6,7 +6,7 @@ use crate::{Levels, encoding::GRADIENT_BYTES, network::Shape};
 /// do with fewer, because it dithers. `journal/disclosure.md` has the measurements.
 fn level_counts(disclosure: Disclosure) -> [usize; 2] {
     match disclosure {
-        Disclosure::Scores => [7, 13],
+        Disclosure::Scores => [5, 15],
         Disclosure::Rich => [5, 7],
     }
 }

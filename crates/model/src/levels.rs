@@ -1,6 +1,6 @@
 //! The few values that an embedding may take.
 //!
-//! A value is always one signed byte, read as 127ths. A member that rounds to 13 levels uses only 13 of
+//! A value is always one signed byte, read as 127ths. A member that rounds to 15 levels uses only 15 of
 //! those bytes, evenly spaced from -127 to 127. The fewer the levels, the less a value says about the
 //! columns that it was computed from.
 
@@ -69,7 +69,7 @@ mod tests {
 
     #[test]
     fn every_byte_has_a_nearest_level_and_a_level_is_its_own() {
-        for levels in [3, 7, 13, Levels::FINEST].map(Levels::new) {
+        for levels in [3, 5, 7, 15, Levels::FINEST].map(Levels::new) {
             assert!((0..levels.count()).all(|index| levels.index(levels.byte(index)) == index));
             assert_eq!([0, levels.count() - 1].map(|index| levels.byte(index) as i8), [-127, 127]);
             for byte in 0..=u8::MAX {

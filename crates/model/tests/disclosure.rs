@@ -64,7 +64,7 @@ fn distinct(bytes: &[u8]) -> usize {
 #[test]
 fn a_member_sends_only_the_levels_of_its_mode() {
     let customers = Vec::from_iter(CUSTOMERS);
-    for (disclosure, values, levels) in [(Disclosure::Scores, 7, [7, 13]), (Disclosure::Rich, 28, [5, 7])] {
+    for (disclosure, values, levels) in [(Disclosure::Scores, 7, [5, 15]), (Disclosure::Rich, 28, [5, 7])] {
         let sent = |member| {
             let mut towers = trained(&charter(disclosure), member, &secret(1));
             [
