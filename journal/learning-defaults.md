@@ -5,7 +5,7 @@ overfitting, stopping early on a shared score, would let one member move panels 
 
 ## What we chose
 AdamW, with a rate that falls in a line to zero. About 1,000 steps of 256 to 16,384 rows, and 1 to 6 epochs (40 million rows: one epoch
-of 2,442 steps). Two pulls towards zero, both scaled to the weight of evidence, and both confined to one tower (`pace.rs`):
+of 2,442 steps). Two pulls towards zero, both scaled to the weight of evidence, and both confined to one tower (`rates.rs`):
 
 - **Decay**, as a Gaussian prior. It grows with a tower's inputs and with label noise, and fades with rows.
 - **Selection**, a group lasso on each input's weights into each tower. An input that tells nothing ends with no weight.

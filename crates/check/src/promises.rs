@@ -44,12 +44,11 @@ pub fn could_go_backwards(line: &Line, horizon: &[(Version, f64)]) -> bool {
 }
 
 pub fn unanimous(answer: &Answer, customer: CustomerId, reference: &Reference) -> Kept {
-    let Some(hearing) = Hearing::of(customer, reference).filter(|_| answer.status == Status::Certified)
-    else {
+    let Some(scored) = Scored::of(customer, reference).filter(|_| answer.status == Status::Certified) else {
         return Ok(());
     };
     let against =
-        hearing.panels().filter(|&(_, risk)| Some(hearing.predict(risk)) != answer.prediction).count();
+        scored.panels().filter(|&(_, risk)| Some(scored.predict(risk)) != answer.prediction).count();
     require!(
         against == 0 && answer.missing.is_empty(),
         "certified, with {against} panels against or a member missing"
@@ -90,10 +89,10 @@ pub fn recomputed(line: &Line, answer: &Answer, customer: CustomerId, reference:
     let member = |name: &String| reference.charter.member(name).ok_or_else(|| format!("{name} is no member"));
     let missing: MemberSet = answer.missing.iter().map(member).collect::<Result<_, _>>()?;
     require!(reference.charter.names(missing) == answer.missing, "it names a missing member twice")?;
-    let Some(hearing) = Hearing::of(customer, reference).filter(|_| missing.len() < 2) else {
+    let Some(scored) = Scored::of(customer, reference).filter(|_| missing.len() < 2) else {
         return fair_refusal(line, answer, customer, Some(reference));
     };
-    let expected = hearing.answer(missing, line.explain, answer);
+    let expected = scored.answer(missing, line.explain, answer);
     require!(*answer == expected, "{answer:?} should be {expected:?}")?;
     has_http_status(line, 200)
 }
@@ -103,13 +102,13 @@ fn has_http_status(line: &Line, expected: u16) -> Kept {
 }
 
 /// What every panel says about one customer.
-struct Hearing<'a> {
+struct Scored<'a> {
     reference: &'a Reference,
     customer: CustomerId,
     risks: Vec<f32>,
 }
 
-impl<'a> Hearing<'a> {
+impl<'a> Scored<'a> {
     fn of(customer: CustomerId, reference: &'a Reference) -> Option<Self> {
         Some(Self { reference, customer, risks: reference.risks(customer)? })
     }

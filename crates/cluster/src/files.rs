@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
+use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
 /// Who may read a file.
@@ -59,4 +60,14 @@ fn write(
         }
         _ => anyhow!("cannot write {}: {error}", path.display()),
     })
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    toml::from_str(&read(path)?).with_context(|| format!("{} is not valid", path.display()))
+}
+
+/// Like [`read_toml`], but its errors do not quote the file.
+pub fn read_private_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    toml::from_str(&read(path)?)
+        .map_err(|error| anyhow::anyhow!("{} is not valid: {}", path.display(), error.message()))
 }

@@ -10,6 +10,8 @@ pub mod ledger;
 pub mod metrics;
 pub mod net;
 mod node;
+pub mod quota;
+mod renewal;
 mod setback;
 pub mod store;
 mod threads;

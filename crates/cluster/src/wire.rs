@@ -4,7 +4,7 @@ use bytes::Bytes;
 use charter::{Digest, RunId, Signature, Step, Term, Version};
 use commit::training::{self, Message};
 use serde::{Serialize, de::DeserializeOwned};
-use tonic::Status;
+use tonic::{Code, Status};
 
 include!(concat!(env!("OUT_DIR"), "/tribunal.rs"));
 
@@ -32,6 +32,11 @@ pub fn json(document: &impl Serialize) -> Bytes {
 pub fn document<T: DeserializeOwned>(json: &[u8]) -> Result<T, Status> {
     serde_json::from_slice(json)
         .map_err(|error| Status::invalid_argument(format!("a malformed document: {error}")))
+}
+
+/// Whether the call might succeed if it were made again. The other codes halt a run.
+pub fn is_retryable(status: &Status) -> bool {
+    !matches!(status.code(), Code::FailedPrecondition | Code::InvalidArgument | Code::OutOfRange)
 }
 
 /// Cuts an object into pieces that fit a message.

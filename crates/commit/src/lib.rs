@@ -8,7 +8,7 @@ mod record;
 mod reports;
 pub mod rollout;
 mod run;
-mod stillness;
+mod time;
 pub mod training;
 
 pub use chain::{Chain, ChainError, Link};
@@ -17,4 +17,4 @@ pub use nights::{Nights, Tonight};
 pub use record::{Next, Record, Rejection, Serving};
 pub use reports::{ReportEntry, StoredReport};
 pub use run::{Commit, Ingested, Inputs, Job, Order, Outcome, Run, Stage};
-pub use stillness::{Moment, Stillness};
+pub use time::{Moment, UnchangedTimer};

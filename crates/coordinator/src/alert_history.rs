@@ -4,19 +4,19 @@
 //! candidate that is never published leaves no mark on it.
 
 use charter::{Manifest, Row};
-use cluster::{Setback, blocking, store::unless_lost};
+use cluster::{blocking, store::unless_lost};
 use data::Roster;
 use model::alerts::History;
 use rayon::prelude::*;
 
-use super::{attachments, labels::Pinned, term::Attempt};
+use super::{attachments, attempt::Attempt, error::RunError, labels::Pinned};
 
 const KIND: &str = "alert-history";
 
 impl Attempt<'_> {
     /// The history to compare this run's seals with, in the order of this run's roster. Its loss must not
     /// stop every later version, so an older one is used, or none, and the operator is warned.
-    pub async fn alert_history(&self, pinned: &Pinned) -> Result<History, Setback> {
+    pub async fn alert_history(&self, pinned: &Pinned) -> Result<History, RunError> {
         let serving = self.leader.record().serving.clone();
         let mut found = None;
         for kept in serving.past.iter().chain(&serving.active).rev() {
@@ -42,13 +42,13 @@ impl Attempt<'_> {
         Ok(found.map_or_else(empty, |(_, history)| history))
     }
 
-    pub async fn keep_alert_history(&self, manifest: &Manifest, history: History) -> Result<(), Setback> {
+    pub async fn keep_alert_history(&self, manifest: &Manifest, history: History) -> Result<(), RunError> {
         let file = blocking(|| history.into_bytes()).await;
         Ok(attachments::save(self.leader.hub.store(), KIND, manifest, file.into()).await?)
     }
 
     /// `None` if the history is lost, or the roster that says whose it is.
-    async fn history_of(&self, manifest: &Manifest, pinned: &Pinned) -> Result<Option<History>, Setback> {
+    async fn history_of(&self, manifest: &Manifest, pinned: &Pinned) -> Result<Option<History>, RunError> {
         let (store, contents) = (self.leader.hub.store(), &manifest.contents);
         let Some(file) = attachments::load(store, KIND, manifest).await? else { return Ok(None) };
         let (members, rows) = (self.layout.members().len(), manifest.customers as usize);

@@ -2,24 +2,33 @@
 
 use bytes::Bytes;
 use charter::{CustomerKey, Manifest, Version};
-use cluster::{Setback, blocking, store::Store};
+use cluster::{blocking, store::Store};
 use commit::Job;
 use control::clock;
 use data::{CustomerList, Tensor};
-use model::Heads;
+use model::{Heads, alerts::Alerts};
 use report::{Answer, Comparison, Evidence, Report};
 use safetensors::Dtype;
 
 use super::{
     attachments,
-    examine::Exhibits,
-    held_out::{Lots, Sample},
+    attempt::Attempt,
+    error::RunError,
+    held_out::{HoldOutHash, Sample},
     labels::Pinned,
-    term::Attempt,
 };
 
 /// A row for each held-out customer: 32 bytes of key, four of risk, and whether it is certified.
 const ANSWERS: Tensor = Tensor { name: "answers", dtype: Dtype::U8 };
+
+/// What the assessment needs of all that was examined.
+pub struct SampledEmbeddings {
+    /// Each member's embeddings of the held-out customers.
+    pub held_out: Vec<Vec<u8>>,
+    pub alerts: Vec<Alerts>,
+    /// The bank's embeddings of the sample of training customers.
+    pub trained: Vec<u8>,
+}
 
 /// Whom a candidate is measured on, and against what.
 pub struct Assessment {
@@ -30,7 +39,7 @@ pub struct Assessment {
 }
 
 impl Attempt<'_> {
-    pub async fn assessment(&self, pinned: &Pinned) -> Result<Assessment, Setback> {
+    pub async fn assessment(&self, pinned: &Pinned) -> Result<Assessment, RunError> {
         let (hub, customers) = (&self.leader.hub, pinned.customers.clone());
         let served = match &self.leader.record().serving.active {
             Some(active) => {
@@ -41,9 +50,9 @@ impl Attempt<'_> {
         let held_out = match &served {
             // The towers are old, and may have been trained when fewer customers were held out.
             Some((_, answers)) if matches!(self.pinned(|run| run.job), Job::Refit | Job::Refresh) => {
-                let lots = Lots::new(&hub.secret);
-                let highest = answers.iter().map(|answer| lots.of(answer.customer)).max();
-                pinned.held_out.filter(|row| Some(lots.of(customers.key(row))) <= highest)
+                let hash = HoldOutHash::new(&hub.secret);
+                let highest = answers.iter().map(|answer| hash.of(answer.customer)).max();
+                pinned.held_out.filter(|row| Some(hash.of(customers.key(row))) <= highest)
             }
             _ => pinned.held_out.clone(),
         };
@@ -55,8 +64,8 @@ impl Attempt<'_> {
         &self,
         (manifest, heads): (&Manifest, Heads),
         assessment: Assessment,
-        exhibits: Exhibits,
-    ) -> Result<Report, Setback> {
+        sampled: SampledEmbeddings,
+    ) -> Result<Report, RunError> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
         self.allow_one_try(manifest)?;
         let (answers, figures, comparison) = blocking(move || {
@@ -66,9 +75,9 @@ impl Attempt<'_> {
                 heads: &heads,
                 customers: held_out.rows.iter().map(|&row| customers.key(row)).collect(),
                 defaulted: &held_out.labels,
-                alerts: &exhibits.alerts,
-                embeddings: &exhibits.held_out,
-                trained: (&exhibits.trained, trained.labels.into_iter().flatten().collect()),
+                alerts: &sampled.alerts,
+                embeddings: &sampled.held_out,
+                trained: (&sampled.trained, trained.labels.into_iter().flatten().collect()),
             };
             let (answers, figures) = evidence.weigh();
             let compare = |(version, served): (_, Vec<_>)| {
@@ -95,19 +104,17 @@ impl Attempt<'_> {
 
     /// A member that is asked to sign learns that the gates were passed. If it could then seal something
     /// else, it could put any number of questions to the held-out labels.
-    fn allow_one_try(&self, manifest: &Manifest) -> Result<(), Setback> {
+    fn allow_one_try(&self, manifest: &Manifest) -> Result<(), RunError> {
         let changed =
             self.pinned(|run| run.sealed.as_ref().is_some_and(|(_, numbered)| numbered != manifest));
         if changed && self.leader.hub.charter().gates.is_some() {
-            let reason =
-                "a member has sealed something else since the candidate passed the gates; start a new run";
-            return Err(Setback::Final(reason.into()));
+            return Err(RunError::CandidateChanged);
         }
         Ok(())
     }
 }
 
-fn write(answers: &[Answer]) -> Result<Bytes, Setback> {
+fn write(answers: &[Answer]) -> Result<Bytes, RunError> {
     let entry = |answer: &Answer| {
         answer.customer.0.into_iter().chain(answer.risk.to_le_bytes()).chain([answer.certified.into()])
     };
@@ -115,7 +122,7 @@ fn write(answers: &[Answer]) -> Result<Bytes, Setback> {
 }
 
 /// Their loss must not stop every later version, so it is no error.
-async fn load(store: &Store, manifest: &Manifest) -> Result<Option<Vec<Answer>>, Setback> {
+async fn load(store: &Store, manifest: &Manifest) -> Result<Option<Vec<Answer>>, RunError> {
     let Some(file) = attachments::load(store, ANSWERS.name, manifest).await? else {
         tracing::warn!(
             "the served version's held-out answers are lost, so the gates that compare are waived"

@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, Epsilon, LabelPrivacy, RunId, Secret};
 use cluster::{
-    Setback, blocking,
+    blocking,
     folders::{delete_where, number_at},
     store::{Store, StoreError, unless_lost},
     wire,
@@ -19,7 +19,7 @@ use data::Tensor;
 use model::randomised_response;
 use safetensors::Dtype;
 
-use super::{Hub, leader::Leader};
+use super::{Hub, error::RunError, leader::Leader};
 
 /// Followed by `<run>/<digest>`.
 const FOLDER: &str = "draws";
@@ -35,7 +35,7 @@ pub async fn add_noise(
     run: &Run,
     last: Option<Draw>,
     known: Vec<(CustomerKey, bool)>,
-) -> Result<(Draw, Vec<u8>), Setback> {
+) -> Result<(Draw, Vec<u8>), RunError> {
     let hub = &leader.hub;
     let epsilon = hub.charter().privacy.label_epsilon;
     let (kept, privacy) = match last {
@@ -57,12 +57,7 @@ pub async fn add_noise(
     let (digest, file) = blocking(move || (Digest::of(&file), file)).await;
     // Only the same coins can give a lost draw back, and only while no label has changed.
     if let Some(lost) = lost.filter(|lost| lost.digest != digest) {
-        return Err(Setback::Final(format!(
-            "the bank's store has lost the noisy labels, {}/{}; restore them from a backup, or spend more \
-             label privacy on a new draw with `tribunal redraw-labels`",
-            folder(lost.run),
-            lost.digest
-        )));
+        return Err(RunError::DrawLost { folder: folder(lost.run), digest: lost.digest });
     }
 
     // A draw that has gained nobody stays where it is, so that older backups of the store still hold it.
@@ -74,7 +69,7 @@ pub async fn add_noise(
     Ok((Draw { privacy, drawn_unix_ms, run: filed_under, digest }, labels))
 }
 
-async fn is_in_force(hub: &Hub, run: &Run, draw: &Draw) -> Result<bool, Setback> {
+async fn is_in_force(hub: &Hub, run: &Run, draw: &Draw) -> Result<bool, RunError> {
     // A run that reads the bank's file a second time must arrive at the labels that it has pinned.
     if run.inputs.is_some() {
         return Ok(true);
@@ -82,8 +77,7 @@ async fn is_in_force(hub: &Hub, run: &Run, draw: &Draw) -> Result<bool, Setback>
     let terms = &hub.charter().privacy;
     let age_ms = clock::unix_ms().saturating_sub(draw.drawn_unix_ms);
     let has_expired = terms.redraw_days.is_some_and(|days| age_ms >= u64::from(days) * DAY_MS);
-    let given_up = keys::read::<Draw>(&hub.ledger, keys::GIVEN_UP_DRAW).await;
-    let (given_up, _) = given_up.map_err(|error| Setback::Passing(error.to_string()))?;
+    let (given_up, _) = keys::read::<Draw>(&hub.ledger, keys::GIVEN_UP_DRAW).await?;
     let is_given_up = given_up.is_some_and(|it| it.drawn_unix_ms == draw.drawn_unix_ms);
     Ok(draw.privacy.epsilon == terms.label_epsilon && !has_expired && !is_given_up)
 }

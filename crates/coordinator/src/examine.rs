@@ -3,7 +3,7 @@
 use bundle::SealedEmbeddings;
 use bytes::Bytes;
 use charter::{Contents, Digest, MemberId, Seal, Secret};
-use cluster::{Setback, blocking, wire};
+use cluster::{blocking, wire};
 use data::Roster;
 use model::{
     Heads,
@@ -12,19 +12,10 @@ use model::{
 use tokio::sync::Semaphore;
 
 use super::{
-    assess::Assessment,
-    seats::Stumble,
-    term::{Attempt, collect},
+    assess::{Assessment, SampledEmbeddings},
+    attempt::{Attempt, collect},
+    error::RunError,
 };
-
-/// What the assessment needs of all that was examined.
-pub struct Exhibits {
-    /// Each member's embeddings of the held-out customers.
-    pub held_out: Vec<Vec<u8>>,
-    pub alerts: Vec<Alerts>,
-    /// The bank's embeddings of the sample of training customers.
-    pub trained: Vec<u8>,
-}
 
 impl Attempt<'_> {
     /// Stores every member's sealed embeddings. Returns their seals, the digest of the alerts, the
@@ -35,11 +26,11 @@ impl Attempt<'_> {
         (roster, heads): (&Roster, &Heads),
         assessment: &Assessment,
         mut history: History,
-    ) -> Result<(Vec<Seal>, Digest, History, Exhibits), Stumble> {
+    ) -> Result<(Vec<Seal>, Digest, History, SampledEmbeddings), RunError> {
         // With `rich`, one member's embeddings for 40 million customers are over a gigabyte. With two at a
         // time, one can be on its way while the other is examined.
         let turns = Semaphore::new(2);
-        let examine = self.seats.each(async |member: MemberId, mut trainer| {
+        let examine = self.trainers.each(async |member: MemberId, mut trainer| {
             let request = wire::SealRequest { term: self.term.0, contents_json: wire::json(contents) };
             let replies = trainer.seal(request).await?.into_inner();
             let _turn = turns.acquire().await;
@@ -52,9 +43,7 @@ impl Attempt<'_> {
                 reply.embeddings
             };
             let embeddings = collect(replies, piece, rows * self.layout.embedding_bytes(member)).await?;
-            let records = Records::from_bytes(records, rows).ok_or_else(|| {
-                Setback::Final("its list of records is not one bit for each customer".into())
-            })?;
+            let records = Records::from_bytes(records, rows).ok_or(RunError::MalformedRecords)?;
             let (salt_key, contents) = (Secret::new(wire::digest(&salt_key)?.0), contents.clone());
 
             let (roster, heads, secret) = (roster.clone(), heads.clone(), self.leader.hub.secret.clone());
@@ -83,7 +72,7 @@ impl Attempt<'_> {
         let (alerts, history) = blocking(raise).await;
         let picked = assessment.held_out.pick(&alerts, Alerts::BYTES);
         let picked = picked.as_chunks().0.iter().copied().map(Alerts::from_bytes).collect();
-        let exhibits = Exhibits { held_out, alerts: picked, trained: trained.concat() };
-        Ok((seals, self.leader.hub.store().save(&bundle::folder(self.run), alerts).await?, history, exhibits))
+        let sampled = SampledEmbeddings { held_out, alerts: picked, trained: trained.concat() };
+        Ok((seals, self.leader.hub.store().save(&bundle::folder(self.run), alerts).await?, history, sampled))
     }
 }

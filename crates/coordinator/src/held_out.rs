@@ -16,7 +16,7 @@ const SAMPLE: Tensor = Tensor { name: "sample", dtype: Dtype::U8 };
 
 /// Gives each customer a number that never changes, and that no member can work out. Those with the
 /// lowest are held out, so a smaller share always lies within a larger one.
-pub struct Lots(Secret);
+pub struct HoldOutHash(Secret);
 
 /// Some rows in rising order, with their true labels. It has no wire encoding.
 #[derive(Clone, Default)]
@@ -36,7 +36,7 @@ pub struct Split {
     pub trained: Sample,
 }
 
-impl Lots {
+impl HoldOutHash {
     pub fn new(bank_secret: &Secret) -> Self {
         Self(bank_secret.derive("held out"))
     }
@@ -48,10 +48,10 @@ impl Lots {
 
     pub fn split(&self, share: f64, customers: &CustomerList, mut labels: Vec<Option<bool>>) -> Split {
         let limit = (share * u64::MAX as f64) as u64;
-        let lots = (0..customers.len() as u32)
+        let hash = (0..customers.len() as u32)
             .into_par_iter()
             .map(|row| (self.of(customers.key(Row(row))), Row(row)));
-        let mut held: Vec<_> = lots.filter(|&(lot, _)| lot < limit).collect();
+        let mut held: Vec<_> = hash.filter(|&(lot, _)| lot < limit).collect();
         let labelled =
             |held: &[(u64, Row)]| held.iter().filter(|(_, row)| labels[row.0 as usize].is_some()).count();
         if labelled(&held) < MIN_LABELLED {
@@ -115,7 +115,7 @@ mod tests {
     fn split(secret: u8, share: f64, customers: Range<u64>) -> (Split, BTreeSet<u64>) {
         let list = customers.clone().map(CustomerId::from).collect();
         let labels = customers.clone().map(|id| (id % 4 > 0).then_some(id % 4 == 1)).collect();
-        let split = Lots::new(&Secret::new([secret; 32])).split(share, &list, labels);
+        let split = HoldOutHash::new(&Secret::new([secret; 32])).split(share, &list, labels);
         let assessed = split.held_out.rows.iter().map(|row| customers.start + u64::from(row.0)).collect();
         (split, assessed)
     }

@@ -1,12 +1,12 @@
 //! Noticing that the bank's roster or labels are broken, or that a member's data gives the labels away.
 
 use charter::{Digest, RunId};
-use cluster::{Setback, folders, wire};
+use cluster::{folders, wire};
 use commit::{Record, Run};
-use data::{Fall, Roster};
+use data::{DataError, Fall, Roster};
 use serde::{Deserialize, Serialize};
 
-use super::Hub;
+use super::{Hub, error::RunError};
 
 /// No honest predictor of default comes near this.
 const SUSPECT_AUC: f64 = 0.98;
@@ -63,7 +63,7 @@ pub async fn check(
     (record, run): (&Record, &Run),
     roster: &Roster,
     labels: &[Option<bool>],
-) -> Result<Vec<String>, Setback> {
+) -> Result<Vec<String>, RunError> {
     let (charter, counts) = (hub.charter(), Counts::of(labels));
     let file = roster.to_bytes();
     let roster = cluster::blocking(move || Digest::of(&file)).await;
@@ -79,7 +79,10 @@ pub async fn check(
     let (falls, words): (Vec<_>, Vec<_>) = counts.falls_since(&served).into_iter().unzip();
     if falls.contains(&Fall::Collapse) && !run.accepted_changes.contains(charter.bank()) {
         let bank = &charter.label_holder;
-        return Err(Setback::broken_data(bank, &words.join("; ")).blaming(bank));
+        return Err(RunError::of(
+            hub.charter().bank(),
+            DataError::Collapsed { member: bank.into(), changes: words.join("; ") },
+        ));
     }
     Ok(words)
 }

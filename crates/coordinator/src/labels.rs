@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use charter::Row;
-use cluster::{Setback, blocking, folders, store::unless_lost};
+use cluster::{blocking, folders, store::unless_lost};
 use commit::{Draw, Inputs, Job, Record, Run};
 use data::{CustomerList, Labelled, Roster, Source, Tensor};
 use model::Plan;
@@ -14,7 +14,8 @@ use safetensors::Dtype;
 use super::{
     Hub,
     draws::add_noise,
-    held_out::{Lots, Sample},
+    error::RunError,
+    held_out::{HoldOutHash, Sample},
     label_checks,
     leader::Leader,
 };
@@ -48,7 +49,7 @@ pub struct Pinned {
 }
 
 /// Reads the bank's file in the run's first term. Later terms get the same, whatever it holds by then.
-pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, Setback> {
+pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
     let hub = &leader.hub;
     if let Some(inputs) = &run.inputs
         && let Some(pinned) = load(hub, run, inputs).await?
@@ -58,9 +59,7 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, Setback> {
     let (file, warnings) = read_file(hub, &leader.record(), run).await?;
     let (inputs, draw) = read(leader, run, file, leader.record().draw.clone()).await?;
     if run.inputs.as_ref().is_some_and(|pinned| *pinned != inputs) {
-        let reason =
-            "the bank's store has lost this run's labels, and its file has changed since; start a new run";
-        return Err(Setback::Final(reason.into()));
+        return Err(RunError::LabelsLost(run.id));
     }
     let pinned = load(hub, run, &inputs).await?;
     let (bank, warning) = (hub.charter().label_holder.clone(), cluster::quote(warnings.join("; ")));
@@ -70,10 +69,10 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, Setback> {
         record.draw = draw;
     };
     leader.update(pin).await;
-    pinned.ok_or_else(|| Setback::Passing("the bank's store lost the labels at once".into()))
+    pinned.ok_or(RunError::LabelsNotKept)
 }
 
-async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Option<Pinned>, Setback> {
+async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Option<Pinned>, RunError> {
     let folder = folders::scratch(run.id, "labels");
     let load = |digest| hub.cache.load(&folder, digest);
     let loaded = unless_lost(tokio::try_join!(
@@ -101,7 +100,7 @@ struct BankFile {
 }
 
 /// Also returns the warnings that the file draws.
-async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, Vec<String>), Setback> {
+async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, Vec<String>), RunError> {
     let (data, bank, secret) = (hub.data.clone(), hub.charter().label_holder.clone(), hub.secret.clone());
     let read = move || {
         let source = Source::find(&data, &bank)?;
@@ -122,10 +121,10 @@ async fn read(
     run: &Run,
     BankFile { roster, customers, outcomes }: BankFile,
     mut draw: Option<Draw>,
-) -> Result<(Inputs, Option<Draw>), Setback> {
+) -> Result<(Inputs, Option<Draw>), RunError> {
     let (hub, charter) = (&leader.hub, leader.hub.charter());
-    let (lots, share, everyone) = (Lots::new(&hub.secret), charter.held_out, customers.clone());
-    let split = blocking(move || lots.split(share, &everyone, outcomes)).await;
+    let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, customers.clone());
+    let split = blocking(move || hash.split(share, &everyone, outcomes)).await;
     let (mut rows, mut labels, mut plan) = (Vec::new(), Vec::new(), None);
     if let Job::Train { .. } | Job::Refit = run.job {
         let (everyone, training) = (customers.clone(), split.training);
@@ -136,10 +135,7 @@ async fn read(
         let known: Vec<_> =
             blocking(|| training.into_par_iter().enumerate().filter_map(keyed).collect()).await;
         if known.is_empty() {
-            let bank = &charter.label_holder;
-            return Err(Setback::Final(format!(
-                "every `default` in {bank}'s file is null, so there is nothing to learn"
-            )));
+            return Err(RunError::NoLabels { bank: charter.label_holder.clone() });
         }
         if let Job::Train { epochs } = run.job {
             plan = Some(Plan::new(charter, known.len(), epochs));

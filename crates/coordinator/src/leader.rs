@@ -1,7 +1,6 @@
-//! Becoming the leader, and writing to the ledger as it. The ledger refuses every write of a
-//! deposed leader, so the timing here only decides how soon work resumes.
+//! Writing to the ledger as the leader. The ledger refuses every write of one that has been deposed.
 
-use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use charter::{MemberSet, Secret};
 use cluster::{
@@ -9,126 +8,23 @@ use cluster::{
     store::StoreError,
     wire,
 };
-use commit::{Record, Stillness};
-use control::{
-    clock,
-    ledger::{
-        keys::{self, LEADER, PULSE, Pulse, RECORD},
-        mirror,
-    },
+use commit::Record;
+use control::ledger::{
+    keys::{LEADER, PULSE, RECORD},
+    mirror,
 };
 use tokio::{
     sync::{Mutex, OwnedMutexGuard, watch},
     time::{sleep, timeout},
 };
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tokio_util::sync::CancellationToken;
 
 use super::{
-    Hub, draws,
+    Hub,
     progress::{Progress, SLOW},
-    rollout, runs,
 };
 
-const BEAT: Duration = Duration::from_millis(200);
-const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
-
-pub async fn stand(hub: Arc<Hub>) -> Infallible {
-    let mut last_seat = None;
-    loop {
-        let seat = win(&hub, last_seat).await;
-        last_seat = Some(seat);
-        tracing::info!("leading");
-        hub.metrics.leading.set(1);
-        lead(&hub, seat).await;
-        hub.metrics.stand_down();
-        tracing::warn!("deposed");
-        let successor = hub.ledger.get(LEADER).await.ok().flatten();
-        if successor.is_some_and(|it| it.revision > seat && it.value == hub.node.name.as_bytes()) {
-            tracing::warn!("another coordinator has this one's `name`; give each its own");
-        }
-    }
-}
-
-/// Returns the revision of the leader's key, once that names this coordinator.
-async fn win(hub: &Hub, last_seat: Option<Revision>) -> Revision {
-    let mut watch = Watch::default();
-    loop {
-        match watch.try_for_seat(hub, last_seat).await {
-            Ok(Some(seat)) => return seat,
-            Ok(None) => {}
-            // The leader may have been just as unable to reach the ledger, and is not to blame.
-            Err(_) => watch = Watch::default(),
-        }
-        sleep(BEAT).await;
-    }
-}
-
-/// What a standby has seen of the leader.
-#[derive(Default)]
-struct Watch {
-    pulse: Stillness<(Revision, Revision)>,
-    outreached: Stillness<(Revision, bool)>,
-}
-
-impl Watch {
-    async fn try_for_seat(
-        &mut self,
-        hub: &Hub,
-        last_seat: Option<Revision>,
-    ) -> Result<Option<Revision>, LedgerError> {
-        let (leader, pulse) = tokio::try_join!(hub.ledger.get(LEADER), hub.ledger.get(PULSE))?;
-        hub.node.note_contact();
-        // A coordinator that finds its own name there has restarted, and need not wait for itself.
-        // Once it has led, it knows its own seat: two of one name would otherwise depose each other for ever.
-        let vacant = leader.as_ref().is_none_or(|leader| {
-            leader.value == hub.node.name.as_bytes() && last_seat.is_none_or(|seat| seat == leader.revision)
-        });
-        let its_reach = pulse.as_ref().and_then(|pulse| wire::document::<Pulse>(&pulse.value).ok()?.reach);
-        let outreached = its_reach.is_some() && its_reach < *hub.reach.borrow();
-        let [leader, pulse] =
-            [leader, pulse].map(|entry| entry.map_or(Revision::ABSENT, |entry| entry.revision));
-
-        let now = clock::now();
-        let silent = self.pulse.observe((leader, pulse), now) >= TAKE_OVER_AFTER;
-        let unfit = self.outreached.observe((leader, outreached), now) >= TAKE_OVER_AFTER && outreached;
-        let unchanged: &[_] = if vacant || unfit {
-            &[(LEADER, leader)]
-        } else if silent {
-            &[(LEADER, leader), (PULSE, pulse)]
-        } else {
-            return Ok(None);
-        };
-        hub.ledger.put(LEADER, hub.node.name.clone().into(), unchanged).await
-    }
-}
-
-async fn lead(hub: &Arc<Hub>, seat: Revision) {
-    let written =
-        keys::record(&hub.ledger).await.inspect_err(|error| tracing::warn!(%error, "cannot read the record"));
-    let Ok(written) = written else { return sleep(BEAT).await };
-    let coin_key =
-        draws::random_coin_key().inspect_err(|error| tracing::error!(%error, "cannot get random numbers"));
-    let Ok(coin_key) = coin_key else { return sleep(BEAT).await };
-    let leader = Arc::new(Leader {
-        coin_key,
-        hub: hub.clone(),
-        seat,
-        written: Arc::new(Mutex::new(written)),
-        mirrored: watch::Sender::default(),
-        progress: Progress::new(hub.charter()),
-        deposed: CancellationToken::new(),
-    });
-    let _stop_writes = leader.deposed.clone().drop_guard();
-    let work = async {
-        leader.check_ledger().await;
-        let gateways = rollout::Gateways::default();
-        tokio::join!(runs::serve_orders(&leader, &gateways), gateways.watch(&leader))
-    };
-    // A task of its own, so that nothing in the work can delay the pulse.
-    let _pulse = AbortOnDropHandle::new(tokio::spawn(leader.clone().beat()));
-    leader.deposed.run_until_cancelled(work).await;
-}
-
+pub const BEAT: Duration = Duration::from_millis(200);
 pub struct Leader {
     pub hub: Arc<Hub>,
     pub progress: Progress,
@@ -137,10 +33,23 @@ pub struct Leader {
     /// The record as the ledger has it. The lock is held across each write.
     written: Arc<Mutex<(Record, Revision)>>,
     mirrored: watch::Sender<Arc<Record>>,
-    deposed: CancellationToken,
+    pub deposed: CancellationToken,
 }
 
 impl Leader {
+    /// `seat` is the revision at which the ledger came to name this coordinator, and `written` its record.
+    pub fn new(hub: Arc<Hub>, seat: Revision, written: (Record, Revision), coin_key: Secret) -> Self {
+        Self {
+            progress: Progress::new(hub.charter()),
+            hub,
+            coin_key,
+            seat,
+            written: Arc::new(Mutex::new(written)),
+            mirrored: watch::Sender::default(),
+            deposed: CancellationToken::new(),
+        }
+    }
+
     /// The latest record that both the ledger and the bank's store hold. Members hear of no other.
     pub fn record(&self) -> Arc<Record> {
         self.mirrored.borrow().clone()
@@ -234,7 +143,7 @@ impl Leader {
     }
 
     /// Returns only if the ledger is no older than the bank's store says it must be.
-    async fn check_ledger(&self) {
+    pub async fn check_ledger(&self) {
         let copy = self.with_store(|| mirror::newest(self.hub.store())).await;
         let record = self.written.lock().await.0.clone();
         if mirror::is_stale(&record, &copy) {
@@ -275,7 +184,7 @@ impl Leader {
         }
     }
 
-    async fn beat(self: Arc<Self>) {
+    pub async fn beat(self: Arc<Self>) {
         loop {
             let written = self.written.lock().await;
             let pulse = self.progress.pulse(&written.0, *self.hub.reach.borrow());

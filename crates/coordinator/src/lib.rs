@@ -4,7 +4,10 @@
 mod alert_history;
 mod assess;
 mod attachments;
+mod attempt;
 mod draws;
+mod election;
+mod error;
 mod examine;
 mod held_out;
 mod label_checks;
@@ -17,9 +20,10 @@ mod registry;
 mod rollout;
 mod runs;
 mod schedule;
-mod seats;
+
 mod steps;
 mod term;
+mod trainers;
 
 use std::{path::PathBuf, sync::Arc};
 
@@ -62,7 +66,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
     let routes = Routes::new(DirectoryServer::from_arc(registry.clone()));
     tokio::select! {
         served = net::serve(listener, &node.identity, admit, routes, node.stopping.clone()) => Ok(served?),
-        never = leader::stand(hub.clone()) => match never {},
+        never = election::stand(hub.clone()) => match never {},
         never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(registry.attendance())) => match never {},
         never = reach::keep(&hub) => match never {},
     }

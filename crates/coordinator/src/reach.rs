@@ -10,7 +10,7 @@ use control::ledger::keys::{self, PULSE, Pulse, Reach};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 
-use super::{Hub, seats};
+use super::{Hub, trainers};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -30,9 +30,9 @@ pub async fn keep(hub: &Hub) -> Infallible {
 async fn measure(hub: &Hub) -> Option<Reach> {
     let addresses = hub.directory.addresses(Role::Trainer).await.ok()?;
     let answers = async |(member, addresses): (MemberId, Vec<String>)| {
-        let clients = addresses.iter().filter_map(|address| seats::connect(hub, member, address).ok());
+        let clients = addresses.iter().filter_map(|address| trainers::connect(hub, member, address).ok());
         let pings: FuturesUnordered<_> =
-            clients.map(|client| seats::ping(client, Chain::default())).collect();
+            clients.map(|client| trainers::ping(client, Chain::default())).collect();
         timeout(PATIENCE, pings.any(async |answer| answer.is_ok())).await.unwrap_or(false)
     };
     let probe = async {

@@ -15,7 +15,7 @@ use charter::{Charter, Role};
 use cluster::{
     Node,
     identity::Peer,
-    net::quota::{Account, Exceeded, MAX_ADDRESSES, Resource},
+    quota::{Account, Exceeded, MAX_ADDRESSES, Resource},
     wire::{self, EnlistRequest, directory_server},
 };
 use control::ledger::{

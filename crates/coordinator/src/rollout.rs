@@ -10,7 +10,7 @@ use commit::{
 };
 use control::{
     clock,
-    ledger::keys::{Bulletin, GATEWAYS, lacking_everywhere},
+    ledger::keys::{GATEWAYS, GatewayStatus, lacking_everywhere},
 };
 use tokio::{
     sync::{Mutex, MutexGuard},
@@ -89,7 +89,7 @@ impl Gateways {
     async fn look(&self, leader: &Leader) -> Result<MutexGuard<'_, Rollout>, LedgerError> {
         let (ledger, mut rollout) = (&leader.hub.ledger, self.0.lock().await);
         let sighting = |entry: cluster::ledger::Entry| Sighting {
-            registration: Bulletin::of(&entry).registration,
+            registration: GatewayStatus::of(&entry).registration,
             gateway: entry.key,
             revision: entry.revision.0,
         };

@@ -3,19 +3,21 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use charter::{MemberSet, Night, RunId};
-use cluster::{Setback, folders::Retirement, wire};
+use cluster::{folders::Retirement, wire};
 use commit::{Order, Outcome, Record, Run, Stage};
 use control::{clock, ledger::keys, reports};
 use tokio::time::{sleep, timeout};
+use tracing::Instrument;
 
 use super::{
     Hub, draws,
+    error::RunError,
     leader::Leader,
     progress::Hold,
     rollout::Gateways,
     schedule::Scheduler,
-    seats::{self, Seating, Stumble},
     term::{self, Ending},
+    trainers::{self, TrainerQueues},
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -28,7 +30,8 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
     loop {
         let record = leader.settled().await;
         if let Some(run) = record.active_run() {
-            carry_out(leader, gateways, run.id).await;
+            let span = tracing::info_span!("run", run = run.id.0, job = ?run.job);
+            carry_out(leader, gateways, run.id).instrument(span).await;
         } else if retired < record.last_run() {
             retired = record.last_run();
             tokio::spawn(retire(leader.hub.clone(), record));
@@ -38,7 +41,12 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
                     start(leader, &order, None).await;
                     continue;
                 }
-                Ok(_) => scheduler.tick(leader, &record).await,
+                Ok(_) => {
+                    if let Some((order, night)) = scheduler.tick(leader, &record).await {
+                        start(leader, &order, Some(night)).await;
+                        tracing::info!(run = order.run.0, %night, "the night's run has begun");
+                    }
+                }
                 // A night claimed during an outage would be long past by the time that its run began.
                 Err(_) => {}
             }
@@ -48,7 +56,7 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
 }
 
 /// One fenced write starts the run and marks its night as done, so neither can happen without the other.
-pub async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
+async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
     let charter = leader.hub.charter();
     let mut run = Run::new(order, charter.digest(), charter.members.len());
     run.reach(Stage::Ingest, clock::unix_ms());
@@ -87,7 +95,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
     // A cancellation may have come just too late.
     let record = leader.settled().await;
     if record.active_run().is_some() && !record.is_switching() {
-        tracing::warn!(run = run.0, ?outcome, "the run has ended");
+        tracing::warn!(?outcome, "the run has ended");
         let end = |record: &mut Record| {
             record.run_mut().reach(Stage::Ended, clock::unix_ms());
             record.end(outcome);
@@ -99,7 +107,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
 /// Begins one term after another until the run's version is announced, or says why it never will be.
 async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
     let charter = leader.hub.charter();
-    let mut seating = Seating::new(charter.members.len());
+    let mut queues = TrainerQueues::new(charter.members.len());
     let mut pause = None;
     loop {
         let before = leader.settled().await;
@@ -107,32 +115,29 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
             return Ok(());
         }
         let worked = tokio::select! {
-            worked = term::work(leader, &mut seating) => worked,
+            worked = term::work(leader, &mut queues) => worked,
             never = end_on_progress(leader, &before, &mut pause) => match never {},
         };
-        let Stumble { member, setback } = match worked {
+        let error = match worked {
             Ok(Ending::Announced) => return Ok(()),
             Ok(Ending::Rejected(reason)) => return Err(Outcome::Rejected { reason }),
-            Err(stumble) => stumble,
+            Err(error) => error,
         };
         leader.progress.set_working(MemberSet::EMPTY);
-        let setback =
-            member.into_iter().fold(setback, |setback, member| setback.blaming(charter.name(member)));
-        match setback {
-            Setback::Final(reason) => return Err(Outcome::Halted { reason }),
-            Setback::Passing(reason) => {
-                tracing::warn!(
-                    run = before.last_run().0,
-                    term = leader.record().term.0,
-                    reason,
-                    "the term has ended"
-                );
-                member.inspect(|&member| seating.pass_over(member));
-                let late = MemberSet::only(member.unwrap_or(charter.bank()));
-                pause.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);
-                sleep(RETRY).await;
+        let (member, reason) = match error.member() {
+            Some(member) => {
+                (member, format!("{}: {}", charter.name(member), cluster::quote(error.to_string())))
             }
+            None => (charter.bank(), error.to_string()),
+        };
+        if !error.is_retryable() {
+            return Err(Outcome::Halted { reason });
         }
+        tracing::warn!(term = leader.record().term.0, reason, "the term has ended");
+        error.member().inspect(|&member| queues.pass_over(member));
+        let late = MemberSet::only(member);
+        pause.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);
+        sleep(RETRY).await;
     }
 }
 
@@ -160,12 +165,12 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
         kept_versions: record.serving.kept().map(|kept| kept.version.0).collect(),
     };
     let (members, own, draws, reports) = tokio::join!(
-        seats::retire_everywhere(&hub, request),
+        trainers::retire_everywhere(&hub, request),
         retirement.apply(&hub.cache),
         draws::prune(hub.store(), &record),
         reports::prune(hub.store(), &record),
     );
-    if let Err(error) = members.and(own.and(draws).and(reports).map_err(Setback::from)) {
+    if let Err(error) = members.and(own.and(draws).and(reports).map_err(RunError::from)) {
         tracing::warn!(%error, "cannot retire old runs yet");
     }
 }

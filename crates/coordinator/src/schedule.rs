@@ -3,36 +3,34 @@
 use std::{sync::Arc, time::Duration};
 
 use charter::{Night, RunId};
-use commit::{Order, Record, Stillness, Tonight};
+use commit::{Order, Record, Tonight, UnchangedTimer};
 use control::clock;
 
-use super::{leader::Leader, runs};
+use super::leader::Leader;
 
 /// A night must last this long, with no run active, to count. So a clock's flicker starts nothing,
 /// and an operator gets a word in even if runs take longer than the period.
 const STEADY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Scheduler(Stillness<(Night, RunId)>);
+pub struct Scheduler(UnchangedTimer<(Night, RunId)>);
 
 impl Scheduler {
     /// To be called while no run is active or ordered. A night that begins during any other run is
-    /// therefore still due when that has ended.
-    pub async fn tick(&mut self, leader: &Arc<Leader>, record: &Record) {
-        let Some(schedule) = &leader.hub.charter().schedule else { return };
+    /// therefore still due when that has ended. Returns the order for a night that is due.
+    pub async fn tick(&mut self, leader: &Arc<Leader>, record: &Record) -> Option<(Order, Night)> {
+        let schedule = leader.hub.charter().schedule.as_ref()?;
         let night = schedule.night(clock::unix_ms());
         if self.0.observe((night, record.last_run()), clock::now()) < STEADY {
-            return;
+            return None;
         }
         let order =
             Order::new(record.last_run().next(), record.nightly_job(schedule, leader.hub.charter().digest()));
         match record.nights.judge(night) {
             Tonight::Done => {}
             Tonight::First => drop(leader.update(move |record| record.nights.mark(night)).await),
-            Tonight::Due => {
-                runs::start(leader, &order, Some(night)).await;
-                tracing::info!(run = %order.run, %night, job = ?order.job, "the night's run has begun");
-            }
+            Tonight::Due => return Some((order, night)),
         }
+        None
     }
 }

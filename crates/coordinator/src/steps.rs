@@ -9,10 +9,9 @@ use std::{
 use bytes::Bytes;
 use charter::{Digest, MemberId, MemberSet, RunId, Step};
 use cluster::{
-    Setback,
     folders::{self, Checkpoints},
-    net::quota::Resource,
     on_own_thread,
+    quota::Resource,
     store::{Store, StoreError},
     wire,
 };
@@ -31,12 +30,13 @@ use tokio::{
     time::{interval, sleep},
 };
 use tonic::{Status, Streaming};
+use tracing::Instrument;
 
 use super::{
+    attempt::Attempt,
+    error::RunError,
     labels::{Labels, Pinned},
     leader::Leader,
-    seats::Stumble,
-    term::Attempt,
 };
 
 /// A run that makes no step in this long is reported as paused.
@@ -44,7 +44,7 @@ const STALL: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(50);
 
 /// Trains from wherever everyone can resume. Returns the heads, and the commit of the last step.
-pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Result<(Heads, Commit), Stumble> {
+pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Result<(Heads, Commit), RunError> {
     let (hub, layout) = (&attempt.leader.hub, &attempt.layout);
     let (charter, checkpoints) = (hub.charter(), Checkpoints::heads(hub.store(), attempt.run));
     let learner = async |from: Option<&Commit>| {
@@ -53,14 +53,14 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
         if let Some(commit) = from {
             learner.restore(&attempt.leader.promptly(checkpoints.load(commit.step, commit.heads)).await?)?;
         }
-        Ok::<_, Setback>(learner)
+        Ok::<_, RunError>(learner)
     };
 
     let commits = attempt.pinned(|run| run.commits.clone());
     let held = survey(attempt, &commits, &checkpoints).await?;
     let from = resume_point(&commits, &held);
     let step = from.map_or(0, |commit| commit.step.0);
-    tracing::info!(run = attempt.run.0, term = attempt.term.0, step, "resuming");
+    tracing::info!(step, "resuming");
     let heads = HubHeads {
         learner: learner(from).await?,
         schedule: Schedule::new(plan, charter.seed),
@@ -83,7 +83,7 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
         writes: JoinSet::new(),
         allowance: MessageAllowance::new(Rows::queue_bound(plan), machine.step(), charter.members.len()),
     };
-    on_own_thread(driver.drive(machine, inboxes)).await?;
+    on_own_thread(driver.drive(machine, inboxes).in_current_span()).await?;
 
     let last = attempt.pinned(|run| run.commits.last().cloned()).expect("the last step is committed");
     if from != commits.last() {
@@ -94,9 +94,7 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
             lacks(&held[member.index()], commits.last()) && lacks(&still_held[member.index()], Some(&last))
         };
         if let Some(member) = charter.everyone().iter().find(forgetful) {
-            let reason =
-                "its store does not hold the checkpoints that it acknowledged, even after recomputing them";
-            return Err(Stumble::of(member, Setback::Final(reason.into())));
+            return Err(RunError::of(member, RunError::CheckpointsNotKept));
         }
     }
     let trained = learner(Some(&last)).await?;
@@ -108,8 +106,8 @@ async fn survey(
     attempt: &Attempt<'_>,
     commits: &[Commit],
     own: &Checkpoints,
-) -> Result<Vec<Vec<Step>>, Stumble> {
-    let survey = attempt.seats.each(async |member, mut trainer| {
+) -> Result<Vec<Vec<Step>>, RunError> {
+    let survey = attempt.trainers.each(async |member, mut trainer| {
         let checkpoints =
             commits.iter().map(|c| wire::Checkpoint::new(c.step, c.towers[member.index()])).collect();
         let reply = trainer.survey(wire::SurveyRequest { term: attempt.term.0, checkpoints }).await?;
@@ -126,8 +124,8 @@ async fn open_streams(
     course: Course,
     plan: &Plan,
     from: Option<&Commit>,
-) -> Result<Vec<(mpsc::Sender<wire::ToTrainer>, Streaming<wire::FromTrainer>)>, Stumble> {
-    let open = attempt.seats.each(async |member, mut trainer| {
+) -> Result<Vec<(mpsc::Sender<wire::ToTrainer>, Streaming<wire::FromTrainer>)>, RunError> {
+    let open = attempt.trainers.each(async |member, mut trainer| {
         let (step, checkpoint) =
             from.map(|c| (c.step.0, wire::bytes(c.towers[member.index()]))).unwrap_or_default();
         let body = Some(wire::to_trainer::Body::Resume(checkpoint));
@@ -182,7 +180,7 @@ impl Driver {
         mut self,
         mut machine: Coordinator<HubHeads>,
         inboxes: Vec<Streaming<wire::FromTrainer>>,
-    ) -> Result<(), Stumble> {
+    ) -> Result<(), RunError> {
         let mut inbox = stream::select_all((0..).map(MemberId).zip(inboxes).map(|(member, messages)| {
             let closed = stream::iter([Err(Status::unavailable("its trainer has left the term"))]);
             messages.chain(closed).map(move |message| (member, message.and_then(TryInto::try_into)))
@@ -196,11 +194,11 @@ impl Driver {
                     let account = leader.hub.node.identity.accounts().of(member);
                     account
                         .require(self.allowance.admits(member, machine.step()), Resource::TrainingMessages)
-                        .map_err(|exceeded| Stumble::of(member, Status::from(exceeded)))?;
-                    machine.receive(member, message.map_err(|status| Stumble::of(member, status))?)
+                        .map_err(|exceeded| RunError::of(member, Status::from(exceeded)))?;
+                    machine.receive(member, message.map_err(|status| RunError::of(member, status))?)
                 }
                 Some(written) = self.writes.join_next() => {
-                    match written.map_err(|error| Setback::Passing(error.to_string()))?? {
+                    match written?? {
                         Written::Checkpoint(step, digest) => machine.stored(step, digest),
                         Written::Commit(commits) => machine.committed(commits),
                     }
@@ -280,18 +278,14 @@ async fn write_commit(leader: Arc<Leader>, course: Course, commit: Commit) -> Re
     }
 }
 
-async fn blame(leader: &Leader, run: RunId, halt: Halt) -> Stumble {
+async fn blame(leader: &Leader, run: RunId, halt: Halt) -> RunError {
     match halt {
-        Halt::Breach { member, step, breach } => {
-            Stumble::of(member, Setback::Final(format!("at step {step} it {breach}")))
-        }
+        Halt::Breach { member, step, breach } => RunError::of(member, RunError::Breach { step, breach }),
         Halt::Diverged { step, suspects } => {
             let charter = leader.hub.charter();
             let suspects = first_to_differ(leader.hub.store(), run).await.unwrap_or(suspects);
             let suspects = if suspects.is_empty() { MemberSet::only(charter.bank()) } else { suspects };
-            let names = charter.names(suspects).join(" or ");
-            Setback::Final(format!("{names}: recomputing step {step} gave other results than were committed"))
-                .into()
+            RunError::Diverged { step, suspects: charter.names(suspects) }
         }
     }
 }

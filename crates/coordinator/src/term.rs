@@ -4,26 +4,29 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{Contents, Digest, Manifest, MemberId, Publication, RunId, Signature, Term, Version};
+use charter::{Contents, Digest, Manifest, MemberId, Publication, Signature, Version};
 use cluster::{
-    Setback, blocking,
+    blocking,
     wire::{self, freeze_request},
 };
-use commit::{DrawNote, Ingested, Job, Record, Run, Stage};
+use commit::{DrawNote, Ingested, Job, Record, Stage};
 use control::{
     clock,
     reports::{self, Report},
 };
-use futures::{Stream, StreamExt, stream};
+use futures::stream;
 use model::{Heads, Layout, Plan};
-use tonic::Status;
+use tracing::Instrument;
 
 use super::{
-    draws, label_checks,
+    attempt::{Attempt, collect},
+    draws,
+    error::RunError,
+    label_checks,
     labels::{self, Pinned},
     leader::Leader,
-    seats::{Seating, Seats, Stumble},
     steps,
+    trainers::TrainerQueues,
 };
 
 /// How a term ends, if nothing gets in its way.
@@ -32,11 +35,11 @@ pub enum Ending {
     Rejected(String),
 }
 
-pub async fn work(leader: &Arc<Leader>, seating: &mut Seating) -> Result<Ending, Stumble> {
+pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<Ending, RunError> {
     let record = leader.record();
     let run = record.active_run().expect("a term lies within its run");
     if run.charter != leader.hub.charter().digest() {
-        return Err(Setback::Final("the charter was changed during the run; start a new one".into()).into());
+        return Err(RunError::CharterChanged(run.id));
     }
     let task = match run.job {
         Job::Train { epochs } => Task::Train(labels::pin(leader, run).await?, epochs),
@@ -45,15 +48,18 @@ pub async fn work(leader: &Arc<Leader>, seating: &mut Seating) -> Result<Ending,
         }
         Job::Rollback { to } => Task::Rollback(to, earlier(&record, Some(to))?),
     };
-    let seats = seating.seat(leader).await;
+    let trainers = queues.choose(leader).await;
     let term = leader.update(|record| record.term = record.term.next()).await.term;
     leader.hub.metrics.terms.inc();
-    tracing::info!(run = run.id.0, term = term.0, "beginning a term");
-    let attempt = Attempt { leader, seats, run: run.id, term, layout: Layout::of(leader.hub.charter()) };
-    tokio::select! {
-        done = attempt.publish(task) => done,
-        gone = attempt.seats.watch() => Err(gone),
-    }
+    let attempt = Attempt { leader, trainers, run: run.id, term, layout: Layout::of(leader.hub.charter()) };
+    let work = async {
+        tracing::info!("beginning a term");
+        tokio::select! {
+            done = attempt.publish(task) => done,
+            gone = attempt.trainers.watch() => Err(gone),
+        }
+    };
+    work.instrument(tracing::info_span!("term", term = term.0)).await
 }
 
 enum Task {
@@ -68,24 +74,14 @@ struct Candidate {
 }
 
 /// The manifest of a kept version, or of the served one.
-fn earlier(record: &Record, version: Option<Version>) -> Result<Manifest, Setback> {
+fn earlier(record: &Record, version: Option<Version>) -> Result<Manifest, RunError> {
     let version = version.or(record.serving.version());
     let found = record.serving.kept().find(|kept| Some(kept.version) == version);
-    found
-        .map(|kept| kept.manifest.clone())
-        .ok_or_else(|| Setback::Final("there is no such version to start from".into()))
-}
-
-pub struct Attempt<'a> {
-    pub leader: &'a Arc<Leader>,
-    pub seats: Seats<'a>,
-    pub run: RunId,
-    pub term: Term,
-    pub layout: Layout,
+    found.map(|kept| kept.manifest.clone()).ok_or(RunError::NoSuchVersion)
 }
 
 impl Attempt<'_> {
-    async fn publish(&self, task: Task) -> Result<Ending, Stumble> {
+    async fn publish(&self, task: Task) -> Result<Ending, RunError> {
         let (candidate, earlier_report) = match task {
             Task::Train(pinned, epochs) => (self.train(&pinned, epochs).await?, None),
             Task::Refresh(pinned, served) => (self.refresh(&pinned, &served).await?, None),
@@ -116,7 +112,7 @@ impl Attempt<'_> {
         Ok(Ending::Announced)
     }
 
-    async fn train(&self, pinned: &Pinned, epochs: Option<u32>) -> Result<Candidate, Stumble> {
+    async fn train(&self, pinned: &Pinned, epochs: Option<u32>) -> Result<Candidate, RunError> {
         let plan = Plan::new(self.leader.hub.charter(), pinned.labelled.count(), epochs);
         let ingested = self.ingest(pinned, epochs, None).await?;
         self.reach(Stage::Training).await;
@@ -129,9 +125,9 @@ impl Attempt<'_> {
     }
 
     /// Seals new data under the served towers, and under the served heads unless the job is to refit them.
-    async fn refresh(&self, pinned: &Pinned, served: &Contents) -> Result<Candidate, Stumble> {
+    async fn refresh(&self, pinned: &Pinned, served: &Contents) -> Result<Candidate, RunError> {
         let heads = self.leader.hub.store().load(&bundle::folder(served.run), served.heads).await;
-        let mut heads = heads.map_err(Setback::irreplaceable)?;
+        let mut heads = heads.map_err(RunError::irreplaceable)?;
         let served_heads = Heads::from_bytes(&self.layout, &heads)?;
         let ingested = self.ingest(pinned, None, Some(served)).await?;
         let earlier = |member: MemberId| wire::Earlier::new(served.run, served.towers[member.index()]);
@@ -149,7 +145,7 @@ impl Attempt<'_> {
         self.seal(pinned, &ingested, towers, heads).await
     }
 
-    async fn begin(&self, inputs: &[(Digest, Bytes)]) -> Result<(), Stumble> {
+    async fn begin(&self, inputs: &[(Digest, Bytes)]) -> Result<(), RunError> {
         let term = self.term.0;
         let request = wire::BeginRequest {
             term,
@@ -158,7 +154,7 @@ impl Attempt<'_> {
             chain_json: wire::json(&self.leader.record().chain),
             inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
         };
-        let begin = self.seats.each(async |_, mut trainer| {
+        let begin = self.trainers.each(async |_, mut trainer| {
             let wire::BeginReply { lacking, signed, draw_note } =
                 trainer.begin(request.clone()).await?.into_inner();
             for (_, input) in inputs.iter().filter(|&&(digest, _)| lacking.contains(&wire::bytes(digest))) {
@@ -199,7 +195,7 @@ impl Attempt<'_> {
         pinned: &Pinned,
         epochs: Option<u32>,
         served: Option<&Contents>,
-    ) -> Result<Vec<Ingested>, Stumble> {
+    ) -> Result<Vec<Ingested>, RunError> {
         let inputs = &pinned.inputs;
         self.begin(&[
             (inputs.roster, pinned.roster.to_bytes()),
@@ -211,7 +207,7 @@ impl Attempt<'_> {
         let charter = self.leader.hub.charter();
         let draw_note =
             self.leader.record().draw_note.as_ref().map(|it| draws::tag_note(&self.leader.hub.secret, it));
-        let ingest = self.seats.each(async |member, mut trainer| {
+        let ingest = self.trainers.each(async |member, mut trainer| {
             let at = member.index();
             let request = wire::IngestRequest {
                 term: self.term.0,
@@ -235,17 +231,15 @@ impl Attempt<'_> {
             match known[at] {
                 None => drop(self.leader.update(pin).await),
                 Some(known) if known == ingested => {}
-                Some(_) => {
-                    return Err(Setback::Final("it now names other data than this run has pinned".into()));
-                }
+                Some(_) => return Err(RunError::DataChanged),
             }
             Ok(ingested)
         });
         ingest.await
     }
 
-    async fn freeze(&self, from: impl Fn(MemberId) -> freeze_request::From) -> Result<Vec<Digest>, Stumble> {
-        let freeze = self.seats.each(async |member, mut trainer| {
+    async fn freeze(&self, from: impl Fn(MemberId) -> freeze_request::From) -> Result<Vec<Digest>, RunError> {
+        let freeze = self.trainers.each(async |member, mut trainer| {
             let reply =
                 trainer.freeze(wire::FreezeRequest { term: self.term.0, from: Some(from(member)) }).await?;
             Ok(wire::digest(&reply.get_ref().towers)?)
@@ -254,9 +248,9 @@ impl Attempt<'_> {
     }
 
     /// The towers are frozen and nothing goes back to the members, so this may use the true labels.
-    async fn refit(&self, heads: Heads, pinned: &Pinned, plan: &Plan) -> Result<Heads, Stumble> {
+    async fn refit(&self, heads: Heads, pinned: &Pinned, plan: &Plan) -> Result<Heads, RunError> {
         let labels = pinned.labels.truth(&plan.refit_positions());
-        let embed = self.seats.each(async |member, mut trainer| {
+        let embed = self.trainers.each(async |member, mut trainer| {
             let chunks = trainer.embed(wire::EmbedRequest { term: self.term.0 }).await?.into_inner();
             collect(chunks, |chunk| chunk.data, labels.len() * self.layout.embedding_bytes(member)).await
         });
@@ -283,7 +277,7 @@ impl Attempt<'_> {
         ingested: &[Ingested],
         towers: Vec<Digest>,
         heads: Bytes,
-    ) -> Result<Candidate, Stumble> {
+    ) -> Result<Candidate, RunError> {
         self.reach(Stage::Sealing).await;
         let (store, folder) = (self.leader.hub.store(), bundle::folder(self.run));
         store.save(&folder, pinned.customers.to_bytes()).await?;
@@ -300,15 +294,15 @@ impl Attempt<'_> {
         let heads = Heads::from_bytes(&self.layout, &heads)?;
         let assessment = self.assessment(pinned).await?;
         let history = self.alert_history(pinned).await?;
-        let (seals, alerts, history, exhibits) =
+        let (seals, alerts, history, sampled) =
             self.examine(&contents, (&pinned.roster, &heads), &assessment, history).await?;
         let manifest = Manifest { contents, customers: pinned.roster.len() as u32, seals, alerts };
         self.keep_alert_history(&manifest, history).await?;
-        let report = self.assess((&manifest, heads), assessment, exhibits).await?;
+        let report = self.assess((&manifest, heads), assessment, sampled).await?;
         Ok(Candidate { manifest, report: Some(report) })
     }
 
-    async fn sign(&self, manifest: Manifest) -> Result<Publication, Stumble> {
+    async fn sign(&self, manifest: Manifest) -> Result<Publication, RunError> {
         let version = match self.pinned(|run| run.sealed.clone()) {
             Some((version, numbered)) if numbered == manifest => version,
             _ => {
@@ -318,53 +312,13 @@ impl Attempt<'_> {
         };
         let request =
             wire::SignRequest { term: self.term.0, version: version.0, manifest_json: wire::json(&manifest) };
-        let sign = self.seats.each(async |member, mut trainer| {
+        let sign = self.trainers.each(async |member, mut trainer| {
             let signature =
                 trainer.sign(request.clone()).await?.into_inner().signature[..].try_into().map(Signature);
             let key = &self.leader.hub.charter().members[member.index()].public_key;
             let valid = signature.ok().filter(|signature| manifest.is_signed(version, key, signature));
-            valid.ok_or_else(|| Setback::Final("its signature does not match its key in the charter".into()))
+            valid.ok_or(RunError::BadSignature(version))
         });
         Ok(Publication { version, signatures: sign.await?, manifest })
-    }
-
-    async fn reach(&self, stage: Stage) {
-        self.leader.update(move |record| record.run_mut().reach(stage, clock::unix_ms())).await;
-    }
-
-    pub fn pinned<T>(&self, part: impl FnOnce(&Run) -> T) -> T {
-        part(self.leader.record().active_run().expect("a term lies within its run"))
-    }
-}
-
-/// Joins a stream of pieces that must come to exactly `bytes`.
-pub async fn collect<T>(
-    pieces: impl Stream<Item = Result<T, Status>> + Unpin,
-    mut data: impl FnMut(T) -> Bytes,
-    bytes: usize,
-) -> Result<Vec<u8>, Setback> {
-    // An honest piece is a mebibyte. Without a limit, a member could send empty ones for ever.
-    let (mut joined, mut pieces) = (Vec::with_capacity(bytes), pieces.take(bytes / 1024 + 16));
-    while joined.len() <= bytes
-        && let Some(piece) = pieces.next().await
-    {
-        joined.extend_from_slice(&data(piece?));
-    }
-    match joined.len() {
-        sent if sent == bytes => Ok(joined),
-        sent => Err(Setback::Final(format!("it sent {sent} bytes where {bytes} were due"))),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn a_reply_cannot_go_on_for_ever_in_empty_pieces() {
-        let padded =
-            |empty| stream::repeat(Bytes::new()).take(empty).chain(stream::iter(["four".into()])).map(Ok);
-        assert!(collect(padded(3), |piece| piece, 4).await.is_ok());
-        assert!(collect(padded(100_000), |piece| piece, 4).await.is_err());
     }
 }

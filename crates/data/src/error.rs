@@ -12,6 +12,12 @@ pub enum DataError {
     File { path: PathBuf, problem: Problem },
     #[error("the stored {what} is damaged: {reason}; train again to rebuild it")]
     Damaged { what: &'static str, reason: String },
+    /// The advice comes first, since the list of changes may be cut short on its way to the operator.
+    #[error(
+        "its data looks broken beside the served version's. Mend the file or, if the change is meant, \
+         run the command once with `--accept-data-change {member}`. What changed: {changes}"
+    )]
+    Collapsed { member: String, changes: String },
     #[error("cannot make that world: {0}")]
     Settings(String),
     #[error("cannot write to {}: {cause}; check the disk's free space and permissions", path.display())]
@@ -25,7 +31,7 @@ pub enum DataError {
 impl DataError {
     /// Whether the same input would fail again. If not, a retry is worth it.
     pub fn is_bad_input(&self) -> bool {
-        matches!(self, Self::File { .. } | Self::Damaged { .. } | Self::Settings(_))
+        matches!(self, Self::File { .. } | Self::Damaged { .. } | Self::Collapsed { .. } | Self::Settings(_))
     }
 
     pub(crate) fn disk(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {

@@ -31,3 +31,6 @@ pub use roster::Roster;
 pub use source::{Doubt, Kind, Source, Survey, members_in};
 pub use table::{SHARD_ROWS, Table};
 pub use tensor::Tensor;
+
+const ID_COLUMN: &str = "customer_id";
+const LABEL_COLUMN: &str = "default";

@@ -12,7 +12,7 @@ use commit::{
 use control::{
     clock,
     ledger::{
-        keys::{self, Bulletin},
+        keys::{self, GatewayStatus},
         mirror,
     },
 };
@@ -21,6 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
 
 use super::{
     answer::Refusal,
@@ -96,9 +97,9 @@ impl Known {
         self.ready > self.lease.version() && self.ready.is_some_and(|ready| self.loaded.contains_key(&ready))
     }
 
-    fn bulletin(&self) -> Bulletin {
+    fn status(&self) -> GatewayStatus {
         let newest = self.loaded.values().last();
-        Bulletin {
+        GatewayStatus {
             registration: self.lease.registration(self.ready),
             serving: self.lease.version(),
             lacking: newest.map(|newest| newest.presence.missing(clock::now())).unwrap_or_default(),
@@ -233,13 +234,13 @@ impl Versions {
         let mut failing = false;
         loop {
             known.wait_for(|known| known.read > began).await.ok();
-            let bulletin = known.borrow().bulletin();
+            let status = known.borrow().status();
             began = Some(clock::now());
-            let written = self.write(bulletin).await;
+            let written = self.write(status).await;
             match &written {
                 Ok(()) => {
                     self.known.send_modify(|known| known.written = began);
-                    timeout(RENEWAL, known.wait_for(|known| known.bulletin() != bulletin)).await.ok();
+                    timeout(RENEWAL, known.wait_for(|known| known.status() != status)).await.ok();
                     self.wanted_now.notify_one();
                 }
                 Err(error) if !failing => tracing::warn!("cannot write to the ledger: {error:#}"),
@@ -250,12 +251,12 @@ impl Versions {
     }
 
     /// A task of its own, so that it cannot be abandoned and then land after [`Self::leave`].
-    async fn write(&self, bulletin: Bulletin) -> anyhow::Result<()> {
+    async fn write(&self, status: GatewayStatus) -> anyhow::Result<()> {
         let (ledger, key, turn) =
             (self.ledger.clone(), self.key.clone(), self.writing.clone().lock_owned().await);
         let put = tokio::spawn(async move {
             let _turn = turn;
-            ledger.put(&key, wire::json(&bulletin), &[]).await
+            ledger.put(&key, wire::json(&status), &[]).await
         });
         Ok(put.await?.map(drop)?)
     }
@@ -271,7 +272,9 @@ impl Versions {
         for &publication in &wanted {
             let load = || {
                 AbortOnDropHandle::new(tokio::spawn(
-                    self.clone().load(publication.clone(), presences[&publication.version].clone()),
+                    self.clone()
+                        .load(publication.clone(), presences[&publication.version].clone())
+                        .instrument(tracing::info_span!("load", version = publication.version.0)),
                 ))
             };
             loading.entry(publication.version).or_insert_with(load);
@@ -285,7 +288,7 @@ impl Versions {
         let bundle = loop {
             match Bundle::load(&self.cache, &self.node.charter, publication.clone()).await {
                 Ok(bundle) => break Arc::new(bundle),
-                Err(error) => tracing::warn!(version = version.0, "cannot load a version yet: {error}"),
+                Err(error) => tracing::warn!("cannot load a version yet: {error}"),
             }
             sleep(5 * RETRY).await;
         };
@@ -299,6 +302,6 @@ impl Versions {
         self.known.send_modify(|known| drop(known.loaded.insert(version, served)));
         all_present().await;
         self.known.send_modify(|known| known.ready = known.ready.max(Some(version)));
-        tracing::info!(version = version.0, "ready");
+        tracing::info!("ready");
     }
 }

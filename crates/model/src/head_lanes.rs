@@ -137,12 +137,12 @@ mod tests {
     use charter::{Learning, MemberSet};
 
     use super::*;
-    use crate::{dice::Dice, embeddings::Embeddings, matrix::Floats, network::Block};
+    use crate::{embeddings::Embeddings, matrix::Floats, network::Block, rng::SeededRng};
 
     #[test]
     fn one_customer_gets_the_bits_that_a_block_of_rows_does() {
         const ROWS: usize = 50;
-        let mut dice = Dice::new(1, "test");
+        let mut rng = SeededRng::new(1, "test");
         for (members, embedding_width, head_hidden) in [(3, 1, 2), (5, 1, 32), (5, 4, 32), (8, 32, 21)] {
             let everyone = MemberSet::all(members);
             let learning = Learning { embedding_width, head_hidden, ..Learning::default() };
@@ -150,13 +150,13 @@ mod tests {
             let random_head = |&panel| {
                 let shape = layout.head_shape(panel);
                 let mut weights = Floats::zeros(shape.weights());
-                weights.fill_with(|| dice.within(1.0));
+                weights.fill_with(|| rng.within(1.0));
                 Network { shape, weights }
             };
             let heads: Vec<_> = layout.panels().iter().map(random_head).collect();
             let width = layout.embedding_bytes(charter::MemberId(0));
             let tables: Vec<Vec<u8>> =
-                (0..members).map(|_| (0..ROWS * width).map(|_| dice.below(256) as u8).collect()).collect();
+                (0..members).map(|_| (0..ROWS * width).map(|_| rng.below(256) as u8).collect()).collect();
             let tables: Vec<_> = tables.iter().map(Vec::as_slice).collect();
 
             let (lanes, mut scores) = (HeadLanes::new(&layout, &heads), vec![0.0; ROWS * heads.len()]);

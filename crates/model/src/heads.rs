@@ -11,7 +11,6 @@ use rayon::prelude::*;
 use crate::{
     Layout, Plan, Schedule,
     alerts::Scale,
-    dice::Dice,
     drivers::{self, Drivers},
     embeddings::{Embeddings, Replies},
     head_lanes::HeadLanes,
@@ -19,8 +18,9 @@ use crate::{
     learner::{Learner, TASK_WEIGHTS, shard_rows},
     matrix::cut,
     network::{BLOCK_ROWS, Block, Gradient, Network},
-    pace::Pace,
     privacy::{Noise, log_odds, sigmoid},
+    rates::LearningRates,
+    rng::SeededRng,
     slopes,
     sum_head::{self, GradientRounding},
     tensors::{Reader, WeightsError, Writer},
@@ -55,8 +55,8 @@ impl Heads {
     /// Heads that have learned nothing yet.
     pub fn seeded(layout: &Layout, seed: u64) -> Self {
         let seeded = |&panel| {
-            let dice = Dice::new(seed, &format!("head of {}", seed_name(panel)));
-            at_first_guess(Network::seeded(layout.head_shape(panel), [dice]))
+            let rng = SeededRng::new(seed, &format!("head of {}", seed_name(panel)));
+            at_first_guess(Network::seeded(layout.head_shape(panel), [rng]))
         };
         Self::new(layout.clone(), layout.panels().iter().map(seeded).collect(), FIRST_LOG_ODDS)
     }
@@ -154,7 +154,7 @@ impl Heads {
                 // These heads are fresh, and the true base rate is a better start than a guess.
                 head.weights[head.shape.ranges().output_bias].fill(base_log_odds);
             }
-            let mut learner = Learner::new(head, Pace::of_heads(&plan));
+            let mut learner = Learner::new(head, LearningRates::of_heads(&plan));
             let mut schedule = Schedule::new(&plan, seed);
             let (mut block, mut gradient) = (Block::default(), Gradient::default());
             for step in 0..plan.steps {
@@ -220,7 +220,8 @@ impl HeadTraining {
             Disclosure::Scores => vec![at_first_guess(sum_head::network()); layout.panels().len()],
             Disclosure::Rich => Heads::seeded(layout, seed).networks,
         };
-        let learners = heads.into_iter().map(|head| Learner::new(head, Pace::of_heads(plan))).collect();
+        let learners =
+            heads.into_iter().map(|head| Learner::new(head, LearningRates::of_heads(plan))).collect();
         let noise = Noise::of(epsilon);
         let rounding = GradientRounding::new(noise, layout.bank(), secret);
         Self { layout: layout.clone(), noise, learners, rounding, seed }

@@ -5,7 +5,7 @@ use rayon::prelude::*;
 use crate::{
     matrix::Floats,
     network::{BLOCK_ROWS, Gradient, Network},
-    pace::Pace,
+    rates::LearningRates,
     tensors::{Reader, WeightsError, Writer},
 };
 
@@ -28,7 +28,7 @@ pub fn shard_rows(rows: usize) -> usize {
 
 pub struct Learner {
     pub network: Network,
-    pace: Pace,
+    rates: LearningRates,
     step: u64,
     /// Running averages of each weight's gradient, and of its square.
     means: Floats,
@@ -36,14 +36,14 @@ pub struct Learner {
 }
 
 impl Learner {
-    pub fn new(network: Network, pace: Pace) -> Self {
+    pub fn new(network: Network, rates: LearningRates) -> Self {
         let zeros = Floats::zeros(network.weights.len());
-        Self { network, pace, step: 0, means: zeros.clone(), squares: zeros }
+        Self { network, rates, step: 0, means: zeros.clone(), squares: zeros }
     }
 
     /// Takes one step down a gradient that the shards have summed over `rows` rows.
     pub fn update(&mut self, shards: &[&Gradient], rows: usize) {
-        let (pace, rate) = (self.pace, self.pace.rate_at(self.step));
+        let (rates, rate) = (self.rates, self.rates.rate_at(self.step));
         self.step += 1;
         let unbias = |memory| 1.0 / (1.0 - libm::powf(memory, self.step as f32));
         let adam = Adam {
@@ -51,14 +51,14 @@ impl Learner {
             per_row: 1.0 / rows.max(1) as f32,
             unbias_mean: unbias(MEAN_MEMORY),
             unbias_square: unbias(SQUARE_MEMORY),
-            decay: pace.decay,
+            decay: rates.decay,
             haste: 1.0,
         };
         let at = self.network.shape.ranges();
         for (part, adam) in [
-            (at.hidden_weight, Adam { decay: pace.input_decay, ..adam }),
+            (at.hidden_weight, Adam { decay: rates.input_decay, ..adam }),
             (at.hidden_bias.start..at.output_weight.end, adam),
-            (at.output_bias, Adam { decay: 0.0, haste: pace.bias_haste, ..adam }),
+            (at.output_bias, Adam { decay: 0.0, haste: rates.bias_haste, ..adam }),
         ] {
             let [weights, means, squares] = [&mut self.network.weights, &mut self.means, &mut self.squares]
                 .map(|values| values[part.clone()].par_chunks_mut(TASK_WEIGHTS));
@@ -73,8 +73,8 @@ impl Learner {
                 },
             );
         }
-        if pace.selection > 0.0 {
-            self.shrink_inputs(rate * pace.selection);
+        if rates.selection > 0.0 {
+            self.shrink_inputs(rate * rates.selection);
         }
     }
 
@@ -98,12 +98,12 @@ impl Learner {
         }
     }
 
-    /// A learner of the same shape and pace, in the state that was written.
+    /// A learner of the same shape and rates, in the state that was written.
     pub fn read(&self, prefix: &str, reader: &Reader) -> Result<Self, WeightsError> {
         let shape = self.network.shape;
         Ok(Self {
             network: Network { shape, weights: reader.weights(prefix, shape)? },
-            pace: self.pace,
+            rates: self.rates,
             step: reader.count(&format!("{prefix}.step"))?,
             means: reader.weights(&format!("{prefix}.mean"), shape)?,
             squares: reader.weights(&format!("{prefix}.square"), shape)?,

@@ -4,7 +4,6 @@
 //! processor. And panels share nothing: no sum, norm, seed or decision spans two of them.
 
 pub mod alerts;
-mod dice;
 mod dither;
 mod drivers;
 mod embeddings;
@@ -18,9 +17,11 @@ mod levels;
 mod matrix;
 mod network;
 pub mod offer;
-mod pace;
+
 mod plan;
 mod privacy;
+mod rates;
+mod rng;
 mod schedule;
 
 pub mod slopes;

@@ -6,9 +6,9 @@
 use std::ops::Range;
 
 use crate::{
-    dice::Dice,
     kernel::{add_product, add_transposed_product},
     matrix::{Floats, View, ViewMut, view, view_mut},
+    rng::SeededRng,
 };
 
 /// Rows that go through a network together: few enough to stay in cache.
@@ -96,15 +96,15 @@ pub struct Block<Inputs = Floats> {
 }
 
 impl Network {
-    /// Each perceptron draws its first weights from dice of its own.
-    pub fn seeded(shape: Shape, dice: impl IntoIterator<Item = Dice>) -> Self {
+    /// Each perceptron draws its first weights from a generator of its own.
+    pub fn seeded(shape: Shape, rng: impl IntoIterator<Item = SeededRng>) -> Self {
         let mut weights = Floats::zeros(shape.weights());
         let limit = |fan_in: usize| 1.0 / (fan_in as f32).sqrt();
-        for ([units, _, output_weight], mut dice) in shape.perceptrons().zip(dice) {
+        for ([units, _, output_weight], mut rng) in shape.perceptrons().zip(rng) {
             for input in weights[shape.ranges().hidden_weight].chunks_exact_mut(shape.all_hidden()) {
-                input[units.clone()].fill_with(|| dice.within(limit(shape.inputs)));
+                input[units.clone()].fill_with(|| rng.within(limit(shape.inputs)));
             }
-            weights[output_weight].fill_with(|| dice.within(limit(shape.hidden)));
+            weights[output_weight].fill_with(|| rng.within(limit(shape.hidden)));
         }
         Self { shape, weights }
     }
@@ -233,8 +233,8 @@ mod tests {
 
     /// Checks the gradient at every weight and input of a loss that is summed over the outputs.
     fn check(shape: Shape, loss: impl Fn(usize, f32) -> f32, slope: impl Fn(usize, f32) -> f32) {
-        let mut dice = Dice::new(3, "test");
-        let mut random = |len| (0..len).map(|_| dice.within(0.8)).collect::<Vec<_>>();
+        let mut rng = SeededRng::new(3, "test");
+        let mut random = |len| (0..len).map(|_| rng.within(0.8)).collect::<Vec<_>>();
         let point = random(shape.weights() + ROWS * shape.inputs);
         let run = |point: &[f32]| {
             let (weights, inputs) = point.split_at(shape.weights());

@@ -1,6 +1,6 @@
 use charter::Step;
 
-use crate::{Plan, dice::Dice};
+use crate::{Plan, rng::SeededRng};
 
 /// Beyond this many rows, neighbours are shuffled together. That bounds the memory for an epoch's
 /// order, and lets a table that is larger than memory be read in runs.
@@ -40,7 +40,7 @@ impl Schedule {
     fn shuffle_for(&mut self, epoch: u64) {
         if self.epoch.replace(epoch) != Some(epoch) {
             self.order = (0..(self.rows / self.run_rows) as u32).collect();
-            Dice::new(self.seed, &format!("epoch {epoch}")).shuffle(&mut self.order);
+            SeededRng::new(self.seed, &format!("epoch {epoch}")).shuffle(&mut self.order);
         }
     }
 

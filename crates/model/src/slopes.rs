@@ -10,8 +10,8 @@ use rayon::prelude::*;
 
 use crate::{
     Heads, Layout,
-    dice::Dice,
     encoding::{decode_embedding, encode_embedding},
+    rng::SeededRng,
     sum_head,
 };
 
@@ -31,9 +31,9 @@ pub(crate) fn of_sum_head(layout: &Layout) -> Vec<Vec<f32>> {
 /// For each value of the member's embedding, the slope of the mean log-odds of the panels that seat it.
 /// It is averaged over random embeddings, and so is the same for every customer.
 pub(crate) fn measure(heads: &Heads, member: MemberId) -> Vec<f32> {
-    let (layout, mut dice) = (heads.layout(), Dice::new(0, "slopes"));
+    let (layout, mut rng) = (heads.layout(), SeededRng::new(0, "slopes"));
     let mut random = |member| {
-        (0..PROBES * layout.embedding_bytes(member)).map(|_| encode_embedding(dice.within(1.0))).collect()
+        (0..PROBES * layout.embedding_bytes(member)).map(|_| encode_embedding(rng.within(1.0))).collect()
     };
     let probes: Vec<Vec<u8>> = layout.members().iter().map(&mut random).collect();
     let width = layout.embedding_bytes(member);

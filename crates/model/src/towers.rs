@@ -7,14 +7,14 @@ use rayon::prelude::*;
 
 use crate::{
     Layout, Levels, Plan,
-    dice::Dice,
     dither::Dithers,
     encoding::{GRADIENT_BYTES, decode_gradient, squash, squash_slope},
     kernel::{Rounded, add_input_product, add_transposed_input_product},
     layout::seed_name,
     learner::{Learner, shard_rows},
     network::{BLOCK_ROWS, Block, Gradient, Network},
-    pace::Pace,
+    rates::LearningRates,
+    rng::SeededRng,
     tensors::{Reader, WeightsError, Writer},
 };
 
@@ -92,17 +92,17 @@ impl TowerTraining {
             // alike and silent, and differ only as far as their panels need them to.
             Disclosure::Scores => {
                 let mut network =
-                    Network::seeded(shape, iter::repeat_with(|| Dice::secret(secret, "towers")));
+                    Network::seeded(shape, iter::repeat_with(|| SeededRng::secret(secret, "towers")));
                 network.weights[shape.ranges().output_weight].fill(0.0);
                 network
             }
             Disclosure::Rich => {
-                let dice = |panel| Dice::secret(secret, &format!("tower of {}", seed_name(panel)));
-                Network::seeded(shape, layout.panels_of(member).map(dice))
+                let rng = |panel| SeededRng::secret(secret, &format!("tower of {}", seed_name(panel)));
+                Network::seeded(shape, layout.panels_of(member).map(rng))
             }
         };
         Self {
-            learner: Learner::new(network, Pace::of_towers(plan, inputs)),
+            learner: Learner::new(network, LearningRates::of_towers(plan, inputs)),
             training_levels: layout.training_levels(member).clone(),
             sealed_levels: layout.sealed_levels(member).clone(),
             dithers: Dithers::new(secret, "embedding dithers"),

@@ -22,6 +22,15 @@ pub enum Standing {
 }
 
 impl Standing {
+    /// All that an alert can do. It is given no risk, prediction or contribution to change: if it
+    /// could drop one, a liar that framed an honest member would control two.
+    fn demoted_by(self, alerts: Alerts) -> Self {
+        match self {
+            Self::Certified(_) if !alerts.is_empty() => Self::Flagged { could_flip: MemberSet::EMPTY },
+            standing => standing,
+        }
+    }
+
     /// The members whose own inputs could have changed the prediction.
     pub fn could_flip(self) -> MemberSet {
         match self {
@@ -72,7 +81,7 @@ impl Rule {
     pub fn judge(&self, missing: MemberSet, alerts: Alerts, risks: &[f32]) -> Option<Verdict> {
         let verdict = self.full(risks);
         let standing = match missing.len() {
-            0 => alerts.demote(verdict.standing),
+            0 => verdict.standing.demoted_by(alerts),
             1 => Standing::Degraded { could_flip: verdict.standing.could_flip() },
             _ => return None,
         };

@@ -7,7 +7,7 @@ use model::{
     verdict::{Rule, Standing, Verdict},
 };
 
-use crate::{Answer, Figures, Hearings, MemberFigures, Ranking, share};
+use crate::{Answer, Figures, MemberFigures, Ranking, ScoredBatch, share};
 
 /// The cut-offs that are tried each approve another such part of the customers.
 const CUTOFFS: u32 = 40;
@@ -42,18 +42,18 @@ impl Evidence<'_> {
     fn figures(&self, risks: &[f32], verdicts: &[Verdict]) -> Figures {
         let everyone = self.charter.everyone();
         let alerted = self.alerts.iter().map(|alerts| !alerts.is_empty());
-        let hearings = Hearings::new(everyone, risks, alerted.zip(self.defaulted.iter().copied()));
-        let served = hearings.served();
-        let approving = |parts| hearings.at_approvals(f64::from(parts) / f64::from(CUTOFFS));
+        let scored = ScoredBatch::new(everyone, risks, alerted.zip(self.defaulted.iter().copied()));
+        let served = scored.served();
+        let approving = |parts| scored.at_approvals(f64::from(parts) / f64::from(CUTOFFS));
         Figures {
             customers: self.customers.len(),
             labelled: self.defaulted.iter().flatten().count(),
             default_rate: share(self.defaulted.iter().flatten().copied()),
-            bench: hearings.bench(),
+            bench: scored.bench(),
             bank_alone: self.bank_alone(),
-            calibration: hearings.calibration(),
-            calibration_error: hearings.calibration_error(),
-            at_cutoff: hearings.at_cutoff(self.charter.cutoff),
+            calibration: scored.calibration(),
+            calibration_error: scored.calibration_error(),
+            at_cutoff: scored.at_cutoff(self.charter.cutoff),
             cutoffs: (1..CUTOFFS).map(approving).collect(),
             members: everyone.iter().map(|member| self.member(member, verdicts, served.as_ref())).collect(),
             served,

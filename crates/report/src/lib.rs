@@ -5,10 +5,10 @@ mod comparison;
 mod evidence;
 mod figures;
 mod gates;
-mod hearings;
 mod page;
 pub mod plot;
 mod ranking;
+mod scored;
 
 use charter::{Digest, LabelPrivacy, RunId, Version};
 use commit::Job;
@@ -16,8 +16,8 @@ pub use comparison::{Answer, Band, Comparison, Pair};
 pub use evidence::Evidence;
 pub use figures::{Figures, MemberFigures};
 pub use gates::{Check, Finding, Gate, check};
-pub use hearings::{AtCutoff, Group, Hearings};
 pub use ranking::{Ranking, auc};
+pub use scored::{AtCutoff, Group, ScoredBatch};
 use serde::{Deserialize, Serialize};
 
 /// All that is kept about one version, or one rejected candidate.

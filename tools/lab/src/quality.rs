@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use report::{AtCutoff, Hearings, Ranking};
+use report::{AtCutoff, Ranking, ScoredBatch};
 use serde::Serialize;
 
 use crate::{
@@ -32,16 +32,16 @@ impl Report {
         let (charter, trained) = (&scene.charter, Trained::honestly(scene, TopLayer::Tribunal));
         let applicants = scene.applicants.iter().map(|&row| (false, Some(scene.defaults(row))));
         let risks = trained.risks(&trained.truth(&scene.applicants));
-        let hearings = Hearings::new(charter.everyone(), &risks, applicants);
+        let scored = ScoredBatch::new(charter.everyone(), &risks, applicants);
         let auc = |ranking: Option<Ranking>| ranking.map_or(f64::NAN, |ranking| ranking.auc);
         Self {
-            auc: auc(hearings.served()),
-            bench_auc: auc(hearings.bench()),
-            calibration_error: hearings.calibration_error().unwrap_or(f64::NAN),
-            mean_bounds_width: hearings.mean_bounds_width(),
-            at_charter_cutoff: hearings.at_cutoff(charter.cutoff),
-            at_80_percent_approvals: hearings.at_approvals(USUAL_APPROVALS),
-            frontier: default_rates.iter().filter_map(|&rate| hearings.at_default_rate(rate)).collect(),
+            auc: auc(scored.served()),
+            bench_auc: auc(scored.bench()),
+            calibration_error: scored.calibration_error().unwrap_or(f64::NAN),
+            mean_bounds_width: scored.mean_bounds_width(),
+            at_charter_cutoff: scored.at_cutoff(charter.cutoff),
+            at_80_percent_approvals: scored.at_approvals(USUAL_APPROVALS),
+            frontier: default_rates.iter().filter_map(|&rate| scored.at_default_rate(rate)).collect(),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The private files that a configuration points to: keys, tokens and a member's secret.
+//! The private files that a configuration points to: keys and tokens.
 
 use std::{
     fmt,
@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Context;
-use charter::{Charter, Secret};
+use charter::Charter;
 use serde::{Deserialize, Serialize};
 
 use super::read_private;
@@ -80,13 +80,6 @@ impl fmt::Display for Permission {
 
 fn only_scoring() -> Vec<Permission> {
     vec![Permission::Score]
-}
-
-/// One member's secret, as a file.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SecretFile {
-    pub secret: Secret,
 }
 
 impl IdentityConfig {

@@ -12,11 +12,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use charter::{Member, PublicKey, Role, Secret};
 
+use serde::{Deserialize, Serialize};
+
 use super::{Authority, Credentials, MAX_AUTHORITIES, role_name, signer_name};
-use crate::{
-    config::{self, SecretFile},
-    files::{self, Readers},
-};
+use crate::files::{self, Readers};
 
 const SECRET: &str = "secret.toml";
 const AUTHORITIES: &str = "authority.crt";
@@ -27,6 +26,13 @@ pub struct Keys {
     folder: PathBuf,
     secret: Secret,
     card: Member,
+}
+
+/// One member's secret, as a file.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SecretFile {
+    pub secret: Secret,
 }
 
 impl Keys {
@@ -41,9 +47,9 @@ impl Keys {
     }
 
     pub fn open(folder: &Path) -> anyhow::Result<Self> {
-        let card: Member = config::read(&folder.join(CARD))
+        let card: Member = files::read_toml(&folder.join(CARD))
             .with_context(|| format!("{} is not a folder that `tribunal keys new` made", folder.display()))?;
-        let SecretFile { secret } = config::read_private(&folder.join(SECRET))?;
+        let SecretFile { secret } = files::read_private_toml(&folder.join(SECRET))?;
         ensure!(
             card.public_key == PublicKey::of(&secret),
             "{CARD} and {SECRET} in {} do not belong together; restore the folder from its backup",

@@ -5,7 +5,7 @@ mod authority;
 mod charter_file;
 mod expiry;
 mod keys;
-mod renewal;
+
 pub(crate) mod tls;
 
 use std::sync::Arc;
@@ -14,7 +14,7 @@ pub use authority::{Authority, Credentials, LONGEST_LIFE_DAYS};
 use charter::{Charter, MemberId, PublicKey, Role};
 pub use charter_file::CharterFile;
 pub use expiry::Expiry;
-pub use keys::Keys;
+pub use keys::{Keys, SecretFile};
 use rustls::{
     ClientConfig, ServerConfig,
     pki_types::{CertificateDer, ServerName, TrustAnchor, UnixTime},
@@ -22,7 +22,7 @@ use rustls::{
 pub use tls::{Key, provider};
 use webpki::{EndEntityCert, KeyUsage};
 
-use crate::net::quota::Accounts;
+use crate::quota::Accounts;
 
 /// For one member: the authority in use, and during a rotation its predecessor.
 const MAX_AUTHORITIES: usize = 2;
@@ -75,7 +75,7 @@ pub struct Identity {
     peer: Peer,
     charter: Arc<Charter>,
     authorities: Arc<Authorities>,
-    key: Key,
+    pub(crate) key: Key,
     accounts: Arc<Accounts>,
 }
 

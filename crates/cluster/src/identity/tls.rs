@@ -22,7 +22,7 @@ const HTTP2: &[u8] = b"h2";
 
 /// A certificate with the private key that matches it.
 #[derive(Clone)]
-pub(super) struct Certified {
+pub(crate) struct Certified {
     key: Arc<CertifiedKey>,
     pub expiry: Expiry,
 }
@@ -64,11 +64,11 @@ impl Key {
         self.current().expiry
     }
 
-    pub(super) fn current(&self) -> Certified {
+    pub(crate) fn current(&self) -> Certified {
         self.0.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    pub(super) fn replace(&self, renewed: Certified) {
+    pub(crate) fn replace(&self, renewed: Certified) {
         *self.0.write().unwrap_or_else(PoisonError::into_inner) = renewed;
     }
 

@@ -8,14 +8,14 @@ use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::TlsConnector;
 use tonic::transport::{Channel, Endpoint};
 
-use super::{
+use super::*;
+use crate::{
+    identity::{Identity, Peer, role_name},
     quota::{
         Account,
         meter::{MeteredSocket, Opener},
     },
-    *,
 };
-use crate::identity::{Identity, Peer, role_name};
 
 /// A channel that talks only to `expected`. It connects on the first call, and again on the
 /// first call after a failure. Call this inside the runtime.

@@ -5,7 +5,7 @@ mod connection_table;
 mod page;
 mod probe;
 mod public;
-pub mod quota;
+
 mod server;
 
 use std::{net::IpAddr, time::Duration};

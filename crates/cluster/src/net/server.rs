@@ -27,14 +27,14 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::service::Routes;
 
-use super::{
+use super::*;
+use crate::{
+    identity::{Identity, Peer},
     quota::{
         Account,
         meter::{self, MeteredSocket, Opener},
     },
-    *,
 };
-use crate::identity::{Identity, Peer};
 
 const BACKLOG: u32 = 4096;
 /// Sockets that have not yet proved who they are, and so cannot be charged to any member.

@@ -27,7 +27,7 @@ pub use self::series::Series;
 use crate::{
     blocking,
     metrics::ERRORS,
-    net::quota::{Account, Exceeded},
+    quota::{Account, Exceeded},
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use tokio::sync::Mutex;
 use super::{Store, StoreError};
 use crate::{
     folders::RUN_FOLDERS,
-    net::quota::{Account, Resource},
+    quota::{Account, Resource},
 };
 
 /// However small an object is, it takes about this much, so the quota bounds their number too.

@@ -3,7 +3,7 @@ use std::{collections::BTreeMap, time::Duration};
 use charter::Version;
 
 use super::Registration;
-use crate::{Moment, Record, Stillness};
+use crate::{Moment, Record, UnchangedTimer};
 
 /// A lease is waited out for one part in this many longer, which covers clocks that tick at different rates.
 const LEASE_SLACK_PART: u32 = 15;
@@ -36,14 +36,14 @@ pub enum Decision {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Rollout {
     gateways: BTreeMap<String, Watched>,
-    first_ready: Stillness<Option<Version>>,
+    first_ready: UnchangedTimer<Option<Version>>,
     /// A switch is postponed only once, or a gateway that comes and goes could put it off for ever.
     postponed: Option<Version>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Watched {
-    revision: Stillness<i64>,
+    revision: UnchangedTimer<i64>,
     quiet: Duration,
     registration: Registration,
 }

@@ -7,7 +7,7 @@ use charter::Role;
 use cluster::{
     Node,
     ledger::{Entry, Ledger, LedgerError},
-    net::quota::Breach,
+    quota::Breach,
     wire,
 };
 use serde::{Deserialize, Serialize};

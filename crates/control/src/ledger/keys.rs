@@ -15,7 +15,7 @@ pub const RECORD: &str = "record";
 pub const ORDER: &str = "order";
 /// The [`commit::Draw`] that an operator has given up, so that the next run makes a new one.
 pub const GIVEN_UP_DRAW: &str = "given-up-draw";
-/// Followed by a gateway process's name: its [`Bulletin`].
+/// Followed by a gateway process's name: its [`GatewayStatus`].
 pub const GATEWAYS: &str = "gateways/";
 /// Followed by `<role>/<member>`: the [`super::directory::Nodes`] that have enlisted.
 pub const NODES: &str = "nodes/";
@@ -58,7 +58,7 @@ pub struct Reach {
 /// A gateway's registration, with what operators want to know of it. No promise rests on the latter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Bulletin {
+pub struct GatewayStatus {
     #[serde(flatten)]
     pub registration: Registration,
     /// The version that it last saw active.
@@ -67,7 +67,7 @@ pub struct Bulletin {
     pub lacking: MemberSet,
 }
 
-impl Bulletin {
+impl GatewayStatus {
     /// An entry that cannot be read promises nothing.
     pub fn of(entry: &Entry) -> Self {
         serde_json::from_slice(&entry.value).unwrap_or_default()
@@ -98,6 +98,6 @@ pub async fn record(ledger: &Ledger) -> Result<(commit::Record, Revision), ReadE
 /// The members that no gateway finds present for the version. If only some cannot, the fault may be the bank's.
 pub async fn lacking_everywhere(ledger: &Ledger) -> Option<MemberSet> {
     let entries = ledger.list(GATEWAYS).await.ok()?;
-    let lacking = entries.iter().map(|entry| Bulletin::of(entry).lacking.bits());
+    let lacking = entries.iter().map(|entry| GatewayStatus::of(entry).lacking.bits());
     lacking.reduce(|all, one| all & one).map(MemberSet::from_bits).filter(|members| !members.is_empty())
 }

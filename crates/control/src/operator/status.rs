@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use charter::{Digest, LabelPrivacy, MemberId, MemberSet, Night, RunId, Step, Version};
-use cluster::{ledger::Revision, net::quota::Breach};
+use cluster::{ledger::Revision, quota::Breach};
 use commit::{Job, Order, Outcome, Record, Rejection, Run, Serving, Stage};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};

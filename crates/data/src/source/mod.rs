@@ -34,10 +34,8 @@ pub use self::{
     doubts::{Doubt, Kind},
     survey::Survey,
 };
-use crate::{CustomerList, DataError, Problem, Roster};
+use crate::{CustomerList, DataError, ID_COLUMN, LABEL_COLUMN, Problem, Roster};
 
-pub(crate) const ID_COLUMN: &str = "customer_id";
-pub(crate) const LABEL_COLUMN: &str = "default";
 /// Where pandas leaves its row numbers, in CSV and in Parquet. They would only teach the export's order.
 const INDEX_COLUMNS: [&str; 2] = ["", "__index_level_0__"];
 const EXTENSIONS: [&str; 3] = ["parquet", "csv", "world"];

@@ -9,8 +9,8 @@ use arrow_schema::{DataType, Field};
 use super::{
     Settings,
     catalogue::{BUSINESSES, Measure, Shape},
-    dice::Dice,
     risk::{COMMON_FACTORS, Factors, PRIVATE_FACTORS},
+    rng::SeededRng,
 };
 
 const VISIBLE_FACTORS: usize = COMMON_FACTORS + PRIVATE_FACTORS;
@@ -26,23 +26,23 @@ pub(super) struct Habit {
 }
 
 impl Habit {
-    fn draw(settings: &Settings, member: usize, measure: usize, dice: &mut Dice) -> Self {
+    fn draw(settings: &Settings, member: usize, measure: usize, rng: &mut SeededRng) -> Self {
         let mut loadings = [0.0; VISIBLE_FACTORS];
         if let Some(main) = MAIN_FACTORS[measure % MAIN_FACTORS.len()]
             && member + settings.useless < settings.members
         {
-            loadings = loadings.map(|_| dice.between(-0.15, 0.15));
-            loadings[main] = dice.between(0.75, 0.92);
+            loadings = loadings.map(|_| rng.between(-0.15, 0.15));
+            loadings[main] = rng.between(0.75, 0.92);
         }
         let explained: f32 = loadings.iter().map(|loading| loading * loading).sum();
         Self { member, loadings, quirk: (1.0 - explained).sqrt() }
     }
 
     /// A standard normal.
-    pub fn of(&self, factors: &Factors, dice: &mut Dice) -> f32 {
+    pub fn of(&self, factors: &Factors, rng: &mut SeededRng) -> f32 {
         let visible = factors.common.iter().chain(&factors.private[self.member]);
         let explained: f32 = visible.zip(self.loadings).map(|(factor, loading)| factor * loading).sum();
-        explained + self.quirk * dice.normal()
+        explained + self.quirk * rng.normal()
     }
 }
 
@@ -64,11 +64,11 @@ pub(super) fn draw(
     settings: &Settings,
     member: usize,
     count: usize,
-    mut dice: Dice,
+    mut rng: SeededRng,
 ) -> (Vec<Habit>, Vec<Column>) {
     let business = &BUSINESSES[member];
     let measures = business.numbers.len() + business.categories.len();
-    let habits = (0..measures).map(|measure| Habit::draw(settings, member, measure, &mut dice)).collect();
+    let habits = (0..measures).map(|measure| Habit::draw(settings, member, measure, &mut rng)).collect();
     let categories = (count as f64 * settings.categories).round() as usize;
     let views = months(&business.numbers, 0)
         .take(count - categories)
@@ -79,10 +79,10 @@ pub(super) fn draw(
         name: format!("{name}_m{month}"),
         shape,
         habit,
-        fidelity: dice.between(0.8, 0.95) / (1.0 + 0.03 * month as f32),
-        skew: dice.between(0.6, 1.2),
-        missing: if dice.chance(gappy_share) { (settings.missing / gappy_share) as f32 } else { 0.0 },
-        reticence: if dice.chance(0.5) { 0.5 } else { 0.0 },
+        fidelity: rng.between(0.8, 0.95) / (1.0 + 0.03 * month as f32),
+        skew: rng.between(0.6, 1.2),
+        missing: if rng.chance(gappy_share) { (settings.missing / gappy_share) as f32 } else { 0.0 },
+        reticence: if rng.chance(0.5) { 0.5 } else { 0.0 },
     };
     (habits, views.map(column).collect())
 }
@@ -106,11 +106,11 @@ impl Column {
     }
 
     /// One cell for each customer's habit.
-    pub fn cells(&self, habits: &[f32], mut dice: Dice) -> ArrayRef {
+    pub fn cells(&self, habits: &[f32], mut rng: SeededRng) -> ArrayRef {
         let noise = (1.0 - self.fidelity * self.fidelity).sqrt();
         let views = habits.iter().map(|habit| {
-            let view = self.fidelity * habit + noise * dice.normal();
-            let missing = self.missing > 0.0 && dice.uniform() < self.missing * (1.0 + self.reticence * view);
+            let view = self.fidelity * habit + noise * rng.normal();
+            let missing = self.missing > 0.0 && rng.uniform() < self.missing * (1.0 + self.reticence * view);
             (!missing).then_some(view)
         });
         let skewed = |median: f32, view: f32| median * libm::expf(self.skew * view);

@@ -15,9 +15,9 @@ use rayon::prelude::*;
 use super::{
     Purpose, World,
     columns::{self, Column, Habit},
-    dice::Dice,
+    rng::SeededRng,
 };
-use crate::source::{ID_COLUMN, LABEL_COLUMN};
+use crate::{ID_COLUMN, LABEL_COLUMN};
 
 const GROUP_ROWS: u64 = 131_072;
 /// A prime above any number of customers, so that stepping by a power of it visits each exactly once.
@@ -26,17 +26,17 @@ const STRIDE_PRIME: u128 = (1 << 61) - 1;
 pub(crate) struct MemberFile<'a> {
     world: &'a World,
     member: usize,
-    dice: Dice,
+    rng: SeededRng,
     habits: Vec<Habit>,
     columns: Vec<Column>,
 }
 
 impl<'a> MemberFile<'a> {
     pub fn new(world: &'a World, member: usize) -> Self {
-        let dice = world.dice(Purpose::Columns, member as u64);
+        let rng = world.rng(Purpose::Columns, member as u64);
         let (habits, columns) =
-            columns::draw(&world.settings, member, world.settings.columns_of(member), dice);
-        Self { world, member, dice: world.dice(Purpose::Cells, member as u64), habits, columns }
+            columns::draw(&world.settings, member, world.settings.columns_of(member), rng);
+        Self { world, member, rng: world.rng(Purpose::Cells, member as u64), habits, columns }
     }
 
     /// Calls `advance` with the number of customers that each row group has dealt with.
@@ -71,10 +71,10 @@ impl<'a> MemberFile<'a> {
 
     /// One row group's cells, for the fields at these positions.
     pub fn group(&self, group: u64, positions: &[usize]) -> Vec<ArrayRef> {
-        let (indices, dice) = (self.customers_at(self.places(group)), self.dice.fork(group));
+        let (indices, rng) = (self.customers_at(self.places(group)), self.rng.fork(group));
         let has_features = positions.iter().any(|position| (1..=self.columns.len()).contains(position));
         let habits = if has_features { self.habits_of(&indices) } else { Vec::new() };
-        positions.par_iter().map(|&at| self.cells(at, &indices, &habits, dice.fork(at as u64))).collect()
+        positions.par_iter().map(|&at| self.cells(at, &indices, &habits, rng.fork(at as u64))).collect()
     }
 
     fn places(&self, group: u64) -> Range<u64> {
@@ -88,13 +88,13 @@ impl<'a> MemberFile<'a> {
     }
 
     /// The cells of the field at `position`.
-    fn cells(&self, position: usize, indices: &[u64], habits: &[Vec<f32>], dice: Dice) -> ArrayRef {
+    fn cells(&self, position: usize, indices: &[u64], habits: &[Vec<f32>], rng: SeededRng) -> ArrayRef {
         let world = self.world;
         match position.checked_sub(1).map(|column| self.columns.get(column)) {
             None => Arc::new(UInt64Array::from_iter_values(
                 indices.iter().map(|&index| world.customer_number(index)),
             )),
-            Some(Some(column)) => column.cells(&habits[column.habit], dice),
+            Some(Some(column)) => column.cells(&habits[column.habit], rng),
             Some(None) => {
                 let label = |&index: &u64| world.is_labelled(index).then(|| i8::from(world.defaults(index)));
                 Arc::new(Int8Array::from(indices.par_iter().map(label).collect::<Vec<_>>()))
@@ -106,7 +106,7 @@ impl<'a> MemberFile<'a> {
     fn customers_at(&self, places: Range<u64>) -> Vec<u64> {
         let customers = u128::from(self.world.settings.customers);
         let stride = (0..=self.member).fold(1, |stride, _| stride * STRIDE_PRIME % customers);
-        let start = u128::from(self.world.dice(Purpose::Order, self.member as u64).bits());
+        let start = u128::from(self.world.rng(Purpose::Order, self.member as u64).bits());
         let index = |place: u64| ((start + u128::from(place) * stride) % customers) as u64;
         places.map(index).filter(|&index| self.world.holds(self.member, index)).collect()
     }
@@ -114,7 +114,7 @@ impl<'a> MemberFile<'a> {
     /// For each habit, every customer's.
     fn habits_of(&self, indices: &[u64]) -> Vec<Vec<f32>> {
         let customer = |&index: &u64| {
-            (self.world.factors(index), self.world.dice(Purpose::Quirks, index).fork(self.member as u64))
+            (self.world.factors(index), self.world.rng(Purpose::Quirks, index).fork(self.member as u64))
         };
         let customers: Vec<_> = indices.par_iter().map(customer).collect();
         let habit = |(key, habit): (usize, &Habit)| {

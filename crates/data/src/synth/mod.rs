@@ -5,9 +5,9 @@
 
 mod catalogue;
 mod columns;
-mod dice;
 mod file;
 mod risk;
+mod rng;
 
 use std::{fs, io, path::Path};
 
@@ -16,8 +16,8 @@ use charter::{CustomerId, MAX_MEMBERS, MIN_MEMBERS};
 pub(crate) use self::file::MemberFile;
 use self::{
     catalogue::BUSINESSES,
-    dice::Dice,
     risk::{Factors, Risk},
+    rng::SeededRng,
 };
 use crate::{DataError, Roster};
 
@@ -122,7 +122,7 @@ impl Settings {
     }
 }
 
-/// Each has dice of its own, so that changing one setting leaves the rest of the world as it was.
+/// Each has a generator of its own, so that changing one setting leaves the rest of the world as it was.
 #[derive(Clone, Copy)]
 enum Purpose {
     Id,
@@ -141,14 +141,14 @@ enum Purpose {
 #[derive(Clone, Debug)]
 pub struct World {
     settings: Settings,
-    root: Dice,
+    root: SeededRng,
     risk: Risk,
 }
 
 impl World {
     pub fn new(settings: Settings) -> Result<Self, DataError> {
         settings.check()?;
-        let root = Dice::new(settings.seed);
+        let root = SeededRng::new(settings.seed);
         Ok(Self { risk: Risk::calibrate(&settings, root.fork(Purpose::Calibration as u64)), root, settings })
     }
 
@@ -198,7 +198,7 @@ impl World {
 
     /// The ID as the world's files hold it.
     pub fn customer_number(&self, index: u64) -> u64 {
-        self.dice(Purpose::Id, index).bits()
+        self.rng(Purpose::Id, index).bits()
     }
 
     /// The true probability of default, which no model can beat.
@@ -208,22 +208,22 @@ impl World {
 
     /// The outcome, whether or not the bank's file shows it.
     pub fn defaults(&self, index: u64) -> bool {
-        self.dice(Purpose::Outcome, index).chance(self.probability(index))
+        self.rng(Purpose::Outcome, index).chance(self.probability(index))
     }
 
     pub fn is_labelled(&self, index: u64) -> bool {
-        !self.dice(Purpose::Labelled, index).chance(self.settings.unlabelled)
+        !self.rng(Purpose::Labelled, index).chance(self.settings.unlabelled)
     }
 
     fn holds(&self, member: usize, index: u64) -> bool {
-        member == 0 || !self.dice(Purpose::Absence, index).fork(member as u64).chance(self.settings.absent)
+        member == 0 || !self.rng(Purpose::Absence, index).fork(member as u64).chance(self.settings.absent)
     }
 
     fn factors(&self, index: u64) -> Factors {
-        Factors::draw(self.dice(Purpose::Factors, index))
+        Factors::draw(self.rng(Purpose::Factors, index))
     }
 
-    fn dice(&self, purpose: Purpose, key: u64) -> Dice {
+    fn rng(&self, purpose: Purpose, key: u64) -> SeededRng {
         self.root.fork(purpose as u64).fork(key)
     }
 }

@@ -2,7 +2,7 @@
 
 use charter::MAX_MEMBERS;
 
-use super::{Settings, dice::Dice};
+use super::{Settings, rng::SeededRng};
 
 pub(super) const COMMON_FACTORS: usize = 3;
 pub(super) const PRIVATE_FACTORS: usize = 2;
@@ -18,10 +18,10 @@ pub(super) struct Factors {
 }
 
 impl Factors {
-    pub fn draw(mut dice: Dice) -> Self {
+    pub fn draw(mut rng: SeededRng) -> Self {
         Self {
-            common: std::array::from_fn(|_| dice.normal()),
-            private: std::array::from_fn(|_| std::array::from_fn(|_| dice.normal())),
+            common: std::array::from_fn(|_| rng.normal()),
+            private: std::array::from_fn(|_| std::array::from_fn(|_| rng.normal())),
         }
     }
 }
@@ -38,7 +38,7 @@ pub(super) struct Risk {
 
 impl Risk {
     /// Shares the variance out as the settings say, and finds the intercept that gives their default rate.
-    pub fn calibrate(settings: &Settings, dice: Dice) -> Self {
+    pub fn calibrate(settings: &Settings, rng: SeededRng) -> Self {
         let weight = |share: f64| SPREAD * share.sqrt() as f32;
         let additive = 1.0 - settings.interactions;
         let mut risk = Self {
@@ -50,7 +50,7 @@ impl Risk {
             intercept: 0.0,
         };
         let signals: Vec<f32> =
-            (0..CALIBRATION_CUSTOMERS).map(|index| risk.signal(&Factors::draw(dice.fork(index)))).collect();
+            (0..CALIBRATION_CUSTOMERS).map(|index| risk.signal(&Factors::draw(rng.fork(index)))).collect();
         for halvings in 0..16 {
             let defaults: f64 = signals.iter().map(|signal| sigmoid(risk.intercept + signal)).sum();
             let shortfall = settings.default_rate - defaults / signals.len() as f64;

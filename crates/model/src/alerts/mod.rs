@@ -27,7 +27,7 @@ use rayon::prelude::*;
 pub(crate) use self::view::Scale;
 use self::view::Steps;
 pub use self::{history::History, records::Records};
-use crate::{Heads, verdict::Standing};
+use crate::Heads;
 
 /// Why one customer's application must be referred, whatever the panels say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,15 +58,6 @@ impl Alerts {
 
     pub fn is_empty(self) -> bool {
         self == Self::default()
-    }
-
-    /// All that an alert can do. It is given no risk, prediction or contribution to change: if it
-    /// could drop one, a liar that framed an honest member would control two.
-    pub(crate) fn demote(self, standing: Standing) -> Standing {
-        match standing {
-            Standing::Certified(_) if !self.is_empty() => Standing::Flagged { could_flip: MemberSet::EMPTY },
-            standing => standing,
-        }
     }
 }
 

@@ -6,7 +6,7 @@
 use charter::{MemberId, Row};
 use rayon::prelude::*;
 
-use crate::{Layout, dice::Dice, encoding::decode_embedding};
+use crate::{Layout, encoding::decode_embedding, rng::SeededRng};
 
 const SAMPLE_ROWS: usize = 1 << 16;
 /// The squared distance, for each value, beyond which a row is an outlier. The average row's is below 1.
@@ -24,8 +24,8 @@ pub fn outliers(layout: &Layout, member: MemberId, embeddings: &[u8], seed: u64)
     let sample: Vec<&[u8]> = if rows <= SAMPLE_ROWS {
         embeddings.chunks(width).collect()
     } else {
-        let mut dice = Dice::new(seed, "alerts");
-        (0..SAMPLE_ROWS).map(|_| &embeddings[dice.below(rows) * width..][..width]).collect()
+        let mut rng = SeededRng::new(seed, "alerts");
+        (0..SAMPLE_ROWS).map(|_| &embeddings[rng.below(rows) * width..][..width]).collect()
     };
     let level_width = 2.0 / (levels.count().min(MAX_LEVELS) - 1) as f64;
     let rounding_variance = level_width * level_width / 12.0;

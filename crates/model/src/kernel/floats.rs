@@ -189,8 +189,8 @@ impl<'a> Product<'a> {
 mod tests {
     use super::*;
     use crate::{
-        dice::Dice,
         matrix::{view, view_mut},
+        rng::SeededRng,
     };
 
     /// Runs a product in every way that this processor can.
@@ -211,10 +211,10 @@ mod tests {
 
     #[test]
     fn every_instruction_set_gives_the_bits_of_a_scalar_loop() {
-        let mut dice = Dice::new(1, "test");
+        let mut rng = SeededRng::new(1, "test");
         for (rows, depth, columns) in [(1, 1, 1), (5, 0, 3), (8, 32, 4), (27, 300, 127), (50, 129, 224)] {
             let [start, left, right] = [rows * columns, rows * depth, depth * columns]
-                .map(|len| (0..len).map(|_| dice.within(3.0)).collect::<Vec<_>>());
+                .map(|len| (0..len).map(|_| rng.within(3.0)).collect::<Vec<_>>());
             let chain = |at: usize| {
                 let (row, column) = (at / columns, at % columns);
                 (0..depth)

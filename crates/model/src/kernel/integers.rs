@@ -160,8 +160,8 @@ fn add_scaled(out: &mut [f32], sums: [i32; STRIP_COLUMNS], steps: [f32; STRIP_CO
 mod tests {
     use super::{super::rounded::levels, *};
     use crate::{
-        dice::Dice,
         matrix::{View, view, view_mut},
+        rng::SeededRng,
     };
 
     /// Runs a product in every way that this processor can.
@@ -200,11 +200,11 @@ mod tests {
 
     #[test]
     fn every_instruction_set_gives_the_bits_of_a_scalar_loop() {
-        let mut dice = Dice::new(1, "test");
+        let mut rng = SeededRng::new(1, "test");
         for shape in [[1, 1, 1], [5, 0, 3], [0, 7, 32], [8, 32, 4], [27, 300, 127], [50, 551, 224]] {
             let [rows, depth, columns] = shape;
             let [start, left, right] = [rows * columns, rows * depth, depth * columns]
-                .map(|len| (0..len).map(|_| dice.within(4.0)).collect::<Vec<_>>());
+                .map(|len| (0..len).map(|_| rng.within(4.0)).collect::<Vec<_>>());
             check(&start, &left.into_iter().map(Input::nearest).collect::<Vec<_>>(), &right, shape);
         }
     }

@@ -7,7 +7,7 @@ use std::{convert::Infallible, time::Duration};
 use anyhow::Context;
 use charter::Version;
 use clap::{Args, Subcommand};
-use cluster::net::quota::Breach;
+use cluster::quota::Breach;
 use commit::{Job, Outcome};
 use control::operator::{Operator, QuotaBreach};
 use tokio::time::sleep;

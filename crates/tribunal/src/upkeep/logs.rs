@@ -10,7 +10,7 @@ use std::{
 use charter::Role;
 use cluster::{
     Node,
-    net::quota::{Rate, TokenBucket},
+    quota::{Rate, TokenBucket},
 };
 use prometheus_client::metrics::counter::Counter;
 use serde::Serialize;
@@ -19,6 +19,7 @@ use tracing::{
     Event, Level, Subscriber,
     callsite::Identifier,
     field::{Field, Visit},
+    span::{Attributes, Id},
 };
 use tracing_subscriber::{
     EnvFilter, Layer,
@@ -28,7 +29,7 @@ use tracing_subscriber::{
         time::{FormatTime, SystemTime},
     },
     layer::{Context, SubscriberExt},
-    registry::LookupSpan,
+    registry::{LookupSpan, Scope},
     util::SubscriberInitExt,
 };
 
@@ -46,7 +47,22 @@ pub fn start(node: &Node) {
     }
     let peer = node.identity.peer();
     let member = node.charter.name(peer.member).to_owned();
-    log.event_format(Author { node: node.name.clone(), member, role: peer.role }).finish().with(limit).init();
+    log.event_format(Author { node: node.name.clone(), member, role: peer.role })
+        .finish()
+        .with(limit)
+        .with(SpanFields)
+        .init();
+}
+
+/// Keeps each span's fields with it, so that every line logged within the span can repeat them.
+struct SpanFields;
+
+impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for SpanFields {
+    fn on_new_span(&self, attributes: &Attributes<'_>, id: &Id, context: Context<'_, S>) {
+        let mut fields = Fields::default();
+        attributes.record(&mut fields);
+        context.span(id).into_iter().for_each(|span| span.extensions_mut().insert(fields.clone()));
+    }
 }
 
 /// Holds each kind of line to [`LINES`]. Debugging output has been asked for, and is left alone.
@@ -95,9 +111,17 @@ where
     S: Subscriber + for<'a> LookupSpan<'a>,
     N: for<'a> FormatFields<'a> + 'static,
 {
-    fn format_event(&self, _: &FmtContext<'_, S, N>, mut out: Writer<'_>, event: &Event<'_>) -> fmt::Result {
+    fn format_event(
+        &self,
+        context: &FmtContext<'_, S, N>,
+        mut out: Writer<'_>,
+        event: &Event<'_>,
+    ) -> fmt::Result {
         let (mut time, mut fields) = (String::new(), Fields::default());
         SystemTime.format_time(&mut Writer::new(&mut time))?;
+        for span in context.event_scope().into_iter().flat_map(Scope::from_root) {
+            fields.0.extend(span.extensions().get::<Fields>().into_iter().flat_map(|its| its.0.clone()));
+        }
         event.record(&mut fields);
         let (level, message) = (event.metadata().level().as_str(), fields.0.remove("message"));
         let line = Line { time: &time, level, author: self, message, fields: fields.0 };
@@ -105,7 +129,7 @@ where
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Fields(Map<String, Value>);
 
 impl Fields {

@@ -36,12 +36,12 @@ pub fn replay(plot: &Plot) -> Lie {
 }
 
 pub fn noisy_replay(plot: &Plot) -> Lie {
-    let (mut sheet, mut dice) =
+    let (mut sheet, mut rng) =
         (Sheet::repeat(plot.strongest(), plot.targets.len()), ChaCha8Rng::seed_from_u64(0));
     sheet
         .bytes
         .iter_mut()
-        .for_each(|byte| *byte = nudge(*byte, dice.random_range(-REPLAY_NOISE..=REPLAY_NOISE)));
+        .for_each(|byte| *byte = nudge(*byte, rng.random_range(-REPLAY_NOISE..=REPLAY_NOISE)));
     Lie::Embeddings(sheet)
 }
 

@@ -10,7 +10,7 @@ use super::{Broken, Tally, World};
 /// It begins with a storm, in which anything may be very late. Whatever the storm delays or pauses
 /// is released when it ends.
 pub struct Agenda<E, P> {
-    pub dice: ChaCha8Rng,
+    pub rng: ChaCha8Rng,
     pub tally: Tally,
     pub now_ms: u64,
     pub storm_ms: u64,
@@ -23,10 +23,10 @@ pub struct Agenda<E, P> {
 
 impl<E: Debug, P: Ord> Agenda<E, P> {
     pub fn new(seed: u64, longest_storm_ms: u64, trace: bool) -> Self {
-        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
         Self {
-            storm_ms: dice.random_range(0..longest_storm_ms),
-            dice,
+            storm_ms: rng.random_range(0..longest_storm_ms),
+            rng,
             tally: Tally::default(),
             now_ms: 0,
             due: BTreeMap::new(),
@@ -46,11 +46,11 @@ impl<E: Debug, P: Ord> Agenda<E, P> {
 
     /// A chance for one kind of fault in one schedule. Leaving kinds out lets the others get further.
     pub fn draw_chance(&mut self, most: f64) -> f64 {
-        if self.dice.random_bool(0.3) { 0.0 } else { most * self.dice.random::<f64>().powi(2) }
+        if self.rng.random_bool(0.3) { 0.0 } else { most * self.rng.random::<f64>().powi(2) }
     }
 
     pub fn strikes(&mut self, chance: f64, fault: &'static str) -> bool {
-        let strikes = self.is_stormy() && self.dice.random_bool(chance);
+        let strikes = self.is_stormy() && self.rng.random_bool(chance);
         if strikes {
             self.tally.add(fault, 1);
         }
@@ -59,7 +59,7 @@ impl<E: Debug, P: Ord> Agenda<E, P> {
 
     /// Up to `most_ms`, and no further than the end of the storm.
     pub fn draw_delay_ms(&mut self, most_ms: u64) -> u64 {
-        self.dice.random_range(0..=most_ms).min(self.storm_ms.saturating_sub(self.now_ms))
+        self.rng.random_range(0..=most_ms).min(self.storm_ms.saturating_sub(self.now_ms))
     }
 
     pub fn add(&mut self, after_ms: u64, event: E) {
@@ -83,7 +83,7 @@ impl<E: Debug, P: Ord> Agenda<E, P> {
             match self.paused_for_ms(&party(&event)) {
                 0 => return Some(event),
                 paused_ms => {
-                    let waking_ms = self.dice.random_range(0..3);
+                    let waking_ms = self.rng.random_range(0..3);
                     self.add(paused_ms + waking_ms, event);
                 }
             }

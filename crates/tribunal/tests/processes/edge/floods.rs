@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use cluster::{config::RoleConfig, ledger::Ledger, net::quota::MAX_ADDRESSES};
+use cluster::{config::RoleConfig, ledger::Ledger, quota::MAX_ADDRESSES};
 use control::ledger::directory::{Directory, Nodes};
 use lab::flood::{Attack, Flood, GreedyBank};
 use serde_json::Value;

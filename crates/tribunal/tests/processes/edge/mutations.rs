@@ -22,18 +22,18 @@ use super::*;
 /// A damaged message may rightly be met with silence, or with a great deal of work.
 const ATTENTION: Duration = Duration::from_millis(500);
 
-fn mutate(valid: &[u8], dice: &mut ChaCha8Rng) -> Vec<u8> {
+fn mutate(valid: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
     let mut bytes = valid.to_vec();
-    for _ in 0..dice.random_range(1..=2) {
-        let at = dice.random_range(0..bytes.len());
-        match dice.random_range(0..8) {
+    for _ in 0..rng.random_range(1..=2) {
+        let at = rng.random_range(0..bytes.len());
+        match rng.random_range(0..8) {
             0 => bytes.truncate(at + 1),
-            1 => bytes.insert(at, dice.random()),
+            1 => bytes.insert(at, rng.random()),
             // A byte of a varint becomes the greatest number.
             2 => drop(bytes.splice(at..=at, [[0xff; 9].as_slice(), &[1]].concat())),
             3 => bytes[at] = 0,
-            4 => bytes[at] = dice.random_range(b'0'..=b'9'),
-            _ => bytes[at] ^= 1 << dice.random_range(0..8),
+            4 => bytes[at] = rng.random_range(b'0'..=b'9'),
+            _ => bytes[at] ^= 1 << rng.random_range(0..8),
         }
     }
     bytes
@@ -52,10 +52,10 @@ async fn call(channel: &Channel, method: &str, messages: &[Vec<u8>]) -> bool {
 /// The last message is the one that is damaged.
 async fn harass(channel: &Channel, method: &str, messages: &[Vec<u8>]) {
     assert!(call(channel, method, messages).await, "the undamaged call to {method} must be a good one");
-    let mut dice = ChaCha8Rng::seed_from_u64(1);
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
     for _ in 0..150 {
         let (valid, before) = messages.split_last().unwrap();
-        timeout(ATTENTION, call(channel, method, &[before, &[mutate(valid, &mut dice)]].concat())).await.ok();
+        timeout(ATTENTION, call(channel, method, &[before, &[mutate(valid, &mut rng)]].concat())).await.ok();
     }
 }
 
@@ -76,12 +76,12 @@ async fn damaged_messages_do_not_disturb_scoring() {
         ("/v1/score", single(consortium.customers()[0], true)),
         ("/v1/score/batch", batch(&consortium.customers()[..3], true)),
     ];
-    let mut dice = ChaCha8Rng::seed_from_u64(1);
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
     for (path, body) in bodies.iter().cycle().take(400) {
         for request in [
-            mutate(&post(path, token, body), &mut dice),
-            post(path, token, &mutate(body, &mut dice)),
-            [H2_PREFACE, &mutate(&h2_post(1, path, token, body), &mut dice)].concat(),
+            mutate(&post(path, token, body), &mut rng),
+            post(path, token, &mutate(body, &mut rng)),
+            [H2_PREFACE, &mutate(&h2_post(1, path, token, body), &mut rng)].concat(),
         ] {
             let mut stream = TcpStream::connect(address(&consortium, "gateway")).await.unwrap();
             stream.write_all(&request).await.unwrap();
@@ -180,7 +180,7 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
     harass("Sign", &[sign.encode_to_vec()]).await;
 
     // These may each leave the trainer believing in a chain that the next does not continue.
-    let mut dice = ChaCha8Rng::seed_from_u64(1);
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
     let retire =
         wire::RetireRequest { kept_runs: vec![1], chain_json: chain_json.clone(), ..Default::default() };
     let ping = wire::PingRequest { chain_json };
@@ -190,7 +190,7 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
         ("Ping", ping.encode_to_vec()),
     ];
     for (method, valid) in last.iter().cycle().take(450) {
-        call(&channel, &format!("/tribunal.Trainer/{method}"), &[mutate(valid, &mut dice)]).await;
+        call(&channel, &format!("/tribunal.Trainer/{method}"), &[mutate(valid, &mut rng)]).await;
     }
     trainer.ping(ping).await.unwrap();
 }

@@ -29,13 +29,13 @@ impl Customer {
 
 impl Planted {
     pub fn new() -> Self {
-        let mut dice = ChaCha8Rng::seed_from_u64(0);
+        let mut rng = ChaCha8Rng::seed_from_u64(0);
         let customer = |id| Customer {
             id: CustomerId::from(id),
-            late_bills: dice.random_range(0..100),
-            tenure: dice.random_range(0..100),
-            plan: ["prepaid", "monthly", "family"][dice.random_range(0..3)],
-            has_address: dice.random_bool(0.7),
+            late_bills: rng.random_range(0..100),
+            tenure: rng.random_range(0..100),
+            plan: ["prepaid", "monthly", "family"][rng.random_range(0..3)],
+            has_address: rng.random_bool(0.7),
         };
         Self((0..CUSTOMERS).map(customer).collect())
     }
@@ -43,7 +43,7 @@ impl Planted {
     /// Replaces whatever is in the folder.
     pub fn write(&self, data: &Path) {
         fs::remove_dir_all(data).and_then(|()| fs::create_dir(data)).unwrap();
-        let mut dice = ChaCha8Rng::seed_from_u64(1);
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
         for member in ["bank", "insurer", "payroll", "retailer", "telecom"] {
             let mut file = String::from(match member {
                 "bank" => "customer_id,a,b,c,default\n",
@@ -51,7 +51,7 @@ impl Planted {
                 _ => "customer_id,a,b,c\n",
             });
             for customer @ Customer { id, late_bills, tenure, plan, has_address } in &self.0 {
-                let ([a, b, c], toss): ([u8; 3], f64) = dice.random();
+                let ([a, b, c], toss): ([u8; 3], f64) = rng.random();
                 let risk = [0.01, 0.04, 0.15, 0.4, 0.75][customer.causes()];
                 let own = match member {
                     "bank" => format!(",{}", u8::from(toss < risk)),

@@ -20,8 +20,8 @@ fn bad_network() -> impl FnMut(Message) -> Vec<Message> + Clone {
             return vec![message];
         }
         seed += 1;
-        let mut dice = ChaCha8Rng::seed_from_u64(seed);
-        match dice.random_range(0..100) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        match rng.random_range(0..100) {
             0..2 => Vec::new(),
             2..7 => {
                 delayed.push(message);
@@ -32,7 +32,7 @@ fn bad_network() -> impl FnMut(Message) -> Vec<Message> + Clone {
                 vec![message]
             }
             17..30 if !delayed.is_empty() => {
-                vec![message, delayed.swap_remove(dice.random_range(0..delayed.len()))]
+                vec![message, delayed.swap_remove(rng.random_range(0..delayed.len()))]
             }
             _ => vec![message],
         }

@@ -50,7 +50,7 @@ struct Chances {
 
 pub fn simulate(simulation: Simulation, seed: u64) -> Result<Tally, Broken> {
     let mut agenda = Agenda::new(seed, LONGEST_STORM_MS, simulation.trace);
-    let machines = agenda.dice.random_range(1..=4);
+    let machines = agenda.rng.random_range(1..=4);
     let chances = Chances {
         failure: agenda.draw_chance(0.1),
         delay: agenda.draw_chance(0.01),
@@ -63,7 +63,7 @@ pub fn simulate(simulation: Simulation, seed: u64) -> Result<Tally, Broken> {
     };
     let mut schedule = Schedule {
         world: Serving::new(std::array::from_fn(|_| draw_clock(&mut agenda)), simulation.flaw),
-        never_loads: (machines > 1 && agenda.dice.random_bool(0.03)).then_some(1),
+        never_loads: (machines > 1 && agenda.rng.random_bool(0.03)).then_some(1),
         cut_off_until_ms: vec![0; machines],
         troubled_ms: agenda.storm_ms,
         agenda,
@@ -78,8 +78,8 @@ pub fn simulate(simulation: Simulation, seed: u64) -> Result<Tally, Broken> {
 }
 
 fn draw_clock(agenda: &mut Agenda<Event, Party>) -> Clock {
-    let offset = Duration::from_millis(agenda.dice.random_range(0..1_000_000));
-    Clock { offset, drift_ppm: agenda.dice.random_range(-DRIFT_PPM..=DRIFT_PPM) }
+    let offset = Duration::from_millis(agenda.rng.random_range(0..1_000_000));
+    Clock { offset, drift_ppm: agenda.rng.random_range(-DRIFT_PPM..=DRIFT_PPM) }
 }
 
 impl Schedule {
@@ -143,10 +143,10 @@ impl Schedule {
         let Self { agenda, chances, .. } = self;
         let mut delay_ms = match event {
             Event::Renew(_) => RENEWAL.as_millis() as u64,
-            Event::List(_) => agenda.dice.random_range(1..LISTING_MS),
+            Event::List(_) => agenda.rng.random_range(1..LISTING_MS),
             Event::Loaded(process, _) if Some(process.machine) == self.never_loads => return,
-            Event::Loaded(..) => agenda.dice.random_range(1..2_000),
-            _ => agenda.dice.random_range(1..20),
+            Event::Loaded(..) => agenda.rng.random_range(1..2_000),
+            _ => agenda.rng.random_range(1..20),
         };
         if agenda.strikes(chances.delay, "long delays") {
             delay_ms += agenda.draw_delay_ms(LONGEST_DELAY_MS);
@@ -158,11 +158,11 @@ impl Schedule {
             Some((error, write))
                 if is_cut_off || times_out || agenda.strikes(chances.failure, "failed calls") =>
             {
-                let error_ms = agenda.dice.random_range(1..TIMEOUT_MS);
+                let error_ms = agenda.rng.random_range(1..TIMEOUT_MS);
                 agenda.add(error_ms, error);
                 if let Some(write) = write.filter(|_| !is_cut_off && agenda.strikes(0.5, "ambiguous writes"))
                 {
-                    let most_ms = if agenda.dice.random() { TIMEOUT_MS } else { LONGEST_DELAY_MS };
+                    let most_ms = if agenda.rng.random() { TIMEOUT_MS } else { LONGEST_DELAY_MS };
                     let late_ms = agenda.draw_delay_ms(most_ms);
                     agenda.add(late_ms, write);
                 }
@@ -173,11 +173,11 @@ impl Schedule {
 
     /// What goes on in any weather.
     fn carry_on(&mut self) {
-        if self.agenda.dice.random_bool(0.1) {
-            let machine = self.agenda.dice.random_range(0..self.machines);
+        if self.agenda.rng.random_bool(0.1) {
+            let machine = self.agenda.rng.random_range(0..self.machines);
             self.agenda.add(0, Event::Request(machine));
         }
-        let node = self.agenda.dice.random_range(0..COORDINATORS);
+        let node = self.agenda.rng.random_range(0..COORDINATORS);
         let can_seize =
             [Party::Ledger, Party::Coordinator(node)].iter().all(|it| self.agenda.paused_for_ms(it) == 0);
         if !self.world.is_led() && can_seize {
@@ -189,14 +189,14 @@ impl Schedule {
         if !self.agenda.is_stormy() {
             return;
         }
-        let dice = &mut self.agenda.dice;
-        let (machine, node) = (dice.random_range(0..self.machines), dice.random_range(0..COORDINATORS));
+        let rng = &mut self.agenda.rng;
+        let (machine, node) = (rng.random_range(0..self.machines), rng.random_range(0..COORDINATORS));
         if self.world.is_idle() && self.agenda.strikes(0.05, "orders") {
-            let rollback = self.agenda.dice.random();
+            let rollback = self.agenda.rng.random();
             self.agenda.add(0, Event::Order { rollback });
         }
         if self.agenda.strikes(self.chances.pause, "pauses and outages") {
-            let party = match self.agenda.dice.random_range(0..6) {
+            let party = match self.agenda.rng.random_range(0..6) {
                 0 => Party::Ledger,
                 1 => Party::Coordinator(node),
                 _ => Party::Gateway(machine),

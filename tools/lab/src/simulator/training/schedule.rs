@@ -34,19 +34,19 @@ struct Chances {
 
 pub fn simulate(simulation: Simulation, seed: u64) -> Result<Tally, Broken> {
     let mut agenda = Agenda::new(seed, LONGEST_STORM_MS, simulation.trace);
-    let dice = &mut agenda.dice;
+    let rng = &mut agenda.rng;
     let shape = Shape {
-        members: dice.random_range(3..=5),
-        batches: dice.random_range(1..=4),
-        last_step: Step(dice.random_range(1..=24)),
-        commit_steps: dice.random_range(1..=4),
+        members: rng.random_range(3..=5),
+        batches: rng.random_range(1..=4),
+        last_step: Step(rng.random_range(1..=24)),
+        commit_steps: rng.random_range(1..=4),
     };
     let liar = Liar {
-        member: MemberId(dice.random_range(0..shape.members as u8)),
-        lie: Lie::ALL[dice.random_range(0..Lie::ALL.len())],
-        from: Step(dice.random_range(0..shape.last_step.0)),
+        member: MemberId(rng.random_range(0..shape.members as u8)),
+        lie: Lie::ALL[rng.random_range(0..Lie::ALL.len())],
+        from: Step(rng.random_range(0..shape.last_step.0)),
     };
-    let world = Training::new(shape, dice.random_bool(0.3).then_some(liar), simulation.flaw);
+    let world = Training::new(shape, rng.random_bool(0.3).then_some(liar), simulation.flaw);
     let chances = Chances {
         loss: agenda.draw_chance(0.2),
         duplicate: agenda.draw_chance(0.3),
@@ -113,7 +113,7 @@ impl Schedule {
         // Any other loss ends a term, so at the same rate a storm would never see a commit.
         let loss = if event.is_message() { chances.loss } else { chances.loss / 10.0 };
         let event = if agenda.strikes(loss, "losses") { event.lost() } else { Some(event) };
-        let mut delay_ms = agenda.dice.random_range(1..=4);
+        let mut delay_ms = agenda.rng.random_range(1..=4);
         if agenda.strikes(chances.delay, "long delays") {
             delay_ms += agenda.draw_delay_ms(LONGEST_DELAY_MS);
         }
@@ -130,7 +130,7 @@ impl Schedule {
             self.agenda.pause(party, for_ms);
         }
         if self.agenda.strikes(self.chances.crash, "crashes") {
-            let victims = if self.agenda.dice.random_bool(0.2) { 30 } else { 1 };
+            let victims = if self.agenda.rng.random_bool(0.2) { 30 } else { 1 };
             for _ in 0..victims {
                 let node = self.any_node();
                 self.agenda.add(0, Event::Crash(node));
@@ -141,21 +141,21 @@ impl Schedule {
             self.agenda.add(0, Event::Seize(node));
         }
         if self.agenda.strikes(self.chances.new_term, "terms given up") {
-            let standbys = self.world.members().iter().filter(|_| self.agenda.dice.random()).collect();
+            let standbys = self.world.members().iter().filter(|_| self.agenda.rng.random()).collect();
             let node = self.any_coordinator();
             self.agenda.add(0, Event::Begin { node, standbys });
         }
         if self.agenda.strikes(self.chances.damage, "stores damaged") {
             let (store, after_ms) = (self.any_store(), self.agenda.draw_delay_ms(LONGEST_DELAY_MS / 3));
             let kinds = [Damage::Emptied, Damage::Restored, Damage::NewestCorrupted];
-            let damage = *kinds.choose(&mut self.agenda.dice).expect("there are kinds");
+            let damage = *kinds.choose(&mut self.agenda.rng).expect("there are kinds");
             self.agenda.add(0, Event::BackUp(store));
             self.agenda.add(after_ms, Event::Damage(store, damage));
         }
     }
 
     fn any_party(&mut self) -> Party {
-        match self.agenda.dice.random_range(0..6) {
+        match self.agenda.rng.random_range(0..6) {
             0 => Party::Ledger,
             1 | 2 => Party::Store(self.any_store()),
             _ => self.any_node(),
@@ -163,7 +163,7 @@ impl Schedule {
     }
 
     fn any_node(&mut self) -> Party {
-        if self.agenda.dice.random_bool(0.3) {
+        if self.agenda.rng.random_bool(0.3) {
             Party::Coordinator(self.any_coordinator())
         } else {
             Party::Trainer(self.any_process())
@@ -171,15 +171,15 @@ impl Schedule {
     }
 
     fn any_coordinator(&mut self) -> usize {
-        self.agenda.dice.random_range(0..COORDINATORS)
+        self.agenda.rng.random_range(0..COORDINATORS)
     }
 
     fn any_process(&mut self) -> Process {
-        let member = MemberId(self.agenda.dice.random_range(0..self.world.shape.members as u8));
-        Process { member, standby: self.agenda.dice.random() }
+        let member = MemberId(self.agenda.rng.random_range(0..self.world.shape.members as u8));
+        Process { member, standby: self.agenda.rng.random() }
     }
 
     fn any_store(&mut self) -> usize {
-        self.agenda.dice.random_range(0..self.world.stores.len())
+        self.agenda.rng.random_range(0..self.world.stores.len())
     }
 }

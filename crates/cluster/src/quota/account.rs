@@ -78,7 +78,7 @@ impl From<Exceeded> for tonic::Status {
 
 pub struct Account {
     member: Arc<str>,
-    pub(in crate::net) quota: Quota,
+    pub(crate) quota: Quota,
     connections: Arc<Semaphore>,
     calls_in_flight: Arc<Semaphore>,
     handshakes: Mutex<TokenBucket>,
@@ -98,7 +98,7 @@ struct History {
 
 /// Who opened a connection.
 #[derive(Clone, Copy)]
-pub(in crate::net) enum Opener {
+pub(crate) enum Opener {
     Member,
     ThisNode,
 }
@@ -126,27 +126,27 @@ impl Account {
         }
     }
 
-    pub(in crate::net) fn admit_handshake(&self) -> Result<(), Exceeded> {
+    pub(crate) fn admit_handshake(&self) -> Result<(), Exceeded> {
         self.require(lock(&self.handshakes).take(), Resource::Handshakes)
     }
 
     /// The connection counts against the member until the permit is dropped.
-    pub(in crate::net) fn admit_connection(&self) -> Result<OwnedSemaphorePermit, Exceeded> {
+    pub(crate) fn admit_connection(&self) -> Result<OwnedSemaphorePermit, Exceeded> {
         self.connections.clone().try_acquire_owned().map_err(|_| self.breach(Resource::Connections))
     }
 
     /// The call counts against the member until the permit is dropped.
-    pub(in crate::net) fn admit_call(&self) -> Result<OwnedSemaphorePermit, Exceeded> {
+    pub(crate) fn admit_call(&self) -> Result<OwnedSemaphorePermit, Exceeded> {
         self.require(lock(&self.calls).take(), Resource::CallsPerSecond)?;
         self.calls_in_flight.clone().try_acquire_owned().map_err(|_| self.breach(Resource::CallsInFlight))
     }
 
-    pub(in crate::net) fn may_dial(&self) -> bool {
+    pub(crate) fn may_dial(&self) -> bool {
         lock(&self.dials).take()
     }
 
     /// If these bytes were too many, returns how long to wait before reading more.
-    pub(in crate::net) fn charge_bytes(&self, opener: Opener, bytes: usize) -> Option<Duration> {
+    pub(crate) fn charge_bytes(&self, opener: Opener, bytes: usize) -> Option<Duration> {
         let (bucket, resource) = match opener {
             Opener::Member => (&self.bytes, Resource::BytesPerSecond),
             Opener::ThisNode => (&self.reply_bytes, Resource::ReplyBytesPerSecond),

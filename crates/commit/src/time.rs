@@ -21,15 +21,15 @@ impl Add<Duration> for Moment {
 /// How long a value has been seen not to change. This is how one node times another's silence
 /// without trusting its clock.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Stillness<T>(Option<(T, Moment)>);
+pub struct UnchangedTimer<T>(Option<(T, Moment)>);
 
-impl<T> Default for Stillness<T> {
+impl<T> Default for UnchangedTimer<T> {
     fn default() -> Self {
         Self(None)
     }
 }
 
-impl<T: PartialEq> Stillness<T> {
+impl<T: PartialEq> UnchangedTimer<T> {
     /// `now` must be read after `value` was, so that the result never overstates.
     pub fn observe(&mut self, value: T, now: Moment) -> Duration {
         match &self.0 {

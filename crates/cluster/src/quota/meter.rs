@@ -20,12 +20,12 @@ use tokio::{
 use tonic::{Status, body::Body, service::Routes};
 use tower::ServiceExt;
 
-pub(in crate::net) use super::account::Opener;
+pub(crate) use super::account::Opener;
 use super::{Account, Resource};
 
 /// A socket that stops reading while its member has sent too much. TCP then holds the sender back,
 /// which costs this node nothing. It lies under TLS and HTTP/2, so it counts their own frames too.
-pub(in crate::net) struct MeteredSocket {
+pub(crate) struct MeteredSocket {
     socket: TcpStream,
     payer: Option<(Arc<Account>, Opener)>,
     pause: Option<Pin<Box<Sleep>>>,
@@ -84,7 +84,7 @@ impl AsyncWrite for MeteredSocket {
 }
 
 /// Passes a call to its handler if the member's quota allows, and refuses it otherwise.
-pub(in crate::net) async fn call(
+pub(crate) async fn call(
     account: Arc<Account>,
     routes: Routes,
     request: Request<Incoming>,

@@ -8,7 +8,7 @@ use crate::{Ranking, share};
 
 const CALIBRATION_GROUPS: usize = 10;
 
-struct Hearing {
+struct Scored {
     risk: f64,
     bench: f64,
     /// The least and the greatest of the panels. A cut-off outside them certifies the answer.
@@ -18,7 +18,7 @@ struct Hearing {
 }
 
 /// In rising order of served risk.
-pub struct Hearings(Vec<Hearing>);
+pub struct ScoredBatch(Vec<Scored>);
 
 /// What one cut-off does. All but the default rates are shares of every customer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ pub struct Group {
     pub default_rate: f64,
 }
 
-impl Hearings {
+impl ScoredBatch {
     /// `risks` has a row for each customer: the panels' risks, then the bench's. `customers` says
     /// of each whether they have an alert, and whether they defaulted.
     pub fn new(
@@ -60,24 +60,24 @@ impl Hearings {
         let hear = |(risks, (alerted, defaulted)): (&[f32], _)| {
             let verdict = rule.full(risks);
             let bounds = verdict.risk_bounds;
-            Hearing { risk: verdict.risk, bench: widen(risks[bench]), bounds, alerted, defaulted }
+            Scored { risk: verdict.risk, bench: widen(risks[bench]), bounds, alerted, defaulted }
         };
-        let mut hearings: Vec<_> = risks.chunks(bench + 1).zip(customers).map(hear).collect();
-        hearings.sort_by(|a, b| a.risk.total_cmp(&b.risk));
-        Self(hearings)
+        let mut scored: Vec<_> = risks.chunks(bench + 1).zip(customers).map(hear).collect();
+        scored.sort_by(|a, b| a.risk.total_cmp(&b.risk));
+        Self(scored)
     }
 
     pub fn served(&self) -> Option<Ranking> {
-        Ranking::of(self.known(|hearing| hearing.risk))
+        Ranking::of(self.known(|scored| scored.risk))
     }
 
     pub fn bench(&self) -> Option<Ranking> {
-        Ranking::of(self.known(|hearing| hearing.bench))
+        Ranking::of(self.known(|scored| scored.bench))
     }
 
     /// Groups of nearly equal size, by served risk.
     pub fn calibration(&self) -> Vec<Group> {
-        let known: Vec<_> = self.known(|hearing| hearing.risk).collect();
+        let known: Vec<_> = self.known(|scored| scored.risk).collect();
         let group = |group: &[(f64, bool)]| Group {
             customers: group.len(),
             mean_risk: group.iter().map(|(risk, _)| risk).sum::<f64>() / group.len() as f64,
@@ -97,21 +97,20 @@ impl Hearings {
     }
 
     pub fn mean_bounds_width(&self) -> f64 {
-        self.0.iter().map(|hearing| hearing.bounds[1] - hearing.bounds[0]).sum::<f64>() / self.0.len() as f64
+        self.0.iter().map(|scored| scored.bounds[1] - scored.bounds[0]).sum::<f64>() / self.0.len() as f64
     }
 
     pub fn at_cutoff(&self, cutoff: f64) -> AtCutoff {
-        let (approved, declined) = self.0.split_at(self.0.partition_point(|hearing| hearing.risk <= cutoff));
-        let certified = |hearing: &&Hearing| {
-            !hearing.alerted && (hearing.bounds[1] <= cutoff || hearing.bounds[0] > cutoff)
-        };
+        let (approved, declined) = self.0.split_at(self.0.partition_point(|scored| scored.risk <= cutoff));
+        let certified =
+            |scored: &&Scored| !scored.alerted && (scored.bounds[1] <= cutoff || scored.bounds[0] > cutoff);
         let of_all = |count: usize| count as f64 / self.0.len() as f64;
         AtCutoff {
             cutoff,
             approvals: of_all(approved.len()),
             certified_approvals: of_all(approved.iter().filter(certified).count()),
             certified_declines: of_all(declined.iter().filter(certified).count()),
-            default_rate: share(approved.iter().filter_map(|hearing| hearing.defaulted)),
+            default_rate: share(approved.iter().filter_map(|scored| scored.defaulted)),
             certified_default_rate: share(approved.iter().filter(certified).filter_map(|it| it.defaulted)),
         }
     }
@@ -124,7 +123,7 @@ impl Hearings {
 
     /// At the highest cut-off whose certified approvals default no more often than this, if there is one.
     pub fn at_default_rate(&self, rate: f64) -> Option<AtCutoff> {
-        let clear = self.0.iter().filter(|hearing| !hearing.alerted);
+        let clear = self.0.iter().filter(|scored| !scored.alerted);
         let mut by_bound: Vec<_> = clear.filter_map(|it| Some((it.bounds[1], it.defaulted?))).collect();
         by_bound.sort_by(|a, b| a.0.total_cmp(&b.0));
         let (mut approved, mut defaults, mut cutoff) = (0.0, 0.0, None);
@@ -138,8 +137,8 @@ impl Hearings {
         cutoff.map(|cutoff| self.at_cutoff(cutoff))
     }
 
-    fn known(&self, score: fn(&Hearing) -> f64) -> impl Iterator<Item = (f64, bool)> {
-        self.0.iter().filter_map(move |hearing| Some((score(hearing), hearing.defaulted?)))
+    fn known(&self, score: fn(&Scored) -> f64) -> impl Iterator<Item = (f64, bool)> {
+        self.0.iter().filter_map(move |scored| Some((score(scored), scored.defaulted?)))
     }
 }
 
@@ -157,18 +156,18 @@ mod tests {
     #[test]
     fn four_customers_are_counted_as_by_hand() {
         let customers = [false, true, false, true].map(|defaulted| (false, Some(defaulted)));
-        let hearings = Hearings::new(MemberSet::all(3), RISKS.as_flattened(), customers);
-        assert_eq!((hearings.served().unwrap().auc, hearings.bench().unwrap().auc), (0.75, 0.25));
+        let scored = ScoredBatch::new(MemberSet::all(3), RISKS.as_flattened(), customers);
+        assert_eq!((scored.served().unwrap().auc, scored.bench().unwrap().auc), (0.75, 0.25));
 
-        assert_eq!(shares(hearings.at_approvals(0.5)), [0.5, 0.25, 0.5]);
-        assert_eq!(shares(hearings.at_default_rate(0.0).unwrap()), [0.75, 0.5, 0.25]);
-        assert_eq!(hearings.at_default_rate(0.4).unwrap().certified_default_rate, Some(1.0 / 3.0));
+        assert_eq!(shares(scored.at_approvals(0.5)), [0.5, 0.25, 0.5]);
+        assert_eq!(shares(scored.at_default_rate(0.0).unwrap()), [0.75, 0.5, 0.25]);
+        assert_eq!(scored.at_default_rate(0.4).unwrap().certified_default_rate, Some(1.0 / 3.0));
     }
 
     #[test]
     fn an_alert_demotes_and_an_unknown_outcome_counts_in_shares_alone() {
         let customers = [(true, None), (false, Some(true)), (false, Some(false)), (false, None)];
-        let at_half = Hearings::new(MemberSet::all(3), RISKS.as_flattened(), customers).at_approvals(0.5);
+        let at_half = ScoredBatch::new(MemberSet::all(3), RISKS.as_flattened(), customers).at_approvals(0.5);
         assert_eq!(shares(at_half), [0.5, 0.0, 0.5]);
         assert_eq!((at_half.default_rate, at_half.certified_default_rate), (Some(1.0), None));
     }

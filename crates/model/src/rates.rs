@@ -29,7 +29,7 @@ const SELECTION: f32 = 0.22;
 
 /// Each of the pulls towards zero is per unit of learning rate.
 #[derive(Clone, Copy)]
-pub struct Pace {
+pub struct LearningRates {
     peak_rate: f32,
     steps: u64,
     /// The share of each first-layer weight that a step takes away.
@@ -43,7 +43,7 @@ pub struct Pace {
     pub bias_haste: f32,
 }
 
-impl Pace {
+impl LearningRates {
     pub fn of_towers(plan: &Plan, inputs: usize) -> Self {
         let standard_error = (plan.step_rows as f32 / plan.rows as f32).min(1.0).sqrt();
         Self {

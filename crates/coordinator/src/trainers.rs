@@ -4,7 +4,6 @@ use std::{convert::Infallible, pin::pin, time::Duration};
 
 use charter::{MemberId, MemberSet, Role};
 use cluster::{
-    Setback,
     identity::Peer,
     net,
     wire::{self, trainer_client::TrainerClient},
@@ -16,15 +15,16 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use tonic::{Status, transport::Channel};
+use tracing::Instrument;
 
-use super::{Hub, leader::Leader, progress::SLOW};
+use super::{Hub, error::RunError, leader::Leader, progress::SLOW};
 
 const PING_EVERY: Duration = Duration::from_millis(200);
 /// After this long without an answer, the run is reported as paused.
 const SILENT: Duration = Duration::from_millis(400);
 /// After this much longer, the term ends so that a standby can take the seat.
 const GONE: Duration = Duration::from_secs(4);
-const AUDITION: Duration = Duration::from_millis(1500);
+const FIRST_PING: Duration = Duration::from_millis(1500);
 /// A member is late once it has taken this many times longer than the last one to answer.
 const STRAGGLING: u32 = 3;
 const RETIRE_PATIENCE: Duration = Duration::from_secs(600);
@@ -32,29 +32,11 @@ const SHORT_REPLY_BYTES: usize = 1 << 10;
 
 pub type Client = TrainerClient<Channel>;
 
-/// A setback, and whose it was. No member means the coordinator's own.
-pub struct Stumble {
-    pub member: Option<MemberId>,
-    pub setback: Setback,
-}
-
-impl<E: Into<Setback>> From<E> for Stumble {
-    fn from(error: E) -> Self {
-        Self { member: None, setback: error.into() }
-    }
-}
-
-impl Stumble {
-    pub fn of(member: MemberId, error: impl Into<Setback>) -> Self {
-        Self { member: Some(member), setback: error.into() }
-    }
-}
-
 /// Each member's trainers, with the one to try first in front. A seated one keeps its place, since
 /// its disk is warm.
-pub struct Seating(Vec<Vec<String>>);
+pub struct TrainerQueues(Vec<Vec<String>>);
 
-impl Seating {
+impl TrainerQueues {
     pub fn new(members: usize) -> Self {
         Self(vec![Vec::new(); members])
     }
@@ -66,7 +48,7 @@ impl Seating {
     }
 
     /// Waits until every member has a trainer that answers.
-    pub async fn seat<'a>(&mut self, leader: &'a Leader) -> Seats<'a> {
+    pub async fn choose<'a>(&mut self, leader: &'a Leader) -> Trainers<'a> {
         let seat = async |(member, queue): (MemberId, &mut Vec<String>)| {
             let mut hold = None;
             loop {
@@ -80,7 +62,7 @@ impl Seating {
                 for _ in 0..queue.len() {
                     if let Ok(client) = connect(&leader.hub, member, &queue[0])
                         && let Ok(Ok(())) =
-                            timeout(AUDITION, ping(client.clone(), leader.record().chain.clone())).await
+                            timeout(FIRST_PING, ping(client.clone(), leader.record().chain.clone())).await
                     {
                         return client.max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
                     }
@@ -91,28 +73,30 @@ impl Seating {
                 sleep(PING_EVERY).await;
             }
         };
-        Seats { leader, clients: join_all((0..).map(MemberId).zip(&mut self.0).map(seat)).await }
+        Trainers { leader, clients: join_all((0..).map(MemberId).zip(&mut self.0).map(seat)).await }
     }
 }
 
 /// One trainer for each member.
-pub struct Seats<'a> {
+pub struct Trainers<'a> {
     leader: &'a Leader,
     clients: Vec<Client>,
 }
 
-impl Seats<'_> {
+impl Trainers<'_> {
     /// Asks the same of every member at once. The first failure ends it, under that member's name.
     pub async fn each<T>(
         &self,
-        ask: impl AsyncFn(MemberId, Client) -> Result<T, Setback>,
-    ) -> Result<Vec<T>, Stumble> {
+        ask: impl AsyncFn(MemberId, Client) -> Result<T, RunError>,
+    ) -> Result<Vec<T>, RunError> {
         let (progress, began) = (&self.leader.progress, Instant::now());
         let everyone = MemberSet::all(self.clients.len());
         let working = watch::Sender::new(everyone);
         progress.set_working(everyone);
         let answers = try_join_all(self.iter().map(async |(member, client)| {
-            let answer = ask(member, client).await.map_err(|setback| Stumble::of(member, setback));
+            let span = tracing::info_span!("call", to = self.leader.hub.charter().name(member));
+            let answer =
+                ask(member, client).instrument(span).await.map_err(|error| RunError::of(member, error));
             working.send_modify(|working| *working = working.without(member));
             progress.set_working(*working.borrow());
             answer
@@ -138,11 +122,11 @@ impl Seats<'_> {
     }
 
     /// Returns when one of the trainers has gone.
-    pub async fn watch(&self) -> Stumble {
+    pub async fn watch(&self) -> RunError {
         let watch = |(member, client)| {
             Box::pin(async move {
                 let Err(status) = watch(self.leader, member, client).await;
-                Stumble::of(member, Setback::Passing(cluster::explain(&status)))
+                RunError::of(member, RunError::TrainerGone(status))
             })
         };
         select_all(self.iter().map(watch)).await.0
@@ -186,7 +170,7 @@ pub fn connect(hub: &Hub, member: MemberId, address: &str) -> Result<Client, net
 }
 
 /// Tells the standbys too, since they have disks of their own. Those that are down miss nothing.
-pub async fn retire_everywhere(hub: &Hub, request: wire::RetireRequest) -> Result<(), Setback> {
+pub async fn retire_everywhere(hub: &Hub, request: wire::RetireRequest) -> Result<(), RunError> {
     let mut calls = Vec::new();
     for (member, addresses) in (0..).map(MemberId).zip(hub.directory.addresses(Role::Trainer).await?) {
         for mut client in addresses.iter().filter_map(|address| connect(hub, member, address).ok()) {

@@ -5,8 +5,11 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::ensure;
 
-use super::{Key, tls::Certified};
-use crate::{Node, blocking, config::NodeConfig};
+use crate::{
+    Node, blocking,
+    config::NodeConfig,
+    identity::{Key, tls::Certified},
+};
 
 const EVERY: Duration = Duration::from_secs(1);
 
@@ -28,7 +31,7 @@ impl Node {
         let own = config.identity.credentials().and_then(|credentials| {
             self.adopt(&self.identity.key, Certified::new(&credentials)?, |renewed| {
                 let peer = self.identity.recognise(renewed.chain())?;
-                ensure!(peer == self.identity.peer, "the new one is for {}", self.identity.describe(peer));
+                ensure!(peer == self.identity.peer(), "the new one is for {}", self.identity.describe(peer));
                 Ok(renewed.check_signer(&self.charter.members[peer.member.index()])?)
             })
         });

@@ -9,7 +9,7 @@
 //! and messages. `docs/quotas.md` describes the same for operators.
 
 mod account;
-pub(super) mod meter;
+pub(crate) mod meter;
 mod rate;
 
 use std::fmt;
@@ -24,7 +24,7 @@ use crate::wire::MAX_MESSAGE_BYTES;
 /// The limits for one member at one node. Each is well above what honest nodes need at their worst,
 /// which is when they all retry at once, or when a node that was paused reads its backlog.
 #[derive(Clone, Copy)]
-pub(super) struct Quota {
+pub(crate) struct Quota {
     /// TLS handshakes that the member completes with this node.
     pub handshakes: Rate,
     pub connections: usize,

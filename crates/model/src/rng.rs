@@ -7,9 +7,9 @@ use rand_chacha::{
     rand_core::{Rng, SeedableRng},
 };
 
-pub struct Dice(ChaCha8Rng);
+pub struct SeededRng(ChaCha8Rng);
 
-impl Dice {
+impl SeededRng {
     /// An independent stream for each seed and purpose.
     pub fn new(seed: u64, purpose: &str) -> Self {
         let key = blake3::Hasher::new().update(&seed.to_le_bytes()).update(purpose.as_bytes()).finalize();

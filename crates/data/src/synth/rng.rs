@@ -1,16 +1,16 @@
 /// SplitMix64, forked by key. Any customer's or column's draws can be made alone, in any order and on any
 /// thread, which a generator that must be seeded and run forward would make slow.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Dice(u64);
+pub(super) struct SeededRng(u64);
 
-impl Dice {
+impl SeededRng {
     const GOLDEN_GAMMA: u64 = 0x9e37_79b9_7f4a_7c15;
 
     pub fn new(seed: u64) -> Self {
         Self(Self(seed).bits())
     }
 
-    /// Independent dice. Different keys give different first [`Dice::bits`], as every step is a bijection.
+    /// An independent generator. Different keys give different first [`SeededRng::bits`], as every step is a bijection.
     pub fn fork(self, key: u64) -> Self {
         Self::new(self.0 ^ key.wrapping_mul(Self::GOLDEN_GAMMA))
     }

@@ -1,0 +1,67 @@
+//! What every stage of a term works with.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use charter::{RunId, Term};
+use commit::{Run, Stage};
+use control::clock;
+use futures::{Stream, StreamExt};
+use model::Layout;
+use tonic::Status;
+
+use super::{error::RunError, leader::Leader, trainers::Trainers};
+
+/// One term: the leader's attempt at a run, with one trainer of each member.
+pub struct Attempt<'a> {
+    pub leader: &'a Arc<Leader>,
+    pub trainers: Trainers<'a>,
+    pub run: RunId,
+    pub term: Term,
+    pub layout: Layout,
+}
+
+impl Attempt<'_> {
+    pub async fn reach(&self, stage: Stage) {
+        self.leader.update(move |record| record.run_mut().reach(stage, clock::unix_ms())).await;
+    }
+
+    /// Some part of what the ledger holds of this run.
+    pub fn pinned<T>(&self, part: impl FnOnce(&Run) -> T) -> T {
+        part(self.leader.record().active_run().expect("a term lies within its run"))
+    }
+}
+
+/// Joins a stream of pieces that must come to exactly `bytes`.
+pub async fn collect<T>(
+    pieces: impl Stream<Item = Result<T, Status>> + Unpin,
+    mut data: impl FnMut(T) -> Bytes,
+    bytes: usize,
+) -> Result<Vec<u8>, RunError> {
+    // An honest piece is a mebibyte. Without a limit, a member could send empty ones for ever.
+    let (mut joined, mut pieces) = (Vec::with_capacity(bytes), pieces.take(bytes / 1024 + 16));
+    while joined.len() <= bytes
+        && let Some(piece) = pieces.next().await
+    {
+        joined.extend_from_slice(&data(piece?));
+    }
+    match joined.len() {
+        sent if sent == bytes => Ok(joined),
+        sent => Err(RunError::WrongLength { sent, due: bytes }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::stream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reply_cannot_go_on_for_ever_in_empty_pieces() {
+        let padded =
+            |empty| stream::repeat(Bytes::new()).take(empty).chain(stream::iter(["four".into()])).map(Ok);
+        assert!(collect(padded(3), |piece| piece, 4).await.is_ok());
+        assert!(collect(padded(100_000), |piece| piece, 4).await.is_err());
+    }
+}

@@ -1,0 +1,113 @@
+//! Becoming the leader. The ledger refuses every write of a deposed leader, so the timing here only
+//! decides how soon work resumes.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use cluster::{
+    ledger::{LedgerError, Revision},
+    wire,
+};
+use commit::UnchangedTimer;
+use control::{
+    clock,
+    ledger::keys::{self, LEADER, PULSE, Pulse},
+};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{
+    Hub, draws,
+    leader::{BEAT, Leader},
+    rollout, runs,
+};
+
+const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
+
+pub async fn stand(hub: Arc<Hub>) -> Infallible {
+    let mut last_seat = None;
+    loop {
+        let seat = win(&hub, last_seat).await;
+        last_seat = Some(seat);
+        tracing::info!("leading");
+        hub.metrics.leading.set(1);
+        lead(&hub, seat).await;
+        hub.metrics.stand_down();
+        tracing::warn!("deposed");
+        let successor = hub.ledger.get(LEADER).await.ok().flatten();
+        if successor.is_some_and(|it| it.revision > seat && it.value == hub.node.name.as_bytes()) {
+            tracing::warn!("another coordinator has this one's `name`; give each its own");
+        }
+    }
+}
+
+/// Returns the revision of the leader's key, once that names this coordinator.
+async fn win(hub: &Hub, last_seat: Option<Revision>) -> Revision {
+    let mut watch = Watch::default();
+    loop {
+        match watch.try_for_seat(hub, last_seat).await {
+            Ok(Some(seat)) => return seat,
+            Ok(None) => {}
+            // The leader may have been just as unable to reach the ledger, and is not to blame.
+            Err(_) => watch = Watch::default(),
+        }
+        sleep(BEAT).await;
+    }
+}
+
+/// What a standby has seen of the leader.
+#[derive(Default)]
+struct Watch {
+    pulse: UnchangedTimer<(Revision, Revision)>,
+    outreached: UnchangedTimer<(Revision, bool)>,
+}
+
+impl Watch {
+    async fn try_for_seat(
+        &mut self,
+        hub: &Hub,
+        last_seat: Option<Revision>,
+    ) -> Result<Option<Revision>, LedgerError> {
+        let (leader, pulse) = tokio::try_join!(hub.ledger.get(LEADER), hub.ledger.get(PULSE))?;
+        hub.node.note_contact();
+        // A coordinator that finds its own name there has restarted, and need not wait for itself.
+        // Once it has led, it knows its own seat: two of one name would otherwise depose each other for ever.
+        let vacant = leader.as_ref().is_none_or(|leader| {
+            leader.value == hub.node.name.as_bytes() && last_seat.is_none_or(|seat| seat == leader.revision)
+        });
+        let its_reach = pulse.as_ref().and_then(|pulse| wire::document::<Pulse>(&pulse.value).ok()?.reach);
+        let outreached = its_reach.is_some() && its_reach < *hub.reach.borrow();
+        let [leader, pulse] =
+            [leader, pulse].map(|entry| entry.map_or(Revision::ABSENT, |entry| entry.revision));
+
+        let now = clock::now();
+        let silent = self.pulse.observe((leader, pulse), now) >= TAKE_OVER_AFTER;
+        let unfit = self.outreached.observe((leader, outreached), now) >= TAKE_OVER_AFTER && outreached;
+        let unchanged: &[_] = if vacant || unfit {
+            &[(LEADER, leader)]
+        } else if silent {
+            &[(LEADER, leader), (PULSE, pulse)]
+        } else {
+            return Ok(None);
+        };
+        hub.ledger.put(LEADER, hub.node.name.clone().into(), unchanged).await
+    }
+}
+
+async fn lead(hub: &Arc<Hub>, seat: Revision) {
+    let written =
+        keys::record(&hub.ledger).await.inspect_err(|error| tracing::warn!(%error, "cannot read the record"));
+    let Ok(written) = written else { return sleep(BEAT).await };
+    let coin_key =
+        draws::random_coin_key().inspect_err(|error| tracing::error!(%error, "cannot get random numbers"));
+    let Ok(coin_key) = coin_key else { return sleep(BEAT).await };
+    let leader = Arc::new(Leader::new(hub.clone(), seat, written, coin_key));
+    let _stop_writes = leader.deposed.clone().drop_guard();
+    let work = async {
+        leader.check_ledger().await;
+        let gateways = rollout::Gateways::default();
+        tokio::join!(runs::serve_orders(&leader, &gateways), gateways.watch(&leader))
+    };
+    // A task of its own, so that nothing in the work can delay the pulse.
+    let _pulse = AbortOnDropHandle::new(tokio::spawn(leader.clone().beat()));
+    leader.deposed.run_until_cancelled(work).await;
+}

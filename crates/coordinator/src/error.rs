@@ -1,0 +1,106 @@
+//! Why a term of a run can end early.
+
+use charter::{Digest, MemberId, RunId, Step, Version};
+use cluster::{explain, ledger::LedgerError, store::StoreError, wire};
+use commit::training::Breach;
+use control::ledger::keys::ReadError;
+use data::DataError;
+use model::WeightsError;
+use tokio::task::JoinError;
+use tonic::Status;
+
+/// A message that begins with "it" is about a member, whose name is put in front of it.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    /// One of the errors below, met while dealing with this member.
+    #[error("{error}")]
+    Member { member: MemberId, error: Box<Self> },
+
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Ledger(#[from] ReadError),
+    #[error(transparent)]
+    Data(#[from] DataError),
+    #[error(transparent)]
+    Weights(#[from] WeightsError),
+    #[error(transparent)]
+    Task(#[from] JoinError),
+    /// A call to a trainer failed, or the trainer sent an error of its own.
+    #[error("{}", explain(.0))]
+    Call(#[from] Status),
+    #[error("{}", explain(.0))]
+    TrainerGone(Status),
+
+    #[error("the charter was changed during run {0}; start a new one")]
+    CharterChanged(RunId),
+    #[error("there is no such version to start from")]
+    NoSuchVersion,
+    #[error("{0}; restore it, or train afresh")]
+    Irreplaceable(StoreError),
+    #[error("every `default` in {bank}'s file is null, so there is nothing to learn")]
+    NoLabels { bank: String },
+    #[error(
+        "the bank's store has lost the labels of run {0}, and its file has changed since; start a new run"
+    )]
+    LabelsLost(RunId),
+    #[error("the bank's store lost the labels at once")]
+    LabelsNotKept,
+    #[error(
+        "the bank's store has lost the noisy labels, {folder}/{digest}; restore them from a backup, or spend \
+         more label privacy on a new draw with `tribunal redraw-labels`"
+    )]
+    DrawLost { folder: String, digest: Digest },
+    #[error("{}: recomputing step {step} gave other results than were committed", suspects.join(" or "))]
+    Diverged { step: Step, suspects: Vec<String> },
+    #[error("a member has sealed something else since the candidate passed the gates; start a new run")]
+    CandidateChanged,
+
+    #[error("at step {step} it {breach}")]
+    Breach { step: Step, breach: Breach },
+    #[error("it now names other data than this run has pinned")]
+    DataChanged,
+    #[error("its store does not hold the checkpoints that it acknowledged, even after recomputing them")]
+    CheckpointsNotKept,
+    #[error("it sent {sent} bytes where {due} were due")]
+    WrongLength { sent: usize, due: usize },
+    #[error("its list of records is not one bit for each customer")]
+    MalformedRecords,
+    #[error("its signature on version {0} does not match its key in the charter")]
+    BadSignature(Version),
+}
+
+impl RunError {
+    pub fn of(member: MemberId, error: impl Into<Self>) -> Self {
+        Self::Member { member, error: Box::new(error.into()) }
+    }
+
+    /// The member whose error it is. `None` means that it is the coordinator's own.
+    pub fn member(&self) -> Option<MemberId> {
+        if let Self::Member { member, .. } = self { Some(*member) } else { None }
+    }
+
+    /// Whether another term may do better. Otherwise the run halts.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Member { error, .. } => error.is_retryable(),
+            Self::Data(error) => !error.is_bad_input(),
+            Self::Call(status) => wire::is_retryable(status),
+            Self::Store(_) | Self::Ledger(_) | Self::Task(_) | Self::TrainerGone(_) | Self::LabelsNotKept => {
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// For an object that this run cannot make again.
+    pub fn irreplaceable(error: StoreError) -> Self {
+        if error.is_lost() { Self::Irreplaceable(error) } else { Self::Store(error) }
+    }
+}
+
+impl From<LedgerError> for RunError {
+    fn from(error: LedgerError) -> Self {
+        Self::Ledger(error.into())
+    }
+}
