@@ -234,15 +234,16 @@ def nights(files):
         original, alerted, honest = files.tables[OPTIONS.liar].copy(), [], []
         for night in range(1, shown[-1] + 1):
             files.pass_a_night()
-            table = files.tables[OPTIONS.liar].copy()
+            table, lies = files.tables[OPTIONS.liar], []
             for (donor, pace), rows in zip(groups, victims):
                 share = paces[pace](night)
                 if share is None:
-                    table.loc[files.ids[rows]] = None
+                    table = table.drop(files.ids[rows])
                 elif share > 0:
                     donors = plot.on_the_way(rows, plot.donor(DONORS[donor]), share)
-                    table.loc[files.ids[rows]] = original.iloc[donors].set_axis(files.ids[rows])
-            cluster.publish("train", **{OPTIONS.liar: table})
+                    table = table.drop(files.ids[rows])
+                    lies.append(original.iloc[donors].set_axis(files.ids[rows]))
+            cluster.publish("train", **{OPTIONS.liar: pd.concat([table, *lies])})
             if night in shown:
                 alerted.append(cluster.alerted(victims.ravel(), OPTIONS.liar).reshape(victims.shape))
                 honest.append(np.delete(cluster.alerted(), victims.ravel()))

@@ -138,10 +138,12 @@ fn assert_few(alerts: &[Alerts], rows: &[usize]) {
 #[test]
 fn honest_members_raise_few_alerts_however_alike_their_customers() {
     type Opinion = fn(usize, usize, f32) -> f32;
-    let worlds: [Opinion; 5] = [
+    let worlds: [Opinion; 6] = [
         |_, _, opinion| opinion,
         |_, _, opinion| opinion.round(),
         |_, _, _| 0.0,
+        // The members have nothing in common.
+        |member, row, _| noise(row, member, 0),
         // One member's code for "no record" looks safe to it.
         |member, row, opinion| if member == 1 && row % 20 == 0 { STRONGEST } else { opinion },
         // Every member has the code, and only one finds it safe.

@@ -18,8 +18,9 @@ use super::{
 const RISKY: Steps = deviations(0.3);
 /// Only customers whom the member finds safer than this are its favourites.
 const FAVOURITE: Steps = deviations(-0.8);
-/// Among this share of the roster, the member's very safest, one disputed customer is already suspect.
-const SAFEST_SHARE: f64 = 0.004;
+/// Among a member's very safest customers, even one is suspect if the others' view is high enough. Each
+/// pair is a share of the roster, which the members divide among them, and the view that goes with it.
+const SAFEST: [(f64, Steps); 2] = [(0.02, RISKY), (0.1, deviations(0.8))];
 /// Favourites are judged in bands of at least this many, so that a majority is unlikely to be chance.
 const MIN_BAND_ROWS: usize = 32;
 
@@ -47,9 +48,10 @@ pub fn disputed(members: &[Examined], member: usize) -> Vec<Row> {
         // Customers with the same view are in the same band, so their order does not matter.
         let last = favourites[favourites.len().min(start + MIN_BAND_ROWS) - 1].view;
         let end = favourites.partition_point(|favourite| favourite.view <= last);
-        let risky: Vec<_> = favourites[start..end].iter().filter(|it| it.others > RISKY).collect();
-        if end as f64 <= SAFEST_SHARE * own.len() as f64 || is_majority(&risky, end - start) {
-            disputed.extend(risky.iter().map(|favourite| favourite.row));
+        let (band, rank) = (&favourites[start..end], (end * members.len()) as f64 / own.len() as f64);
+        let by_rank = SAFEST.iter().find(|&&(share, _)| rank <= share).map(|&(_, view)| view);
+        if let Some(limit) = is_mostly_risky(band).then_some(RISKY).or(by_rank) {
+            disputed.extend(band.iter().filter(|it| it.others > limit).map(|it| it.row));
         }
         start = end;
     }
@@ -58,12 +60,13 @@ pub fn disputed(members: &[Examined], member: usize) -> Vec<Row> {
 
 /// Customers who share a code for "no record", such as -9, look alike to every member. The others then
 /// hold a single opinion about all of them, which is no evidence however often it is repeated.
-fn is_majority(risky: &[&Favourite], band_rows: usize) -> bool {
-    let outnumber = |rows: usize| 2 * rows > band_rows.max(MIN_BAND_ROWS);
-    outnumber(risky.len()) && {
-        let mut opinions = HashMap::<Steps, usize>::new();
-        risky.iter().for_each(|favourite| *opinions.entry(favourite.others).or_default() += 1);
-        let commonest = opinions.into_values().max().unwrap_or(0);
-        2 * commonest < risky.len()
+fn is_mostly_risky(band: &[Favourite]) -> bool {
+    let risky = || band.iter().map(|favourite| favourite.others).filter(|&others| others > RISKY);
+    let count = risky().count();
+    if 2 * count <= band.len().max(MIN_BAND_ROWS) {
+        return false;
     }
+    let mut opinions = HashMap::<Steps, usize>::new();
+    risky().for_each(|opinion| *opinions.entry(opinion).or_default() += 1);
+    opinions.into_values().all(|holders| 2 * holders < count)
 }

@@ -3,6 +3,8 @@
 //! The view is read from the real heads, so it means the same whatever a member's embeddings look like,
 //! and it can be compared from one set of weights to the next.
 
+use std::collections::HashMap;
+
 use charter::MemberId;
 use rayon::prelude::*;
 
@@ -18,7 +20,7 @@ const STEPS_PER_DEVIATION: f32 = 256.0;
 /// A member that the heads ignore has no spread at all, and this stands in for it. In log-odds.
 const MIN_DEVIATION: f32 = 0.01;
 const SCALE_SAMPLE_ROWS: usize = 1 << 16;
-const TASK_ROWS: usize = 1 << 10;
+const TASK_ROWS: usize = 1 << 16;
 
 /// So many of a member's standard deviations, in steps.
 pub const fn deviations(count: f32) -> Steps {
@@ -72,7 +74,7 @@ pub fn views(heads: &Heads, member: MemberId, embeddings: &[u8]) -> Vec<Steps> {
 
 /// For each row, the mean log-odds of the member's panels. The other members' values are held at zero,
 /// so nothing that they seal has a part in it.
-fn effects<T: Clone + Default + Send>(
+fn effects<T: Copy + Default + Send>(
     heads: &Heads,
     member: MemberId,
     embeddings: &[u8],
@@ -83,16 +85,19 @@ fn effects<T: Clone + Default + Send>(
         (0..layout.panels().len()).filter(|&at| layout.panels()[at].contains(member)).collect();
     let zeros: Vec<_> = layout.members().iter().map(|other| vec![0; layout.embedding_bytes(other)]).collect();
     let mut effects = vec![T::default(); embeddings.len() / width];
-    effects.par_chunks_mut(TASK_ROWS).zip(embeddings.par_chunks(TASK_ROWS * width)).for_each(
-        |(effects, rows)| {
-            let mut customer: Vec<_> = zeros.iter().map(Vec::as_slice).collect();
-            let mut scores = vec![0.0; layout.panels().len()];
-            for (effect, embedding) in effects.iter_mut().zip(rows.chunks(width)) {
+    let tasks = effects.par_chunks_mut(TASK_ROWS).zip(embeddings.par_chunks(TASK_ROWS * width));
+    tasks.for_each(|(effects, rows)| {
+        let mut customer: Vec<_> = zeros.iter().map(Vec::as_slice).collect();
+        let mut scores = vec![0.0; layout.panels().len()];
+        // Rounded embeddings repeat, so the heads are asked about each only once.
+        let mut known = HashMap::new();
+        for (effect, embedding) in effects.iter_mut().zip(rows.chunks(width)) {
+            *effect = *known.entry(embedding).or_insert_with(|| {
                 customer[member.index()] = embedding;
                 heads.customer_scores(&customer, &mut scores);
-                *effect = convert(seats.iter().map(|&at| scores[at]).sum::<f32>() / seats.len() as f32);
-            }
-        },
-    );
+                convert(seats.iter().map(|&at| scores[at]).sum::<f32>() / seats.len() as f32)
+            });
+        }
+    });
     effects
 }
