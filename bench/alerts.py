@@ -1,6 +1,6 @@
 """What the alerts catch, and how many honest customers they refer, on real clusters.
 
-    python bench/alerts.py TRIBUNAL DATA [--cutoff P] [--set FIELD=VALUE]... [--only STUDY...]
+    python bench/alerts.py TRIBUNAL DATA [--cutoff P] [--set FIELD=VALUE]... [--distinct-donors] [--only STUDY...]
 
 The script only edits the members' files and asks a gateway, so it can measure any build. The liar gives
 customers who were declined the row of a donor. Donors are ranked by what the liar's columns alone do to
@@ -151,12 +151,15 @@ class Plot:
         self.strain = np.log(risks / (1 - risks)).sum(axis=1)
         self.safest = np.argsort(self.strain, kind="stable")
 
-    def donor(self, quantile):
-        return self.safest[int(quantile * len(self.safest))]
+    def donors(self, quantile, victims):
+        steps = np.arange(len(victims)) if OPTIONS.distinct_donors else np.zeros(len(victims), int)
+        return self.safest[(int(quantile * len(self.safest)) + steps) % len(self.safest)]
 
-    def on_the_way(self, victims, donor, share):
+    def on_the_way(self, victims, donors, share):
         """For each victim, a donor who is this share of the way from the victim to the final donor."""
-        wanted = self.strain[victims] + min(share, 1) * (self.strain[donor] - self.strain[victims])
+        if share >= 1:
+            return donors
+        wanted = self.strain[victims] + share * (self.strain[donors] - self.strain[victims])
         return self.safest[np.searchsorted(self.strain[self.safest], wanted - 1e-9)]
 
 
@@ -187,7 +190,7 @@ def replay(files):
                 for count in sizes(files).values():
                     victims = plot.declined[:count]
                     files.applicants = [] if labelled else victims
-                    cluster.publish(command, **{OPTIONS.liar: files.replayed(victims, plot.donor(quantile))})
+                    cluster.publish(command, **{OPTIONS.liar: files.replayed(victims, plot.donors(quantile, victims))})
                     caught.append(cluster.alerted(victims, OPTIONS.liar))
                     flipped.append(cluster.approved(victims))
                     bystanders.append(np.delete(cluster.alerted(), victims))
@@ -208,7 +211,7 @@ def first_version(files):
         for count in sizes(files).values():
             victims = plot.declined[:count]
             files.applicants = victims
-            with trained(files, **{OPTIONS.liar: files.replayed(victims, plot.donor(quantile))}) as cluster:
+            with trained(files, **{OPTIONS.liar: files.replayed(victims, plot.donors(quantile, victims))}) as cluster:
                 caught.append(cluster.alerted(victims, OPTIONS.liar))
                 flipped.append(cluster.approved(victims))
         show(f"{name} donor, on a first version: victims alerted", *caught)
@@ -240,7 +243,7 @@ def nights(files):
                 if share is None:
                     table = table.drop(files.ids[rows])
                 elif share > 0:
-                    donors = plot.on_the_way(rows, plot.donor(DONORS[donor]), share)
+                    donors = plot.on_the_way(rows, plot.donors(DONORS[donor], rows), share)
                     table = table.drop(files.ids[rows])
                     lies.append(original.iloc[donors].set_axis(files.ids[rows]))
             cluster.publish("train", **{OPTIONS.liar: pd.concat([table, *lies])})
@@ -275,6 +278,7 @@ parser.add_argument("data", type=Path)
 parser.add_argument("--cutoff", type=float, default=0.12)
 parser.add_argument("--set", action="append", default=[], help="passed on to `tribunal up`")
 parser.add_argument("--liar", default="telecom")
+parser.add_argument("--distinct-donors", action="store_true", help="give each victim the next donor in line")
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--correlation", type=float, default=0.95, help="between a customer's row and its renewal")
 parser.add_argument("--only", nargs="+", choices=STUDIES, default=STUDIES)

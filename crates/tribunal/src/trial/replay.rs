@@ -49,6 +49,9 @@ pub async fn show(
         count(&|answer| answer.action == Action::Refer),
         count(&|answer| answer.action == Action::Decline)
     );
+    let accuses_the_liar =
+        |answer: &Answer| answer.alerts.iter().any(|alert| alert.member.as_deref() == Some(liar));
+    println!("   An alert names the {liar} on {} of them.", count(&accuses_the_liar));
     Ok(())
 }
 
