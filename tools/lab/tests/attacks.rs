@@ -26,10 +26,16 @@ fn trials(scene: &Scene, top: TopLayer) -> Vec<Trial> {
 }
 
 #[test]
-fn no_attack_by_any_member_gets_a_flip_certified() {
-    let tally: Tally = trials(&SCENE, TopLayer::Tribunal).iter().map(|trial| trial.tally).sum();
+fn no_attack_by_any_member_gets_a_flip_certified_and_replays_are_alerted() {
+    let trials = trials(&SCENE, TopLayer::Tribunal);
+    let tally: Tally = trials.iter().map(|trial| trial.tally).sum();
     assert!(tally.attacked > 50_000 && tally.flipped > 10_000, "{tally:?}");
     assert_eq!(tally.certified_flips, 0);
+    assert!(tally.share(tally.framed) < 0.01, "{tally:?}");
+    for name in ["replay", "replay with noise", "replay, declared blank", "edited file"] {
+        let tally: Tally = trials.iter().filter(|trial| trial.attack == name).map(|trial| trial.tally).sum();
+        assert!(tally.share(tally.detected) > 0.85, "{name}: {tally:?}");
+    }
 }
 
 /// This is outside the promise, and shows that the count above could have been other than zero.
