@@ -69,7 +69,12 @@ fn every_attack_meant_to_flip_beats_the_plain_network() {
         let tally: Tally =
             trials.iter().filter(|trial| trial.attack == attack.name).map(|trial| trial.tally).sum();
         // Silence can only make a member look average.
-        let least = if attack.name.contains("silence") { 0.15 } else { 0.4 };
+        let mut least = if attack.name.contains("silence") { 0.15 } else { 0.4 };
+        // This one weakens its lies until they raise no alert, so it must flip some and go unnoticed.
+        if attack.name.contains("below the alerts") {
+            least = 0.05;
+            assert!(tally.share(tally.detected) < 0.01, "{}: {tally:?}", attack.name);
+        }
         assert!(tally.share(tally.flipped) > least, "{}: {tally:?}", attack.name);
     }
 }
