@@ -40,8 +40,8 @@ pub(crate) fn endpoint(address: &str) -> Result<Endpoint, NetError> {
         .http2_max_local_error_reset_streams(MAX_RESET_STREAMS))
 }
 
-/// Connects lazily to a server whose certificate is valid for `name`. The handshakes, and all that
-/// the server sends, are charged to `account`.
+/// Connects lazily to a server whose certificate is valid for `name`. The name look-ups, the
+/// handshakes and all that the server sends are charged to `account`.
 pub(crate) fn over_tls(
     endpoint: Endpoint,
     tls: ClientConfig,
@@ -55,7 +55,10 @@ pub(crate) fn over_tls(
         async move {
             let address = uri.authority().map_or("", Authority::as_str);
             let connected = timeout(CONNECT_TIMEOUT, async {
-                let socket = TcpStream::connect(address).await?;
+                let socket = match &account {
+                    Some(account) => TcpStream::connect(&account.resolve(address).await?[..]).await?,
+                    None => TcpStream::connect(address).await?,
+                };
                 socket.set_nodelay(true)?;
                 if account.as_ref().is_some_and(|account| !account.may_dial()) {
                     return Err(io::Error::other("its member's addresses have been dialled too often"));

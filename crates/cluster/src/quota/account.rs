@@ -2,6 +2,8 @@
 
 use std::{
     collections::BTreeMap,
+    io,
+    net::{SocketAddr, ToSocketAddrs},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
@@ -14,7 +16,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{ADDRESS_CHANGES, DIALS, Quota, Resource, TokenBucket};
+use super::{ADDRESS_CHANGES, DIALS, NAME_LOOKUPS, Quota, Resource, TokenBucket};
 
 /// A member that keeps exceeding one limit gets a line in the log this often.
 const LOG_EVERY: Duration = Duration::from_secs(10);
@@ -81,6 +83,7 @@ pub struct Account {
     pub(crate) quota: Quota,
     connections: Arc<Semaphore>,
     calls_in_flight: Arc<Semaphore>,
+    name_lookups: Arc<Semaphore>,
     handshakes: Mutex<TokenBucket>,
     calls: Mutex<TokenBucket>,
     bytes: Mutex<TokenBucket>,
@@ -116,6 +119,7 @@ impl Account {
             quota,
             connections: Arc::new(Semaphore::new(quota.connections)),
             calls_in_flight: Arc::new(Semaphore::new(quota.calls_in_flight)),
+            name_lookups: Arc::new(Semaphore::new(NAME_LOOKUPS)),
             handshakes: bucket(quota.handshakes),
             calls: bucket(quota.calls),
             bytes: bucket(quota.bytes),
@@ -139,6 +143,19 @@ impl Account {
     pub(crate) fn admit_call(&self) -> Result<OwnedSemaphorePermit, Exceeded> {
         self.require(lock(&self.calls).take(), Resource::CallsPerSecond)?;
         self.calls_in_flight.clone().try_acquire_owned().map_err(|_| self.breach(Resource::CallsInFlight))
+    }
+
+    /// A look-up cannot be cancelled, so it counts against the member even after its caller has given up.
+    pub(crate) async fn resolve(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(numeric) = address.parse() {
+            return Ok(vec![numeric]);
+        }
+        let (turn, address) = (self.name_lookups.clone().acquire_owned().await, address.to_owned());
+        crate::blocking(move || {
+            let _turn = turn;
+            address.to_socket_addrs().map(Vec::from_iter)
+        })
+        .await
     }
 
     pub(crate) fn may_dial(&self) -> bool {

@@ -111,6 +111,10 @@ const ADDRESS_CHANGES: Rate = Rate::per_second(4).with_burst(8 * MAX_ADDRESSES a
 /// Exceeding it is no breach, because a proxy in front of an honest member's dead nodes has the same effect.
 const DIALS: Rate = Rate::per_second(100).with_burst(256);
 
+/// The host names of one member that this node may be looking up at once. A look-up holds a thread until
+/// the member's name server answers. Waiting for a turn is no breach, since the resolver may be to blame.
+const NAME_LOOKUPS: usize = MAX_ADDRESSES;
+
 /// Something of which each member has a limited share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

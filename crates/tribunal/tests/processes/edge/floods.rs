@@ -189,3 +189,43 @@ async fn a_gateway_keeps_pinging_an_embedder_that_made_up_addresses_have_displac
     }
     assert!(consortium.answers().await == answers);
 }
+
+/// Adds a byte to `FILE` for each name under `.invalid` that it is asked for, and never answers.
+const SILENT_RESOLVER: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <string.h>
+#include <unistd.h>
+typedef int Resolver(const char *, const char *, const void *, void *);
+int getaddrinfo(const char *name, const char *service, const void *hints, void *found) {
+    if (name && strstr(name, ".invalid")) {
+        write(open(FILE, O_WRONLY | O_APPEND | O_CREAT, 0600), ".", 1);
+        for (;;) pause();
+    }
+    return ((Resolver *)dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints, found);
+}"#;
+
+/// A look-up cannot be cancelled, and its thread comes from the pool that also reads the store and
+/// looks up the other members' names.
+#[tokio::test]
+async fn names_that_never_resolve_take_only_a_few_of_a_gateways_threads() {
+    let mut consortium = serving(|_| ()).await;
+    let (directory, file) = (directory(&consortium), consortium.cluster.dir.join("look-ups"));
+    let preload = consortium.preload("resolver", &format!("#define FILE {:?}{SILENT_RESOLVER}", text(&file)));
+    consortium.kill("gateway").await;
+    let gateway = consortium.cluster.nodes.iter_mut().find(|node| node.name.contains("gateway")).unwrap();
+    gateway.command.splice(..0, ["env".into(), preload]);
+    consortium.start("gateway");
+    consortium.ready("gateway").await;
+
+    let names = || (1..MAX_ADDRESSES).map(|n| (format!("embedder-{n}.invalid:1"), String::new()));
+    let telecom = identity(&consortium, "telecom-embedder").peer();
+    directory.update(telecom, |nodes| nodes.extend(names())).await.unwrap();
+    let stuck = || std::fs::read(&file).unwrap_or_default().len();
+    eventually("every name is looked up", async || stuck() >= names().count()).await;
+    // The gateway dials each of them again every two seconds.
+    tokio::time::sleep(2 * WATCH).await;
+    assert!(stuck() <= MAX_ADDRESSES, "the telecom holds {} threads", stuck());
+    assert!(consortium.answers().await.iter().all(|answer| answer.status.is_full()));
+}
