@@ -21,6 +21,8 @@ or restored from last week, would make the member absent, and scoring is meant t
 That needs no disk and no store.
 
 The member's memory of the ledger works as before: the reply carries the newest link of the hash chain that the member has stored, and a gateway whose ledger lacks that link does not count the reply.
+A member may rightly be ahead of a gateway that cannot reach the ledger, so its earlier word holds for a lease. A review noticed that the longer lease had stretched this from 15 s to 60 s, even for a gateway
+that could read an old ledger perfectly well. So the earlier word now lapses as soon as a read that began after the member's reply still lacks its link.
 
 ## The lease
 

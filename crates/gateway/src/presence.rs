@@ -108,6 +108,8 @@ pub struct Members {
 struct Wanted {
     versions: BTreeMap<Version, Arc<Presence>>,
     chain: Chain,
+    /// When that read began.
+    read_at: Moment,
 }
 
 /// One member's embedders, by address.
@@ -124,18 +126,35 @@ type Pinged = (Arc<Mutex<Embedder>>, AbortOnDropHandle<()>);
 struct Embedder {
     /// When its latest reply came.
     answered: Option<Instant>,
-    /// The head of the ledger that it last remembered, and when it was asked.
-    testimony: Option<(Link, Moment)>,
+    testimony: Option<Testimony>,
     /// When it was last asked and remembered nothing that this gateway's ledger lacks.
     corroborated: Option<Moment>,
 }
 
+/// The head of the ledger that an embedder last remembered.
+#[derive(Clone, Copy)]
+struct Testimony {
+    head: Link,
+    /// When the latest ping with this answer was sent.
+    asked: Moment,
+    /// When the first such answer came. Any read of the ledger that begins later must find this head.
+    first_heard: Moment,
+}
+
 impl Embedder {
-    fn compare_with(&mut self, chain: &Chain) {
-        if let Some((head, asked)) = self.testimony
-            && chain.extends(head).is_ok()
-        {
+    fn hear(&mut self, head: Link, asked: Moment) {
+        let repeated = self.testimony.filter(|earlier| earlier.head == head);
+        let first_heard = repeated.map_or_else(clock::now, |earlier| earlier.first_heard);
+        (self.answered, self.testimony) =
+            (Some(Instant::now()), Some(Testimony { head, asked, first_heard }));
+    }
+
+    fn compare_with(&mut self, ledger: &Wanted) {
+        let Some(Testimony { head, asked, first_heard }) = self.testimony else { return };
+        if ledger.chain.extends(head).is_ok() {
             self.corroborated = Some(asked);
+        } else if ledger.read_at > first_heard {
+            self.corroborated = None;
         }
     }
 
@@ -166,18 +185,18 @@ impl Members {
     }
 
     /// From now on, asks the members about the versions that this record names, and returns their presences.
-    pub fn follow(&self, record: &Record) -> BTreeMap<Version, Arc<Presence>> {
+    pub fn follow(&self, record: &Record, read_at: Moment) -> BTreeMap<Version, Arc<Presence>> {
         let mut versions = BTreeMap::new();
         for publication in record.serving.wanted() {
             let known = self.wanted.borrow().versions.get(&publication.version).cloned();
             versions
                 .insert(publication.version, known.unwrap_or_else(|| Arc::new(Presence::new(publication))));
         }
-        self.wanted.send_replace(Wanted { versions: versions.clone(), chain: record.chain.clone() });
+        self.wanted.send_replace(Wanted { versions: versions.clone(), chain: record.chain.clone(), read_at });
         for pool in &self.pools {
             lock(&pool.embedders)
                 .values()
-                .for_each(|(embedder, _)| lock(embedder).compare_with(&record.chain));
+                .for_each(|(embedder, _)| lock(embedder).compare_with(&self.wanted.borrow()));
         }
         versions
     }
@@ -297,8 +316,8 @@ impl Members {
         let head = wire::document(&reply.head_json)?;
 
         let (mut embedder, terms) = (lock(embedder), &self.node.charter.serving);
-        (embedder.answered, embedder.testimony) = (Some(Instant::now()), Some((head, sent)));
-        embedder.compare_with(&self.wanted.borrow().chain);
+        embedder.hear(head, sent);
+        embedder.compare_with(&self.wanted.borrow());
         if embedder.backs_the_ledger(terms.lease()) {
             let stood_by = asked.iter().zip(reply.stands_by).filter(|&(_, stands_by)| stands_by);
             stood_by.for_each(|(presence, _)| presence.extend(member, sent + terms.presence()));
@@ -340,4 +359,27 @@ fn ticks(period: Duration) -> Interval {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_that_is_ahead_disputes_only_a_read_that_began_after_it_said_so() {
+        let (mut embedder, lease) = (Embedder::default(), Duration::MAX);
+        let earlier = Wanted { read_at: clock::now(), ..Wanted::default() };
+        for head in [Link::default(), Link { height: 1, ..Link::default() }] {
+            embedder.hear(head, clock::now());
+            embedder.compare_with(&earlier);
+            assert!(embedder.backs_the_ledger(lease));
+        }
+
+        // Pings are more frequent than reads, so repeating a head must not make it new again.
+        let Testimony { head, first_heard, .. } = embedder.testimony.unwrap();
+        let later = Wanted { read_at: first_heard + Duration::from_nanos(1), ..Wanted::default() };
+        embedder.hear(head, clock::now());
+        embedder.compare_with(&later);
+        assert!(!embedder.backs_the_ledger(lease));
+    }
 }

@@ -210,7 +210,7 @@ impl Versions {
         let mut lease = self.known.borrow().lease.clone();
         lease.observe(&record, read_at, written)?;
         self.metrics.version.set(lease.version().map_or(0, |version| version.0 as i64));
-        self.follow(&record, loading);
+        self.follow(&record, read_at, loading);
         self.known.send_modify(|known| {
             (known.lease, known.read) = (lease, Some(read_at));
             known.loaded.retain(|version, _| loading.contains_key(version));
@@ -262,9 +262,9 @@ impl Versions {
     }
 
     /// Starts loading the versions that the record names, and drops the others.
-    fn follow(self: &Arc<Self>, record: &Record, loading: &mut Loading) {
+    fn follow(self: &Arc<Self>, record: &Record, read_at: Moment, loading: &mut Loading) {
         let wanted: Vec<_> = record.serving.wanted().collect();
-        let presences = self.members.follow(record);
+        let presences = self.members.follow(record, read_at);
         if wanted.iter().map(|publication| &publication.version).eq(loading.keys()) {
             return;
         }

@@ -3,20 +3,20 @@
 use std::time::{Duration, Instant};
 
 use charter::{Digest, Role, SignedVersion, Version};
+use client::{Answer, Status};
 use cluster::{
     net,
     wire::{PresenceRequest, embedder_client::EmbedderClient},
 };
-
-use client::{Answer, Status};
 use lab::{
     liar::{Liar, Lie},
     relay::Flow,
 };
 use rustix::process::Signal;
+use tokio::time::sleep;
 
 use super::scene::{BOTH, Scene};
-use crate::support::{LEASE, PRESENCE, outlast_presence};
+use crate::support::{PRESENCE, outlast_presence};
 
 const TOO_LATE: Duration = PRESENCE.saturating_add(Duration::from_millis(500));
 
@@ -36,7 +36,7 @@ async fn one_member_away_degrades_answers_and_two_refuse_them_until_they_return(
 
     telecom.set(Flow::Open, Flow::Delayed(TOO_LATE));
     // By then the late replies are coming in.
-    tokio::time::sleep(TOO_LATE).await;
+    sleep(TOO_LATE).await;
     scene.sample(BOTH).await.assert_all(degraded);
     telecom.cut();
     scene.sample(BOTH).await.assert_all(degraded);
@@ -60,13 +60,15 @@ async fn a_lying_embedder_can_make_its_own_member_missing_and_nothing_else() {
     let liar = Liar::stand_before(&mut scene.cluster, "telecom-embedder-0").await.unwrap();
     scene.in_use("telecom-embedder-0").await;
     let lies = [Lie::Disowning, Lie::Garbled, Lie::Bloated, Lie::Late(TOO_LATE), Lie::Ahead];
+    // Being ahead counts against an embedder only once the gateway has read the ledger again.
+    let takes_effect = |lie| sleep(if lie == Lie::Ahead { 3 * PRESENCE } else { TOO_LATE });
 
-    let watch = scene.watch(BOTH);
     for lie in lies {
+        let watch = scene.watch(BOTH);
         liar.tell(Some(lie));
-        outlast_presence().await;
+        takes_effect(lie).await;
+        scene.heard(watch).await.assert_full();
     }
-    scene.heard(watch).await.assert_full();
 
     // With no honest sibling, the member is missing.
     scene.kill("telecom-embedder-1").await;
@@ -74,8 +76,7 @@ async fn a_lying_embedder_can_make_its_own_member_missing_and_nothing_else() {
         liar.tell(None);
         scene.settle(BOTH).await;
         liar.tell(Some(lie));
-        // What it said of the ledger before holds for a lease.
-        tokio::time::sleep(if lie == Lie::Ahead { LEASE + PRESENCE } else { TOO_LATE }).await;
+        takes_effect(lie).await;
         scene.sample(BOTH).await.assert_all(|answer| lacks(answer, Status::Degraded, &["telecom"]));
     }
     liar.tell(None);
