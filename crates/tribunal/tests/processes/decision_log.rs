@@ -49,6 +49,10 @@ async fn no_answer_is_lost_to_a_stop_or_a_crash_and_a_destroyed_disk_is_a_gap() 
     let customers = [consortium.customers()[0], "1".parse().unwrap()];
     let mut told = consortium.client().score_all(&customers, false).await.unwrap();
     assert_eq!(told[1].status, Status::Refused);
+    // The log outlives the versions that gave its answers.
+    for _ in 0..3 {
+        success(consortium.command(&["refresh"]).await);
+    }
     told.extend(strike_under_load(&consortium, Signal::TERM).await);
     assert_eq!(tally(&logged(&consortium, &[]).await), tally(&told));
 
@@ -57,9 +61,10 @@ async fn no_answer_is_lost_to_a_stop_or_a_crash_and_a_destroyed_disk_is_a_gap() 
     told.extend(strike_under_load(&consortium, Signal::KILL).await);
     restart(&mut consortium).await;
     told.extend(consortium.client().score_all(&customers, false).await.unwrap());
+    consortium.lose("telecom").await;
     let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
     let burst = consortium.client().score_all(&consortium.customers(), false).await.unwrap();
-    assert!(burst.iter().all(|answer| answer.status != Status::Refused));
+    assert!(burst.iter().all(|answer| answer.status == Status::Degraded));
     told.extend(burst);
     consortium.kill(GATEWAY).await;
     outage.end().unwrap();
@@ -73,6 +78,9 @@ async fn no_answer_is_lost_to_a_stop_or_a_crash_and_a_destroyed_disk_is_a_gap() 
     let in_log = tally(&log);
     let lost: Vec<_> = tally(&told).into_iter().filter(|(answer, n)| in_log.get(answer) < Some(n)).collect();
     assert_eq!(lost, []);
+    // A crash under load may leave answers in the log that never arrived. The second crash leaves none.
+    let degraded = |answers: &[Answer]| answers.iter().filter(|it| it.status == Status::Degraded).count();
+    assert_eq!(degraded(&log), degraded(&told), "recovery has logged some answers twice");
     let theirs: Vec<_> =
         log.into_iter().filter(|answer| answer.customer_id == customers[0].to_string()).collect();
     assert_eq!(logged(&consortium, &["--customer", &customers[0].to_string()]).await, theirs);

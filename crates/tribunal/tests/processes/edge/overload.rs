@@ -67,13 +67,16 @@ async fn an_overload_is_refused_in_part_and_the_rest_is_answered_rightly_and_it_
 
 #[tokio::test]
 async fn a_paused_member_cannot_make_applications_pile_up() {
-    let consortium = serving(|_| ()).await;
-    let (client, body) = (consortium.client(), single(consortium.customers()[0], false));
+    // An application that waited for the member would outlast its client.
+    let consortium = serving(|limits| limits.deadline_ms = 2 * PATIENCE.as_millis() as u64).await;
+    let (client, customer) = (consortium.client(), consortium.customers()[0]);
+    let burst = || join_all((0..50).map(|_| async { client.score(customer, false).await.unwrap() }));
     consortium.signal("telecom-embedder", Signal::STOP);
-    let statuses = join_all((0..50).map(|_| status(&client, "/v1/score", body.clone()))).await;
-    assert_eq!(statuses, [200; 50]);
+    assert!(burst().await.iter().all(|answer| answer.status != Status::Refused));
+    outlast_presence().await;
+    assert!(burst().await.iter().all(|it| it.status == Status::Degraded && it.missing == ["telecom"]));
     consortium.signal("telecom-embedder", Signal::CONT);
-    assert_eq!(status(&client, "/v1/score", body).await, 200);
+    eventually("answers are full", async || burst().await.iter().all(|it| it.status.is_full())).await;
 }
 
 #[tokio::test]

@@ -125,6 +125,8 @@ async fn restart(scene: &mut Scene, replica: usize) {
         let watch = scene.watch(serving);
         wave.iter().for_each(|node| node.signal(rustix::process::Signal::TERM));
         eventually("they drain", async || wave.iter().all(|node| node.running().is_none())).await;
+        // From here on, only the other replica's embedders can keep the members present.
+        outlast_presence().await;
         wave.iter().for_each(|node| scene.start(&node.name));
         for node in &wave {
             scene.ready(&node.name).await;

@@ -29,6 +29,8 @@ async fn scoring_rides_out_the_loss_of_coordinators_trainers_and_stores() {
     let store = |node: local::LocalNode| scene.cluster.store(&node.member);
     let stores: Vec<_> = scene.nodes("trainer-0").into_iter().map(store).collect();
     let outages: Vec<_> = stores.iter().map(|store| StoreOutage::begin(store).unwrap()).collect();
+    // An embedder reads its store every three seconds, so it takes that long to meet the outage.
+    tokio::time::sleep(Duration::from_secs(3)).await;
     outlast_presence().await;
     scene.heard(watch).await.assert_full();
     outages.into_iter().for_each(|outage| outage.end().unwrap());
@@ -40,6 +42,7 @@ async fn scoring_outlives_the_ledger_by_a_lease_and_returns_with_it() {
     let mut scene = Scene::up().await;
     let watch = scene.watch(BOTH);
     scene.kill("ledger").await;
+    outlast_presence().await;
     scene.sample(BOTH).await;
     scene.start("ledger");
     eventually("the ledger is back", async || scene.operator.record().await.is_ok()).await;
@@ -55,7 +58,9 @@ async fn scoring_outlives_the_ledger_by_a_lease_and_returns_with_it() {
     scene.ready("gateway").await;
     scene.sample(BOTH).await.assert_full();
     scene.publish(&["refresh"]).await;
-    assert_eq!(scene.heard(watch).await.versions(), [1, 2]);
+    let heard = scene.heard(watch).await;
+    assert_eq!(heard.versions(), [1, 2]);
+    assert!(heard.answers().all(|answer| answer.missing.is_empty()), "a hung ledger made a member absent");
     scene.check().await;
 }
 
