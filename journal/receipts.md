@@ -24,7 +24,9 @@ A gateway builds Bao's tree when a version's first receipt is asked for, off the
 embedders are kept by reference until their batch ends. Receipts are for single applications, since each is tens of kilobytes.
 
 We planned to take alerts as recorded. But they are an object with a signed digest too, so the same proof covers them, and a
-gateway cannot drop one to certify an answer.
+gateway cannot drop one to certify an answer. At first that proof was a Bao slice of the alerts' file. A review found that this gave too much away:
+a slice holds a whole 1 KB chunk, and so showed the alerts of 340 other customers, whom anyone with the list of IDs could name. The alerts are now
+sealed with salted leaves, as embeddings are. That costs the bank one more hash for each customer when it publishes.
 
 The test changes every leaf of four receipts, and adds and removes every field and element. Writing it showed two parts that could be
 changed unnoticed. A Bao slice starts with a length that it does not vouch for, so the manifest now signs the roster's size instead.

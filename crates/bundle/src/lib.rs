@@ -10,16 +10,14 @@ mod receipt;
 mod seal;
 
 use arrayvec::ArrayVec;
-use bytes::Bytes;
 use charter::{Charter, CharterError, MAX_MEMBERS, MemberId, Publication, Row, RunId, Unsigned, Version};
 use cluster::{cache::Cache, folders, store::StoreError};
 use data::{DataError, Roster};
 use model::{Heads, Layout, WeightsError, alerts::Alerts, verdict::Rule};
 
-use self::excerpt::Tree;
 pub use self::{
     receipt::{Proven, Receipt, Unproven},
-    seal::SealedEmbeddings,
+    seal::{SealedRows, Subject},
 };
 
 /// Where the bank's store keeps the bundle that a run has sealed.
@@ -37,10 +35,8 @@ pub struct Bundle {
     pub heads: Heads,
     pub rule: Rule,
     /// One entry for each member, in the charter's order.
-    members: Vec<SealedEmbeddings>,
-    /// The alerts of every row, end to end.
-    alerts: Bytes,
-    alerts_tree: Tree,
+    members: Vec<SealedRows>,
+    alerts: SealedRows,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -85,13 +81,14 @@ impl Bundle {
 
         let (roster, alerts) = tokio::try_join!(load(contents.roster), load(manifest.alerts))?;
         let roster = cluster::blocking(|| Roster::from_bytes(roster)).await?;
-        if alerts.len() != roster.len() * Alerts::BYTES {
+        let alerts = SealedRows::from_bytes(alerts)?;
+        if alerts.shape() != [roster.len(), Alerts::BYTES] {
             return Err(BundleError::Misshapen("alerts"));
         }
 
         let mut members = Vec::new();
         for (member, seal) in charter.everyone().iter().zip(&manifest.seals) {
-            let sealed = SealedEmbeddings::from_bytes(load(seal.embeddings).await?)?;
+            let sealed = SealedRows::from_bytes(load(seal.embeddings).await?)?;
             if sealed.shape() != [roster.len(), layout.embedding_bytes(member)] {
                 return Err(BundleError::Misshapen("embeddings"));
             }
@@ -99,17 +96,7 @@ impl Bundle {
         }
 
         let rule = Rule::new(charter.everyone(), charter.cutoff);
-        Ok(Self {
-            publication,
-            charter,
-            layout,
-            roster,
-            heads,
-            rule,
-            members,
-            alerts,
-            alerts_tree: Tree::default(),
-        })
+        Ok(Self { publication, charter, layout, roster, heads, rule, members, alerts })
     }
 
     pub fn version(&self) -> Version {
@@ -118,15 +105,15 @@ impl Bundle {
 
     /// What this member has sealed for the customer at this row of the roster.
     pub fn embedding(&self, member: MemberId, row: Row) -> &[u8] {
-        self.members[member.index()].embedding(row)
+        self.members[member.index()].value(row)
     }
 
     /// Every member's embedding of one customer, in the charter's order.
     pub fn embeddings(&self, row: Row) -> ArrayVec<&[u8], MAX_MEMBERS> {
-        self.members.iter().map(|sealed| sealed.embedding(row)).collect()
+        self.members.iter().map(|sealed| sealed.value(row)).collect()
     }
 
     pub fn alerts(&self, row: Row) -> Alerts {
-        Alerts::from_bytes(self.alerts.as_chunks().0[row.0 as usize])
+        Alerts::from_bytes(self.alerts.value(row).as_chunks().0[0])
     }
 }

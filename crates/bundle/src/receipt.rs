@@ -7,7 +7,7 @@ use model::alerts::Alerts;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bundle, excerpt, seal::Opening};
+use crate::{Bundle, Subject, seal::Opening};
 
 /// What `tribunal verify` recomputes an answer from.
 #[derive(Serialize, Deserialize, JsonSchema)]
@@ -20,10 +20,7 @@ pub struct Receipt {
     row: u32,
     /// One for each member, in the charter's order.
     contributions: Vec<Opening>,
-    /// From the customer's alerts to their digest in the manifest.
-    #[serde(with = "hex")]
-    #[schemars(with = "String", pattern("^[0-9a-f]*$"))]
-    alerts_proof: Vec<u8>,
+    alerts: Opening,
 }
 
 /// What a receipt proves about its customer.
@@ -46,16 +43,17 @@ pub enum Unproven {
 }
 
 impl Bundle {
-    /// A version's first receipt hashes all of its alerts, so keep this off the threads that serve.
+    /// It hashes a page of every seal, so keep this off the threads that serve.
     pub fn receipt(&self, row: Row) -> io::Result<Receipt> {
         let contents = &self.publication.manifest.contents;
         let members = self.charter.everyone().iter().zip(&self.members);
-        let openings = members.map(|(member, sealed)| sealed.open(contents, member, &self.roster, row));
+        let openings = members
+            .map(|(member, sealed)| sealed.open(contents, Subject::Embeddings(member), &self.roster, row));
         Ok(Receipt {
             publication: self.publication.clone(),
             row: row.0,
             contributions: openings.collect::<io::Result<_>>()?,
-            alerts_proof: self.alerts_tree.prove(&self.alerts, Alerts::place(row))?,
+            alerts: self.alerts.open(contents, Subject::Alerts, &self.roster, row)?,
         })
     }
 }
@@ -70,13 +68,12 @@ impl Receipt {
         let (manifest, row) = (&self.publication.manifest, Row(self.row));
         let customer = customer.key().fingerprint(&manifest.contents.salt);
         let embeddings = charter.everyone().iter().zip(&self.contributions).map(|(member, opening)| {
-            let sealed = opening.check(manifest, member, customer, row);
+            let sealed = opening.check(manifest, Subject::Embeddings(member), customer, row);
             sealed.ok_or_else(|| Unproven::Unsealed(charter.name(member).into()))
         });
         let embeddings = embeddings.collect::<Result<_, _>>()?;
 
-        let all_alerts = (manifest.alerts, manifest.customers as usize * Alerts::BYTES);
-        let alerts = excerpt::check(all_alerts, Alerts::place(row), &self.alerts_proof);
+        let alerts = self.alerts.check(manifest, Subject::Alerts, customer, row);
         let alerts = alerts.and_then(|bytes| bytes.try_into().ok()).ok_or(Unproven::Alerts)?;
         Ok(Proven { embeddings, alerts: Alerts::from_bytes(alerts) })
     }

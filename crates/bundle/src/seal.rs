@@ -7,6 +7,8 @@
 //! The tree has three levels. A *leaf* is a salted hash of a customer and their embedding. A *page* is
 //! 1,024 leaves end to end. The *cap* is the pages' digests end to end, and the root is the cap's digest.
 //! Only the cap is stored, and a receipt computes the one page that it needs.
+//!
+//! The bank seals the alerts in the same way, so a receipt shows nobody else's alerts either.
 
 use std::{io, ops::Range};
 
@@ -31,8 +33,24 @@ const HASH_BYTES: usize = 32;
 /// work out the neighbours' embeddings from their leaves.
 type Salt = [u8; 16];
 
-/// One member's embedding of every customer on the roster, as a safetensors file in the bank's store.
-pub struct SealedEmbeddings {
+/// What the rows under a seal hold.
+#[derive(Clone, Copy)]
+pub enum Subject {
+    Embeddings(MemberId),
+    Alerts,
+}
+
+impl Subject {
+    fn root(self, manifest: &Manifest) -> Option<Digest> {
+        match self {
+            Self::Embeddings(member) => manifest.seals.get(member.index()).map(|seal| seal.root),
+            Self::Alerts => Some(manifest.alerts_root),
+        }
+    }
+}
+
+/// A few bytes about every customer on the roster, as a safetensors file in the bank's store.
+pub struct SealedRows {
     file: Bytes,
     /// Row by row.
     values: Bytes,
@@ -42,13 +60,13 @@ pub struct SealedEmbeddings {
     cap_tree: Tree,
 }
 
-/// One customer's embedding, with its path to the root of its member's seal.
+/// One customer's embedding or alerts, with the path to the root of their seal.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Opening {
     #[serde(with = "hex")]
     #[schemars(with = "String", pattern("^[0-9a-f]*$"))]
-    embedding: Vec<u8>,
+    value: Vec<u8>,
     #[serde(with = "hex")]
     #[schemars(with = "String", pattern("^[0-9a-f]*$"))]
     salt: Salt,
@@ -62,35 +80,35 @@ pub(crate) struct Opening {
     cap_proof: Vec<u8>,
 }
 
-impl SealedEmbeddings {
-    /// The member and the bank each do this, and the member signs only if they got the same seal.
+impl SealedRows {
+    /// A member and the bank each seal the member's embeddings, and it signs only if they got the same seal.
     ///
     /// # Panics
     /// If `values` is not a whole number of bytes for each row of the roster.
     pub fn new(
         contents: &Contents,
-        member: MemberId,
+        subject: Subject,
         roster: &Roster,
         salt_key: &Secret,
         values: &[u8],
     ) -> Self {
-        let (leaves, width) = (Leaves::new(contents, member), values.len() / roster.len());
+        let (leaves, width) = (Leaves::new(contents, subject), values.len() / roster.len());
         let digest = |(page, values)| Digest::of(&leaves.page(page, roster, salt_key, (values, width))).0;
         let cap: Vec<_> = values.par_chunks(PAGE_ROWS * width).enumerate().map(digest).collect();
 
         let tensors = [
-            ("embeddings", vec![roster.len(), width], values),
+            ("values", vec![roster.len(), width], values),
             ("salt_key", vec![HASH_BYTES], salt_key.expose()),
             ("cap", vec![cap.len(), HASH_BYTES], cap.as_flattened()),
         ];
         let views = tensors.map(|(name, shape, bytes)| {
-            (name, TensorView::new(Dtype::U8, shape, bytes).expect("every row has an embedding"))
+            (name, TensorView::new(Dtype::U8, shape, bytes).expect("every row has a value"))
         });
         let file = safetensors::serialize(views, None).expect("the tensors are well formed");
         Self::from_bytes(file.into()).expect("it was just written")
     }
 
-    /// Reads one member's part of a bundle from the bank's store.
+    /// Reads one member's embeddings from the bank's store.
     pub async fn load(store: &Store, manifest: &Manifest, member: MemberId) -> Result<Self, BundleError> {
         let seal = manifest.seals.get(member.index()).ok_or(BundleError::Misshapen("seals"))?;
         Ok(Self::from_bytes(store.load(&crate::folder(manifest.contents.run), seal.embeddings).await?)?)
@@ -99,7 +117,7 @@ impl SealedEmbeddings {
     pub(crate) fn from_bytes(file: Bytes) -> Result<Self, DataError> {
         let read = || {
             let tensors = SafeTensors::deserialize(&file).ok()?;
-            let (values, cap) = (tensors.tensor("embeddings").ok()?, tensors.tensor("cap").ok()?);
+            let (values, cap) = (tensors.tensor("values").ok()?, tensors.tensor("cap").ok()?);
             Some(Self {
                 width: *values.shape().get(1).filter(|&&width| width > 0)?,
                 values: file.slice_ref(values.data()),
@@ -110,7 +128,7 @@ impl SealedEmbeddings {
             })
         };
         read()
-            .ok_or_else(|| DataError::Damaged { what: "embeddings", reason: "a tensor is malformed".into() })
+            .ok_or_else(|| DataError::Damaged { what: "sealed rows", reason: "a tensor is malformed".into() })
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -127,27 +145,22 @@ impl SealedEmbeddings {
         [self.values.len() / self.width, self.width]
     }
 
-    /// Every row's embedding, end to end.
-    pub fn embeddings(&self) -> &Bytes {
-        &self.values
-    }
-
-    pub fn embedding(&self, row: Row) -> &[u8] {
+    pub fn value(&self, row: Row) -> &[u8] {
         &self.values[row.0 as usize * self.width..][..self.width]
     }
 
     pub(crate) fn open(
         &self,
         contents: &Contents,
-        member: MemberId,
+        subject: Subject,
         roster: &Roster,
         row: Row,
     ) -> io::Result<Opening> {
         let (page, slot) = place(row);
         let values = self.values.chunks(PAGE_ROWS * self.width).nth(page).unwrap_or_default();
-        let leaves = Leaves::new(contents, member).page(page, roster, &self.salt_key, (values, self.width));
+        let leaves = Leaves::new(contents, subject).page(page, roster, &self.salt_key, (values, self.width));
         Ok(Opening {
-            embedding: self.embedding(row).into(),
+            value: self.value(row).into(),
             salt: salts(&self.salt_key, page)[slot],
             page_proof: Tree::default().prove(&leaves.into(), hash_at(slot))?,
             cap_proof: self.cap_tree.prove(&self.cap, hash_at(page))?,
@@ -156,42 +169,47 @@ impl SealedEmbeddings {
 }
 
 impl Opening {
-    /// The embedding, if this member sealed it for this customer under this manifest.
+    /// The value, if it was sealed for this customer under this manifest.
     pub(crate) fn check(
         &self,
         manifest: &Manifest,
-        member: MemberId,
+        subject: Subject,
         customer: Fingerprint,
         row: Row,
     ) -> Option<&[u8]> {
         let ((page, slot), rows) = (place(row), manifest.customers as usize);
-        let cap = (manifest.seals.get(member.index())?.root, rows.div_ceil(PAGE_ROWS) * HASH_BYTES);
+        let cap = (subject.root(manifest)?, rows.div_ceil(PAGE_ROWS) * HASH_BYTES);
         let digest = Digest(excerpt::check(cap, hash_at(page), &self.cap_proof)?.try_into().ok()?);
         let leaves = (digest, PAGE_ROWS.min(rows - page * PAGE_ROWS) * HASH_BYTES);
         let sealed = excerpt::check(leaves, hash_at(slot), &self.page_proof)?;
-        let leaf = Leaves::new(&manifest.contents, member).leaf(customer, &self.salt, &self.embedding);
-        (sealed == leaf).then_some(&self.embedding)
+        let leaf = Leaves::new(&manifest.contents, subject).leaf(customer, &self.salt, &self.value);
+        (sealed == leaf).then_some(&self.value)
     }
 }
 
-/// Hashes the leaves of one member's seal on one version's contents. No leaf is valid under another.
+/// Hashes the leaves of one seal on one version's contents. No leaf is valid under another.
 struct Leaves {
     key: [u8; 32],
 }
 
 impl Leaves {
-    fn new(contents: &Contents, member: MemberId) -> Self {
-        Self {
-            key: blake3::derive_key("tribunal seal leaf", &[&contents.digest().0[..], &[member.0]].concat()),
-        }
+    fn new(contents: &Contents, subject: Subject) -> Self {
+        let contents = &contents.digest().0[..];
+        let key = match subject {
+            Subject::Embeddings(member) => {
+                blake3::derive_key("tribunal seal leaf", &[contents, &[member.0]].concat())
+            }
+            Subject::Alerts => blake3::derive_key("tribunal alerts leaf", contents),
+        };
+        Self { key }
     }
 
-    fn leaf(&self, customer: Fingerprint, salt: &Salt, embedding: &[u8]) -> [u8; HASH_BYTES] {
+    fn leaf(&self, customer: Fingerprint, salt: &Salt, value: &[u8]) -> [u8; HASH_BYTES] {
         let mut hasher = blake3::Hasher::new_keyed(&self.key);
-        hasher.update(&customer.0).update(salt).update(embedding).finalize().into()
+        hasher.update(&customer.0).update(salt).update(value).finalize().into()
     }
 
-    /// `values` holds the embeddings of this page's rows alone.
+    /// `values` holds this page's rows alone.
     fn page(
         &self,
         page: usize,
@@ -201,8 +219,7 @@ impl Leaves {
     ) -> Vec<u8> {
         let rows =
             ((page * PAGE_ROWS) as u32..).map(Row).zip(values.chunks(width)).zip(salts(salt_key, page));
-        let leaves =
-            rows.map(|((row, embedding), salt)| self.leaf(roster.fingerprint(row), &salt, embedding));
+        let leaves = rows.map(|((row, value), salt)| self.leaf(roster.fingerprint(row), &salt, value));
         leaves.collect::<Vec<_>>().into_flattened()
     }
 }
@@ -231,18 +248,19 @@ mod tests {
     use super::*;
 
     const ROWS: u32 = 2 * PAGE_ROWS as u32 + 37;
-    const MEMBER: MemberId = MemberId(1);
+    const MEMBER: Subject = Subject::Embeddings(MemberId(1));
 
-    fn sealed() -> (Roster, SealedEmbeddings, Manifest) {
+    fn sealed() -> (Roster, SealedRows, Manifest) {
         let roster =
             Roster::for_inspection(&CustomerList::sorted((0..u64::from(ROWS)).map(CustomerId::from)))
                 .unwrap();
         // Neighbours share their embeddings, as they often do with few levels.
         let values: Vec<u8> = (0..ROWS).flat_map(|row| [(row / 2) as u8; 7]).collect();
         let contents = Contents::default();
-        let sealed = SealedEmbeddings::new(&contents, MEMBER, &roster, &Secret::new([7; 32]), &values);
+        let sealed = SealedRows::new(&contents, MEMBER, &roster, &Secret::new([7; 32]), &values);
+        let (seal, alerts) = (sealed.seal(), Digest::default());
         let manifest =
-            Manifest { contents, customers: ROWS, seals: vec![sealed.seal(); 3], alerts: Digest::default() };
+            Manifest { contents, customers: ROWS, seals: vec![seal; 3], alerts, alerts_root: seal.root };
         (roster, sealed, manifest)
     }
 
@@ -254,16 +272,18 @@ mod tests {
         for row in [0, 1023, 1024, ROWS - 2].map(Row) {
             let (customer, neighbour) = (roster.fingerprint(row), Row(row.0 ^ 1));
             let mut opening = sealed.open(&manifest.contents, MEMBER, &roster, row).unwrap();
-            assert_eq!(opening.check(&manifest, MEMBER, customer, row), Some(sealed.embedding(row)));
+            assert_eq!(opening.check(&manifest, MEMBER, customer, row), Some(sealed.value(row)));
 
             assert_eq!(opening.check(&manifest, MEMBER, roster.fingerprint(neighbour), row), None);
             assert_eq!(opening.check(&manifest, MEMBER, roster.fingerprint(neighbour), neighbour), None);
-            assert_eq!(opening.check(&manifest, MemberId(2), customer, row), None);
+            for other in [Subject::Embeddings(MemberId(2)), Subject::Alerts] {
+                assert_eq!(opening.check(&manifest, other, customer, row), None);
+            }
             assert_eq!(opening.check(&later, MEMBER, customer, row), None);
             for beyond in [ROWS, 3 * PAGE_ROWS as u32, u32::MAX] {
                 assert_eq!(opening.check(&manifest, MEMBER, customer, Row(beyond)), None);
             }
-            opening.embedding[6] ^= 1;
+            opening.value[6] ^= 1;
             assert_eq!(opening.check(&manifest, MEMBER, customer, row), None);
         }
     }

@@ -37,8 +37,10 @@ pub struct Manifest {
     /// The size of the roster, which gives the trees under the seals and the alerts their shape.
     pub customers: u32,
     pub seals: Vec<Seal>,
-    /// The alerts that the bank raised on examining the seals.
+    /// The file with the alerts that the bank raised on examining the seals.
     pub alerts: Digest,
+    /// The root of a Merkle tree over the same alerts, which receipts lead to.
+    pub alerts_root: Digest,
 }
 
 /// One member's commitment to the embedding of every customer on the roster.

@@ -1,8 +1,8 @@
 //! Collecting what the members seal into the version's bundle, and examining it for alerts.
 
-use bundle::SealedEmbeddings;
+use bundle::{SealedRows, Subject};
 use bytes::Bytes;
-use charter::{Contents, Digest, MemberId, Seal, Secret};
+use charter::{Contents, Digest, Manifest, MemberId, Seal, Secret};
 use cluster::{blocking, wire};
 use data::Roster;
 use model::{
@@ -18,7 +18,7 @@ use super::{
 };
 
 impl Attempt<'_> {
-    /// Stores every member's sealed embeddings. Returns their seals, the digest of the alerts, the
+    /// Stores every member's sealed embeddings, and the alerts. Returns the manifest of it all, the
     /// history brought up to date, and what was picked out on the way.
     pub async fn examine(
         &self,
@@ -26,7 +26,7 @@ impl Attempt<'_> {
         (roster, heads): (&Roster, &Heads),
         assessment: &Assessment,
         mut history: History,
-    ) -> Result<(Vec<Seal>, Digest, History, SampledEmbeddings), RunError> {
+    ) -> Result<(Manifest, History, SampledEmbeddings), RunError> {
         // With `rich`, one member's embeddings for 40 million customers are over a gigabyte. With two at a
         // time, one can be on its way while the other is examined.
         let turns = Semaphore::new(2);
@@ -50,7 +50,8 @@ impl Attempt<'_> {
             let is_bank = member == self.leader.hub.charter().bank();
             let samples = [assessment.held_out.clone(), assessment.trained.filter(|_| is_bank)];
             let examined = blocking(move || {
-                let sealed = SealedEmbeddings::new(&contents, member, &roster, &salt_key, &embeddings);
+                let sealed =
+                    SealedRows::new(&contents, Subject::Embeddings(member), &roster, &salt_key, &embeddings);
                 // The member has committed itself, and cannot work this out in any case.
                 let sample = secret.derive(&format!("alerts on {}", Digest::of(&embeddings)));
                 let seed = u64::from_le_bytes(std::array::from_fn(|at| sample.expose()[at]));
@@ -73,6 +74,20 @@ impl Attempt<'_> {
         let picked = assessment.held_out.pick(&alerts, Alerts::BYTES);
         let picked = picked.as_chunks().0.iter().copied().map(Alerts::from_bytes).collect();
         let sampled = SampledEmbeddings { held_out, alerts: picked, trained: trained.concat() };
-        Ok((seals, self.leader.hub.store().save(&bundle::folder(self.run), alerts).await?, history, sampled))
+
+        let salt_key =
+            self.leader.hub.secret.derive(&format!("salts of the alerts on {}", contents.digest()));
+        let (contents, roster) = (contents.clone(), roster.clone());
+        let seal_alerts = move || {
+            let sealed = SealedRows::new(&contents, Subject::Alerts, &roster, &salt_key, &alerts);
+            let Seal { embeddings: alerts, root: alerts_root } = sealed.seal();
+            (
+                sealed.to_bytes(),
+                Manifest { contents, customers: roster.len() as u32, seals, alerts, alerts_root },
+            )
+        };
+        let (file, manifest) = blocking(seal_alerts).await;
+        self.leader.hub.store().save(&bundle::folder(self.run), file).await?;
+        Ok((manifest, history, sampled))
     }
 }

@@ -294,9 +294,8 @@ impl Attempt<'_> {
         let heads = Heads::from_bytes(&self.layout, &heads)?;
         let assessment = self.assessment(pinned).await?;
         let history = self.alert_history(pinned).await?;
-        let (seals, alerts, history, sampled) =
+        let (manifest, history, sampled) =
             self.examine(&contents, (&pinned.roster, &heads), &assessment, history).await?;
-        let manifest = Manifest { contents, customers: pinned.roster.len() as u32, seals, alerts };
         self.keep_alert_history(&manifest, history).await?;
         let report = self.assess((&manifest, heads), assessment, sampled).await?;
         Ok(Candidate { manifest, report: Some(report) })

@@ -33,7 +33,7 @@ fn announced() -> Record {
     for number in 1..=2 {
         let (run, none) = (RunId(number), Digest::default());
         let contents = Contents { run, ..Contents::default() };
-        let manifest = Manifest { contents, customers: 0, seals: Vec::new(), alerts: Digest::default() };
+        let manifest = Manifest { contents, ..Manifest::default() };
         record.start(Run::new(&Order::new(run, Job::Refresh), none, 0));
         record.announce(Publication { version: Version(number), manifest, signatures: Vec::new() });
         if number == 1 {

@@ -1,6 +1,6 @@
 //! Committing to a version: sealing every customer's embedding, and signing the manifest.
 
-use bundle::SealedEmbeddings;
+use bundle::{SealedRows, Subject};
 use bytes::Bytes;
 use charter::{Contents, Digest, Manifest, Row, Seal, Secret, Signature, Version};
 use cluster::{Setback, blocking, folders, store::unless_lost, wire};
@@ -39,7 +39,8 @@ impl Session {
         let seal = {
             let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());
             blocking(move || {
-                SealedEmbeddings::new(&contents, member, &material.roster, &salt_key, &values).seal()
+                SealedRows::new(&contents, Subject::Embeddings(member), &material.roster, &salt_key, &values)
+                    .seal()
             })
         };
         self.store().save(&seals(contents), statement(contents, &seal.await)).await?;

@@ -19,8 +19,6 @@ mod records;
 mod spread;
 mod view;
 
-use std::ops::Range;
-
 use charter::{MAX_MEMBERS, MemberId, MemberSet, Row};
 use rayon::prelude::*;
 
@@ -41,11 +39,6 @@ pub struct Alerts {
 
 impl Alerts {
     pub const BYTES: usize = 3;
-
-    /// Where a row's alerts lie among a whole roster's, end to end.
-    pub fn place(row: Row) -> Range<usize> {
-        row.0 as usize * Self::BYTES..(row.0 as usize + 1) * Self::BYTES
-    }
 
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         [self.replay.bits(), self.anomaly.bits(), self.no_record.into()]

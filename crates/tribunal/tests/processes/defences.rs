@@ -107,13 +107,14 @@ async fn gateways_load_no_version_that_is_unsigned_or_altered() {
     let cache = Cache::open(disk.path(), Store::open(&store).unwrap()).unwrap();
     assert!(Bundle::load(&cache, &operator.charter, signed.clone()).await.is_ok());
 
-    let alterations: [fn(&mut Publication); 7] = [
+    let alterations: [fn(&mut Publication); 8] = [
         |publication| publication.version = Version(2),
         |publication| publication.signatures.truncate(4),
         |publication| publication.signatures.push(publication.signatures[0].clone()),
         |publication| publication.signatures[3] = publication.signatures[0].clone(),
         |publication| publication.manifest.seals.swap(1, 2),
         |publication| publication.manifest.alerts = Digest::default(),
+        |publication| publication.manifest.alerts_root = Digest::default(),
         |publication| publication.manifest.contents.towers[4] = Digest::default(),
     ];
     for alter in alterations {

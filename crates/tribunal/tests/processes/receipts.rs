@@ -62,6 +62,8 @@ async fn receipts_verify_offline_and_no_field_can_be_forged() {
         success(consortium.command(&["score", "--receipt", certified, flagged, alerted]).await);
     consortium.lose("telecom").await;
     receipts += &success(consortium.command(&["score", "--receipt", certified]).await);
+    // Most customers have no alert, so the alerts of a customer's neighbours would show as a run of zeros.
+    assert!(!receipts.contains(&"00".repeat(64)), "a receipt shows the alerts of other customers");
 
     let [charter, heads, file] =
         ["charter.toml", "heads", "receipts"].map(|name| consortium.cluster.dir.join(name));

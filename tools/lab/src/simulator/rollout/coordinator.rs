@@ -88,10 +88,7 @@ pub fn announce(record: &mut Record, order: &Order) {
     let earlier = record.serving.past.iter().find(|past| order.job == Job::Rollback { to: past.version });
     let none = Digest::default();
     let contents = Contents { run: order.run, ..Contents::default() };
-    let manifest = earlier
-        .map_or(Manifest { contents, customers: 0, seals: Vec::new(), alerts: none }, |past| {
-            past.manifest.clone()
-        });
+    let manifest = earlier.map_or(Manifest { contents, ..Manifest::default() }, |past| past.manifest.clone());
     record.start(Run::new(order, none, 0));
     record.number(manifest.clone());
     record.announce(Publication { version: record.numbered, manifest, signatures: Vec::new() });
