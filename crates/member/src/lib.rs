@@ -1,6 +1,7 @@
 //! What each member runs. The [`trainer`] and [`reasons`] are the only code that sees features. The
 //! [`embedder`] tells the gateways that the member stands by what its trainers have sealed.
 
+pub mod disclosure;
 mod draw_notes;
 pub mod embedder;
 mod enlist;

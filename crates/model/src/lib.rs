@@ -15,12 +15,14 @@ mod layout;
 mod learner;
 mod levels;
 mod matrix;
+pub mod meter;
 mod network;
 pub mod offer;
 
 mod plan;
 mod privacy;
 mod rates;
+mod rehearsal;
 mod rng;
 mod schedule;
 
@@ -37,6 +39,7 @@ pub use layout::Layout;
 pub use levels::Levels;
 pub use plan::Plan;
 pub use privacy::randomised_response;
+pub use rehearsal::rehearse;
 pub use schedule::Schedule;
 pub use tensors::WeightsError;
 pub use towers::{TowerTraining, Towers};

@@ -1,6 +1,7 @@
 //! What many commands share: finding a cluster or a node, and printing.
 
 use std::{
+    fs::File,
     io::Write,
     path::{Path, PathBuf, absolute},
 };
@@ -11,6 +12,7 @@ use clap::Args;
 use client::Gateways;
 use cluster::config::{self, NodeConfig, OperatorConfig};
 use control::operator::Operator;
+use tempfile::NamedTempFile;
 
 #[derive(Args)]
 pub struct Target {
@@ -59,6 +61,18 @@ pub fn print(
 ) -> anyhow::Result<()> {
     let text = if json { serde_json::to_string(report)? } else { in_words.to_string() };
     Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
+}
+
+/// Has `write` fill a draft, which replaces `out` only once it is complete.
+pub async fn write_whole<T>(
+    out: &Path,
+    write: impl AsyncFnOnce(&File) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let (out, unwritable) = (absolute(out)?, || format!("cannot write {}", out.display()));
+    let draft = NamedTempFile::new_in(out.parent().unwrap_or(&out)).with_context(unwritable)?;
+    let written = write(draft.as_file()).await?;
+    draft.persist(&out).with_context(unwritable)?;
+    Ok(written)
 }
 
 pub fn member_named(charter: &Charter, name: &str) -> anyhow::Result<MemberId> {

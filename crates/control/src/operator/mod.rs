@@ -17,6 +17,7 @@ use tokio::sync::Mutex;
 pub use self::{
     orders::Published,
     status::{QuotaBreach, State, Status, Training},
+    versions::Contributions,
 };
 use crate::ledger::streams;
 use crate::{

@@ -1,13 +1,24 @@
 //! What the bank's store holds of the versions that are kept.
 
 use anyhow::Context;
-use charter::{Charter, Contents, Publication, Slopes, Version};
+use bundle::SealedRows;
+use charter::{Charter, Contents, MemberId, Publication, Slopes, Version};
 use data::{CustomerList, Roster};
 use model::{Heads, Layout};
 
 use super::Operator;
 
 const NO_VERSION: &str = "no version is served yet; run `tribunal train`";
+
+/// What the bank holds from one member in one version.
+pub struct Contributions {
+    pub version: Version,
+    /// The one that the version was made under.
+    pub charter: Charter,
+    pub member: MemberId,
+    pub customers: CustomerList,
+    pub embeddings: SealedRows,
+}
 
 impl Operator {
     pub async fn served_version(&self) -> anyhow::Result<Version> {
@@ -21,8 +32,27 @@ impl Operator {
 
     /// The IDs on the served version's roster, by row.
     pub async fn customers(&self) -> anyhow::Result<CustomerList> {
-        let contents = self.kept(None).await?.manifest.contents;
-        let list = self.roster_of(&contents).await?.list_digest();
+        self.customers_of(&self.kept(None).await?.manifest.contents).await
+    }
+
+    /// Of a kept version, or of the served one.
+    pub async fn contributions(
+        &self,
+        version: Option<Version>,
+        member: MemberId,
+    ) -> anyhow::Result<Contributions> {
+        let publication = self.kept(version).await?;
+        Ok(Contributions {
+            version: publication.version,
+            charter: self.charter_of(&publication).await?,
+            member,
+            customers: self.customers_of(&publication.manifest.contents).await?,
+            embeddings: SealedRows::load(&self.store, &publication.manifest, member).await?,
+        })
+    }
+
+    async fn customers_of(&self, contents: &Contents) -> anyhow::Result<CustomerList> {
+        let list = self.roster_of(contents).await?.list_digest();
         Ok(CustomerList::from_bytes(self.store.load(&bundle::folder(contents.run), list).await?)?)
     }
 

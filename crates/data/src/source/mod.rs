@@ -160,8 +160,17 @@ impl Source {
         Ok((customers, positions.par_iter().map(|&position| labels[position as usize]).collect()))
     }
 
+    /// A roster of the file's own customers, or of a random part of them, for trials with no label holder.
+    pub fn roster(&self, most: usize) -> Result<Roster, DataError> {
+        let mut ids = FileIds::default();
+        self.scan(&[], |batch| ids.extend(&batch.ids).map_err(|problem| self.error(problem)))?;
+        // They are sorted by their hashes.
+        let (customers, _) = ids.into_sorted().map_err(|problem| self.error(problem))?;
+        Roster::for_inspection(&CustomerList::sorted(customers.iter().take(most)))
+    }
+
     /// The names of the feature columns, sorted.
-    pub(crate) fn features(&self, is_label_holder: bool) -> Vec<&str> {
+    pub fn features(&self, is_label_holder: bool) -> Vec<&str> {
         let reserved = |name: &str| name == ID_COLUMN || (is_label_holder && name == LABEL_COLUMN);
         self.columns.keys().map(String::as_str).filter(|name| !reserved(name)).collect()
     }

@@ -11,10 +11,9 @@ use charter::CustomerId;
 use clap::Args;
 use cluster::store::Store;
 use decisions::{Coverage, Day, Search, Stream, Witnessed};
-use tempfile::NamedTempFile;
 use tokio::time::timeout;
 
-use crate::common::Target;
+use crate::common::{Target, write_whole};
 
 const LEDGER_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -82,10 +81,7 @@ impl Decisions {
 }
 
 async fn export(search: &Search, store: &Store, out: &Path) -> anyhow::Result<Coverage> {
-    let (out, unwritable) = (std::path::absolute(out)?, || format!("cannot write {}", out.display()));
-    let draft = NamedTempFile::new_in(out.parent().unwrap_or(&out)).with_context(unwritable)?;
-    let (rows, coverage) = search.export(store, draft.as_file()).await?;
-    draft.persist(&out).with_context(unwritable)?;
+    let (rows, coverage) = write_whole(out, async |file| Ok(search.export(store, file).await?)).await?;
     eprintln!("wrote {rows} decisions to {}", out.display());
     Ok(coverage)
 }

@@ -1,6 +1,8 @@
 //! What reviewers and auditors ask of a version.
 
 mod auditing;
+mod contributions;
+mod disclosure;
 pub mod evaluate;
 mod report;
 mod strict_json;
@@ -23,6 +25,10 @@ pub enum Command {
     Heads(auditing::Heads),
     /// Write a member's towers and preprocessing to a folder, from its own store
     Towers(towers::Towers),
+    /// Show a member what the bank could learn of each of its columns, before it joins or after a run
+    Disclosure(disclosure::Disclosure),
+    /// Write the values that the bank holds from one member, for every customer, as Parquet
+    Contributions(contributions::Contributions),
     /// Recompute answers from their receipts, with no cluster, and reject any that are forged
     Verify(auditing::Verify),
 }
@@ -35,6 +41,8 @@ impl Command {
             Self::Tally(target) => tally::run(&target).await,
             Self::Heads(heads) => heads.run().await,
             Self::Towers(towers) => towers.run().await,
+            Self::Disclosure(disclosure) => disclosure.run().await,
+            Self::Contributions(contributions) => contributions.run().await,
             Self::Verify(verify) => verify.run(),
         }
     }

@@ -9,6 +9,7 @@ mod console;
 mod customer_ids;
 mod decision_log;
 mod defences;
+mod disclosure;
 mod edge;
 mod explanations;
 mod interfaces;

@@ -31,6 +31,8 @@ pub struct Scene {
     pub ids: CustomerList,
     /// By member.
     pub tables: Arc<[Table]>,
+    /// By member: the names of its table's columns.
+    pub columns: Vec<Vec<String>>,
     /// The rows that training learns from, by position.
     pub labelled: Vec<Row>,
     pub applicants: Vec<Row>,
@@ -104,15 +106,8 @@ impl Scene {
         charter.validate()?;
 
         let tables = sources.iter().enumerate().map(|(at, source)| ingest(source, &roster, at == bank));
-        Ok(Self {
-            charter,
-            tables: tables.collect::<Result<_>>()?,
-            roster,
-            ids,
-            labelled,
-            applicants,
-            defaults,
-        })
+        let (columns, tables): (_, Vec<_>) = tables.collect::<Result<_>>()?;
+        Ok(Self { charter, columns, tables: tables.into(), roster, ids, labelled, applicants, defaults })
     }
 
     /// The secret that a trial cluster with this charter's seed would give the member.
@@ -160,7 +155,7 @@ pub fn charter_of(names: &[String], bank: &str) -> Charter {
     Charter::new(names.iter().map(member).collect(), bank, SEED)
 }
 
-fn ingest(source: &Source, roster: &Roster, is_label_holder: bool) -> Result<Table> {
+fn ingest(source: &Source, roster: &Roster, is_label_holder: bool) -> Result<(Vec<String>, Table)> {
     let preprocessing = Preprocessing::fit(source, roster, is_label_holder)?;
     let (spill, mut shards) = (tempfile::tempdir()?, Vec::new());
     let keep = |shard| {
@@ -168,5 +163,5 @@ fn ingest(source: &Source, roster: &Roster, is_label_holder: bool) -> Result<Tab
         Ok(())
     };
     data::ingest(source, roster, &preprocessing, spill.path(), &AtomicBool::new(false), keep)?;
-    Ok(Table::new(preprocessing, shards)?)
+    Ok((preprocessing.columns().map(Into::into).collect(), Table::new(preprocessing, shards)?))
 }

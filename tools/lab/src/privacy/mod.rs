@@ -2,6 +2,7 @@
 
 mod eavesdropper;
 mod features;
+pub mod hijack;
 mod labels;
 mod nights;
 mod recording;

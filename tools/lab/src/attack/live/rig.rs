@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use charter::{Epsilon, MemberId, Step};
+use charter::{Epsilon, MemberId, Privacy, Step};
 use client::Client;
 use cluster::{
     blocking,
@@ -47,12 +47,22 @@ pub struct Rig {
 impl Rig {
     /// `program` is the `tribunal` binary.
     pub async fn up(program: &Path, epsilon: Epsilon) -> Result<Self> {
+        let world = synth::Settings { customers: CUSTOMERS, features: FEATURES, ..Default::default() };
+        Self::up_with(program, world, |privacy| privacy.label_epsilon = epsilon).await
+    }
+
+    /// [`Self::train`] needs a world as small as the usual one.
+    pub async fn up_with(
+        program: &Path,
+        world: synth::Settings,
+        amend: impl FnOnce(&mut Privacy),
+    ) -> Result<Self> {
         let folder = tempfile::Builder::new().prefix("tribunal-attack-").tempdir()?;
         let data = folder.path().join("data");
-        let world = synth::Settings { customers: CUSTOMERS, features: FEATURES, ..Default::default() };
         let files = data.clone();
         let mut scene = blocking(move || Scene::synthetic(world, &files)).await?;
-        scene.charter.privacy.label_epsilon = epsilon;
+        amend(&mut scene.charter.privacy);
+        let Privacy { label_epsilon: epsilon, disclosure, .. } = scene.charter.privacy;
         let settings = Settings {
             dir: folder.path().join("cluster"),
             data,
@@ -62,6 +72,7 @@ impl Rig {
             amendments: vec![
                 format!("cutoff = {}", scene.charter.cutoff),
                 format!("privacy.label_epsilon = \"{epsilon}\""),
+                format!("privacy.disclosure = {}", serde_json::json!(disclosure)),
                 // The scene has hidden its applicants' labels, and counts on training meeting all others.
                 "held_out = 0".into(),
                 format!("serving.presence_ms = {}", PRESENCE.as_millis()),

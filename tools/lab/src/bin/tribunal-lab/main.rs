@@ -4,6 +4,7 @@
 mod attack;
 mod campaign;
 mod flood;
+mod hijack;
 mod record;
 mod simulate;
 
@@ -27,6 +28,8 @@ enum Command {
     Flood(flood::Flood),
     /// Train a running trial cluster once, and write down every embedding and gradient that crosses the wire
     Record(record::Record),
+    /// Be a bank that crafts gradients to extract a member's column, and see where the disclosure meter halts it
+    Hijack(hijack::Hijack),
     /// Drive the training and roll-out protocols through seeded schedules of faults, with no processes
     Simulate(simulate::Simulate),
 }
@@ -60,6 +63,7 @@ async fn main() {
         Command::Campaign(campaign) => campaign.run().await,
         Command::Flood(flood) => flood.run().await,
         Command::Record(record) => record.run().await,
+        Command::Hijack(hijack) => hijack.run().await,
         Command::Simulate(simulate) => simulate.run(),
     };
     if let Err(error) = result {

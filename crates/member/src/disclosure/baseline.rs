@@ -1,0 +1,63 @@
+//! A column's budget, from the member's configuration and from what the column usually reads.
+
+use std::collections::BTreeMap;
+
+use cluster::config::Budgets;
+use serde::{Deserialize, Serialize};
+
+/// What each column read in the first published run that had it. It does not follow later runs, or the
+/// bank could raise it a little every night.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Baseline(pub(super) BTreeMap<String, Usual>);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Usual {
+    pub reading: f32,
+    /// What that run's noisy labels were worth, in true ones.
+    pub labels: f32,
+}
+
+impl Usual {
+    /// A little for chance, and a share of what the baseline left hidden, so that a column which reads high
+    /// has a budget below 1 too.
+    ///
+    /// With few labels, which columns the towers lean on is partly luck, so honest runs differ widely.
+    /// Only the baseline's labels count, since the bank could bring few on purpose to a later run.
+    /// `journal/disclosure-meter.md` has the rises that the constants are set above.
+    fn default_rise(self) -> f32 {
+        let share = (0.35 + 25.0 / self.labels.sqrt()).min(0.8);
+        (0.05 + share * (1.0 - self.reading)).min(0.7)
+    }
+}
+
+impl Baseline {
+    /// The highest reading that this column may have, if there is a limit.
+    pub fn budget(&self, column: &str, budgets: &Budgets) -> Option<f32> {
+        let rise = |usual: &Usual| budgets.max_rise.map_or_else(|| usual.default_rise(), |rise| rise.0);
+        let risen = self.0.get(column).map(|usual| (usual.reading + rise(usual)).min(1.0));
+        let general = risen.into_iter().chain(budgets.max_reading.map(|most| most.0)).reduce(f32::min);
+        budgets.columns.get(column).map(|own| own.0).or(general)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::config::Share;
+
+    use super::*;
+
+    #[test]
+    fn a_columns_own_budget_outranks_the_lower_of_the_general_ones() {
+        let usual = |reading, labels| Usual { reading, labels };
+        let columns = [("a", usual(0.1, 4e6)), ("b", usual(0.1, 500.0)), ("only", usual(0.99, 4e6))];
+        let baseline = Baseline(columns.map(|(name, usual)| (name.to_owned(), usual)).into());
+        let percents = |budgets: &Budgets| {
+            ["a", "b", "only", "new"]
+                .map(|name| baseline.budget(name, budgets).map(|it| (it * 100.0).round() as u8))
+        };
+        assert_eq!(percents(&Budgets::default()), [Some(48), Some(80), Some(100), None]);
+        let columns = [("only".to_owned(), Share(0.9))].into();
+        let set = Budgets { max_rise: Some(Share(0.2)), max_reading: Some(Share(0.5)), columns };
+        assert_eq!(percents(&set), [Some(30), Some(30), Some(90), Some(50)]);
+    }
+}
