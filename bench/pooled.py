@@ -36,11 +36,15 @@ def read(folder):
     return [table.reindex(labels.index) for table in tables], labels
 
 
-def pool(folder):
-    tables, labels = read(folder)
+def side_by_side(tables):
     columns = pandas.concat(tables, axis=1, ignore_index=True)
     words = columns.select_dtypes(exclude="number").columns
-    return columns.astype(dict.fromkeys(words, "category")), labels
+    return columns.astype(dict.fromkeys(words, "category"))
+
+
+def pool(folder):
+    tables, labels = read(folder)
+    return side_by_side(tables), labels
 
 
 def main():

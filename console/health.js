@@ -39,7 +39,7 @@ export function showHealth(overview) {
     "Trainers",
     share("Silent", "that it did not contribute to"),
     share("Alerts", "with a replay or an anomaly of this member's"),
-    share("Dissent", "that were referred, and on which the panels without it agreed"),
+    share("Dissent", "that were flagged, and on which the panels without it agreed"),
   ];
   const hubRow = ([role, title]) =>
     html("tr", {}, html("th", { scope: "row" }, title), nodesCell(having(overview.nodes, role), hubLabel));
@@ -151,7 +151,7 @@ function summary({ nodes, served, status }, members) {
           )),
     served &&
       absent.length === 1 &&
-      notice("degraded", "Answers are degraded.", `Without ${absent[0]}, every application is referred.`),
+      notice("degraded", "Answers are degraded.", `Without ${absent[0]}, applications are referred, except during the charter's grace.`),
     served &&
       absent.length > 1 &&
       notice("bad", "Applications are refused.", `No embedder of ${list(absent)} is serving.`),

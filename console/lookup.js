@@ -2,10 +2,16 @@
 
 import * as api from "./api.js";
 import { byId, code, empty, fact, html, notice, show } from "./dom.js";
-import { NOTHING, list, percent, range } from "./format.js";
+import { NOTHING, list, percent, range, roundPercent } from "./format.js";
 import { drawMembers, drawPanels } from "./panels.js";
 
 const MAX_ID_BYTES = 128;
+const ACTIONS = {
+  approve: () => "Approve.",
+  approve_limited: (offer) => `Approve ${roundPercent(offer.limit)} of the amount.`,
+  decline: () => "Decline.",
+  refer: () => "Refer to a person.",
+};
 const ALERTS = {
   replay: "finds this customer much safer than it used to, and the other members do not",
   anomaly: "sealed something implausible for this customer",
@@ -62,19 +68,20 @@ async function answerFor(customer) {
     api.score(customer, byId("application").value.trim(), mayExplain),
     api.overview(),
   ]);
-  const { action, status, risk, risk_bounds: bounds } = answer;
+  const { action, status, risk, risk_bounds: bounds, offer } = answer;
   return [
+    meaning(answer),
     html(
       "dl",
       { class: "figures" },
-      fact("Action", action, { id: "action", class: action }),
+      fact("Action", action.replace("_", " "), { id: "action", class: action }),
       fact("Status", status, { id: "status", class: status }),
       fact("Risk of default", percent(risk ?? NaN, 2), { id: "risk" }),
       fact("Bounds", bounds ? range(...bounds) : NOTHING, { id: "bounds" }),
+      offer && fact("Offer's risk", percent(offer.risk, 2), { id: "offer-risk" }),
       fact("Version", answer.version ?? NOTHING),
       answer.application_id && fact("Application", answer.application_id, { id: "application-id" }),
     ),
-    meaning(answer),
     answer.alerts.map(({ member, kind }) =>
       notice("bad", "Alert:", `${member ? `${member} ` : ""}${ALERTS[kind]}.`),
     ),
@@ -91,35 +98,29 @@ function explanation(answer, served, members) {
   return [drawPanels(answer, members, served.cutoff), drawMembers(answer, members)];
 }
 
-function meaning({ status, prediction, could_flip: flippers, missing, reason }) {
-  const lead = `The model would ${prediction},`;
-  switch (status) {
-    case "certified":
-      return notice(
-        status,
-        `Every panel votes to ${prediction}.`,
-        "No single member could have changed that.",
-      );
-    case "flagged":
-      return notice(
-        status,
-        lead,
-        flippers.length
-          ? `but any one of these could have flipped it: ${flippers.join(", ")}.`
-          : "but an alert was raised.",
-      );
-    case "degraded":
-      return notice(
-        status,
-        lead,
-        `but ${list(missing)} is missing. Its last sealed contribution was used, and may be out of date.`,
-      );
-    default:
-      return notice(
-        status,
-        `Refused: ${reason}.`,
-        missing.length > 0 && `Missing: ${list(missing)}. `,
-        REFUSALS[reason],
-      );
+/** The action comes first, since it is what a lender may rely on. Only a certified prediction is mentioned. */
+function meaning(answer) {
+  const { status, action, offer, missing, reason } = answer;
+  if (status === "refused") {
+    return notice(
+      status,
+      `${ACTIONS.refer()} Refused: ${reason}.`,
+      missing.length > 0 && `Missing: ${list(missing)}. `,
+      REFUSALS[reason],
+    );
   }
+  return notice(action, ACTIONS[action](offer), grounds(answer).filter(Boolean).join(" "));
+}
+
+function grounds({ status, action, prediction, could_flip: flippers, missing, alerts, within_grace: inGrace }) {
+  if (status === "certified")
+    return [`Every panel votes to ${prediction}. No single member could have changed that.`];
+  return [
+    alerts.length > 0 && "An alert was raised.",
+    missing.length > 0 &&
+      `${list(missing)} is missing. Its last sealed contribution was used, and may be out of date.`,
+    inGrace && "It left so recently that the charter's grace still holds.",
+    flippers.length > 0 && `The panels disagree, and any one of these could flip them: ${flippers.join(", ")}.`,
+    action !== "refer" && "This action comes from the charter's policy, and is not certified.",
+  ];
 }

@@ -8,6 +8,7 @@ early model in PyTorch, whose figures are marked as such.
 ## The model
 - [Ten panels](ten-panels.md): the top layer, and the ones it beat.
 - [The frontier](frontier.md): accuracy against referrals, and two dials that we built and then removed.
+- [Offers](offers.md): a decision for every flagged answer, and what each policy earns with and without a liar.
 - [Learning defaults](learning-defaults.md) that suit any size of table, with no early stopping.
 - [Embedding precision](embedding-precision.md): one byte a value costs nothing that we can measure.
 - [The matrix kernel](matrix-kernel.md): our own, so that every processor gives the same bits.

@@ -26,6 +26,7 @@ pub const REFER: u8 = 3;
 pub struct Answer {
     pub risk: f64,
     pub risk_bounds: [f64; 2],
+    pub offer: Offer,
     /// A digest of the panels, if they came.
     pub panels: u64,
     pub version: u64,
@@ -40,6 +41,13 @@ pub struct Answer {
     pub anomaly: u8,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Pod, Zeroable, Deserialize)]
+#[repr(C)]
+pub struct Offer {
+    pub risk: f64,
+    pub limit: f64,
+}
+
 #[derive(Deserialize)]
 pub struct Written<'a> {
     pub customer_id: &'a str,
@@ -50,6 +58,7 @@ pub struct Written<'a> {
     action: &'a str,
     risk: Option<f64>,
     risk_bounds: Option<[f64; 2]>,
+    offer: Option<Offer>,
     could_flip: Vec<&'a str>,
     missing: Vec<&'a str>,
     alerts: Vec<Alert<'a>>,
@@ -122,6 +131,7 @@ impl Written<'_> {
         Some(Answer {
             risk: self.risk.unwrap_or_default(),
             risk_bounds: self.risk_bounds.unwrap_or_default(),
+            offer: self.offer.unwrap_or_default(),
             panels: digest(self.panels()?),
             version: self.version.unwrap_or_default(),
             status,

@@ -16,6 +16,7 @@ pub fn as_batch(body: &[u8], customers: &[u32]) -> Option<Vec<u8>> {
         let alerts = list("alerts")
             .into_iter()
             .map(|alert| alert.split_once(':').map_or((None, alert), |(member, kind)| (Some(member), kind)));
+        let number = |name| cell(name, row)?.as_f64();
         let bound = |end| cell("risk_bounds", 2 * row + end)?.as_f64();
         json!({
             "customer_id": customer_id(*customer),
@@ -26,6 +27,7 @@ pub fn as_batch(body: &[u8], customers: &[u32]) -> Option<Vec<u8>> {
             "reason": word("reason"),
             "risk": cell("risk", row),
             "risk_bounds": bound(0).zip(bound(1)),
+            "offer": number("offer_risk").map(|risk| json!({"risk": risk, "limit": number("offer_limit")})),
             "could_flip": list("could_flip"),
             "missing": list("missing"),
             "alerts": alerts.map(|(member, kind)| json!({"member": member, "kind": kind})).collect::<Vec<_>>(),

@@ -1,10 +1,18 @@
-//! The audit's own copy of the verdict rule, written from its description.
+//! The audit's own copy of the verdict rule and the offer rule, written from their descriptions.
+
+use std::ops::RangeInclusive;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::answer::{self, APPROVE, Answer, CERTIFIED, DECLINE, DEGRADED, FLAGGED, REFER};
+use crate::answer::{self, APPROVE, Answer, CERTIFIED, DECLINE, DEGRADED, FLAGGED, Offer, REFER};
 
 const CUTOFF: f64 = 0.12;
+/// The defaults of the charter's `[policy]`. The first two are in log-odds.
+const MAX_DISCOUNT: f64 = 0.2;
+const MAX_SURCHARGE: f64 = 0.6;
+const REDUCED_LIMIT: f64 = 0.25;
+/// An offer's risk passes through logarithms, so two correct rules can differ by this much.
+const ROUNDING: f64 = 1e-12;
 /// Every three of five members, and last the bench.
 pub const PANELS: [u8; 11] = [7, 11, 13, 14, 19, 21, 22, 25, 26, 28, 31];
 
@@ -15,6 +23,7 @@ pub struct Verdict {
     pub risk_bounds: [f64; 2],
     pub prediction: u8,
     pub could_flip: u8,
+    pub offer: Offer,
 }
 
 impl Verdict {
@@ -26,16 +35,49 @@ impl Verdict {
             absent.fold([1f64, 0f64], |[least, greatest], &(_, risk)| [least.min(risk), greatest.max(risk)])
         };
         let (mut floor, mut ceiling, mut could_flip) = (0f64, 1f64, 0);
+        let mut wary = bench;
         for member in (0..everyone.count_ones()).map(|place| 1 << place) {
             let [least, greatest] = range_without(member);
             (floor, ceiling) = (floor.max(least), ceiling.min(greatest));
+            wary = wary.max(shift(mean_without(panels, member), -MAX_DISCOUNT));
             if predict(least) != predict(greatest) {
                 could_flip |= member;
             }
         }
         let risk = bench.max(floor).min(ceiling);
-        Self { risk, risk_bounds: range_without(0), prediction: predict(risk), could_flip }
+        let risk_bounds = range_without(0);
+        let offered = wary.max(floor).min(shift(ceiling, MAX_SURCHARGE)).min(risk_bounds[1]);
+        let limit = match (predict(risk), predict(offered)) {
+            (DECLINE, _) => 0.0,
+            (_, DECLINE) => REDUCED_LIMIT,
+            _ => 1.0,
+        };
+        Self {
+            risk,
+            risk_bounds,
+            prediction: predict(risk),
+            could_flip,
+            offer: Offer { risk: offered, limit },
+        }
     }
+}
+
+impl Offer {
+    pub fn is_about(self, other: Self) -> bool {
+        (self.risk - other.risk).abs() <= ROUNDING && self.limit == other.limit
+    }
+}
+
+/// The mean, in log-odds, of the panels that a member is not on.
+fn mean_without(panels: &[(u8, f64)], member: u8) -> f64 {
+    let absent = || panels.iter().filter(|(panel, _)| panel & member == 0);
+    let sum: f64 = absent().map(|(_, risk)| (risk / (1.0 - risk)).ln()).sum();
+    shift(0.5, sum / absent().count() as f64)
+}
+
+/// The probability whose log-odds are this much higher.
+fn shift(risk: f64, log_odds: f64) -> f64 {
+    risk / (risk + (1.0 - risk) * (-log_odds).exp())
 }
 
 /// All that decides one customer's answer under one version.
@@ -52,12 +94,14 @@ impl Truth {
     /// The answer when all members are present, with its panels and without a version.
     pub fn full(&self) -> Answer {
         let [panels @ .., bench] = self.panels();
-        let Verdict { risk, risk_bounds, prediction, could_flip } = Verdict::of(&panels, bench, CUTOFF);
+        let Verdict { risk, risk_bounds, prediction, could_flip, offer } =
+            Verdict::of(&panels, bench, CUTOFF);
         let (replay, anomaly, no_record) = (self.replay, self.anomaly, self.no_record as u8);
         let certified = could_flip | replay | anomaly | no_record == 0;
         Answer {
             risk,
             risk_bounds,
+            offer,
             panels: answer::digest(self.panels()),
             status: if certified { CERTIFIED } else { FLAGGED },
             prediction,
@@ -73,6 +117,14 @@ impl Truth {
     /// The answer when this one member is not present. Its last sealed contribution still counts.
     pub fn degraded(&self, missing: u8) -> Answer {
         Answer { status: DEGRADED, action: REFER, missing, ..self.full() }
+    }
+
+    /// Where the offer's risk must lie, whatever this member does.
+    pub fn offer_bounds(&self, liar: u8) -> RangeInclusive<f64> {
+        let risks = || self.without(liar).map(|(_, risk)| risk);
+        let (low, high) = (risks().fold(1.0, f64::min), risks().fold(0.0, f64::max));
+        let discounted = shift(mean_without(&self.panels(), liar), -MAX_DISCOUNT);
+        low.max(discounted.min(shift(low, MAX_SURCHARGE))) - ROUNDING..=shift(high, MAX_SURCHARGE) + ROUNDING
     }
 
     pub fn without(&self, members: u8) -> impl Iterator<Item = (u8, f64)> {

@@ -1,7 +1,7 @@
 //! Every answer, against the table of statuses, the twin and the honest twin.
 
 use super::{Evidence, Findings, Promise::*};
-use crate::answer::{Answer, CERTIFIED, DEGRADED, FLAGGED, REFER, REFUSED, SILENCE, STATUSES};
+use crate::answer::{Answer, CERTIFIED, DEGRADED, FLAGGED, Offer, REFER, REFUSED, SILENCE, STATUSES};
 use crate::history::History;
 use crate::record::Reply;
 use crate::twin::Twin;
@@ -49,6 +49,7 @@ fn follows_the_table(reply: &Reply) -> bool {
         REFUSED => {
             let codes: &[u16] = if reply.batched == 1 { &[200] } else { &[404, 429, 503] };
             let predicts = answer.prediction != 0 || answer.risk != 0.0 || answer.risk_bounds != [0.0; 2];
+            let predicts = predicts || answer.offer != Offer::default();
             // With a version in hand, only a stranger or two absent members can keep a gateway from predicting.
             let has_cause = reply.http != 503 || answer.version == 0 || answer.missing.count_ones() >= 2;
             has_cause && codes.contains(&reply.http) && answer.action == REFER && !predicts
@@ -66,12 +67,13 @@ fn against_twin(reply: &Reply, truth: &Truth, findings: &mut Findings) {
         _ => (FullAnswersAreTheTwins, truth.full()),
     };
     let panels = if reply.explained == 1 { expected.panels } else { 0 };
-    let expected = Answer { version: answer.version, panels, ..expected };
+    let offer = if answer.offer.is_about(expected.offer) { answer.offer } else { expected.offer };
+    let expected = Answer { version: answer.version, panels, offer, ..expected };
     findings.hold(promise, answer == expected, (reply, expected));
 }
 
 fn against_honest_twin(reply: &Reply, honest: &Truth, findings: &mut Findings) {
-    let (answer, honest) = (&reply.answer, honest.full());
+    let (answer, offer_bounds, honest) = (&reply.answer, honest.offer_bounds(LIAR), honest.full());
     if answer.status == CERTIFIED {
         findings.hold(
             CertifiedIsTheHonestPrediction,
@@ -81,6 +83,7 @@ fn against_honest_twin(reply: &Reply, honest: &Truth, findings: &mut Findings) {
     }
     let within = (answer.risk_bounds[0]..=answer.risk_bounds[1]).contains(&honest.risk);
     findings.hold(HonestRiskIsWithinBounds, within, (reply, honest));
+    findings.hold(OffersAreWithinBounds, offer_bounds.contains(&answer.offer.risk), (reply, offer_bounds));
     findings.count("predictions that the liar flipped", answer.prediction != honest.prediction);
     findings.count("answers with an alert", answer.replay | answer.anomaly != 0);
 }

@@ -46,6 +46,7 @@ enum Promise {
     DegradedAnswersAreTheTwins,
     CertifiedIsTheHonestPrediction,
     HonestRiskIsWithinBounds,
+    OffersAreWithinBounds,
     LiarTouchesNoOtherPanel,
     VersionsNeverGoBack,
     OrdersSucceed,

@@ -182,7 +182,8 @@ async fn serves_as(trial: &Trial, members: &[&str], cutoff: f64) -> Result<()> {
             let kept = number(&answer["risk"]) == expected.risk
                 && [0, 1].map(|end| number(&answer["risk_bounds"][end])) == expected.risk_bounds
                 && (answer["prediction"] == "decline") == (expected.prediction == DECLINE)
-                && set(&answer["could_flip"]) == expected.could_flip;
+                && set(&answer["could_flip"]) == expected.could_flip
+                && expected.offer.is_about(serde_json::from_value(answer["offer"].clone())?);
             ensure!(kept, "{answer} should have {expected:?}");
         }
     }

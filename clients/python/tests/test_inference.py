@@ -15,6 +15,8 @@ OUTPUTS = [
     "action",
     "risk",
     "risk_bounds",
+    "offer_risk",
+    "offer_limit",
     "could_flip",
     "missing",
     "alerts",
@@ -62,8 +64,9 @@ def field(result, name):
 def assert_same(result, answers, outputs=OUTPUTS):
     assert {int(field(result, "model_version"))} == {answer["version"] for answer in answers}
     assert len(field(result, "outputs")) == len(outputs)
+    answers = [it | {f"offer_{name}": value for name, value in (it["offer"] or {}).items()} for it in answers]
     spelt = {
-        "risk": lambda risk: np.nan if risk is None else risk,
+        **dict.fromkeys(["risk", "offer_risk", "offer_limit"], lambda it: np.nan if it is None else it),
         "risk_bounds": lambda bounds: bounds or [np.nan, np.nan],
         "could_flip": ",".join,
         "missing": ",".join,

@@ -13,7 +13,7 @@ use arrayvec::ArrayVec;
 use charter::{Charter, CharterError, MAX_MEMBERS, MemberId, Publication, Row, RunId, Unsigned, Version};
 use cluster::{cache::Cache, folders, store::StoreError};
 use data::{DataError, Roster};
-use model::{Heads, Layout, WeightsError, alerts::Alerts, verdict::Rule};
+use model::{Heads, Layout, WeightsError, alerts::Alerts, offer::OfferRule, verdict::Rule};
 
 pub use self::{
     receipt::{Proven, Receipt, Unproven},
@@ -34,6 +34,7 @@ pub struct Bundle {
     pub roster: Roster,
     pub heads: Heads,
     pub rule: Rule,
+    pub offer_rule: OfferRule,
     /// One entry for each member, in the charter's order.
     members: Vec<SealedRows>,
     alerts: SealedRows,
@@ -95,8 +96,8 @@ impl Bundle {
             members.push(sealed);
         }
 
-        let rule = Rule::new(charter.everyone(), charter.cutoff);
-        Ok(Self { publication, charter, layout, roster, heads, rule, members, alerts })
+        let (rule, offer_rule) = (Rule::new(charter.everyone(), charter.cutoff), OfferRule::of(&charter));
+        Ok(Self { publication, charter, layout, roster, heads, rule, offer_rule, members, alerts })
     }
 
     pub fn version(&self) -> Version {

@@ -1,13 +1,17 @@
-//! One checker for each promise. The verdict rule is written here a second time, from its definition
-//! and with no code of the gateway's, so that a slip in either shows up as a difference.
+//! One checker for each promise. The verdict rule and the offer rule are written here a second time,
+//! from their definitions and with no code of the gateway's, so that a slip in either shows up as a
+//! difference.
 
-use charter::{CustomerId, MemberId, MemberSet, Panel, Version};
-use client::{Action, Answer, Driver, PanelRisk, Prediction, Status};
+use charter::{Charter, CustomerId, FlaggedPolicy, MemberId, MemberSet, Panel, Version};
+use client::{Action, Answer, Driver, Offer, PanelRisk, Prediction, Status};
 use load::Line;
 
 use crate::archive::Reference;
 
 pub type Kept = Result<(), String>;
+
+/// The gateway averages odds and this checker averages log-odds, so their offers' last digits differ.
+const OFFER_TOLERANCE: f64 = 1e-12;
 
 macro_rules! require {
     ($holds:expr, $($otherwise:tt)+) => {
@@ -66,6 +70,7 @@ pub fn fair_refusal(
     let Answer { status, action, prediction, risk, risk_bounds, could_flip, alerts, .. } = answer;
     let refuses = (status, action) == (&Status::Refused, &Action::Refer);
     let silent = prediction.is_none() && risk.is_none() && risk_bounds.is_none() && could_flip.is_empty();
+    let silent = silent && answer.offer.is_none() && !answer.within_grace;
     let unexplained = answer.panels.is_none() && answer.base_risk.is_none() && answer.drivers.is_none();
     require!(refuses && silent && unexplained, "it should be a plain refusal: {answer:?}")?;
 
@@ -115,16 +120,27 @@ impl<'a> Scored<'a> {
 
     /// The answer that should have been given. Every field is spelt out, so that a new one cannot pass
     /// unchecked. The customer and the version are taken from `recorded`, because other checks cover them.
+    /// A history cannot show how long a member had been missing, so any grace that the charter allows is believed.
     fn answer(&self, missing: MemberSet, explain: bool, recorded: &Answer) -> Answer {
         let charter = &self.reference.charter;
         let alerts = self.reference.alerts(self.customer);
         let (risk, risk_bounds, could_flip) = self.clamped();
         let prediction = self.predict(risk);
-        let (status, action) = match prediction {
-            _ if !missing.is_empty() => (Status::Degraded, Action::Refer),
-            _ if !could_flip.is_empty() || !alerts.is_empty() => (Status::Flagged, Action::Refer),
-            Prediction::Approve => (Status::Certified, Action::Approve),
-            Prediction::Decline => (Status::Certified, Action::Decline),
+        let status = if !missing.is_empty() {
+            Status::Degraded
+        } else if could_flip.is_empty() && alerts.is_empty() {
+            Status::Certified
+        } else {
+            Status::Flagged
+        };
+        let within_grace =
+            recorded.within_grace && status == Status::Degraded && charter.policy.absence_grace_seconds > 0;
+        let offer = self.offer(recorded.offer);
+        let action = match prediction {
+            _ if !alerts.is_empty() || status == Status::Degraded && !within_grace => Action::Refer,
+            _ if !could_flip.is_empty() => self.by_policy(offer),
+            Prediction::Approve => Action::Approve,
+            Prediction::Decline => Action::Decline,
         };
         let panels = self.all().map(|(panel, risk)| PanelRisk { members: charter.names(panel), risk });
         let drivers = explain.then(|| self.reference.drivers(self.customer, risk)).flatten();
@@ -139,6 +155,8 @@ impl<'a> Scored<'a> {
             prediction: Some(prediction),
             risk: Some(risk),
             risk_bounds,
+            offer: Some(offer),
+            within_grace,
             could_flip: charter.names(could_flip),
             reason: None,
             panels: explain.then(|| panels.collect()),
@@ -149,7 +167,7 @@ impl<'a> Scored<'a> {
 
     /// The bench's risk held between floor and ceiling, the bounds, and who could flip the prediction.
     fn clamped(&self) -> (f64, Option<[f64; 2]>, MemberSet) {
-        let mut risk = self.all().last().map_or(1.0, |(_, bench)| bench);
+        let mut risk = self.bench();
         let mut could_flip = MemberSet::EMPTY;
         for member in self.reference.charter.everyone().iter() {
             let untouched = self.without(member);
@@ -161,6 +179,59 @@ impl<'a> Scored<'a> {
         }
         let extreme = |pick: fn(f64, f64) -> f64| self.panels().map(|(_, risk)| risk).fold(f64::NAN, pick);
         (risk, Some([extreme(f64::min), extreme(f64::max)]), could_flip)
+    }
+
+    /// The recorded offer's risk is kept if it differs only by rounding.
+    fn offer(&self, recorded: Option<Offer>) -> Offer {
+        let Charter { policy, cutoff, .. } = &self.reference.charter;
+        let bench = self.bench();
+        let (mut floor, mut ceiling, mut highest, mut highest_mean) = (0.0f64, 1.0f64, 0.0f64, f64::MIN);
+        for suspect in self.reference.charter.everyone().iter().filter(|&it| Some(it) != self.trusted()) {
+            let untouched = self.counted().filter(|(panel, _)| !panel.contains(suspect));
+            let risks: Vec<_> = untouched.map(|(_, risk)| risk).collect();
+            let greatest = risks.iter().copied().fold(0.0, f64::max);
+            floor = floor.max(risks.iter().copied().fold(1.0, f64::min));
+            (ceiling, highest) = (ceiling.min(greatest), highest.max(greatest));
+            highest_mean =
+                highest_mean.max(risks.iter().copied().map(logit).sum::<f64>() / risks.len() as f64);
+        }
+        let cap = highest.min(sigmoid(logit(ceiling) + policy.max_surcharge));
+        let due = bench.max(sigmoid(highest_mean - policy.max_discount)).min(cap).max(floor);
+        let risk = recorded.map(|it| it.risk).filter(|it| (it - due).abs() <= OFFER_TOLERANCE).unwrap_or(due);
+        let limit = if bench.max(floor).min(ceiling) > *cutoff {
+            0.0
+        } else if risk > *cutoff {
+            policy.reduced_limit
+        } else {
+            1.0
+        };
+        Offer { risk, limit }
+    }
+
+    /// The action when the panels disagree.
+    fn by_policy(&self, offer: Offer) -> Action {
+        let all_approve = self.counted().all(|(_, risk)| self.predict(risk) == Prediction::Approve);
+        match self.reference.charter.policy.flagged {
+            FlaggedPolicy::Refer => Action::Refer,
+            FlaggedPolicy::Strict if all_approve => Action::Approve,
+            FlaggedPolicy::Offer if offer.limit == 1.0 => Action::Approve,
+            FlaggedPolicy::Offer if offer.limit > 0.0 => Action::ApproveLimited,
+            FlaggedPolicy::Strict | FlaggedPolicy::Offer => Action::Decline,
+        }
+    }
+
+    fn trusted(&self) -> Option<MemberId> {
+        let charter = &self.reference.charter;
+        charter.policy.trust_label_holder.then(|| charter.bank())
+    }
+
+    /// The panels that a policy reads.
+    fn counted(&self) -> impl Iterator<Item = (Panel, f64)> {
+        self.panels().filter(|(panel, _)| self.trusted().is_none_or(|member| panel.contains(member)))
+    }
+
+    fn bench(&self) -> f64 {
+        self.all().last().map_or(1.0, |(_, bench)| bench)
     }
 
     /// In rising order.
@@ -184,4 +255,14 @@ impl<'a> Scored<'a> {
     fn predict(&self, risk: f64) -> Prediction {
         if risk <= self.reference.charter.cutoff { Prediction::Approve } else { Prediction::Decline }
     }
+}
+
+/// The offer rule reads no probability as closer than 1e-15 to certainty.
+fn logit(risk: f64) -> f64 {
+    let risk = risk.clamp(1e-15, 1.0 - 1e-15);
+    risk.ln() - (1.0 - risk).ln()
+}
+
+fn sigmoid(log_odds: f64) -> f64 {
+    1.0 / (1.0 + (-log_odds).exp())
 }

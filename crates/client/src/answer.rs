@@ -14,10 +14,14 @@ pub struct Answer {
     pub action: Action,
     pub risk: Option<f64>,
     pub risk_bounds: Option<[f64; 2]>,
+    pub offer: Option<Offer>,
     #[serde(default)]
     pub could_flip: Vec<String>,
     #[serde(default)]
     pub missing: Vec<String>,
+    /// A member is missing, but so briefly that the action is what it would be with the member present.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub within_grace: bool,
     #[serde(default)]
     pub alerts: Vec<Alert>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -28,6 +32,14 @@ pub struct Answer {
     pub base_risk: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub drivers: Option<Vec<Driver>>,
+}
+
+/// What the `offer` policy would lend. It takes no account of alerts or absence, so act on the action.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    pub risk: f64,
+    /// The share of the full amount.
+    pub limit: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,7 +89,7 @@ macro_rules! words {
 
 words!(Status { Certified, Flagged, Degraded, Refused });
 words!(Prediction { Approve, Decline });
-words!(Action { Approve, Decline, Refer });
+words!(Action { Approve, ApproveLimited, Decline, Refer });
 words!(AlertKind { Replay, Anomaly, NoRecord });
 
 impl Status {

@@ -126,6 +126,8 @@ fn decision<'a>(customer_id: &'a str, application_id: &'a str, random: u64) -> D
         anomaly: nobody,
         no_record: false,
         reason: None,
+        offer: Some([f64::from(risk) * 1.1, if flagged { 0.25 } else { 1.0 }]),
+        within_grace: false,
     }
 }
 

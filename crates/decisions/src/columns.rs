@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow_array::{
     ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array,
-    builder::{ArrayBuilder, Float64Builder, ListBuilder, StringBuilder, StructBuilder},
+    builder::{ArrayBuilder, BooleanBuilder, Float64Builder, ListBuilder, StringBuilder, StructBuilder},
 };
 use arrow_schema::{ArrowError, DataType, Field};
 use charter::{MemberSet, Version};
@@ -44,6 +44,12 @@ pub struct Decision<'a> {
     /// Whether it has the alert `no_record`, which names no member.
     pub no_record: bool,
     pub reason: Option<&'a str>,
+    /// The offer's risk and its limit.
+    #[serde(default)]
+    pub offer: Option<[f64; 2]>,
+    /// Whether the charter's grace covered the missing member.
+    #[serde(default)]
+    pub within_grace: bool,
 }
 
 /// Consecutive decisions of one stream, with the time of each.
@@ -77,6 +83,13 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
     let bounds = column(decisions, ListBuilder::new(Float64Builder::new()), |bounds, decision| {
         bounds.append_option(decision.risk_bounds.map(|bounds| bounds.map(Some)))
     });
+    let offer = ["risk", "limit"].map(|name| Field::new(name, DataType::Float64, false));
+    let offers = column(decisions, StructBuilder::from_fields(offer.to_vec(), 0), |offers, decision| {
+        append_numbers(offers, decision.offer)
+    });
+    let graces = column(decisions, BooleanBuilder::new(), |graces, decision| {
+        graces.append_value(decision.within_grace)
+    });
     let alert = [Field::new("member", DataType::Utf8, true), Field::new("kind", DataType::Utf8, false)];
     let alerts = ListBuilder::new(StructBuilder::from_fields(alert.to_vec(), 0));
     let alerts = column(decisions, alerts, |lists, decision| {
@@ -105,8 +118,10 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         ("action", words(|decision| Some(decision.action)), required),
         ("risk", risks, nullable),
         ("risk_bounds", bounds, nullable),
+        ("offer", offers, nullable),
         ("could_flip", members(|decision| decision.could_flip), required),
         ("missing", members(|decision| decision.missing), required),
+        ("within_grace", graces, required),
         ("alerts", alerts, required),
         ("reason", words(|decision| decision.reason), nullable),
     ])
@@ -128,6 +143,16 @@ fn append_words(structs: &mut StructBuilder, words: [Option<&str>; 2]) {
     structs.append(true);
 }
 
+fn append_numbers(structs: &mut StructBuilder, numbers: Option<[f64; 2]>) {
+    for (field, number) in numbers.unwrap_or_default().into_iter().enumerate() {
+        structs
+            .field_builder::<Float64Builder>(field)
+            .into_iter()
+            .for_each(|values| values.append_value(number));
+    }
+    structs.append(numbers.is_some());
+}
+
 /// Dictionaries and statistics take much of the time, so only the columns that gain by them have them.
 pub fn properties() -> WriterProperties {
     let path = |name: &str| ColumnPath::new(name.split('.').map(String::from).collect());
@@ -137,7 +162,7 @@ pub fn properties() -> WriterProperties {
         .set_column_statistics_enabled(path("time"), EnabledStatistics::Chunk)
         .set_column_encoding(path("time"), Encoding::DELTA_BINARY_PACKED)
         .set_column_encoding(path("sequence"), Encoding::DELTA_BINARY_PACKED);
-    ["time", "sequence", APPLICATION_ID, CUSTOMER_ID, "risk", "risk_bounds.list.item"]
+    ["time", "sequence", APPLICATION_ID, CUSTOMER_ID, "risk", "risk_bounds.list.item", "offer.risk"]
         .into_iter()
         .fold(properties, |properties, name| properties.set_column_dictionary_enabled(path(name), false))
         .build()

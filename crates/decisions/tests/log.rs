@@ -124,6 +124,8 @@ fn decision(customer_id: &str) -> Decision<'_> {
         anomaly: nobody,
         no_record: false,
         reason: None,
+        offer: Some([0.105, 1.0]),
+        within_grace: false,
     }
 }
 

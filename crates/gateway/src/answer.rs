@@ -8,6 +8,7 @@ use decisions::Decision;
 use model::{
     Drivers, Layout,
     alerts::Alerts,
+    offer::{Action, Advice, Offer},
     verdict::{Prediction, Standing, Verdict, widen},
 };
 use schemars::JsonSchema;
@@ -25,6 +26,8 @@ pub struct Answer {
     /// Absent if the application was refused before it had one.
     pub version: Option<Arc<Bundle>>,
     pub verdict: Result<Verdict, Refusal>,
+    /// Present unless the application was refused.
+    pub advice: Option<Advice>,
     pub missing: MemberSet,
     pub alerts: Alerts,
     /// Present if the client asked.
@@ -108,6 +111,7 @@ impl Answer {
             application_id: None,
             version: None,
             verdict: Err(refusal),
+            advice: None,
             missing: MemberSet::EMPTY,
             alerts: Alerts::default(),
             explanation: None,
@@ -131,8 +135,16 @@ impl Answer {
         })
     }
 
-    pub fn action(&self) -> &'static str {
-        self.prediction().filter(|_| self.status() == Status::Certified).unwrap_or("refer")
+    pub fn action(&self) -> Action {
+        self.advice.map_or(Action::Refer, |advice| advice.action)
+    }
+
+    pub fn offer(&self) -> Option<Offer> {
+        self.advice.map(|advice| advice.offer)
+    }
+
+    fn is_within_grace(&self) -> bool {
+        self.advice.is_some_and(|advice| advice.within_grace)
     }
 
     /// The kind of each alert, and the member that it names, if any.
@@ -151,7 +163,7 @@ impl Answer {
             version: self.version.as_ref()?.publication.version,
             status: self.status().name(),
             prediction: self.prediction(),
-            action: self.action(),
+            action: self.action().name(),
             risk: verdict.map(|verdict| verdict.risk),
             risk_bounds: verdict.map(|verdict| verdict.risk_bounds),
             could_flip: Mark::CouldFlip.on(self),
@@ -160,6 +172,8 @@ impl Answer {
             anomaly: self.alerts.anomaly,
             no_record: self.alerts.no_record,
             reason: self.verdict.err().map(Refusal::reason),
+            offer: self.offer().map(|offer| [offer.risk, offer.limit]),
+            within_grace: self.is_within_grace(),
         })
     }
 
@@ -201,11 +215,13 @@ impl Answer {
             version: terms.map(|terms| terms.version.0),
             status: self.status().name(),
             prediction: self.prediction(),
-            action: self.action(),
+            action: self.action().name(),
             risk: verdict.map(|verdict| verdict.risk),
             risk_bounds: verdict.map(|verdict| verdict.risk_bounds),
+            offer: self.offer().map(|Offer { risk, limit }| OfferJson { risk, limit }),
             could_flip: names(Mark::CouldFlip.on(self)).collect(),
             missing: names(self.missing).collect(),
+            within_grace: self.is_within_grace().then_some(true),
             alerts: self.each_alert().map(alert).collect(),
             reason: self.verdict.err().map(Refusal::reason),
             panels,
@@ -243,8 +259,9 @@ pub struct AnswerJson<'a> {
     status: &'a str,
     #[schemars(extend("enum" = ["approve", "decline", null]))]
     prediction: Option<&'a str>,
-    /// The prediction if it is certified, and otherwise `refer`.
-    #[schemars(extend("enum" = ["approve", "decline", "refer"]))]
+    /// What to do. It is the prediction if that is certified, and `refer` if there is an alert or no
+    /// prediction. Otherwise the charter's policy decides.
+    #[schemars(extend("enum" = Action::ALL.map(Action::name)))]
     action: &'a str,
     /// The probability of default.
     #[schemars(range(min = 0, max = 1))]
@@ -252,10 +269,17 @@ pub struct AnswerJson<'a> {
     /// Where an honest run's risk lies, whoever the one liar is.
     #[schemars(inner(range(min = 0, max = 1)))]
     risk_bounds: Option<[f64; 2]>,
+    /// Null only in a refusal.
+    offer: Option<OfferJson>,
     /// The members that could each have changed the prediction.
     could_flip: Vec<&'a str>,
     /// The members that are not present.
     missing: Vec<&'a str>,
+    /// Only in a degraded answer whose missing member was present within the charter's
+    /// `policy.absence_grace_seconds`. The action is then what it would be with that member present.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "bool", extend("const" = true))]
+    within_grace: Option<bool>,
     alerts: Vec<AlertJson<'a>>,
     /// Only in a refusal.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -276,6 +300,18 @@ pub struct AnswerJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Receipt")]
     receipt: Option<&'a Receipt>,
+}
+
+/// What the `offer` policy would lend. It takes no account of alerts or absence, so act on `action`.
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Offer", deny_unknown_fields)]
+struct OfferJson {
+    /// A cautious probability of default, which one member can move only so far.
+    #[schemars(range(min = 0, max = 1))]
+    risk: f64,
+    /// The share of the full amount: 1, the charter's `policy.reduced_limit`, or 0.
+    #[schemars(range(min = 0, max = 1))]
+    limit: f64,
 }
 
 #[derive(Serialize, JsonSchema)]

@@ -2,7 +2,7 @@
 
 use bundle::{Proven, Receipt, Unproven};
 use charter::{Charter, CustomerId, Digest, MemberSet};
-use model::{Heads, Layout, WeightsError, verdict::Rule};
+use model::{Heads, Layout, WeightsError, offer::OfferRule, verdict::Rule};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -43,8 +43,9 @@ impl Auditor {
         })
     }
 
-    /// Checks every field of an answer. Whether a member was present cannot be proved, so `missing` is
-    /// taken as stated. The gateway's decision log is the record of that.
+    /// Checks every field of an answer. Whether a member was present cannot be proved, so `missing` and
+    /// `within_grace` are taken as stated, if the charter allows them. The gateway's decision log is
+    /// the record of that.
     pub fn verify(&self, mut stated: Map<String, Value>) -> Result<(), Forgery> {
         let receipt = Receipt::deserialize(stated.remove("receipt").unwrap_or_default())?;
         let customer = stated.get("customer_id").and_then(Value::as_str).and_then(|id| id.parse().ok());
@@ -52,7 +53,8 @@ impl Auditor {
             customer.ok_or_else(|| <serde_json::Error as serde::de::Error>::missing_field("customer_id"))?;
         let missing = stated.get("missing").and_then(Value::as_array).into_iter().flatten();
         let missing = missing.filter_map(|name| self.charter.member(name.as_str()?)).collect();
-        let mut answer = self.recompute(customer, missing, &receipt)?;
+        let recently_present = stated.contains_key("within_grace");
+        let mut answer = self.recompute(customer, missing, recently_present, &receipt)?;
         // The client chose it, and no member signed it.
         answer.application_id = stated.get("application_id").and_then(Value::as_str).map(str::to_owned);
 
@@ -73,6 +75,7 @@ impl Auditor {
         &self,
         customer: CustomerId,
         missing: MemberSet,
+        recently_present: bool,
         receipt: &Receipt,
     ) -> Result<Answer, Forgery> {
         let Proven { embeddings, alerts } = receipt.verify(&self.charter, customer)?;
@@ -91,6 +94,7 @@ impl Auditor {
         let drivers = self.heads.drivers(&embeddings, verdict.risk);
         Ok(Answer {
             verdict: Ok(verdict),
+            advice: Some(OfferRule::of(&self.charter).advise(&verdict, alerts, recently_present, &risks)),
             missing,
             alerts,
             explanation: Some(Box::new(Explanation { risks, drivers })),

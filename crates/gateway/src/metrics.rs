@@ -5,6 +5,7 @@ use std::time::Duration;
 use charter::{Charter, MemberId};
 use cluster::Node;
 use control::traffic::{Latencies, Traffic};
+use model::offer::Action;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram};
 
 use super::{
@@ -23,6 +24,7 @@ pub struct Metrics {
     batch_request_seconds: Histogram,
     latencies: Latencies,
     answers: Vec<Counter>,
+    actions: [Counter; Action::ALL.len()],
     no_record: Counter,
     refusals: [Counter; Refusal::ALL.len()],
     members: Vec<MemberMetrics>,
@@ -41,6 +43,7 @@ impl Metrics {
             move |value: &str| family.get_or_create_owned(&[(label, value.to_owned())])
         };
         let answers = labelled("answers", "Applications answered", "status");
+        let actions = labelled("actions", "What the lender was told to do", "action");
         let refusals = labelled("refusals", "Applications refused", "reason");
         let up = Family::<[(&str, String); 1], Gauge>::default();
         let up = node.register("embedders_up", "A member's embedders that answer this gateway", up);
@@ -63,6 +66,7 @@ impl Metrics {
             refusals: Refusal::ALL.map(|refusal| refusals(refusal.name())),
             latencies: Latencies::default(),
             answers: Status::ALL.iter().map(|status| answers(status.name())).collect(),
+            actions: Action::ALL.map(|action| actions(action.name())),
             no_record: node.register(
                 "no_record",
                 "Answers about customers whom most members do not know",
@@ -82,6 +86,7 @@ impl Metrics {
     fn count(&self, answer: &Answer) {
         let status = answer.status();
         self.answers[status as usize].inc();
+        self.actions[answer.action() as usize].inc();
         if let Err(refusal) = answer.verdict {
             self.refusals[refusal as usize].inc();
         }

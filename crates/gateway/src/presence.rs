@@ -63,6 +63,9 @@ const REMEMBERED: Duration = Duration::from_hours(2);
 /// forgotten at once.
 const MAX_EMBEDDERS: usize = 16;
 
+/// Stands for the time until which a member is present, if it has never been.
+const NEVER: u64 = 0;
+
 /// Until when each member is present for one version. Scoring reads it without a lock.
 pub struct Presence {
     /// By member, in nanoseconds of this machine's monotonic clock.
@@ -73,7 +76,7 @@ pub struct Presence {
 impl Presence {
     fn new(publication: &Publication) -> Self {
         let signed: Vec<_> = publication.signed_versions().collect();
-        Self { until: signed.iter().map(|_| AtomicU64::new(0)).collect(), signed }
+        Self { until: signed.iter().map(|_| AtomicU64::new(NEVER)).collect(), signed }
     }
 
     /// The members that are not present at this moment.
@@ -83,6 +86,15 @@ impl Presence {
             .filter(|(_, until)| until.load(Relaxed) <= nanoseconds(now))
             .map(|(member, _)| member)
             .collect()
+    }
+
+    /// Whether each of these members was present at some time within `span` before `now`. One that has
+    /// never stood by this version, as far as this gateway has heard, was not.
+    pub fn were_present_within(&self, members: MemberSet, span: Duration, now: Moment) -> bool {
+        members.iter().all(|member| match self.until[member.index()].load(Relaxed) {
+            NEVER => false,
+            until => now.since(Moment(Duration::from_nanos(until))) < span,
+        })
     }
 
     fn extend(&self, member: MemberId, until: Moment) {

@@ -1,5 +1,6 @@
 //! From customers to their answers: pin a version, see who is present, look each customer up in the
-//! bundle, run the heads, and apply the verdict rule. All of it happens in this process's memory.
+//! bundle, run the heads, and apply the verdict rule and the charter's policy. All of it happens in this
+//! process's memory.
 
 use std::sync::Arc;
 
@@ -19,13 +20,18 @@ const MAX_RISKS: usize = MAX_MEMBERS * (MAX_MEMBERS - 1) / 2 + 1;
 pub struct Scorer {
     bundle: Arc<Bundle>,
     missing: MemberSet,
+    /// Whether whoever is missing was present within the charter's grace.
+    recently_present: bool,
 }
 
 impl Scorer {
     /// For a request that has already arrived.
     pub async fn pin(versions: &Versions) -> Result<Self, Refusal> {
         let served = versions.pin().await?;
-        Ok(Self { missing: served.presence.missing(clock::now()), bundle: served.bundle })
+        let (now, grace) = (clock::now(), served.bundle.charter.policy.absence_grace());
+        let missing = served.presence.missing(now);
+        let recently_present = served.presence.were_present_within(missing, grace, now);
+        Ok(Self { bundle: served.bundle, missing, recently_present })
     }
 
     pub fn score(&self, customer: CustomerId, explain: bool) -> Answer {
@@ -49,6 +55,7 @@ impl Scorer {
             application_id: None,
             version: Some(bundle.clone()),
             verdict: Ok(verdict),
+            advice: Some(bundle.offer_rule.advise(&verdict, alerts, self.recently_present, risks)),
             missing,
             alerts,
             explanation: explain.map(Box::new),

@@ -30,7 +30,7 @@ const BACKLOG: u32 = 4096;
 const ANSWER: &str = concat!(
     r#"{"customer_id":"42","version":3,"status":"certified","prediction":"approve","action":"approve","#,
     r#""risk":0.08100000023841858,"risk_bounds":[0.052000001072883606,0.10899999737739563],"#,
-    r#""could_flip":[],"missing":[],"alerts":[]}"#
+    r#""offer":{"risk":0.09412345678901234,"limit":1.0},"could_flip":[],"missing":[],"alerts":[]}"#
 );
 
 /// Answers every application alike. TOKIO_WORKER_THREADS sets how many cores it uses.

@@ -13,6 +13,14 @@ class Alert:
 
 
 @dataclass(frozen=True, slots=True)
+class Offer:
+    """What the `offer` policy would lend, as a share of the full amount. It takes no account of alerts."""
+
+    risk: float
+    limit: float
+
+
+@dataclass(frozen=True, slots=True)
 class Panel:
     members: tuple[str, ...]
     risk: float
@@ -26,13 +34,13 @@ class Driver:
 
 @dataclass(frozen=True, slots=True)
 class Answer:
-    """Act on `action`, which is the prediction only if that is certified."""
+    """Act on `action`. If it is `approve_limited`, lend `offer.limit` of the full amount."""
 
     customer_id: str
     version: int | None
     status: Literal["certified", "flagged", "degraded", "refused"]
     prediction: Literal["approve", "decline"] | None
-    action: Literal["approve", "decline", "refer"]
+    action: Literal["approve", "approve_limited", "decline", "refer"]
     risk: float | None
     risk_bounds: tuple[float, float] | None
     could_flip: tuple[str, ...]
@@ -46,6 +54,10 @@ class Answer:
     drivers: tuple[Driver, ...]
     application_id: str | None = None
     """As it was sent."""
+    offer: Offer | None = None
+    """None only in a refusal."""
+    within_grace: bool = False
+    """A member is missing, but so briefly that the action is what it would be with the member present."""
 
     @classmethod
     def from_json(cls, answer: dict[str, Any]) -> Self:
@@ -58,6 +70,8 @@ class Answer:
             action=answer["action"],
             risk=answer["risk"],
             risk_bounds=answer["risk_bounds"] and tuple(answer["risk_bounds"]),
+            offer=Offer(offer["risk"], offer["limit"]) if (offer := answer.get("offer")) else None,
+            within_grace=answer.get("within_grace", False),
             could_flip=tuple(answer["could_flip"]),
             missing=tuple(answer["missing"]),
             alerts=tuple(Alert(alert["member"], alert["kind"]) for alert in answer["alerts"]),

@@ -23,6 +23,9 @@ def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame
             [answer.risk_bounds and answer.risk_bounds[side] for answer in answers], dtype="float64"
         )
 
+    def offered(field: str) -> pandas.Series:
+        return pandas.Series([getattr(answer.offer, field, None) for answer in answers], dtype="float64")
+
     # Plain lists and dictionaries, since Parquet and JSON writers know nothing of our classes.
     alerts = pandas.Series([[asdict(alert) for alert in answer.alerts] for answer in answers], dtype="object")
     columns = {
@@ -35,8 +38,11 @@ def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame
         "risk": column("risk", "float64"),
         "risk_low": bound(0),
         "risk_high": bound(1),
+        "offer_risk": offered("risk"),
+        "offer_limit": offered("limit"),
         "could_flip": column("could_flip", "object"),
         "missing": column("missing", "object"),
+        "within_grace": column("within_grace", "bool"),
         "alerts": alerts,
         "reason": column("reason", "string"),
     }

@@ -37,7 +37,12 @@ impl fmt::Display for InWords<'_> {
         let Answer { customer_id, status, action, could_flip, missing, alerts, .. } = self.0;
         let [risk, base] = [self.0.risk, self.0.base_risk].map(|risk| 100.0 * risk.unwrap_or_default());
         writeln!(f, "customer {customer_id}, version {}: {action} ({status})", self.0.version.unwrap_or(0))?;
-        writeln!(f, "risk {risk:.1}%, from a base rate of {base:.1}%\n")?;
+        writeln!(f, "risk {risk:.1}%, from a base rate of {base:.1}%")?;
+        if let Some(offer) = self.0.offer {
+            let [risk, limit] = [offer.risk, offer.limit].map(|share| 100.0 * share);
+            writeln!(f, "offer: {limit:.0}% of the amount, at a cautious risk of {risk:.1}%")?;
+        }
+        writeln!(f)?;
 
         let drivers = self.0.drivers.as_deref().unwrap_or_default();
         let names = drivers.iter().map(|driver| driver.member.len()).fold("member".len(), usize::max);
@@ -54,6 +59,9 @@ impl fmt::Display for InWords<'_> {
             if !members.is_empty() {
                 writeln!(f, "{what}: {}", members.join(", "))?;
             }
+        }
+        if self.0.within_grace {
+            writeln!(f, "it left so recently that the action is the same as with it present")?;
         }
         alerts.iter().try_for_each(|alert| writeln!(f, "alert: {alert}"))
     }

@@ -12,7 +12,7 @@ use data::synth::{self, World};
 use load::{Keys, Load, Report, Traffic};
 use local::{Lifetime, LocalCluster, Settings};
 
-use super::replay;
+use super::{policies, replay};
 use crate::{common::Target, review::evaluate::Quality, runs::progress};
 
 const LOAD_SECONDS: f64 = 5.0;
@@ -107,8 +107,10 @@ impl Demo {
             "   {on_time} of {sent} got a full answer within 150 ms. Latency: p50 {p50:.1} ms, p99 {p99:.1} ms."
         );
 
-        println!("6. One member files its best customer's row for applicants who were declined.");
-        replay::show(data, &operator, &client, &applicants).await?;
+        println!("6. One member files its best customer's row for applicants whom the model declines.");
+        let attack = replay::show(data, &operator, &client, &applicants).await?;
+        println!("7. What each of the charter's policies would do with {} applicants.", attack.after.len());
+        policies::show(&operator.charter, &attack);
         Ok(Shown { cluster, applicants, example })
     }
 }
@@ -122,7 +124,7 @@ struct Shown {
 
 impl Shown {
     async fn stay(self) -> anyhow::Result<()> {
-        println!("7. Sending {STAY_PER_SECOND} applications a second.");
+        println!("8. Sending {STAY_PER_SECOND} applications a second.");
         let cluster = &self.cluster;
         println!("   Open {}#token={}&customer={}", cluster.console(), cluster.token, self.example);
         println!("   Try: tribunal train --dir {}", cluster.dir.display());

@@ -1,6 +1,7 @@
 //! A trial on one machine, with synthetic data or your own.
 
 mod demo;
+mod policies;
 mod replay;
 mod synth;
 mod up;

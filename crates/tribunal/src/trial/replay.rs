@@ -1,4 +1,4 @@
-//! The demo's last act: a member edits its own file, to pass off declined applicants as its best customer.
+//! The demo's attack: a member edits its own file, to pass off declined applicants as its best customer.
 //!
 //! The bench hears from all five members, as a plain split network does. So its risk shows what the same
 //! lie would have done to a model with no panels.
@@ -7,7 +7,7 @@ use std::{collections::HashSet, path::Path};
 
 use anyhow::{Context, Result};
 use charter::{Charter, CustomerId};
-use client::{Action, Answer, Client};
+use client::{Action, Answer, Client, Prediction};
 use cluster::blocking;
 use commit::Job;
 use control::operator::Operator;
@@ -17,18 +17,25 @@ use local::Records;
 const CONSIDERED: usize = 5_000;
 const HELPED: usize = 100;
 
+/// The explained answers about the same applicants, before the lie and after it.
+pub struct Attack {
+    pub before: Vec<Answer>,
+    pub after: Vec<Answer>,
+    pub helped: Vec<CustomerId>,
+}
+
 /// `data` is the folder of the members' files.
 pub async fn show(
     data: &Path,
     operator: &Operator,
     client: &Client,
     applicants: &[CustomerId],
-) -> Result<()> {
+) -> Result<Attack> {
     let (charter, applicants) = (&operator.charter, &applicants[..applicants.len().min(CONSIDERED)]);
     let answers = client.score_all(applicants, true).await?;
     let scored = || applicants.iter().copied().zip(&answers);
     let (liar, donor) = best_donor(charter, scored()).context("no applicant has an explanation")?;
-    let declined = scored().filter(|(_, answer)| answer.action == Action::Decline);
+    let declined = scored().filter(|(_, answer)| answer.prediction == Some(Prediction::Decline));
     let helped: Vec<_> = declined.map(|(customer, _)| customer).take(HELPED).collect();
 
     let (file, beneficiaries) = (data.join(format!("{liar}.parquet")), helped.iter().copied().collect());
@@ -52,7 +59,7 @@ pub async fn show(
     let accuses_the_liar =
         |answer: &Answer| answer.alerts.iter().any(|alert| alert.member.as_deref() == Some(liar));
     println!("   An alert names the {liar} on {} of them.", count(&accuses_the_liar));
-    Ok(())
+    Ok(Attack { before: answers, after: client.score_all(applicants, true).await?, helped })
 }
 
 /// The member other than the bank, and the customer, for which that member's data lowers the risk most.

@@ -84,6 +84,7 @@ async fn looks_up_as_the_api_does(
     let answer = answers.iter().find(telling).unwrap();
     browser.submit("#customer", &answer.customer_id)?;
     browser.sees("#status", "flagged")?;
+    browser.sees("#answer > :first-child strong", "Refer to a person.")?;
     assert_draws(browser, answer)?;
 
     browser.submit("#customer", &"1".repeat(129))?;
@@ -112,6 +113,7 @@ fn assert_draws(browser: &mut Browser, answer: &Answer) -> anyhow::Result<()> {
 
     let flippers = "[...document.querySelectorAll('.drivers tr:has(.flagged) th')].map((name) => name.textContent).sort()";
     assert_eq!(browser.evaluate(flippers)?, json!(answer.could_flip));
+    browser.sees("#offer-risk", &percent(answer.offer.unwrap().risk))?;
     browser.sees("#risk", &percent(answer.risk.unwrap()))
 }
 

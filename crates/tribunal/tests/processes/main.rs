@@ -16,6 +16,7 @@ mod interfaces;
 mod no_record;
 mod observability;
 mod onboarding;
+mod policies;
 mod receipts;
 mod replays;
 mod serving;

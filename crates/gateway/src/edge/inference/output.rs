@@ -11,12 +11,14 @@ use crate::{
 };
 
 /// A tensor has no nulls or lists. Null is the empty string or NaN, and a list is joined with commas.
-pub const ALL: [Output; 10] = [
+pub const ALL: [Output; 12] = [
     Output::text("status", |answer| answer.status().name().into()),
     Output::text("prediction", |answer| answer.prediction().unwrap_or_default().into()),
-    Output::text("action", |answer| answer.action().into()),
+    Output::text("action", |answer| answer.action().name().into()),
     Output { name: "risk", field: Field::Number(|answer| Some(answer.verdict.ok()?.risk)) },
     Output { name: "risk_bounds", field: Field::Pair(|answer| answer.verdict.ok()?.risk_bounds.into()) },
+    Output { name: "offer_risk", field: Field::Number(|answer| Some(answer.offer()?.risk)) },
+    Output { name: "offer_limit", field: Field::Number(|answer| Some(answer.offer()?.limit)) },
     Output::text("could_flip", |answer| names(answer, Mark::CouldFlip.on(answer)).join(",")),
     Output::text("missing", |answer| names(answer, answer.missing).join(",")),
     Output::text("alerts", alerts),

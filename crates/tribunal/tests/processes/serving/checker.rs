@@ -159,6 +159,11 @@ async fn the_checker_takes_no_field_on_trust_and_calls_nothing_kept_without_evid
     let forgeries = [
         ("a dropped alert", altered(200, &drop_alert)),
         ("an added alert", altered(200, &frame)),
+        ("no offer", altered(200, &|it| it.offer = None)),
+        ("a wrong offer", altered(200, &|it| it.offer.as_mut().unwrap().risk += 1e-9)),
+        ("a wrong limit", altered(200, &|it| it.offer.as_mut().unwrap().limit = 0.25)),
+        ("a loan in spite of an alert", altered(200, &|it| it.action = Action::ApproveLimited)),
+        ("a grace that the charter does not grant", altered(200, &|it| it.within_grace = true)),
         ("a wrong base risk", altered(200, &|it| it.base_risk = it.base_risk.map(f64::next_up))),
         ("a wrong driver", altered(200, &|it| it.drivers.as_mut().unwrap()[0].log_odds += 0.5)),
         ("no explanation", altered(200, &|it| (it.panels, it.base_risk, it.drivers) = (None, None, None))),

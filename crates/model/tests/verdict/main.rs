@@ -1,3 +1,7 @@
+//! The verdict rule, and the offer rule that builds on it.
+
+mod offer;
+
 use charter::{MemberId, MemberSet};
 use model::{
     alerts::Alerts,
