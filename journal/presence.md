@@ -9,6 +9,8 @@ A member is present if a ping *sent* within the last 250 ms has been answered. T
 
 - **Pings do not wait for each other.** One goes out every 31 ms. With one ping at a time, a single lost packet would wait for TCP's retransmission timer, which is at least 200 ms on Linux, and the member would be absent.
   With several in flight, the next packet shows the loss and it is repaired in about one more round trip. We chose this by reasoning, and did not build the other. [The result on a bad link](lookup-against-bundle.md) is measured.
+- **A gateway notices its own pauses.** At first it did not. After a pause of 350 ms it refused all 30 waiting requests for want of members, and the tally counted every honest member as silent.
+  Now a request that finds somebody absent just after a pause waits for the next replies. Nobody is present without a reply, so this costs time and no safety. At other times nothing waits.
 - **A silent connection is made afresh after 500 ms**, because TCP backs off for seconds on a line that was cut, and full answers must be back within a second.
 - **Scoring reads one atomic number for each member**: the moment until which it is present. So a gateway that was frozen finds everyone absent when it wakes, with no timer needing to fire first.
 - **A member cannot multiply the gateway's work by listing more embedders.** All of one member's embedders share the pings of four, and 25 dials a second. Dials and pings have separate limits. With one limit for both, ten dead

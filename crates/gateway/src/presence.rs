@@ -31,7 +31,7 @@ use control::{clock, ledger::directory::Directory};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     sync::watch,
-    time::{Instant, Interval, MissedTickBehavior, interval, sleep_until},
+    time::{Instant, Interval, MissedTickBehavior, interval, sleep, sleep_until},
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Channel;
@@ -55,6 +55,9 @@ const REDIAL_AFTER: Duration = Duration::from_millis(200);
 /// each [`DIAL_SPACING`]. That is the most that a member can make a gateway spend.
 const FULLY_PINGED_EMBEDDERS: u32 = 4;
 const DIAL_SPACING: Duration = Duration::from_millis(40);
+
+/// How often a request that waits for the first replies after a pause looks again.
+const CATCH_UP_POLL: Duration = Duration::from_millis(2);
 
 const DISCOVER_EVERY: Duration = Duration::from_millis(250);
 /// An embedder that has left the directory may come back while there is no coordinator to tell.
@@ -113,6 +116,28 @@ pub struct Members {
     wanted: watch::Sender<Wanted>,
     /// By member.
     pools: Vec<Pool>,
+    pauses: Mutex<Pauses>,
+}
+
+/// Notices that the gateway has not been running, and so has sent no pings.
+#[derive(Default)]
+struct Pauses {
+    last_running: Moment,
+    last_resumed: Moment,
+}
+
+impl Pauses {
+    /// Whether a pause of half the presence limit or more is under way, or ended within the limit.
+    fn is_recent(&self, limit: Duration, now: Moment) -> bool {
+        now.since(self.last_running) > limit / 2 || now.since(self.last_resumed) < limit
+    }
+
+    fn note_running(&mut self, limit: Duration, now: Moment) {
+        if now.since(self.last_running) > limit / 2 {
+            self.last_resumed = now;
+        }
+        self.last_running = now;
+    }
 }
 
 /// What this gateway last read in the ledger.
@@ -193,6 +218,7 @@ impl Members {
             node,
             metrics,
             wanted: watch::Sender::default(),
+            pauses: Mutex::default(),
         }
     }
 
@@ -211,6 +237,24 @@ impl Members {
                 .for_each(|(embedder, _)| lock(embedder).compare_with(&self.wanted.borrow()));
         }
         versions
+    }
+
+    /// Returns once every member is present, or this gateway has run for long enough to have heard from
+    /// them. Its own pause would otherwise be put down to members that it had not asked.
+    pub async fn catch_up(&self, presence: &Presence) {
+        let limit = self.node.charter.serving.presence();
+        while !presence.missing(clock::now()).is_empty() && lock(&self.pauses).is_recent(limit, clock::now())
+        {
+            sleep(CATCH_UP_POLL).await;
+        }
+    }
+
+    pub async fn watch_for_pauses(&self) -> Infallible {
+        let mut ticks = ticks(ping_interval(&self.node));
+        loop {
+            ticks.tick().await;
+            lock(&self.pauses).note_running(self.node.charter.serving.presence(), clock::now());
+        }
     }
 
     /// The members that answer, and remember more of the ledger than this gateway has read.

@@ -141,6 +141,14 @@ impl Versions {
     /// had seen, at any gateway, before they did.
     pub async fn pin(&self) -> Result<Served, Refusal> {
         let arrived = clock::now();
+        let served = self.under_lease(arrived).await?;
+        if !served.presence.missing(arrived).is_empty() {
+            timeout(self.patience, self.members.catch_up(&served.presence)).await.ok();
+        }
+        Ok(served)
+    }
+
+    async fn under_lease(&self, arrived: Moment) -> Result<Served, Refusal> {
         let patience = match &*self.known.borrow() {
             known if known.lease.covers(arrived) => return known.pin(arrived),
             // A ledger that answered lately is only slow, and is as slow for every other gateway.
@@ -161,7 +169,7 @@ impl Versions {
         let known = self.known.subscribe();
         let lease = Reading::new(move || known.borrow().lease.remaining(clock::now()).as_secs_f64());
         self.node.register("lease_remaining_seconds", "How long it could serve without the ledger", lease);
-        tokio::join!(self.keep_reading(), self.keep_writing()).0
+        tokio::join!(self.keep_reading(), self.keep_writing(), self.members.watch_for_pauses()).0
     }
 
     /// Gives the lease up, so that no roll-out waits for it to run out.

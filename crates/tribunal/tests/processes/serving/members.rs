@@ -119,3 +119,25 @@ async fn applications_cause_no_call_to_a_member() {
     let (calls, due) = (pings().await - before, 2.0 * (10.0 * began.elapsed().as_secs_f64() + 3.0));
     assert!(calls <= due, "{calls} calls, where at most {due} were due");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_was_paused_does_not_take_its_own_silence_for_the_members() {
+    let mut scene = Scene::up().await;
+    let watch = scene.watch(&[0]);
+    for _ in 0..2 {
+        scene.signal("gateway-0", Signal::STOP);
+        outlast_presence().await;
+        scene.signal("gateway-0", Signal::CONT);
+        scene.settle(&[0]).await;
+    }
+    // Those that waited longest may be refused as late.
+    scene.heard(watch).await.assert_all(|answer| answer.missing.is_empty());
+
+    // A pause excuses no member that is really away.
+    scene.signal("gateway-0", Signal::STOP);
+    scene.lose("telecom").await;
+    let watch = scene.watch(&[0]);
+    scene.signal("gateway-0", Signal::CONT);
+    scene.heard(watch).await.assert_all(|answer| !answer.status.is_full());
+    scene.check().await;
+}
