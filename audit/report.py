@@ -7,6 +7,7 @@ import tempfile
 import urllib.request
 from pathlib import Path
 
+import blake3
 import numpy as np
 import pandas as pd
 from scipy.stats import ks_2samp
@@ -16,6 +17,8 @@ from sklearn.metrics import roc_auc_score
 program, data = sys.argv[1], Path(sys.argv[2])
 bank = pd.read_parquet(data / "bank.parquet").set_index("customer_id")
 CUTOFF = 0.2
+# The bank's store names each held-out customer by the hash of their ID.
+IDS = {blake3.blake3(str(customer).encode()).digest(): customer for customer in bank.index}
 
 
 def publish(folder, run, epochs):
@@ -23,9 +26,10 @@ def publish(folder, run, epochs):
     tribunal(folder, "train", "--epochs", epochs)
     [file] = folder.glob(f"stores/bank/sealed/{run}/answers/*/*")
     header_bytes = 8 + int(np.fromfile(file, "<u8", count=1)[0])
-    ids = np.fromfile(file, [("id", "<u8"), ("answer", "V5")], offset=header_bytes)["id"].copy()
+    keys = np.fromfile(file, [("key", "V32"), ("answer", "V5")], offset=header_bytes)["key"]
+    ids = pd.Index([IDS[key.tobytes()] for key in keys], dtype=bank.index.dtype)
     cluster, answers = json.loads((folder / "cluster.json").read_text()), []
-    for batch in np.array_split(ids, len(ids) // 1000 + 1):
+    for batch in np.array_split(ids.to_numpy(), len(ids) // 1000 + 1):
         body = json.dumps({"customer_ids": list(map(str, batch)), "explain": True}).encode()
         headers = {"Authorization": f"Bearer {cluster['token']}", "Content-Type": "application/json"}
         with urllib.request.urlopen(urllib.request.Request(cluster["gateways"][0] + "/v1/score/batch", body, headers)) as reply:

@@ -27,6 +27,7 @@ pub struct Record {
     #[serde(default)]
     pub nights: Nights,
     /// How many scheduled nights have only refitted the heads since new towers were last published.
+    #[serde(default)]
     pub refit_nights: u32,
     /// When the served version was published, by the wall clock.
     pub published_unix_ms: Option<u64>,

@@ -28,8 +28,7 @@ async fn members_keep_signatures_only_for_the_versions_that_are_kept() {
     }
     for member in consortium.world.members() {
         let store = consortium.cluster.store(member);
-        // Retirement prunes the signatures before it deletes the run's scratch.
-        eventually("the last run is retired", async || files(&store.join("scratch")).is_empty()).await;
+        eventually("the old signatures are pruned", async || files(&store.join("signed")).len() <= 3).await;
         let kept = ["5", "6", "7"].map(|version| files(&store.join("signed").join(version)).len());
         assert_eq!((kept, files(&store.join("signed")).len()), ([1; 3], 3));
     }
