@@ -12,7 +12,6 @@ pub mod net;
 mod node;
 pub mod quota;
 mod renewal;
-mod setback;
 pub mod store;
 mod threads;
 pub mod wire;
@@ -20,8 +19,14 @@ pub mod wire;
 use std::error::Error;
 
 pub use node::Node;
-pub use setback::{Setback, quote};
 pub use threads::{blocking, give_way, in_background, on_own_thread};
+
+const MAX_QUOTED_CHARS: usize = 1000;
+
+/// Bounds and cleans words that pass between organisations, on their way to the ledger and a terminal.
+pub fn quote(text: String) -> String {
+    text.chars().take(MAX_QUOTED_CHARS).map(|c| if c.is_control() { ' ' } else { c }).collect()
+}
 
 /// An error and all its causes on one line. Transport errors say little until their last cause.
 pub fn explain(error: &(dyn Error + 'static)) -> String {

@@ -5,6 +5,7 @@ pub mod disclosure;
 mod draw_notes;
 pub mod embedder;
 mod enlist;
+mod error;
 
 pub mod reasons;
 mod signed;

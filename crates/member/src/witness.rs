@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use charter::Digest;
-use cluster::{
-    Setback,
-    store::{Series, Store, StoreError},
-};
+use cluster::store::{Series, Store, StoreError};
 use commit::{Chain, Link};
 use tokio::sync::Mutex;
+
+use crate::error::TrainerError;
 
 /// Each head is an object of its own, so a late write can hide no newer one.
 const FOLDER: &str = "chain";
@@ -26,7 +25,7 @@ impl Witness {
     }
 
     /// Stores the head of `chain`, or refuses a chain that does not continue the one stored.
-    pub async fn vouch(&self, chain: &Chain) -> Result<(), Setback> {
+    pub async fn vouch(&self, chain: &Chain) -> Result<(), TrainerError> {
         self.check(chain, &mut *self.stored.lock().await).await
     }
 
@@ -41,14 +40,10 @@ impl Witness {
         }
     }
 
-    async fn check(&self, chain: &Chain, stored: &mut Link) -> Result<(), Setback> {
+    async fn check(&self, chain: &Chain, stored: &mut Link) -> Result<(), TrainerError> {
         let heads = self.heads.list().await?;
         let known = newest(&heads);
-        chain.extends(known).and(chain.extends(*stored)).map_err(|error| {
-            Setback::Final(format!(
-                "{error}, so it may be an old copy; see \"An old ledger\" in docs/recovery.md"
-            ))
-        })?;
+        chain.extends(known).and(chain.extends(*stored))?;
         let head = chain.head();
         if head != known {
             self.heads.note(head.height, head.digest).await?;

@@ -1,7 +1,7 @@
 //! Holding the meter's readings to the member's budgets.
 
 use charter::{Input, Row, RunId, Secret};
-use cluster::{Setback, config::Budgets};
+use cluster::config::Budgets;
 use data::{Kind, MISSING, Preprocessing, Roster, Table};
 use model::{
     TowerTraining, Towers,
@@ -9,6 +9,7 @@ use model::{
 };
 
 use super::{ColumnReport, Report, baseline::Baseline};
+use crate::error::MeterHalt;
 
 /// A full reading costs as much as training on a few thousand rows, so it is not taken at every step, but
 /// whenever the towers have moved far enough to have used up the smallest margin under a budget. This is
@@ -20,26 +21,6 @@ const MIN_MARGIN: f32 = 0.05;
 const MAX_MARGIN: f32 = 0.4;
 /// However still the towers seem, they are read again once this many rows have been sent.
 const MAX_UNREAD_ROWS: usize = 64 * SAMPLE_ROWS;
-
-/// What the bank is told. It names no column.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-pub enum Halt {
-    #[error(
-        "its disclosure meter stopped it from sending values that reveal too much of one of its columns. That \
-         is no evidence against this member, which can see the details with `tribunal disclosure`"
-    )]
-    OverBudget,
-    #[error(
-        "its configuration gives a budget to a column that its file lacks, as its `tribunal doctor` will show"
-    )]
-    UnknownColumn,
-}
-
-impl From<Halt> for Setback {
-    fn from(halt: Halt) -> Self {
-        Self::Final(halt.to_string())
-    }
-}
 
 /// A member's table, and which of its rows are about to be sent.
 pub struct Population<'a> {
@@ -96,11 +77,11 @@ impl Guard {
         secret: &Secret,
         budgets: &Budgets,
         baseline: &Baseline,
-    ) -> Result<Self, Halt> {
+    ) -> Result<Self, MeterHalt> {
         let names = || population.preprocessing.columns();
         if let Some(column) = budgets.unknown_column(&names().collect::<Vec<_>>()) {
             tracing::error!(column, "`disclosure.columns` names a column that the file lacks");
-            return Err(Halt::UnknownColumn);
+            return Err(MeterHalt::UnknownColumn);
         }
         let column = |name: &str| {
             let budget = baseline.budget(name, budgets);
@@ -110,7 +91,7 @@ impl Guard {
     }
 
     /// Whether a training step may send so many rows under these weights.
-    pub fn allow_step(&mut self, training: &TowerTraining, rows: usize) -> Result<(), Halt> {
+    pub fn allow_step(&mut self, training: &TowerTraining, rows: usize) -> Result<(), MeterHalt> {
         let glance = self.meter.glance(training);
         if let Some(last) = &mut self.last {
             last.rows_since += rows;
@@ -126,7 +107,7 @@ impl Guard {
     }
 
     /// Whether these towers' values may be sent for the refit, or sealed.
-    pub fn allow_frozen(&mut self, towers: &Towers) -> Result<(), Halt> {
+    pub fn allow_frozen(&mut self, towers: &Towers) -> Result<(), MeterHalt> {
         self.judge(self.meter.read_sealed(towers), |column| &mut column.sealed).map(drop)
     }
 
@@ -140,7 +121,7 @@ impl Guard {
         &mut self,
         readings: Vec<f32>,
         peak: fn(&mut ColumnReport) -> &mut Option<f32>,
-    ) -> Result<f32, Halt> {
+    ) -> Result<f32, MeterHalt> {
         let mut smallest = f32::INFINITY;
         for ((name, column), &reading) in self.columns.iter_mut().zip(&readings) {
             let Some(budget) = column.budget else { continue };
@@ -151,7 +132,7 @@ impl Guard {
             }
         }
         if smallest < 0.0 {
-            return Err(Halt::OverBudget);
+            return Err(MeterHalt::OverBudget);
         }
         for ((_, column), reading) in self.columns.iter_mut().zip(readings) {
             let peak = peak(column);

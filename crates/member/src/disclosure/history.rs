@@ -3,7 +3,6 @@
 use anyhow::Context;
 use charter::{Charter, Digest, RunId};
 use cluster::{
-    Setback,
     store::{Series, Store, unless_lost},
     wire,
 };
@@ -12,6 +11,7 @@ use super::{
     Report,
     baseline::{Baseline, Usual},
 };
+use crate::error::TrainerError;
 
 const KEPT_REPORTS: usize = 64;
 
@@ -56,15 +56,13 @@ impl History {
         Ok(raised)
     }
 
-    pub(crate) async fn baseline(&self) -> Result<Baseline, Setback> {
+    pub(crate) async fn baseline(&self) -> Result<Baseline, TrainerError> {
         let Some(json) = self.store.get(&self.baseline).await? else { return Ok(Baseline::default()) };
-        let damaged =
-            |_| Setback::Final(format!("{} in its store is damaged; restore or delete it", self.baseline));
-        wire::document(&json).map_err(damaged)
+        wire::document(&json).map_err(|_| TrainerError::Damaged { key: self.baseline.to_string() })
     }
 
     /// Gives the columns that have no baseline yet their readings in this run, whose version the member signs.
-    pub(crate) async fn extend_baseline(&self, run: RunId) -> Result<(), Setback> {
+    pub(crate) async fn extend_baseline(&self, run: RunId) -> Result<(), TrainerError> {
         let report = self.merged(run, &self.reports.list().await?).await?;
         let Some(Report { labels_worth: Some(labels), columns, .. }) = report else { return Ok(()) };
         let mut baseline = self.baseline().await?;
@@ -80,7 +78,7 @@ impl History {
     }
 
     /// Merges a report into its run's. Two terms may do so at once, so each deletes only what it has read.
-    pub(crate) async fn file(&self, report: Report) -> Result<(), Setback> {
+    pub(crate) async fn file(&self, report: Report) -> Result<(), TrainerError> {
         let (run, filed) = (report.run, self.reports.list().await?);
         let report = self.merged(run, &filed).await?.into_iter().fold(report, Report::merge);
         let merged = (run.0, self.reports.save(run.0, wire::json(&report)).await?);
@@ -92,7 +90,7 @@ impl History {
         Ok(())
     }
 
-    async fn merged(&self, run: RunId, filed: &[(u64, Digest)]) -> Result<Option<Report>, Setback> {
+    async fn merged(&self, run: RunId, filed: &[(u64, Digest)]) -> Result<Option<Report>, TrainerError> {
         let mut parts = Vec::new();
         for &(_, digest) in filed.iter().filter(|&&(of, _)| of == run.0) {
             let json = unless_lost(self.reports.load(run.0, digest).await)?;

@@ -12,6 +12,6 @@ mod history;
 mod report;
 
 pub use forecast::{Forecast, forecast};
-pub(crate) use guard::{Guard, Halt, Population};
+pub(crate) use guard::{Guard, Population};
 pub use history::History;
 pub use report::{ColumnReport, Report};

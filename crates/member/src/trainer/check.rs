@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use charter::{Digest, RunId};
-use cluster::{Setback, blocking, folders, wire};
-use data::{Change, Profile};
+use cluster::{blocking, folders, wire};
+use data::{Change, DataError, Profile};
 
 use super::{
     ingest::Order,
     session::{Material, Session},
 };
+use crate::error::TrainerError;
 
 /// The rest are only counted, and the member's own log has them all.
 const MAX_LISTED: usize = 4;
@@ -17,7 +18,7 @@ const MAX_LISTED: usize = 4;
 impl Session {
     /// Files the table's profile for later runs, and compares it with the served version's. Returns
     /// the warnings, or halts the run on a breaking change that the order does not accept.
-    pub async fn check(&self, material: Arc<Material>, order: &Order) -> Result<Vec<String>, Setback> {
+    pub async fn check(&self, material: Arc<Material>, order: &Order) -> Result<Vec<String>, TrainerError> {
         let name = profile_name((self.run, material.ingested.table));
         let profile = blocking(move || Profile::of(&material.preprocessing, &material.table)).await;
         self.store().put(&name, wire::json(&profile)).await?;
@@ -37,7 +38,11 @@ impl Session {
         let breaking = changes.iter().filter(|change| change.is_breaking()).map(Change::to_string);
         let breaking: Vec<_> = breaking.collect();
         if !breaking.is_empty() && !order.accept_change {
-            return Err(Setback::broken_data(self.charter().name(self.member()), &summarise(&breaking)));
+            return Err(DataError::Collapsed {
+                member: self.charter().name(self.member()).into(),
+                changes: summarise(&breaking),
+            }
+            .into());
         }
         let warning = |change: &Change| match change.is_breaking() {
             true => format!("{change}, which was accepted"),

@@ -10,13 +10,14 @@ use std::{
 };
 
 use charter::{Digest, RunId};
-use cluster::{Setback, blocking, folders, store::unless_lost, wire};
+use cluster::{blocking, folders, store::unless_lost, wire};
 use commit::Ingested;
 use data::{Doubt, Labelled, Preprocessing, Roster, Source, Table};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
 
 use super::session::{Material, Session};
+use crate::error::TrainerError;
 
 /// How many shards are on their way to or from the store at once.
 const PARALLEL_SHARDS: usize = 8;
@@ -45,7 +46,7 @@ impl Drop for CancelOnDrop {
 
 impl Session {
     /// Also returns the warnings that the data draws.
-    pub async fn ingest(&self, order: Order) -> Result<(Ingested, Vec<String>), Setback> {
+    pub async fn ingest(&self, order: Order) -> Result<(Ingested, Vec<String>), TrainerError> {
         let roster = Roster::from_bytes(self.input(order.roster).await?)?;
         self.store().save(&folders::sealed(self.run, "roster"), roster.to_bytes()).await?;
         let labelled = Labelled::from_bytes(self.input(order.labelled).await?, &roster)?;
@@ -72,23 +73,17 @@ impl Session {
         &self,
         roster: &Roster,
         order: &Order,
-    ) -> Result<(Ingested, (Preprocessing, Table), Vec<Doubt>), Setback> {
+    ) -> Result<(Ingested, (Preprocessing, Table), Vec<Doubt>), TrainerError> {
         let (ingested, doubts) = self.read_file(roster.clone(), order.preprocessing).await?;
         if order.pinned.is_some_and(|pinned| pinned != ingested) {
-            let reason =
-                "its store has lost this run's table, and its file has changed since; start a new run";
-            return Err(Setback::Final(reason.into()));
+            return Err(TrainerError::TableLost);
         }
         let table = self.load_table(ingested).await?;
-        Ok((
-            ingested,
-            table.ok_or_else(|| Setback::Passing("its store lost a table at once".into()))?,
-            doubts,
-        ))
+        Ok((ingested, table.ok_or(TrainerError::TableNotKept)?, doubts))
     }
 
     /// `None` if any part of the table is lost.
-    async fn load_table(&self, ingested: Ingested) -> Result<Option<(Preprocessing, Table)>, Setback> {
+    async fn load_table(&self, ingested: Ingested) -> Result<Option<(Preprocessing, Table)>, TrainerError> {
         let (cache, folder) = (&self.home.cache, folders::sealed(self.run, "table"));
         let Some(list) = unless_lost(cache.load(&folder, ingested.table).await)? else { return Ok(None) };
         let shards =
@@ -106,11 +101,11 @@ impl Session {
         &self,
         roster: Roster,
         earlier: Option<(RunId, Digest)>,
-    ) -> Result<(Ingested, Vec<Doubt>), Setback> {
+    ) -> Result<(Ingested, Vec<Doubt>), TrainerError> {
         let earlier: Option<Preprocessing> = match earlier {
             Some((run, digest)) => {
                 let json = self.store().load(&folders::sealed(run, "preprocessing"), digest).await;
-                Some(wire::document(&json.map_err(Setback::irreplaceable)?)?)
+                Some(wire::document(&json.map_err(TrainerError::irreplaceable)?)?)
             }
             None => None,
         };
@@ -125,7 +120,7 @@ impl Session {
             let emit = |shard| sender.blocking_send(shard).map_err(|_| io::ErrorKind::Interrupted.into());
             let doubts =
                 data::ingest(&source, &roster, &preprocessing, &home.node.data_dir, &cancelled, emit)?;
-            Ok::<_, Setback>((preprocessing, doubts))
+            Ok::<_, TrainerError>((preprocessing, doubts))
         });
 
         let (cache, folder) = (&self.home.cache, folders::sealed(self.run, "table"));

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use charter::{Digest, Row, RunId};
-use cluster::{Setback, blocking, folders};
+use cluster::{blocking, folders};
 use model::{Towers, meter::SAMPLE_ROWS};
 
 use super::session::{Material, Session};
-use crate::disclosure::{Guard, History, Population, Report};
+use crate::{
+    disclosure::{Guard, History, Population, Report},
+    error::TrainerError,
+};
 
 /// Readings on fewer customers than this are too high by chance to make a baseline.
 const MIN_BASELINE_ROWS: usize = SAMPLE_ROWS / 4;
@@ -26,7 +29,7 @@ impl Session {
     }
 
     /// There is none at the bank, whose own values never leave it.
-    pub async fn training_guard(&self) -> Result<Option<Guard>, Setback> {
+    pub async fn training_guard(&self) -> Result<Option<Guard>, TrainerError> {
         self.guard(Group::Labelled, true).await
     }
 
@@ -37,7 +40,7 @@ impl Session {
         towers: &Arc<Towers>,
         digest: Digest,
         earlier: Option<RunId>,
-    ) -> Result<(), Setback> {
+    ) -> Result<(), TrainerError> {
         let material = self.material()?;
         // Towers that have passed on this very roster can only read higher through the member's own data.
         let pass =
@@ -67,7 +70,7 @@ impl Session {
         Ok(self.store().put(&pass(self.run), Default::default()).await?)
     }
 
-    async fn guard(&self, group: Group, holds_to_baseline: bool) -> Result<Option<Guard>, Setback> {
+    async fn guard(&self, group: Group, holds_to_baseline: bool) -> Result<Option<Guard>, TrainerError> {
         if self.member() == self.charter().bank() {
             return Ok(None);
         }

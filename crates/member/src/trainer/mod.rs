@@ -15,7 +15,7 @@ use std::{
 
 use charter::{Role, RunId, Secret, Term, Version};
 use cluster::{
-    Node, Setback,
+    Node,
     cache::Cache,
     config::{self, Budgets, SecretFile, TrainerConfig},
     folders::Retirement,
@@ -32,7 +32,7 @@ use tokio::{
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
 use self::session::Session;
-use crate::{draw_notes, enlist::Enlistment, signed, witness::Witness};
+use crate::{draw_notes, enlist::Enlistment, error::TrainerError, signed, witness::Witness};
 
 /// Fits a roster of 250 million customers.
 const MAX_INPUT_BYTES: usize = 2 << 30;
@@ -157,7 +157,7 @@ impl trainer_server::Trainer for Trainer {
         }
         let (signed, draw_note) =
             tokio::try_join!(signed::highest(session.store()), draw_notes::newest(session.store()))
-                .map_err(Setback::from)?;
+                .map_err(TrainerError::from)?;
         Ok(Response::new(wire::BeginReply { lacking, signed: signed.0, draw_note }))
     }
 
@@ -169,7 +169,7 @@ impl trainer_server::Trainer for Trainer {
             let mut input = Vec::from(first.data);
             while let Some(piece) = pieces.message().await? {
                 if input.len() + piece.data.len() > MAX_INPUT_BYTES {
-                    return Err(Setback::Final(format!("an input may have at most {MAX_INPUT_BYTES} bytes")));
+                    return Err(TrainerError::InputTooLarge { max_bytes: MAX_INPUT_BYTES });
                 }
                 input.extend_from_slice(&piece.data);
             }
@@ -182,7 +182,7 @@ impl trainer_server::Trainer for Trainer {
     async fn ingest(&self, request: Request<wire::IngestRequest>) -> Reply<wire::IngestReply> {
         let request = request.into_inner();
         if let Some(note) = request.draw_note {
-            draw_notes::keep(self.session(request.term)?.store(), note).await.map_err(Setback::from)?;
+            draw_notes::keep(self.session(request.term)?.store(), note).await.map_err(TrainerError::from)?;
         }
         let order = ingest::Order {
             roster: wire::digest(&request.roster)?,
@@ -279,7 +279,7 @@ impl trainer_server::Trainer for Trainer {
         }
         let kept: Vec<_> = request.kept_versions.into_iter().map(Version).collect();
         let pruned = signed::prune(self.home.cache.store(), Version(request.through_version), &kept).await;
-        pruned.and(retirement.apply(&self.home.cache).await).map_err(Setback::from)?;
+        pruned.and(retirement.apply(&self.home.cache).await).map_err(TrainerError::from)?;
         Ok(Response::new(wire::Empty {}))
     }
 }

@@ -3,15 +3,15 @@
 use bundle::{SealedRows, Subject};
 use bytes::Bytes;
 use charter::{Contents, Digest, Manifest, Row, Seal, Secret, Signature, Version};
-use cluster::{Setback, blocking, folders, store::unless_lost, wire};
+use cluster::{blocking, folders, store::unless_lost, wire};
 use data::SHARD_ROWS;
 
 use super::session::Session;
-use crate::signed;
+use crate::{error::TrainerError, signed};
 
 impl Session {
     /// Returns every customer's embedding, and the key to the seal's salts.
-    pub async fn seal(&self, contents: &Contents) -> Result<(Bytes, Secret), Setback> {
+    pub async fn seal(&self, contents: &Contents) -> Result<(Bytes, Secret), TrainerError> {
         let (material, (towers_digest, towers)) = (self.material()?, self.frozen()?);
         let at = self.member().index();
         let as_made = (contents.run, contents.charter, contents.roster)
@@ -21,7 +21,7 @@ impl Session {
             && contents.preprocessing.get(at) == Some(&material.ingested.preprocessing)
             && contents.tables.get(at) == Some(&material.ingested.table);
         if !as_made {
-            return Err(Setback::Final("it was asked to seal contents other than those it made".into()));
+            return Err(TrainerError::OtherContents);
         }
 
         let salt_key = self.home.secret.derive(&format!("salts for {}", contents.digest()));
@@ -48,9 +48,8 @@ impl Session {
     }
 
     /// Signs only a manifest that holds this member's own seal, and only one for each number.
-    pub async fn sign(&self, version: Version, manifest: &Manifest) -> Result<Signature, Setback> {
-        let refuse =
-            |reason: &str| Err(Setback::Final(format!("it will not sign version {version}: {reason}")));
+    pub async fn sign(&self, version: Version, manifest: &Manifest) -> Result<Signature, TrainerError> {
+        let refuse = |reason| Err(TrainerError::WillNotSign { version, reason });
         let Some(seal) = manifest.seals.get(self.member().index()) else {
             return refuse("its seal is left out");
         };

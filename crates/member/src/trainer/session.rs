@@ -3,7 +3,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use charter::{Charter, Digest, MemberId, Row, RunId, Step, Term};
 use cluster::{
-    Setback, blocking,
+    blocking,
     folders::{self, Checkpoints},
     store::Store,
 };
@@ -12,8 +12,10 @@ use data::{Labelled, Preprocessing, Roster, Table};
 use model::{Layout, Plan, TowerTraining, Towers, alerts::Records};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
+use tracing::{Instrument, Span};
 
 use super::Home;
+use crate::error::TrainerError;
 
 /// One term at one member. Its parts are filled in the order that the coordinator calls.
 pub struct Session {
@@ -39,9 +41,9 @@ pub struct Material {
 }
 
 impl Material {
-    pub fn plan(&self, charter: &Charter) -> Result<Plan, Setback> {
+    pub fn plan(&self, charter: &Charter) -> Result<Plan, TrainerError> {
         match self.labelled.count() {
-            0 => Err(Setback::Final("no customer has a label".into())),
+            0 => Err(TrainerError::NoLabels),
             rows => Ok(Plan::new(charter, rows, self.epochs)),
         }
     }
@@ -69,12 +71,20 @@ impl Session {
 
     /// Does `work` once the term's earlier calls are done, and abandons it if a later term begins. An
     /// honest coordinator makes one call at a time, so this only keeps another from multiplying the cost.
-    pub async fn in_turn<T>(&self, work: impl Future<Output = Result<T, Setback>>) -> Result<T, Setback> {
+    pub async fn in_turn<T>(
+        &self,
+        work: impl Future<Output = Result<T, TrainerError>>,
+    ) -> Result<T, TrainerError> {
         let done = self.ended.run_until_cancelled(async {
             let _turn = self.turn.lock().await;
             work.await
         });
-        done.await.unwrap_or_else(|| Err(Setback::Passing("a later term has begun".into())))
+        done.instrument(self.span()).await.unwrap_or(Err(TrainerError::Superseded))
+    }
+
+    /// What is logged within it names the run and the term.
+    pub fn span(&self) -> Span {
+        tracing::info_span!("term", run = self.run.0, term = self.term.0)
     }
 
     pub fn charter(&self) -> &Charter {
@@ -93,35 +103,29 @@ impl Session {
         Checkpoints::towers(self.store(), self.run)
     }
 
-    pub fn material(&self) -> Result<Arc<Material>, Setback> {
-        self.material
-            .get()
-            .cloned()
-            .ok_or_else(|| Setback::Final("nothing has been ingested in this term".into()))
+    pub fn material(&self) -> Result<Arc<Material>, TrainerError> {
+        self.material.get().cloned().ok_or(TrainerError::NotIngested)
     }
 
-    pub fn frozen(&self) -> Result<(Digest, Arc<Towers>), Setback> {
-        self.frozen
-            .get()
-            .cloned()
-            .ok_or_else(|| Setback::Final("no towers have been frozen in this term".into()))
+    pub fn frozen(&self) -> Result<(Digest, Arc<Towers>), TrainerError> {
+        self.frozen.get().cloned().ok_or(TrainerError::NotFrozen)
     }
 
     pub async fn input(&self, digest: Digest) -> Result<Bytes, cluster::store::StoreError> {
         self.home.cache.load(&folders::scratch(self.run, "inputs"), digest).await
     }
 
-    pub async fn has_input(&self, digest: Digest) -> Result<bool, Setback> {
+    pub async fn has_input(&self, digest: Digest) -> Result<bool, TrainerError> {
         Ok(cluster::store::unless_lost(self.input(digest).await)?.is_some())
     }
 
-    pub async fn keep_input(&self, input: Bytes) -> Result<(), Setback> {
+    pub async fn keep_input(&self, input: Bytes) -> Result<(), TrainerError> {
         self.home.cache.save(&folders::scratch(self.run, "inputs"), input).await?;
         Ok(())
     }
 
     /// The towers and their optimiser, from a checkpoint or else from the member's secret.
-    pub async fn learner(&self, from: Option<(Step, Digest)>) -> Result<TowerTraining, Setback> {
+    pub async fn learner(&self, from: Option<(Step, Digest)>) -> Result<TowerTraining, TrainerError> {
         let material = self.material()?;
         let (plan, inputs) = (material.plan(self.charter())?, material.table.inputs());
         let mut learner = TowerTraining::new(&self.layout, self.member(), inputs, &plan, &self.home.secret);
@@ -131,16 +135,16 @@ impl Session {
         Ok(learner)
     }
 
-    pub async fn earlier_towers(&self, (run, digest): (RunId, Digest)) -> Result<Towers, Setback> {
+    pub async fn earlier_towers(&self, (run, digest): (RunId, Digest)) -> Result<Towers, TrainerError> {
         let bytes = self.store().load(&folders::sealed(run, "towers"), digest).await;
-        Ok(Towers::from_bytes(&self.layout, self.member(), &bytes.map_err(Setback::irreplaceable)?)?)
+        Ok(Towers::from_bytes(&self.layout, self.member(), &bytes.map_err(TrainerError::irreplaceable)?)?)
     }
 
     /// The refit's embeddings and the seal can come only from frozen towers, so this is where the
     /// disclosure meter stands before both. `earlier` is the run that trained them, if this one did not.
-    pub async fn freeze(&self, towers: Towers, earlier: Option<RunId>) -> Result<Digest, Setback> {
+    pub async fn freeze(&self, towers: Towers, earlier: Option<RunId>) -> Result<Digest, TrainerError> {
         if towers.inputs() != self.material()?.table.inputs() {
-            return Err(Setback::Final("those towers were trained with other preprocessing".into()));
+            return Err(TrainerError::OtherPreprocessing);
         }
         let (weights, towers) = (towers.to_bytes(), Arc::new(towers));
         self.allow_frozen(&towers, Digest::of(&weights), earlier).await?;
@@ -149,7 +153,7 @@ impl Session {
     }
 
     /// One bit for each customer, which says whether this member holds a record of them.
-    pub async fn records(&self) -> Result<Bytes, Setback> {
+    pub async fn records(&self) -> Result<Bytes, TrainerError> {
         let material = self.material()?;
         let records = blocking(move || {
             Records::from_fn(material.roster.len(), |row| material.table.has_record(Row(row as u32)))
@@ -157,7 +161,7 @@ impl Session {
         Ok(records.await.into_bytes().into())
     }
 
-    pub async fn refit_embeddings(&self) -> Result<Bytes, Setback> {
+    pub async fn refit_embeddings(&self) -> Result<Bytes, TrainerError> {
         let (material, (_, towers)) = (self.material()?, self.frozen()?);
         let positions = material.plan(self.charter())?.refit_positions();
         Ok(blocking(move || material.embed(&towers, &material.labelled.rows(&positions)).into()).await)

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use charter::{Digest, Step};
-use cluster::{Setback, on_own_thread, wire};
+use cluster::{on_own_thread, wire};
 use commit::training::{Course, Rows, TrainableTowers, Trainer, TrainerAction, UNCOMMITTED_GROUPS, Widths};
 use futures::{FutureExt, StreamExt, stream};
 use model::{Schedule, TowerTraining};
@@ -15,7 +15,10 @@ use super::{
     Replies,
     session::{Material, Session},
 };
-use crate::disclosure::{Guard, Halt};
+use crate::{
+    disclosure::Guard,
+    error::{MeterHalt, TrainerError},
+};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
@@ -23,7 +26,7 @@ pub async fn train(
     session: Arc<Session>,
     from: Option<(Step, Digest)>,
     inbox: Streaming<wire::ToTrainer>,
-) -> Result<Replies<wire::FromTrainer>, Setback> {
+) -> Result<Replies<wire::FromTrainer>, TrainerError> {
     let material = session.material()?;
     let plan = material.plan(session.charter())?;
     let course = Course::new(session.run, session.term, &plan);
@@ -47,10 +50,9 @@ pub async fn train(
             // Whoever hears of the halt may ask for the report at once.
             trainer.towers().file_report().await;
         }
-        ended.unwrap_or_else(|| Err(Setback::Passing("a later term has begun".into())))
+        ended.unwrap_or(Err(TrainerError::Superseded))
     });
-    let failure =
-        driver.into_stream().filter_map(async |ended| ended.err().map(|setback| Err(setback.into())));
+    let failure = driver.into_stream().filter_map(async |ended| ended.err().map(|error| Err(error.into())));
     Ok(stream::select(stream::poll_fn(move |context| outgoing.poll_recv(context)).map(Ok), failure).boxed())
 }
 
@@ -60,7 +62,7 @@ async fn drive(
     mut actions: Vec<TrainerAction>,
     mut inbox: Streaming<wire::ToTrainer>,
     outbox: mpsc::Sender<wire::FromTrainer>,
-) -> Result<(), Setback> {
+) -> Result<(), TrainerError> {
     let checkpoints = session.checkpoints();
     let mut storing = JoinSet::new();
     loop {
@@ -79,14 +81,13 @@ async fn drive(
         actions = tokio::select! {
             biased;
             Some(stored) = storing.join_next() => {
-                let (step, digest) = stored.map_err(|error| Setback::Passing(error.to_string()))?;
+                let (step, digest) = stored?;
                 trainer.stored(step, digest?)
             }
             // An honest coordinator never gets this far ahead of the store. Another would fill our memory.
             message = inbox.message(), if storing.len() <= UNCOMMITTED_GROUPS => {
                 let Some(message) = message? else { return Ok(()) };
-                let received = trainer.receive(message.try_into()?);
-                received.map_err(|breach| Setback::Final(format!("the coordinator {breach}")))?
+                trainer.receive(message.try_into()?)?
             }
             () = sleep(REPEAT_AFTER) => trainer.repeat(),
         };
@@ -100,7 +101,7 @@ struct MemberTowers {
     material: Arc<Material>,
     guard: Option<Guard>,
     /// Once the guard has refused, there are no more embeddings to send.
-    verdict: Result<(), Halt>,
+    verdict: Result<(), MeterHalt>,
     session: Arc<Session>,
 }
 

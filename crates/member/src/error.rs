@@ -1,0 +1,95 @@
+//! Why a trainer cannot do what the coordinator has asked.
+
+use charter::Version;
+use cluster::{explain, quote, store::StoreError, wire};
+use commit::{ChainError, training::Breach};
+use data::DataError;
+use model::WeightsError;
+use tokio::task::JoinError;
+use tonic::Status;
+
+/// These cross to the bank, whose operator reads them after the member's name. None may hold a cell's value.
+#[derive(Debug, thiserror::Error)]
+pub enum TrainerError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Data(#[from] DataError),
+    #[error(transparent)]
+    Weights(#[from] WeightsError),
+    #[error(transparent)]
+    Task(#[from] JoinError),
+    #[error(transparent)]
+    Meter(#[from] MeterHalt),
+    /// A message from the coordinator was malformed, or did not arrive.
+    #[error("{}", explain(.0))]
+    Call(#[from] Status),
+
+    #[error("a later term has begun")]
+    Superseded,
+    #[error("its store lost a table at once")]
+    TableNotKept,
+    #[error("its store has lost this run's table, and its file has changed since; start a new run")]
+    TableLost,
+    #[error("{0}; restore it, or train afresh")]
+    Irreplaceable(StoreError),
+    #[error("{key} in its store is damaged; restore or delete it")]
+    Damaged { key: String },
+    #[error("{0}, so it may be an old copy; see \"An old ledger\" in docs/recovery.md")]
+    OldLedger(#[from] ChainError),
+
+    #[error("the coordinator {0}")]
+    Breach(#[from] Breach),
+    #[error("an input may have at most {max_bytes} bytes")]
+    InputTooLarge { max_bytes: usize },
+    #[error("no customer has a label")]
+    NoLabels,
+    #[error("nothing has been ingested in this term")]
+    NotIngested,
+    #[error("no towers have been frozen in this term")]
+    NotFrozen,
+    #[error("those towers were trained with other preprocessing")]
+    OtherPreprocessing,
+    #[error("it was asked to seal contents other than those it made")]
+    OtherContents,
+    #[error("it will not sign version {version}: {reason}")]
+    WillNotSign { version: Version, reason: &'static str },
+}
+
+/// What the bank is told when the disclosure meter stops a run. It names no column.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum MeterHalt {
+    #[error(
+        "its disclosure meter stopped it from sending values that reveal too much of one of its columns. That \
+         is no evidence against this member, which can see the details with `tribunal disclosure`"
+    )]
+    OverBudget,
+    #[error(
+        "its configuration gives a budget to a column that its file lacks, as its `tribunal doctor` will show"
+    )]
+    UnknownColumn,
+}
+
+impl TrainerError {
+    /// For an object that this run cannot make again.
+    pub fn irreplaceable(error: StoreError) -> Self {
+        if error.is_lost() { Self::Irreplaceable(error) } else { Self::Store(error) }
+    }
+
+    /// Whether another term may do better. Otherwise the run halts.
+    fn is_retryable(&self) -> bool {
+        match self {
+            Self::Data(error) => !error.is_bad_input(),
+            Self::Call(status) => wire::is_retryable(status),
+            Self::Store(_) | Self::Task(_) | Self::Superseded | Self::TableNotKept => true,
+            _ => false,
+        }
+    }
+}
+
+impl From<TrainerError> for Status {
+    fn from(error: TrainerError) -> Self {
+        let text = quote(error.to_string());
+        if error.is_retryable() { Self::unavailable(text) } else { Self::failed_precondition(text) }
+    }
+}
