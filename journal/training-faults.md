@@ -46,7 +46,7 @@ and cut the coordinator's processor time from 0.67 to 0.28 ms a step, with the s
 Pinned to two cores of the busy machine, that test took 252 s, and the other 35 took 825 s one after another. None was timed on an idle machine.
 
 ## Paused until shown otherwise
-[The audit](../docs/promises.md#round-4) saw a stalled run go from `paused` to `running` and back, during a takeover. A pause was the sum of what the leader had noticed, and a new
+[The audit](audit-rounds.md#round-4) saw a stalled run go from `paused` to `running` and back, during a takeover. A pause was the sum of what the leader had noticed, and a new
 leader has noticed nothing: a silent trainer took it 1.5 s. Noticing sooner would only narrow the gap, and carrying the old leader's pause over would miss a member that fell silent in between.
 Our first fix (`c357892`) marked a run as paused from a takeover, or the end of a term, until every member had begun the next.
 

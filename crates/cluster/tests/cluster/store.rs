@@ -17,10 +17,12 @@ async fn conforms(store: &Store) {
     for name in ["", "/a", "a/", "a//b", "../a", "a/../b", ".drafts/a", "a b", "a#1"] {
         assert!(matches!(store.put(name, Bytes::new()).await, Err(StoreError::Name(_))), "{name}");
     }
-    for name in store.list("").await.unwrap() {
-        store.delete(&name).await.unwrap();
+    let listed = store.list("").await.unwrap();
+    for name in &listed {
+        store.delete(name).await.unwrap();
     }
-    assert!(store.list("").await.unwrap().is_empty());
+    let left = store.list("").await.unwrap();
+    assert!(left.is_empty(), "{left:?} are left after deleting {listed:?}");
 }
 
 async fn an_object_is_put_replaced_and_deleted(store: &Store) {

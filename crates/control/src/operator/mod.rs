@@ -7,7 +7,7 @@ mod restore;
 mod status;
 mod versions;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use charter::Charter;
 use cluster::{config::OperatorConfig, ledger::Ledger, store::Store};
@@ -19,11 +19,16 @@ pub use self::{
     status::{QuotaBreach, State, Status, Training},
     versions::Contributions,
 };
-use crate::ledger::streams;
 use crate::{
-    ledger::keys::{self, ReadError},
+    ledger::{
+        keys::{self, ReadError},
+        streams,
+    },
     reports::Reports,
 };
+
+/// A command's first call also has to connect, and its user would rather wait than see it fail.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct Operator {
@@ -37,7 +42,8 @@ pub struct Operator {
 impl Operator {
     pub fn new(config: &OperatorConfig) -> anyhow::Result<Self> {
         let (charter, identity) = config.identity.load()?;
-        Ok(Self::over(charter, Ledger::connect(&config.ledger, &identity)?, Store::open(&config.store)?))
+        let ledger = Ledger::connect(&config.ledger, &identity)?.patient(LEDGER_PATIENCE);
+        Ok(Self::over(charter, ledger, Store::open(&config.store)?))
     }
 
     pub fn over(charter: Arc<Charter>, ledger: Ledger, store: Store) -> Self {

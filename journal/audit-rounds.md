@@ -1,0 +1,140 @@
+# Five audits on separate machines
+
+This is the record of five rounds of [the audit](../docs/promises.md), and of what each one found. They ran on the serving path that the tag `lookup-path` marks, with the audit as it was then. It had 23 checks. The telecom also lied at request time, which is no longer possible, and a crash could still cost
+the decision log its last seconds. **In the fifth round, on commit `473fec1`, 80.9 million replies through 179 faults in 38 minutes broke none of the checks.** Only 84% of applications got a full answer on time,
+partly through [an overload that we cannot explain](#round-5). The first round and [the fourth](#round-4) each found a violation in `status`, since fixed. The second was
+[cleared only by loosening a check](#rounds-2-and-3), which the later ones ran without that margin. The third found none.
+
+There were 43 virtual machines in five sites, each 20 ms from the bank: two of every role, three etcd servers, three SeaweedFS servers for each member,
+and a client, all with TLS. The data was 300,000 customers × 200 features, so that a training of 1,000 steps often fitted between faults. An operator trained,
+refreshed and rolled back without a break, over two nights of data and four models.
+
+Each round was run once. Round 1 came before the decision log, gates, drivers and `/v2`.
+
+| | round 1, `03a1a45` | round 2, `db8c1d3` | round 3, `4f002a6` | round 4, `78a28a9` | round 5, `473fec1` |
+|---|---|---|---|---|---|
+| seed | 11 | 21 | 31 | 41 | 51 |
+| minutes of load; of faults | 32.8; 30.0 | 31.6; 30.1 | 32.4; 30.5 | 32.5; 30.4 | 40.8; 37.6 |
+| applications | 58,949,976 | 56,752,072 | 58,377,698 | 58,490,377 | 73,400,692 |
+| replies checked, with second tries and the other clients' | 64,921,657 | 60,656,593 | 62,950,546 | 62,351,918 | 80,910,815 |
+| of those, certified | 36,870,857 | 37,086,671 | 38,596,105 | 38,370,736 | 50,584,667 |
+| trainings, refreshes, rollbacks | 13, 14, 130 | 14, 13, 146 | 14, 16, 200 | 14, 15, 229 | 12, 11, 159 |
+| polls of `status` checked | 1,136 | 15,326 | 17,632 | 17,268 | 16,468 |
+| of those, in a training that had to be paused | 1 | 59 | 349 | 532 | 1,293 |
+| flagged predictions that the liar flipped | 2,956,514 | 2,961,042 | 2,925,930 | 3,153,597 | 4,028,648 |
+| its lies caught by a seal | 120,719 | 118,485 | 123,637 | 121,611 | 160,081 |
+| decisions lost in crashes, all within the bound | | 276,103 | 269,361 | 277,636 | 263,821 |
+| **faults**; those that overlapped another | **137**; 105 | **145**; 111 | **155**; 129 | **155**; 120 | **179**; 148 |
+| power losses, of one to six machines | 12 | 12 | 12 | 12 | 16 |
+| pauses; kills and stops | 35; 1 | 39; 5 | 42; 5 | 43; 5 | 61; 7 |
+| full partitions; one-way; slow links | 13; 6; 0 | 13; 6; 0 | 16; 6; 1 | 16; 6; 1 | 16; 6; 1 |
+| disks old; empty; slow; full | 14; 14; 8; 15 | 10; 18; 8; 15 | 13; 15; 10; 16 | 11; 16; 10; 15 | 15; 13; 10; 18 |
+| clock jumps, of 40 s to 56 hours either way | 19 | 19 | 19 | 20 | 16 |
+| **violations** | **16 polls, of one cause** | **0, with [a check loosened](#rounds-2-and-3)** | **0** | **18 polls, of one cause** | **0** |
+
+Faults hit gateways, coordinators, etcd, stores, trainers and embedders, often both of a pair at once. No Tribunal node died by itself.
+
+## Availability
+
+A refusal breaks no promise, so this is counted apart. The client sends on time whatever happens, and tries the other gateway after a refusal or 80 ms.
+
+| an application's best reply | round 1 | round 2 | round 3 | round 4 | round 5 |
+|---|---|---|---|---|---|
+| **full, within 150 ms of when it was due** | **87.74%** | **89.75%** | **90.32%** | **90.47%** | **84.12%** |
+| a stranger refused, or a lie caught, as they should be | 0.27% | 0.28% | 0.28% | 0.28% | 0.28% |
+| full but late | 0.08% | 0.04% | 0.04% | 0.01% | 6.36% |
+| degraded | 7.12% | 7.63% | 6.92% | 6.80% | 5.92% |
+| refused | 4.52% | 1.73% | 2.02% | 1.86% | 1.58% |
+| none | 0.27% | 0.58% | 0.42% | 0.59% | 1.74% |
+| p50 and p99, of replies of any status | 31 and 130 ms | 29 and 115 ms | 27 and 113 ms | 29 and 109 ms | 36 ms; over 1% had none |
+| seconds in which over 1% fell short | 284 of 1,965 | 233 of 1,893 | 229 of 1,946 | 209 of 1,950 | 484 of 2,447 |
+
+Over nine tenths of round 4's shortfall came while a whole member, both gateways or the whole ledger was out on purpose. Each round had its own faults and machines,
+whose speeds vary and whose traffic goes through tunnels, so the columns do not rank the builds.
+
+**One slow etcd server can still stop scoring during a switch of version.** Round 2 refused about 20,000 applications with 503 and no version while most of the ledger was well.
+Later rounds aimed the same harsher faults at its leader, often during runs of rollbacks. [The journal](switching-on-an-ailing-ledger.md) has what was changed in between.
+
+| applications refused in that way while | round 3 | round 4 | round 5 |
+|---|---|---|---|
+| the leader's disk did 20 operations a second, for 20 s, twice | 217,453 | 0 | 0 |
+| one server, perhaps the leader, sent everything 200 ms late, during a switch | 57,763 | 64,089 | 0 |
+| no fault of the ledger was in force, during a switch | 2,473 | 0 | 134 |
+| one server was paused or cut off, leader or not; a coordinator's disk was slow; one gateway had lost power | 0 | 0 | 0 |
+
+In round 4 no new version was served while the leader's disk was slow, and in rounds 4 and 5 one rollback waited until it was well again.
+In round 5 the whole ledger lost power during a switch, and 260,932 applications were refused in the 9 s until it was back.
+
+## What the audits found
+
+### Round 1
+
+No wrong answer, lost step or older version at any gateway.
+
+| finding | since |
+|---|---|
+| **A violation:** on an old ledger, `status` showed version 121 while 133 was served, and for the first seconds said `running`. | It now names no version from a ledger known to be old. Round 2 saw none go back. [One gap is documented](../docs/recovery.md#an-old-ledger). |
+| Restarted gateways took up to 39 s to serve, with everything else healthy, and 1.2 million applications were refused. The likely cause: each numbered object had a folder, and SeaweedFS lists empty folders for minutes. | They share one folder. In round 2, 15 of 16 restarts took about 1 s or less. The other, cut off from the ledger, took 6 s. |
+| The documents said that a clock jump changes only the times shown. But S3 refuses a node that is 15 minutes out, so training pauses and no version loads. | [Recovery](../docs/recovery.md) says so. |
+| A gateway that restarts while the ledger is down refuses everything until it is back. | Left as it is. |
+
+### Rounds 2 and 3
+
+In round 2 the checker first reported two violations. We corrected it and its input, and checked the same record again.
+
+- **1,093,034 answers named a version that no order had returned.** A `train` command failed on the old ledger, and its run finished after `restore-ledger`, as documented. The checker
+  knew only of orders that return. It now holds that one version to the failed order, and every one of those answers equals the twin's.
+- **315 answers had a contribution from a paused member.** All were sent in the first 8 ms of two pauses, as timed by the paused machines. We took 60 ms off each end of every silence,
+  which is less strict: it dropped 78,556 of that check's replies (1.7%), 11 checks of commits and 3 of pauses. The record was not kept, so those 315 can never be checked again.
+
+Round 3 found no violation, and showed that **the 315 were very likely clock skew.** By the client's clock, with no margin, none of 5,013,176 replies inside a silence had the silent member's contribution.
+By the struck machines' clocks, which were up to 74 ms out, the same record gives 614 false alarms, again all in the first 8 ms.
+Three times, with no fault in force, 2,000 to 6,000 applications were degraded. We do not know why, and round 4 did not see it.
+
+### Round 4
+
+**A violation: 18 polls of `status` said `running`, waiting for nobody, from 9 to 11 s into a pause of both the retailer's trainers.** Both coordinators and one server of their store had just lost power.
+The new leader showed the run as paused for that store. When the store answered, it showed `running` for 1.8 s, and then paused for the retailer. Only then had it begun to call the trainers, and a run counted as `running` until one was overdue.
+No step was committed meanwhile, so training did pause, and the fault is in what `status` shows. The check stands as it was.
+
+The other 22 checks held. A second auditor reviewed how faults are timed. A measured time leaves out the trip to the client: about 10 ms at each end of a silence, or 0.2% of it. So we also
+made each silence longer, by a whole round trip at each end. Still none of its 5,326,779 replies had the silent member's contribution.
+
+### Between rounds 4 and 5
+
+Our first fix was too narrow. Reading the code, and aiming faults at the start of a silence on one machine, found two more ways to fail the same two checks. Neither gave a wrong model.
+
+| finding | since |
+|---|---|
+| A frozen leader that woke inside a silence called the run `running`. | A run is `running` only if every member has answered a ping sent in the last 3 s. That covers round 4's takeover too. |
+| A commit that the leader had in hand when it or the ledger stalled landed 5 to 7 s into 6 of 372 silences. | Commits follow the same rule. The same faults and more then showed none in 593 silences, when the limit was still 2 s. |
+
+The driver of those faults was not kept. Each finding has a test that failed before its fix (`cargo test -p tribunal training::pauses`), and [the journal](training-faults.md#paused-until-shown-otherwise) has the reasons.
+
+### Round 5
+
+No violation, by the same checks. It began with 12 added episodes, each inside a silence of both of one member's trainers that lasted 18 to 30 s. The usual half hour of faults followed.
+
+| in the silence | episodes | met a run in stage `training` | polls, all `paused` and with no commit |
+|---|---|---|---|
+| both coordinators and a server of their store lose power, and a leader takes over 9 to 17 s in | 3 | 3 | 398 |
+| the same just before it, with a bank trainer, as in round 4 | 1 | 1 | 120 |
+| both coordinators freeze at its start, and wake 6 to 8 s in | 4 | 3 | 266 |
+| the whole ledger is frozen or killed at its start, and returns 6 to 8 s in | 4 | 4 | 289 |
+
+It also showed three things that no check covers:
+
+- **Scoring was overloaded for 214 s of the first seven minutes:** 4.4 million applications were answered late, and 1.0 million not at all. The client itself fell behind, and its second tries raised the load to
+  50,000 a second. It came during and between those episodes, and ended before the last two. Slow machines may be the cause, but we could not show it. Afterwards about 89.6% were full and on time.
+  The scoring code is round 4's, and [the two builds are alike on one machine](../docs/performance.md).
+- **Rollbacks slow down as a round goes on,** from about 2 s to 7.5 s by version 180. Rounds 3 and 4 show it too.
+- **`waiting_for` can name the wrong member.** Once, for 10 s after the coordinators woke, it named the telecom, whose own silence was over.
+
+### Earlier
+
+The audit on one machine found four lesser faults, each fixed then, with a test:
+
+- Idle gateways held no lease just after `train` returned.
+- A roll-out held up by the telecom was shown as waiting for the bank.
+- A gateway frozen for 6 s answered a good request with 400.
+- `rollback --to` failed while the ledger was down, where other orders wait.
