@@ -76,11 +76,13 @@ pub async fn record(cluster: &mut LocalCluster, data: &Path, epochs: Option<u32>
     let plan = Plan::new(&charter, customers.len(), epochs);
     ensure!(plan.refit_positions().len() == plan.rows, "record a world with at most a million labels");
 
-    let mut taps = Vec::new();
+    let (mut taps, mut moved) = (Vec::new(), Vec::new());
     for member in &charter.members {
         let name = &member.name;
         ensure!(cluster.node(&format!("{name}-trainer-1")).is_err(), "start the cluster with `--replicas 1`");
-        let go_between = GoBetween::stand_before(cluster, &format!("{name}-trainer-0")).await?;
+        let trainer = cluster.node(&format!("{name}-trainer-0"))?.clone();
+        moved.push((trainer.config.clone(), fs::read(&trainer.config)?));
+        let go_between = GoBetween::stand_before(cluster, &trainer.name).await?;
         let tape = Arc::new(Mutex::new(Tape::default()));
         let recording = tape.clone();
         go_between.meddle(move |message| {
@@ -89,7 +91,10 @@ pub async fn record(cluster: &mut LocalCluster, data: &Path, epochs: Option<u32>
         });
         taps.push((name, tape, go_between));
     }
-    Operator::new(&cluster.operator_config()?)?.run(Job::Train { epochs }, |_| ()).await?;
+    let trained = Operator::new(&cluster.operator_config()?)?.run(Job::Train { epochs }, |_| ()).await;
+    // Each trainer gets its own address back, for whoever starts it next.
+    moved.into_iter().try_for_each(|(file, text)| fs::write(file, text))?;
+    trained?;
 
     let write = |name: &str, bytes: &[u8]| {
         let file = out.join(name);
