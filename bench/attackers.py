@@ -135,7 +135,7 @@ def rank_labels(recordings, member, labels, known):
     def best_auc(*parts):
         x = np.hstack(parts)
         x = (x - x.mean(0)) / (x.std(0) + 1e-6)
-        linear = LogisticRegression(max_iter=300).fit(x[:known], labels[:known]).predict_proba(x[known:])[:, 1]
+        linear = LogisticRegression(max_iter=2000).fit(x[:known], labels[:known]).predict_proba(x[known:])[:, 1]
         trees = by_trees(x, labels.astype("float32"), known, "binary")
         return max(roc_auc_score(labels[known:], guess) for guess in (linear, trees, linear + trees))
 

@@ -85,9 +85,10 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
     let rejected: Report = consortium.json(&["report", "--run", "2"]).await;
     assert_eq!((rejected.version, rejected.model_digest), (None, trained.model_digest));
 
-    // A refresh is gated too: here the bank's file gives everyone the same columns.
-    let same = bank.borrowed(consortium.customers().into_iter().map(|id| (id, held_out[0]))).unwrap();
-    same.write(&consortium.file("bank")).unwrap();
+    // A refresh is gated too: here the bank's file gives each customer the columns of the next one.
+    let customers = consortium.customers().into_iter();
+    let shifted = bank.borrowed(customers.clone().zip(customers.cycle().skip(1))).unwrap();
+    shifted.write(&consortium.file("bank")).unwrap();
     assert_fails_naming(consortium.command(&["refresh"]).await, &["run 3", "gates.max_auc_drop"]);
     let status = consortium.status().await;
     assert_eq!((status.version, status.training.state), (Some(Version(1)), State::Idle));
