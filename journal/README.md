@@ -10,7 +10,8 @@ early model in PyTorch, whose figures are marked as such.
 - [The frontier](frontier.md): accuracy against referrals, and two dials that we built and then removed.
 - [Offers](offers.md): a decision for every flagged answer, and what each policy earns with and without a liar.
 - [Learning defaults](learning-defaults.md) that suit any size of table, with no early stopping.
-- [Embedding precision](embedding-precision.md): one byte a value costs nothing that we can measure.
+- [Embedding precision](embedding-precision.md): one byte a value cost nothing that we could measure.
+- [Disclosure](disclosure.md): one rounded score a tower, so that embeddings do not give the columns away.
 - [The matrix kernel](matrix-kernel.md): our own, so that every processor gives the same bits.
 - [Integer towers](integer-towers.md): the first layer straight from a table's bytes, and why cores stood idle.
 

@@ -1,5 +1,7 @@
 # One byte for an embedding's value, two for a gradient's
 
+Values are still bytes, but members now use only a few of a byte's levels: see [disclosure](disclosure.md).
+
 A float on the wire can be a NaN or 1e38, and 28 of them do not fit one hash block of a seal. So a tower's output is squashed
 by `z / sqrt(1 + z²)` and rounded to a signed byte, in training and serving alike. The gradient passes straight through the
 rounding, and travels as bfloat16, which keeps the range of a float and so needs no scale that panels would have to share.
