@@ -65,7 +65,7 @@ impl Guarantee {
             // If the others all decline, nothing is lent. If they all approve, something is.
             && (low <= cutoff || limit == 0.0)
             && (high > cutoff || limit >= policy.reduced_limit)
-            // A strict approval cannot be bought.
+            // A strict approval needs all of them.
             && (high <= cutoff || strict == Action::Decline);
         assert!(holds, "{} members, {policy:?}, {risks:?}: {assessment:?}", self.members);
     }
