@@ -181,8 +181,11 @@ def measure(arguments, fold):
     book, nothing = Book(labels[is_applicant], everyone, cutoff), np.zeros(len(applicants))
 
     def policy(name, trust_bank=False):
-        lent_under = lambda liar: [panels.with_lie(liar, lie).lent(name, trust_bank) for lie in (-CERTAIN, CERTAIN)]
-        return book.judge(panels.lent(name, trust_bank), [lent_under(liar) for liar in panels.suspects(trust_bank)])
+        lies = [
+            [panels.with_lie(liar, lie).lent(name, trust_bank) for lie in (-CERTAIN, CERTAIN)]
+            for liar in panels.suspects(trust_bank)
+        ]
+        return book.judge(panels.lent(name, trust_bank), lies)
 
     offer, bank_alone = panels.lent("offer"), 1.0 * (alone <= cutoff)
     risks = {"pooled": everyone, "bank alone": alone, "served": [it["risk"] for it in answers], "offer": [it["offer"]["risk"] for it in answers]}
