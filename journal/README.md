@@ -17,7 +17,7 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Defences
 - [Seals](seals.md): how much of the Merkle tree a gateway keeps.
-- [Alerts](alerts.md): raised once, at publication, and what they miss.
+- [Alerts](alerts.md): why they look for leaps between versions, and no longer for copies.
 - [Receipts](receipts.md), and what a member checks before it signs.
 - [Label privacy](label-privacy.md): how to measure what gradients give away.
 - [Label coins](label-coins.md): why they are random, and how a bank that has lost its history still counts them.

@@ -1,66 +1,73 @@
-# Alerts are raised once, when a version is published
+# Alerts look for leaps, once, when a version is published
 
 Seals stop lies at request time. Alerts are for a member that lied before it sealed. Referrals are the product's largest cost, so they may flag at most 1% of honest answers.
+[The alerts' page](../docs/alerts.md) says how they work now and what they catch. This entry says how they came to be so.
 
-| where to look | why not, or why |
+## Where to look
+
+| where | why not, or why |
 |---|---|
-| in each gateway's traffic | answers would differ between gateways, and hot customers and retries would look like replays |
-| in a secret sample, with a detector run on each request | ten copies among 40 million never meet in a sample |
-| **in every sealed row, at publication** | an answer stays a function of version and customer, and serving reads two bytes |
+| in each gateway's traffic | Answers would differ between gateways, and hot customers and retries would look like replays. |
+| in a secret sample, with a detector run on each request | Ten lies among 40 million never meet in a sample. |
+| **in every sealed row, at publication** | An answer stays a function of version and customer, and serving reads three bytes. |
 
-Once it has sealed, each member shows the bank every salt and embedding, and the bank computes the crown again. So a member cannot show one
-thing and seal another, and no row goes unexamined. The price: the bank sees every customer's embedding, where before it only could have asked for each.
-The manifest signs the alerts' digest. `model_digest` leaves it out.
+## Customers whom nobody knows
 
-## The tests
-A member's *view* of a customer is how far its embedding pushes the panels towards default.
+An ID with a row of nulls at the bank, and no row anywhere else, got a certified approval at a risk of 3.3%, because a missing value decodes to the average. Each member used to
+declare the embedding that it gives to strangers. It now sends one bit for each customer, and the bank raises `no_record` unless a majority hold one. The bits excuse nothing from
+the other tests. The declared embedding did, and a liar that declared its donor's was caught 0.2% of the time.
 
-| alert | test | honest rows that it may take |
-|---|---|---|
-| anomaly | Mahalanobis distance from the member's other rows | a fixed allowance, and any beyond 9 for each value |
-| anomaly | its view, against the median of the others' | a fixed allowance |
-| anomaly | its safest customers, in bands, look risky to most of the others | none expected |
-| replay | a crowd of exact or near copies that is rare, or is outsized, strong and not borne out by the others | an allowance that is seldom used |
+## Why copies are no longer sought
 
-The allowances add up to 0.5%. They alone would cap what is caught at 0.5% too, so the other clauses have no cap, and 1% is measured, not guaranteed.
+The first design looked for crowds of exact or near copies, and gave each of its tests a quota of the oddest rows. It is in the history, before the commit
+"Alert on leaps between versions and on disputed favourites, in both modes of disclosure". Rounding ended it. With `scores`, one member had 188 different embeddings among
+100,000 synthetic customers, and 99.9% of them were in a crowd of four or more. With `rich`, 94% were. It also had two faults of its own. A liar that used a different donor for each
+victim was caught 4% of the time, and a table in which 5% of customers had −9 in every column got 5.4% of false alerts. We gave something up: with unrounded embeddings it caught
+many copies of one donor on a first version, and for as long as they lasted.
 
-## Measured
-    cargo run --release -p lab --example alerts -- DIR telecom
+The check of a member's view against the others' median was a quota, and went too. Mahalanobis's distance stays, with a fixed threshold, because it is the only test that sees towers pulled in opposite directions.
 
-Honest customers with an alert, one seed each: 0.25% to 0.28% in synthetic worlds of 6,000 to 300,000 customers (among them two columns a member, 30% unknown
-customers, no shared signal, and eight members), 0.35% with three members, none of 300 customers, and **0.54% on Taiwan**, where one embedding can have over 1,000 holders.
+## Designing the leap test
 
-Declined customers whose forged embedding raised an alert on the liar, by how many were forged. Noise is in levels, of 127.
+A prototype compared two consecutive versions. That shows a leap once, and never shows a creep. We keep each customer's peak instead, which is Page's CUSUM. To choose the details, we recorded
+every member's views through 30 retrains of real clusters, with scores sealed at 13 levels, and replayed them through variants of the test. The table is for Taiwan, with a donor at the 10th percentile.
 
-| forgery | `synth`, 300,000 × 200: 5 | 30 | 1% | 5% | Taiwan: 5 | 30 | 1% | 5% |
-|---|---|---|---|---|---|---|---|---|
-| the strongest donor | 100% | 100% | 100% | 100% | 100% | 33% | 100% | 100% |
-| with noise of 1 | 20% | 10% | 89% | 99% | 100% | 33% | 44% | 71% |
-| of 2 | 100% | 96% | 88% | 97% | 100% | 66% | 24% | 51% |
-| of 4 | 100% | 100% | 99% | 97% | 100% | 100% | 90% | 53% |
-| of 8 | 100% | 100% | 100% | 98% | 100% | 100% | 100% | 77% |
-| crafted: the best corner of the box | 100% | 100% | 100% | 100% | 100% | 46% | 47% | 83% |
-| crafted: halfway to the donor | 0% | 0% | 0% | 0% | 0% | 3% | 1% | 4% |
-| crafted: a blend of two good donors | 0% | 0% | 0% | 3% | 0% | 10% | 3% | 0% |
+| variant | honest alerts, worst night | still alerted after 30 nights | a fresh replay on night 30 |
+|---|---|---|---|
+| **peaks fade by 3% of the threshold's height above its floor** | **0.54%** | **51%** | **82%** |
+| by 2%, with a quarter more honest alerts allowed | 0.64% | 65% | 80% |
+| by 6%, likewise | 0.61% | 34% | 86% |
+| by a quarter of the night's mean change, likewise | 0.66% | 25% | 85% |
+| the same, with a second threshold for last night's leaps alone | 0.90% | 25% | 91% |
+| an alert stays until its leap is under 80% of the threshold | 0.92% | 74% | 82% |
+| under 50% | 1.89% | 88% | 82% |
 
-Discrete members hide more. With two columns a member, exact copies under 1% of customers were caught 3% of the time, and corners 7%.
+The budget is the rate of new honest alerts times their duration, so lasting longer always costs either referrals or sensitivity. A second threshold buys a figure and no safety, since the
+applicant can wait a night. Fading by the threshold's height needs no further state, and stops when the data does.
 
-Five members of 40 million rows took 50 s on 8 threads of a busy shared machine, and 4.5 GB (add `40000000` to the command). That leaves out the transfer,
-1.8 GB a member, and the hashing. The rows were blends of real ones, the same for all five, and 0.59% raised an alert. The first version took 145 s on a busier machine: its sort fetched embeddings to break ties.
+- **The threshold comes from rises.** A quantile of falls is a quota, which an attack overflows. We also tried falls among customers whom the others find safe. Victims leaked into that group,
+  and on synthetic data the share still alerted after five nights fell from 91% to 74%.
+- **The scale comes from the refit**, and is kept with the heads. Measured on the seal, it would let a liar lower every customer at once and show no leap.
+- **Other members enter only through their falls.** We first meant to track the gap between a member's view and the others' median. A liar could then widen that gap, and frame an honest member.
+- **There is a floor in log-odds.** With 6,000 customers at ε = 1, some members have a standard deviation of 0.05, and a retrain moves whole levels. With a floor of 0.05 the worst night had 9.4% of honest alerts, and with 0.15 it had 0.9%.
 
-## What failed
-- We took honest embeddings to be far apart. They fill a thin slab, with a spread under one level in some directions. Near copies judged without a test of significance flagged 7.9% of an honest world.
-- The same thinness exposes noise. With a ridge of 1 under the covariance, noise of 4 in 1% of rows was caught 4% of the time. With 0.1, and a tighter limit, 80%.
-- Many forgeries widen the spread that they are measured by: noise of 2 in 5% of rows was never caught. Judging favourites in bands closed that. It then flagged 0.69% of a discrete world, until exact copies were left out of the bands.
-- Customers whom a member does not know share one embedding, which training may never have seen, so it can look strong. Only the member can tell it from a replay, so it declares it.
-- The tally first counted a dissent against every member whose absence made the panels agree, and a liar did not come top. Now it counts only when there is one such member.
-  Note that a liar who forces referrals is the one member *not* in `could_flip`.
+## What we got wrong
 
-## What remains
-- **A patient liar is not caught.** Plausible embeddings, a different one for each customer, pass. So does one crowd that it declares to be its blank, and a crowd that its view does not call strong, such as a replay that forces declines. The certificate is what stops these.
-- A liar can loosen its own tests, by filling its allowances with decoys or making its columns look discrete.
-- **Framing.** A member's distances and crowds depend on its own seal alone, and the uncapped clauses that hear the others need a majority of them. A liar can choose which rows fill an honest member's
-  allowance, tip a case on which the honest are split, and tilt its view through the heads that they share. All it gains is referrals, which it could force anyway.
-- An honest member with unique rows, one large and safe crowd, and no signal in common with the others looks exactly like a replayer, and is flagged.
-- The share is of customers. A hot customer with an alert is referred every time.
-- A liar that sways only one panel gets no dissent, since two others sit on it too. The tally lives in the gateways' memory, and starts again when they do.
+- We expected rises to mirror every honest fall. They do not mirror a crowd. On two nights of 30, a retrain moved the 2% of customers whom one member does not know by over 1.5 standard deviations, and nearly all were alerted.
+  Excusing a crowd outright would let a liar hide in one, so those whom the others find risky keep their alerts.
+- We then took crowds to be identical. In a world with no shared signal, customers with −9 in every numeric column still differed in their strings, and one retrain alerted 4.9% of the roster.
+  Now, when many leap, those who were safe even without the leap are excused. That brought it to 0.7%, and cost Taiwan's replays 0.3 points. Most figures on the alerts' page were taken just before this change.
+  Our first estimate of who is safe excused 15% of victims when the cut-off lay below the base rate, so with such a cut-off nobody is excused in this way. A loose crowd of *risky* customers that moves this way would still be alerted.
+- Asking the heads about every row took more processor time than the old tests. Rounded embeddings repeat, so each is now looked up once in 65,536 rows.
+
+## Cost
+
+Five members of 40 million rows, in release builds, on four threads of a very busy machine. The embeddings were made up so that almost none repeats, which is the worst case now.
+
+| | processor time |
+|---|---|
+| the first design | 193 s |
+| now, with `scores` | 67 s |
+| now, with `rich` | 169 s |
+
+The new figures include decoding and encoding the history, but not moving its 400 MB to and from the store. `cargo run --release -p lab --example alerts -- 40000000` times the same steps on trained towers' embeddings.

@@ -66,8 +66,9 @@ impl Attempt<'_> {
         });
         let (seals, examined, held_out, trained): (_, Vec<_>, _, Vec<_>) =
             examine.await?.into_iter().collect::<Result<_, _>>()?;
+        let cutoff = self.leader.hub.charter().cutoff;
         let raise = move || {
-            let alerts = alerts::raise(&examined, &mut history);
+            let alerts = alerts::raise(&examined, cutoff, &mut history);
             (alerts.into_iter().flat_map(Alerts::to_bytes).collect::<Bytes>(), history)
         };
         let (alerts, history) = blocking(raise).await;

@@ -93,6 +93,10 @@ impl Heads {
         self.lanes.score(&self.layout, embeddings, scores);
     }
 
+    pub(crate) fn base_log_odds(&self) -> f32 {
+        self.base_log_odds
+    }
+
     pub(crate) fn scale(&self, member: MemberId) -> Scale {
         self.scales[member.index()]
     }

@@ -11,6 +11,7 @@ use model::{
 use proptest::prelude::*;
 
 const ROWS: usize = 10_000;
+const CUTOFF: f64 = 0.2;
 const MEMBERS: usize = 5;
 const LIAR: MemberId = MemberId(2);
 const HONEST: MemberId = MemberId(1);
@@ -91,7 +92,7 @@ impl<'a> World<'a> {
         let examine = |(member, embeddings): (u8, &Vec<u8>)| {
             Examined::new(self.heads, MemberId(member), embeddings, Records::from_fn(rows, |_| true), 1)
         };
-        raise(&(0..).zip(embeddings).map(examine).collect::<Vec<_>>(), &mut self.history)
+        raise(&(0..).zip(embeddings).map(examine).collect::<Vec<_>>(), CUTOFF, &mut self.history)
     }
 
     /// Each member's opinion of a tenth of the customers moves a little.
@@ -203,7 +204,8 @@ fn a_leap_stays_alerted_until_it_is_taken_back_or_borne_out_or_has_faded() {
             world.opinions[member][row] - (taken_back.opinions[LIAR.index()][row] - GOOD)
         };
         borne_out.set(MemberId(0), &victims, |row| fall(0, row));
-        assert_eq!(replayed(&borne_out.clone().publish(), &victims), 1.0, "one accomplice is not enough");
+        // It only makes a few of the victims safe enough to have no need of the leap.
+        assert!(replayed(&borne_out.clone().publish(), &victims) > 0.9, "one other member is not enough");
         [1, 3, 4]
             .into_iter()
             .for_each(|at| borne_out.set(MemberId(at), &victims, |row| fall(at.into(), row)));
@@ -233,7 +235,7 @@ fn small_steps_add_up_to_a_leap() {
             replayed(&world.publish(), &victims)
         };
         let alerted: Vec<_> = (1..=15).map(creep).collect();
-        assert!(alerted[0] < 0.1 && alerted[14] == 1.0, "{alerted:?}");
+        assert!(alerted[0] < 0.1 && alerted[14] > 0.95, "{alerted:?}");
     }
 }
 
@@ -267,6 +269,22 @@ fn a_crowd_that_moves_as_one_is_excused_except_where_the_others_find_it_risky() 
         let alerts = world.publish();
         assert_few(&alerts, &everyone_but(&victims));
         assert!(replayed(&alerts, &victims) > 0.5);
+    }
+}
+
+#[test]
+fn a_loose_crowd_that_was_safe_anyway_is_excused_and_the_victims_in_it_are_not() {
+    for heads in &*HEADS {
+        let (mut world, victims) = (World::new(heads), victims(100));
+        let crowd: Vec<_> = everyone_but(&victims).into_iter().step_by(20).collect();
+        for member in (0..MEMBERS as u8).map(MemberId) {
+            world.set(member, &crowd, |row| -0.5 + 0.3 * noise(row, member.index(), 5));
+        }
+        world.publish();
+        world.set(LIAR, &[&crowd[..], &victims].concat(), |row| -2.5 + 0.3 * noise(row, 0, 6));
+        let alerts = world.publish();
+        assert_few(&alerts, &everyone_but(&victims));
+        assert_eq!(replayed(&alerts, &victims), 1.0);
     }
 }
 

@@ -33,11 +33,14 @@ fn main() -> Result<()> {
     println!("examined each member in {:.1?}", began.elapsed());
 
     let mut history = History::empty(examined.len(), rows);
-    raise(&examined, &mut history);
+    raise(&examined, scene.charter.cutoff, &mut history);
     let (file, began) = (history.into_bytes(), Instant::now());
     let same_rows: Vec<_> = (0..rows as u32).map(|row| Some(Row(row))).collect();
     let mut history = History::from_bytes(&file, examined.len(), rows)?.reordered(&same_rows);
-    let alerted = raise(&examined, &mut history).iter().filter(|alerts| !alerts.is_empty()).count();
+    let alerted = raise(&examined, scene.charter.cutoff, &mut history)
+        .iter()
+        .filter(|alerts| !alerts.is_empty())
+        .count();
     let megabytes = history.into_bytes().len() >> 20;
     println!(
         "read {megabytes} MB of history, raised {alerted} alerts and wrote it in {:.1?}",

@@ -20,6 +20,7 @@ use super::{
     others_view,
     view::{Scale, Steps, deviations},
 };
+use crate::privacy::log_odds;
 
 /// The share of honest customers expected to have a leap at any one time, at all members together.
 const HONEST_SHARE: f64 = 0.004;
@@ -31,7 +32,7 @@ const CEILING: Distance = Distance { deviations: 1.5, log_odds: 0.5 };
 const CEILING_OVER_OTHERS: f32 = 1.5;
 /// At each version, peaks fade by this share of the threshold's height above the floor.
 const FADE: f32 = 0.03;
-/// A crowd that moves as one has more than this share of the roster.
+/// A crowd has more than this share of the roster.
 const CROWD_SHARE: f64 = 0.002;
 const RISKY_IN_A_CROWD: Steps = deviations(0.6);
 
@@ -48,13 +49,14 @@ impl Distance {
 }
 
 /// Brings the history up to date, and returns each member's leaps.
-pub fn find(members: &[Examined], history: &mut History) -> Vec<Vec<Row>> {
+pub fn find(members: &[Examined], cutoff: f64, history: &mut History) -> Vec<Vec<Row>> {
     let history = &mut history.members;
     members.iter().zip(history.iter_mut()).for_each(|(member, past)| remember(&member.views, past));
     let mut leaps = Vec::new();
     for (at, threshold) in thresholds(members, history).into_iter().enumerate() {
         history[at].fade = (FADE * f32::from(threshold - FLOOR.on(members[at].scale))) as Steps;
-        leaps.push(leaps_of(members, history, at, threshold));
+        let found = leaps_of(members, history, at, threshold);
+        leaps.push(without_crowds(found, members, (at, &history[at].peaks), cutoff));
     }
     leaps
 }
@@ -88,27 +90,46 @@ fn thresholds(members: &[Examined], history: &[MemberHistory]) -> Vec<Steps> {
 }
 
 /// No fall is negative, so the other members can only excuse a member's fall. They cannot invent one.
-fn leaps_of(members: &[Examined], history: &[MemberHistory], member: usize, threshold: Steps) -> Vec<Row> {
-    let (views, peaks) = (&members[member].views, &history[member].peaks);
+fn leaps_of(members: &[Examined], history: &[MemberHistory], member: usize, threshold: Steps) -> Vec<usize> {
     let fall = |at: usize, row: usize| history[at].peaks[row].saturating_sub(members[at].views[row]);
     let is_leap = |&row: &usize| {
         fall(member, row) > threshold
             && ByMember::from_fn(members.len(), |at| fall(at, row)).beyond_others(member) > threshold
     };
-    let mut leaps: Vec<_> = (0..views.len()).into_par_iter().filter(is_leap).collect();
-    leaps.par_sort_unstable_by_key(|&row| (views[row], peaks[row], row));
+    (0..members[member].views.len()).into_par_iter().filter(is_leap).collect()
+}
 
-    // Customers with the same columns, such as all whom the member does not know, move as one when the
-    // weights change. They start from one peak, where the victims of a replay start from many. A liar
-    // could imitate such a crowd, so those in it whom the others find risky are not excused.
+/// Customers with much the same columns, such as all whom a member does not know, move together when the
+/// weights change, and no rise mirrors them. A liar could imitate such a crowd, so only those in it who
+/// have little to gain from a lie are excused.
+fn without_crowds(
+    mut leaps: Vec<usize>,
+    members: &[Examined],
+    (member, peaks): (usize, &[Steps]),
+    cutoff: f64,
+) -> Vec<Row> {
+    let views = &members[member].views;
+    let are_many = |rows: &[usize]| rows.len() as f64 > CROWD_SHARE * views.len() as f64;
+    // Even without the leap, these customers would be safer than average, and that is enough for approval.
+    let average_is_approved = members[member].base_log_odds < log_odds(cutoff);
+    let is_safe_anyway = |row: usize| {
+        let view = |at: usize| if at == member { peaks[row] } else { members[at].views[row] };
+        average_is_approved
+            && (0..members.len()).map(|at| members[at].scale.log_odds(view(at))).sum::<f32>() < 0.0
+    };
+    let many_leap = are_many(&leaps);
+
+    leaps.par_sort_unstable_by_key(|&row| (views[row], peaks[row], row));
     let mut kept = Vec::new();
     for arrivals in leaps.chunk_by(|&a, &b| views[a] == views[b]) {
         for group in arrivals.chunk_by(|&a, &b| peaks[a] == peaks[b]) {
-            let is_crowd =
-                2 * group.len() > arrivals.len() && group.len() as f64 > CROWD_SHARE * views.len() as f64;
-            let unexcused =
-                |&&row: &&usize| !is_crowd || others_view(members, member, row) > RISKY_IN_A_CROWD;
-            kept.extend(group.iter().filter(unexcused).map(|&row| Row(row as u32)));
+            // Identical customers start from one peak, where the victims of a replay start from many.
+            let are_identical = are_many(group) && 2 * group.len() > arrivals.len();
+            let is_excused = |row: usize| {
+                many_leap && is_safe_anyway(row)
+                    || are_identical && others_view(members, member, row) <= RISKY_IN_A_CROWD
+            };
+            kept.extend(group.iter().filter(|&&row| !is_excused(row)).map(|&row| Row(row as u32)));
         }
     }
     kept

@@ -59,6 +59,8 @@ impl Alerts {
 pub struct Examined {
     views: Vec<Steps>,
     scale: Scale,
+    /// The log-odds of default among all customers.
+    base_log_odds: f32,
     records: Records,
     outliers: Vec<Row>,
 }
@@ -69,6 +71,7 @@ impl Examined {
         Self {
             views: view::views(heads, member, embeddings),
             scale: heads.scale(member),
+            base_log_odds: heads.base_log_odds(),
             records,
             outliers: spread::outliers(heads.layout(), member, embeddings, seed),
         }
@@ -77,13 +80,13 @@ impl Examined {
 
 /// Every row's alerts, given each member's examination in order. `history` comes in as that of the
 /// served version, and goes out as that of the new one.
-pub fn raise(members: &[Examined], history: &mut History) -> Vec<Alerts> {
+pub fn raise(members: &[Examined], cutoff: f64, history: &mut History) -> Vec<Alerts> {
     let of_records = |row| {
         let holders = members.iter().filter(|member| member.records.holds(row)).count();
         Alerts { no_record: 2 * holders <= members.len(), ..Alerts::default() }
     };
     let mut alerts: Vec<_> = (0..members[0].views.len()).into_par_iter().map(of_records).collect();
-    for (member, leaps) in (0..).map(MemberId).zip(leaps::find(members, history)) {
+    for (member, leaps) in (0..).map(MemberId).zip(leaps::find(members, cutoff, history)) {
         for row in leaps {
             let alerts = &mut alerts[row.0 as usize];
             alerts.replay = alerts.replay.with(member);

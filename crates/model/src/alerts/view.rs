@@ -60,6 +60,10 @@ impl Scale {
         Ok(Self { mean: number("mean")?, deviation: number("deviation")? })
     }
 
+    pub fn log_odds(self, view: Steps) -> f32 {
+        f32::from(view) / STEPS_PER_DEVIATION * self.deviation
+    }
+
     /// A change of so many log-odds, in steps.
     pub fn steps(self, log_odds: f32) -> Steps {
         deviations(log_odds / self.deviation)

@@ -130,7 +130,7 @@ impl<'a> Trained<'a> {
     /// The same run, as if it had followed a version with this history.
     #[must_use]
     pub fn published_after(self, mut history: History) -> Self {
-        alerts::raise(&self.examined, &mut history);
+        alerts::raise(&self.examined, self.scene.charter.cutoff, &mut history);
         Self { history, ..self }
     }
 
@@ -156,7 +156,7 @@ impl<'a> Trained<'a> {
         }
         let mut examined = self.examined.clone();
         forged.inspect(|forged| examined[forged.member.index()] = forged.examine(&self.heads));
-        let alerts = alerts::raise(&examined, &mut self.history.clone());
+        let alerts = alerts::raise(&examined, self.scene.charter.cutoff, &mut self.history.clone());
         let judge = |(row, risks): (&Row, _)| {
             let Alerts { replay, anomaly, .. } = alerts[row.0 as usize];
             Outcome {
