@@ -68,13 +68,12 @@ async function answerFor(customer) {
     api.score(customer, byId("application").value.trim(), mayExplain),
     api.overview(),
   ]);
-  const { action, status, risk, risk_bounds: bounds, offer } = answer;
+  const { status, risk, risk_bounds: bounds, offer } = answer;
   return [
     meaning(answer),
     html(
       "dl",
       { class: "figures" },
-      fact("Action", action.replace("_", " "), { id: "action", class: action }),
       fact("Status", status, { id: "status", class: status }),
       fact("Risk of default", percent(risk ?? NaN, 2), { id: "risk" }),
       fact("Bounds", bounds ? range(...bounds) : NOTHING, { id: "bounds" }),

@@ -101,6 +101,11 @@ impl Answer {
     pub fn bare(status: u8) -> Self {
         Self { status, ..Self::default() }
     }
+
+    /// Whether the two are equal bit for bit, but for rounding in the offer's risk.
+    pub fn is_about(self, other: Self) -> bool {
+        self.offer.is_about(other.offer) && self == Self { offer: self.offer, ..other }
+    }
 }
 
 impl Written<'_> {

@@ -113,6 +113,6 @@ fn truth(written: &Written, customer: u32, version: u64) -> Result<Truth> {
     let risks = PANELS.map(|members| panels.iter().find(|p| p.0 == members).map_or(f32::NAN, |p| p.1 as f32));
     let truth =
         Truth { risks, replay: answer.replay, anomaly: answer.anomaly, no_record: answer.no_record.into() };
-    ensure!(answer == Answer { version, ..truth.full() }, "{answer:?} does not follow from {truth:?}");
+    ensure!(answer.is_about(Answer { version, ..truth.full() }), "{answer:?} does not follow from {truth:?}");
     Ok(truth)
 }

@@ -67,9 +67,8 @@ fn against_twin(reply: &Reply, truth: &Truth, findings: &mut Findings) {
         _ => (FullAnswersAreTheTwins, truth.full()),
     };
     let panels = if reply.explained == 1 { expected.panels } else { 0 };
-    let offer = if answer.offer.is_about(expected.offer) { answer.offer } else { expected.offer };
-    let expected = Answer { version: answer.version, panels, offer, ..expected };
-    findings.hold(promise, answer == expected, (reply, expected));
+    let expected = Answer { version: answer.version, panels, ..expected };
+    findings.hold(promise, answer.is_about(expected), (reply, expected));
 }
 
 fn against_honest_twin(reply: &Reply, honest: &Truth, findings: &mut Findings) {
