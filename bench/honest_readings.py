@@ -3,7 +3,8 @@
     python bench/honest_readings.py TRIBUNAL DATA [--rich]
 
 It trains real clusters on DATA and on variations of it, with the limit on rises lifted. For each variation it prints
-the largest rise of any column of any member over the first run. Needs pandas and pyarrow.
+the largest rise of any column of any member, in either direction, and the largest share of what was hidden that a
+rise gave away, beyond its first 0.05. Needs pandas and pyarrow.
 """
 
 import json
@@ -12,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 from contextlib import contextmanager
+from itertools import permutations
 from pathlib import Path
 
 import pandas as pd
@@ -59,21 +61,23 @@ def train(home, data, customers, *flags):
 
 
 tenth = len(bank) // 10
-with cluster(seed=1) as (home, data):
-    first = train(home, data, bank[tenth:])
-    rises = {
-        "a ninth of the customers replaced": train(home, data, bank[:-tenth]) - first,
-        "12 epochs": train(home, data, bank[tenth:], "--epochs", 12) - first,
-        "48 epochs": train(home, data, bank[tenth:], "--epochs", 48) - first,
-        "half the customers": train(home, data, bank[tenth:][::2]) - first,
-        "three times the customers": first - train(home, data, bank[tenth:][::3]),
-        "after a first run of 1 epoch": first - train(home, data, bank[tenth:], "--epochs", 1),
-    }
-    forecast = figures(lambda it: it["mean"], "--data", source, "--member", "{}", "--charter", home / "charter.toml")
-with cluster(seed=2) as (home, data):
-    rises["new noisy labels and secrets"] = train(home, data, bank[tenth:]) - first
+usual, firsts, pairs = bank[tenth:], [], {"a ninth of the customers replaced": [], "12 epochs": [], "a third of the customers": []}
+for seed in 1, 2, 3:
+    with cluster(seed) as (home, data):
+        firsts.append(train(home, data, usual))
+        if seed < 3:
+            others = train(home, data, bank[:-tenth]), train(home, data, usual, "--epochs", 12), train(home, data, usual[::3])
+            for found, other in zip(pairs.values(), others):
+                found += [(firsts[-1], other), (other, firsts[-1])]
+        else:
+            before = "--data", source, "--member", "{}", "--charter", home / "charter.toml"
+            forecast = figures(lambda it: it["highest"], *before)
+pairs["new noisy labels and secrets"] = list(permutations(firsts, 2))
 
-print(f"{source.name}{' (rich)' * rich}: mean reading {first.mean():.2f}, highest {first.max():.2f}")
-print(f"  forecast: mean {forecast.mean():.2f}, highest {forecast.max():.2f}, off by {(forecast - first).abs().mean():.2f} on average and too low by at most {(first - forecast).max():.2f}")
-for name, rise in rises.items():
-    print(f"  {rise.max():+.2f}  {name}")
+real = firsts[0]
+print(f"{source.name}{' (rich)' * rich}: mean reading {real.mean():.2f}, highest {real.max():.2f}")
+print(f"  the forecast's highest is {forecast.mean():.2f} on average, and at least the real reading for {(forecast >= real).mean():.0%} of columns")
+for name, found in pairs.items():
+    rise = max((after - before).max() for before, after in found)
+    share = max(((after - before - 0.05) / (1.0001 - before)).max() for before, after in found)
+    print(f"  {name}: rise {rise:.2f}, share {share:.2f}")
