@@ -17,6 +17,10 @@ const ALERTS = {
   anomaly: "sealed something implausible for this customer",
   no_record: "Most members hold no record of this customer, so the identity may be invented",
 };
+const APPLICATION_ALERTS = {
+  incomplete: "The application leaves out one of the loan's terms",
+  anomaly: "One of the loan's terms is outside the range of all the loans that the model learned from",
+};
 const REFUSALS = {
   "unknown customer":
     "This ID is not on the served version's roster. A new customer counts after the next run.",
@@ -27,6 +31,7 @@ const REFUSALS = {
 
 let mayExplain = false;
 let lookUps = 0;
+let fieldNames = [];
 
 export function startLookUp(permissions) {
   mayExplain = permissions.includes("explain");
@@ -49,6 +54,20 @@ export function startLookUp(permissions) {
   });
 }
 
+/** Gives each of the served version's application fields a box. What is typed stays while they are the same. */
+export function showFields({ served }) {
+  if (!served || String(served.application) === String(fieldNames)) return;
+  fieldNames = served.application;
+  const box = (name) => html("input", { name, placeholder: name, "aria-label": name, inputmode: "decimal" });
+  show("fields", fieldNames.map(box));
+}
+
+/** What is not a number is sent as text, so that the gateway's error names the field. */
+function typedFields() {
+  const boxes = [...byId("fields").querySelectorAll("input")].filter(({ value }) => value.trim());
+  return Object.fromEntries(boxes.map(({ name, value }) => [name, Number.isFinite(+value) ? +value : value]));
+}
+
 /** An ID is sent exactly as it is typed: "042" and "42" are different customers. */
 export async function lookUp(customer) {
   const turn = ++lookUps;
@@ -65,7 +84,7 @@ async function answerFor(customer) {
     return notice("warn", "That is not a customer ID.", `An ID has from 1 to ${MAX_ID_BYTES} bytes.`);
   }
   const [answer, { served, members }] = await Promise.all([
-    api.score(customer, byId("application").value.trim(), mayExplain),
+    api.score(customer, byId("application").value.trim(), typedFields(), mayExplain),
     api.overview(),
   ]);
   const { status, risk, risk_bounds: bounds, offer } = answer;
@@ -80,12 +99,19 @@ async function answerFor(customer) {
       offer && fact("Offer's risk", percent(offer.risk, 2), { id: "offer-risk" }),
       fact("Version", answer.version ?? NOTHING),
       answer.application_id && fact("Application", answer.application_id, { id: "application-id" }),
+      Object.entries(answer.application ?? {}).map(([name, value]) => fact(name, termOf(answer, name, value))),
     ),
     answer.alerts.map(({ member, kind }) =>
-      notice("bad", "Alert:", `${member ? `${member} ` : ""}${ALERTS[kind]}.`),
+      notice("bad", "Alert:", `${member ? `${member} ` : ""}${(!member && APPLICATION_ALERTS[kind]) || ALERTS[kind]}.`),
     ),
     status !== "refused" && explanation(answer, served, members),
   ];
+}
+
+/** A term of the loan, with what it did to the odds of default if the answer is explained. */
+function termOf(answer, name, value) {
+  const driver = answer.field_drivers?.find(({ field }) => field === name);
+  return driver ? `${value} (odds ×${Math.exp(driver.log_odds).toFixed(2)})` : String(value);
 }
 
 function explanation(answer, served, members) {

@@ -4,7 +4,7 @@ import * as api from "./api.js";
 import { byId, html, notice, show } from "./dom.js";
 import { roundPercent } from "./format.js";
 import { showHealth } from "./health.js";
-import { lookUp, startLookUp } from "./lookup.js";
+import { lookUp, showFields, startLookUp } from "./lookup.js";
 import { showTraffic } from "./traffic.js";
 import { showTraining } from "./training.js";
 import { showVersions } from "./versions.js";
@@ -79,6 +79,7 @@ function showOverview(overview, permissions) {
   ];
   show("serving", serving);
   show("source", `Seen from ${gateway}`);
+  showFields(overview);
   showTraffic(overview);
   showHealth(overview);
   showTraining(overview);

@@ -2,6 +2,9 @@
 
 So the document admits some IDs that its own description rules out, and schemathesis would expect them to be
 accepted. It is kept from sending those, and `test_an_id_is_limited_in_bytes` sends them instead.
+
+Nor can the document know which application fields a charter names. This cluster's names none, so numbers
+under any name are rejected, as `test_a_field_that_the_charter_lacks_is_rejected` shows.
 """
 
 import schemathesis
@@ -21,6 +24,15 @@ def only_bytes_are_too_many(value, is_id=False):
     return False
 
 
+def gives_numbers_as_fields(body):
+    match body:
+        case {"applications": list(bodies)}:
+            return any(map(gives_numbers_as_fields, bodies))
+        case {"application": dict(fields)}:
+            return bool(fields) and all(type(value) in (int, float, type(None)) for value in fields.values())
+    return False
+
+
 @schemathesis.hook
 def filter_case(context, case):
-    return not only_bytes_are_too_many(case.body)
+    return not only_bytes_are_too_many(case.body) and not gives_numbers_as_fields(case.body)

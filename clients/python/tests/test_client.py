@@ -166,3 +166,16 @@ def test_a_refusal_stands_only_if_no_gateway_does_better(cluster, trouble, reaso
         for _ in range(10):
             assert patient(cluster).score_many(customers) == answers
             assert patient(cluster).score(customers[0]) == answers[0]
+
+
+def test_a_field_that_the_charter_lacks_is_rejected(cluster):
+    customers = cluster.customers[:2]
+    frame = pd.DataFrame({"customer_id": customers, "amount": [None, 12000]})
+    with patient(cluster) as client:
+        with pytest.raises(Rejected, match="`amount` is not an application field"):
+            client.score(customers[0], application={"amount": 12000})
+        with pytest.raises(Rejected, match=r"applications\[1\].*`amount`"):
+            client.score_frame(frame, fields=["amount"])
+        with pytest.raises(TypeError, match="amount"):
+            client.score(customers[0], application={"amount": "12000"})
+        assert client.score(customers[0], application={}).application == {}

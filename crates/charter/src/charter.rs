@@ -27,6 +27,10 @@ pub struct Charter {
     /// The share of customers that is never trained on, so that each candidate can be measured on them.
     #[serde(default = "default_held_out")]
     pub held_out: f64,
+    /// The columns of the bank's that a request supplies and every head reads. They must be only the
+    /// terms that bind the loan, such as its amount, since no panel is free of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub application: Vec<String>,
     #[serde(default)]
     pub policy: Policy,
     #[serde(default)]
@@ -149,6 +153,7 @@ impl Charter {
             seed,
             keep_versions: default_keep_versions(),
             held_out: default_held_out(),
+            application: Vec::new(),
             policy: Policy::default(),
             privacy: Privacy::default(),
             learning: Learning::default(),
@@ -222,6 +227,7 @@ impl Charter {
         require((0.0..=0.5).contains(&self.held_out), "held_out", "must be from 0 to 0.5")?;
         self.schedule.iter().try_for_each(Schedule::validate)?;
         self.gates.iter().try_for_each(|gates| gates.validate(self.held_out))?;
+        crate::application::validate(&self.application)?;
         self.policy.validate()?;
         self.serving.validate()?;
         self.learning.validate()
@@ -337,6 +343,9 @@ mod tests {
             ("disclosure = \"scores\"", "disclosure = \"all\"", "`scores` or `rich`"),
             ("held_out = 0.05", "held_out = 0.9", "held_out"),
             ("held_out = 0.05", "held_out = 0\ngates.min_auc = 0.7", "held_out"),
+            ("held_out = 0.05", "application = ['default']", "`application` cannot list `default`"),
+            ("held_out = 0.05", "application = ['term', 'term']", "`application` lists `term` twice"),
+            ("held_out = 0.05", "application = ['loan amount']", "application"),
             ("held_out = 0.05", "gates.min_auc = 70", "gates.min_auc"),
             ("held_out = 0.05", "schedule.at_utc = \"25:00\"", "schedule.at_utc"),
             ("held_out = 0.05", "schedule.every_seconds = 0", "schedule.every_seconds"),

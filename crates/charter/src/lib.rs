@@ -1,6 +1,7 @@
 //! The words everyone shares: members, panels, IDs, the charter and the manifest.
 
 mod amendment;
+mod application;
 mod charter;
 mod customer;
 mod digest;
@@ -15,6 +16,7 @@ mod serving;
 mod signatures;
 mod slopes;
 
+pub use application::{FieldMap, FieldValues, MAX_FIELD_NAME_BYTES, MAX_FIELDS};
 pub use charter::{
     Charter, CharterError, Disclosure, Epsilon, Learning, MAX_EMBEDDING_WIDTH, Member, Privacy,
 };

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result};
 use bundle::Bundle;
-use charter::{Charter, CustomerId, Panel, Publication, Version};
+use charter::{Charter, CustomerId, FieldValues, Panel, Publication, Version};
 use client::{Alert, AlertKind};
 use cluster::{cache::Cache, config::OperatorConfig, store::Store};
 use control::operator::Operator;
@@ -27,14 +27,15 @@ pub struct Reference {
 
 impl Reference {
     /// One for each panel, if the customer is on the roster.
-    pub fn risks(&self, customer: CustomerId) -> Option<Vec<f32>> {
-        Some(self.bundle.heads.risks(&self.embeddings(customer)?, 1))
+    pub fn risks(&self, customer: CustomerId, application: FieldValues) -> Option<Vec<f32>> {
+        Some(self.bundle.heads.risks_with(&self.embeddings(customer)?, application.of(&self.charter), 1))
     }
 
-    /// The alerts that were published with the version, in the order in which an answer lists them.
-    pub fn alerts(&self, customer: CustomerId) -> Vec<Alert> {
+    /// The alerts that were published with the version, and those that the application draws, in the order in which an answer lists them.
+    pub fn alerts(&self, customer: CustomerId, application: FieldValues) -> Vec<Alert> {
         let Some(row) = self.bundle.roster.row(customer) else { return Vec::new() };
-        let Alerts { replay, anomaly, no_record } = self.bundle.alerts(row);
+        let Alerts { replay, anomaly, no_record, incomplete, out_of_range } =
+            self.bundle.heads.alerts_with(self.bundle.alerts(row), application.of(&self.charter));
         let named = |(kind, members)| {
             self.charter.names(members).into_iter().map(move |member| Alert::at(&member, kind))
         };
@@ -42,12 +43,14 @@ impl Reference {
             .into_iter()
             .flat_map(named)
             .chain(no_record.then_some(Alert { member: None, kind: AlertKind::NoRecord }))
+            .chain(incomplete.then_some(Alert { member: None, kind: AlertKind::Incomplete }))
+            .chain(out_of_range.then_some(Alert { member: None, kind: AlertKind::Anomaly }))
             .collect()
     }
 
-    /// How the members drove this customer's `risk`.
-    pub fn drivers(&self, customer: CustomerId, risk: f64) -> Option<Drivers> {
-        Some(self.bundle.heads.drivers(&self.embeddings(customer)?, risk))
+    /// How the members and the fields drove this customer's `risk`.
+    pub fn drivers(&self, customer: CustomerId, application: FieldValues, risk: f64) -> Option<Drivers> {
+        Some(self.bundle.heads.drivers(&self.embeddings(customer)?, application.of(&self.charter), risk))
     }
 
     fn embeddings(&self, customer: CustomerId) -> Option<Vec<Option<&[u8]>>> {

@@ -101,7 +101,11 @@ impl Checker {
                     promises::recomputed(line, answer, *customer, reference),
                     &place,
                 );
-                report.note(Promise::Unanimous, promises::unanimous(answer, *customer, reference), &place);
+                report.note(
+                    Promise::Unanimous,
+                    promises::unanimous(line, answer, *customer, reference),
+                    &place,
+                );
                 report.add_evidence(Promise::Recomputed, answer.prediction.is_some());
                 report.add_evidence(Promise::Unanimous, answer.status == Status::Certified);
             }

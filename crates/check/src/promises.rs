@@ -2,8 +2,8 @@
 //! from their definitions and with no code of the gateway's, so that a slip in either shows up as a
 //! difference.
 
-use charter::{Charter, CustomerId, FlaggedPolicy, MemberId, MemberSet, Panel, Version};
-use client::{Action, Answer, Driver, Offer, PanelRisk, Prediction, Status};
+use charter::{Charter, CustomerId, FieldValues, FlaggedPolicy, MemberId, MemberSet, Panel, Version};
+use client::{Action, Answer, Driver, FieldDriver, Offer, PanelRisk, Prediction, Status};
 use load::Line;
 
 use crate::archive::Reference;
@@ -47,8 +47,9 @@ pub fn could_go_backwards(line: &Line, horizon: &[(Version, f64)]) -> bool {
     horizon.iter().any(|&(version, seen)| Some(version) > oldest && line.sent > seen)
 }
 
-pub fn unanimous(answer: &Answer, customer: CustomerId, reference: &Reference) -> Kept {
-    let Some(scored) = Scored::of(customer, reference).filter(|_| answer.status == Status::Certified) else {
+pub fn unanimous(line: &Line, answer: &Answer, customer: CustomerId, reference: &Reference) -> Kept {
+    let Some(scored) = Scored::of(line, customer, reference).filter(|_| answer.status == Status::Certified)
+    else {
         return Ok(());
     };
     let against =
@@ -71,13 +72,16 @@ pub fn fair_refusal(
     let refuses = (status, action) == (&Status::Refused, &Action::Refer);
     let silent = prediction.is_none() && risk.is_none() && risk_bounds.is_none() && could_flip.is_empty();
     let silent = silent && answer.offer.is_none() && !answer.within_grace;
-    let unexplained = answer.panels.is_none() && answer.base_risk.is_none() && answer.drivers.is_none();
+    let unexplained = answer.panels.is_none()
+        && answer.base_risk.is_none()
+        && answer.drivers.is_none()
+        && answer.field_drivers.is_none();
     require!(refuses && silent && unexplained, "it should be a plain refusal: {answer:?}")?;
 
-    let true_alerts = reference.map(|reference| reference.alerts(customer));
+    let true_alerts = reference.map(|reference| reference.alerts(customer, asked(line, reference)));
     require!(alerts.is_empty() || Some(alerts) == true_alerts.as_ref(), "it has false alerts: {answer:?}")?;
 
-    let is_on_roster = reference.map(|reference| reference.risks(customer).is_some());
+    let is_on_roster = reference.map(|reference| reference.risks(customer, FieldValues::NONE).is_some());
     let (is_true, http_status) = match answer.reason.as_deref() {
         Some("unknown customer") => (is_on_roster == Some(false), 404),
         Some("too few members") => (answer.missing.len() >= 2, 503),
@@ -94,12 +98,17 @@ pub fn recomputed(line: &Line, answer: &Answer, customer: CustomerId, reference:
     let member = |name: &String| reference.charter.member(name).ok_or_else(|| format!("{name} is no member"));
     let missing: MemberSet = answer.missing.iter().map(member).collect::<Result<_, _>>()?;
     require!(reference.charter.names(missing) == answer.missing, "it names a missing member twice")?;
-    let Some(scored) = Scored::of(customer, reference).filter(|_| missing.len() < 2) else {
+    let Some(scored) = Scored::of(line, customer, reference).filter(|_| missing.len() < 2) else {
         return fair_refusal(line, answer, customer, Some(reference));
     };
     let expected = scored.answer(missing, line.explain, answer);
     require!(*answer == expected, "{answer:?} should be {expected:?}")?;
     has_http_status(line, 200)
+}
+
+/// What the request said of this version's application fields.
+fn asked(line: &Line, reference: &Reference) -> FieldValues {
+    FieldValues::new(&reference.charter, |name| line.application.as_ref()?.get(name)?.as_f64())
 }
 
 fn has_http_status(line: &Line, expected: u16) -> Kept {
@@ -110,12 +119,14 @@ fn has_http_status(line: &Line, expected: u16) -> Kept {
 struct Scored<'a> {
     reference: &'a Reference,
     customer: CustomerId,
+    application: FieldValues,
     risks: Vec<f32>,
 }
 
 impl<'a> Scored<'a> {
-    fn of(customer: CustomerId, reference: &'a Reference) -> Option<Self> {
-        Some(Self { reference, customer, risks: reference.risks(customer)? })
+    fn of(line: &Line, customer: CustomerId, reference: &'a Reference) -> Option<Self> {
+        let application = asked(line, reference);
+        Some(Self { reference, customer, application, risks: reference.risks(customer, application)? })
     }
 
     /// The answer that should have been given. Every field is spelt out, so that a new one cannot pass
@@ -123,7 +134,7 @@ impl<'a> Scored<'a> {
     /// A history cannot show how long a member had been missing, so any grace that the charter allows is believed.
     fn answer(&self, missing: MemberSet, explain: bool, recorded: &Answer) -> Answer {
         let charter = &self.reference.charter;
-        let alerts = self.reference.alerts(self.customer);
+        let alerts = self.reference.alerts(self.customer, self.application);
         let (risk, risk_bounds, could_flip) = self.clamped();
         let prediction = self.predict(risk);
         let status = if !missing.is_empty() {
@@ -143,10 +154,20 @@ impl<'a> Scored<'a> {
             Prediction::Decline => Action::Decline,
         };
         let panels = self.all().map(|(panel, risk)| PanelRisk { members: charter.names(panel), risk });
-        let drivers = explain.then(|| self.reference.drivers(self.customer, risk)).flatten();
+        let drivers =
+            explain.then(|| self.reference.drivers(self.customer, self.application, risk)).flatten();
         let driver = |(member, log_odds)| Driver { member: charter.name(member).into(), log_odds };
+        let has_fields = !charter.application.is_empty();
+        let field_drivers = drivers.as_ref().filter(|_| has_fields).map(|drivers| {
+            let fields = charter.application.iter().cloned().zip(&drivers.fields);
+            fields.map(|(field, &log_odds)| FieldDriver { field, log_odds }).collect()
+        });
+        let repeated =
+            serde_json::to_value(self.application.as_map(charter)).and_then(serde_json::from_value);
         Answer {
             customer_id: recorded.customer_id.clone(),
+            application: repeated.ok().filter(|_| has_fields),
+            field_drivers,
             version: recorded.version,
             missing: charter.names(missing),
             alerts,

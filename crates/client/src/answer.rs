@@ -1,13 +1,19 @@
 //! An answer as an outside client reads it. The gateway's own types are not used here, so that a
 //! change to the public format breaks a test.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
+
+/// The terms of a loan, such as its amount, under the names in the charter's `application`.
+pub type Fields = BTreeMap<String, serde_json::Number>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
     pub customer_id: String,
+    /// The terms that the answer holds for. `None` unless the version has application fields.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub application: Option<Fields>,
     pub version: Option<u64>,
     pub status: Status,
     pub prediction: Option<Prediction>,
@@ -32,6 +38,15 @@ pub struct Answer {
     pub base_risk: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub drivers: Option<Vec<Driver>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub field_drivers: Option<Vec<FieldDriver>>,
+}
+
+/// What an application field added to the log-odds of default, against the median loan's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FieldDriver {
+    pub field: String,
+    pub log_odds: f64,
 }
 
 /// What the `offer` policy would lend. It takes no account of alerts or absence, so act on the action.
@@ -90,7 +105,7 @@ macro_rules! words {
 words!(Status { Certified, Flagged, Degraded, Refused });
 words!(Prediction { Approve, Decline });
 words!(Action { Approve, ApproveLimited, Decline, Refer });
-words!(AlertKind { Replay, Anomaly, NoRecord });
+words!(AlertKind { Replay, Anomaly, NoRecord, Incomplete });
 
 impl Status {
     /// Whether every member contributed.

@@ -80,16 +80,19 @@ pub struct Application<'a> {
     /// The lender's own name for the application, which the decision log keeps.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub application_id: Option<&'a str>,
+    /// The terms of the loan, if the charter names application fields.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub application: Option<&'a Fields>,
     pub explain: bool,
 }
 
 impl Application<'_> {
     pub fn new(customer_id: CustomerId, explain: bool) -> Self {
-        Self { customer_id, application_id: None, explain }
+        Self { customer_id, application_id: None, application: None, explain }
     }
 
     pub fn to_json(&self) -> Bytes {
-        serde_json::to_vec(self).expect("strings and booleans can always be written").into()
+        serde_json::to_vec(self).expect("strings, numbers and booleans can always be written").into()
     }
 }
 
@@ -135,20 +138,35 @@ impl Client {
 
     /// An answer with its receipt, with nothing left out or added.
     pub async fn receipt(&self, customer: CustomerId) -> Result<Value, Error> {
-        let body = json!({"customer_id": customer, "receipt": true}).to_string();
-        let reply = self.0.call(SCORE_PATH, body.into(), |_| false).await.reply?;
+        self.receipt_for(&Application::new(customer, true)).await
+    }
+
+    /// Like [`Self::receipt`], for a whole application.
+    pub async fn receipt_for(&self, application: &Application<'_>) -> Result<Value, Error> {
+        let mut body = json!(application);
+        body["receipt"] = true.into();
+        let reply = self.0.call(SCORE_PATH, body.to_string().into(), |_| false).await.reply?;
         let answer = serde_json::from_slice::<Value>(&reply.1).ok();
         answer.filter(|answer| answer.get("status").is_some()).ok_or_else(|| Error::not_an_answer(&reply))
     }
 
     /// One answer for each customer, in order. Each thousand customers are one call, with its own deadline.
     pub async fn score_all(&self, customers: &[CustomerId], explain: bool) -> Result<Vec<Answer>, Error> {
-        let mut all = Vec::with_capacity(customers.len());
-        for customers in customers.chunks(BATCH_CUSTOMERS) {
-            let body = json!({"customer_ids": customers, "explain": explain}).to_string();
+        self.in_batches(customers, |some| json!({"customer_ids": some, "explain": explain})).await
+    }
+
+    /// Like [`Self::score_all`], for whole applications.
+    pub async fn decide_all(&self, applications: &[Application<'_>]) -> Result<Vec<Answer>, Error> {
+        self.in_batches(applications, |some| json!({"applications": some})).await
+    }
+
+    async fn in_batches<T>(&self, items: &[T], body: impl Fn(&[T]) -> Value) -> Result<Vec<Answer>, Error> {
+        let mut all = Vec::with_capacity(items.len());
+        for some in items.chunks(BATCH_CUSTOMERS) {
+            let body = body(some).to_string();
             let Batch { answers } = parse(self.0.call(BATCH_PATH, body.into(), batch_failed).await)?;
-            if answers.len() != customers.len() {
-                return Err(Error::WrongCount { asked: customers.len(), answered: answers.len() });
+            if answers.len() != some.len() {
+                return Err(Error::WrongCount { asked: some.len(), answered: answers.len() });
             }
             all.extend(answers);
         }

@@ -75,6 +75,9 @@ pub struct Inputs {
     /// The same for some training customers.
     #[serde(default)]
     pub trained: Digest,
+    /// Every customer's recorded application fields, if the charter names any. Members may not know them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loan_terms: Option<Digest>,
     pub customers: u64,
     pub labelled_rows: u64,
     /// How many of those are held out.

@@ -5,7 +5,7 @@ use charter::{CustomerKey, Manifest, Version};
 use cluster::{blocking, store::Store};
 use commit::Job;
 use control::clock;
-use data::{CustomerList, Tensor};
+use data::{CustomerList, LoanTerms, Tensor};
 use model::{Heads, alerts::Alerts};
 use report::{Answer, Comparison, Evidence, Report};
 use safetensors::Dtype;
@@ -35,6 +35,7 @@ pub struct Assessment {
     pub held_out: Sample,
     pub trained: Sample,
     customers: CustomerList,
+    loan_terms: LoanTerms,
     served: Option<(Version, Vec<Answer>)>,
 }
 
@@ -56,7 +57,8 @@ impl Attempt<'_> {
             }
             _ => pinned.held_out.clone(),
         };
-        Ok(Assessment { held_out, trained: pinned.trained.clone(), customers, served })
+        let (trained, loan_terms) = (pinned.trained.clone(), pinned.loan_terms.clone());
+        Ok(Assessment { held_out, trained, customers, loan_terms, served })
     }
 
     /// Also stores the candidate's answers, for its successors to be compared with.
@@ -69,7 +71,7 @@ impl Attempt<'_> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
         self.allow_one_try(manifest)?;
         let (answers, figures, comparison) = blocking(move || {
-            let Assessment { held_out, trained, customers, served } = assessment;
+            let Assessment { held_out, trained, customers, loan_terms, served } = assessment;
             let evidence = Evidence {
                 charter: &charter,
                 heads: &heads,
@@ -77,6 +79,8 @@ impl Attempt<'_> {
                 defaulted: &held_out.labels,
                 alerts: &sampled.alerts,
                 embeddings: &sampled.held_out,
+                applications: loan_terms.pick(&held_out.rows),
+                trained_applications: loan_terms.pick(&trained.rows),
                 trained: (&sampled.trained, trained.labels.into_iter().flatten().collect()),
             };
             let (answers, figures) = evidence.weigh();

@@ -41,6 +41,10 @@ pub enum RunError {
     #[error("every `default` in {bank}'s file is null, so there is nothing to learn")]
     NoLabels { bank: String },
     #[error(
+        "the application field `{field}` is null for every labelled customer in {bank}'s file; fill it in"
+    )]
+    FieldUnrecorded { bank: String, field: String },
+    #[error(
         "the bank's store has lost the labels of run {0}, and its file has changed since; start a new run"
     )]
     LabelsLost(RunId),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use charter::Row;
 use cluster::{blocking, folders, store::unless_lost};
 use commit::{Draw, Inputs, Job, Record, Run};
-use data::{CustomerList, Labelled, Roster, Source, Tensor};
+use data::{CustomerList, Labelled, LoanTerms, Roster, Source, Tensor};
 use model::Plan;
 use rayon::prelude::*;
 use safetensors::Dtype;
@@ -46,6 +46,7 @@ pub struct Pinned {
     pub labels: Labels,
     pub held_out: Sample,
     pub trained: Sample,
+    pub loan_terms: LoanTerms,
 }
 
 /// Reads the bank's file in the run's first term. Later terms get the same, whatever it holds by then.
@@ -88,7 +89,23 @@ async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Option<Pinned>, R
     let customers = blocking(|| CustomerList::from_bytes(customers)).await?;
     let (labelled, labels) = (Labelled::from_bytes(labelled, &roster)?, Labels(LABELS.read::<2>(&labels)?.1));
     let (held_out, trained) = (Sample::from_bytes(&held_out)?, Sample::from_bytes(&trained)?);
-    Ok(Some(Pinned { inputs: inputs.clone(), roster, customers, labelled, labels, held_out, trained }))
+    let loan_terms = match inputs.loan_terms {
+        Some(digest) => {
+            unless_lost(load(digest).await)?.map(|file| LoanTerms::from_bytes(&file)).transpose()?
+        }
+        None => Some(LoanTerms::default()),
+    };
+    let Some(loan_terms) = loan_terms else { return Ok(None) };
+    Ok(Some(Pinned {
+        inputs: inputs.clone(),
+        roster,
+        customers,
+        labelled,
+        labels,
+        held_out,
+        trained,
+        loan_terms,
+    }))
 }
 
 /// What a run takes from the bank's file.
@@ -97,18 +114,21 @@ struct BankFile {
     customers: CustomerList,
     /// By row.
     outcomes: Vec<Option<bool>>,
+    loan_terms: LoanTerms,
 }
 
 /// Also returns the warnings that the file draws.
 async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, Vec<String>), RunError> {
     let (data, bank, secret) = (hub.data.clone(), hub.charter().label_holder.clone(), hub.secret.clone());
+    let fields = hub.charter().application.clone();
     let read = move || {
         let source = Source::find(&data, &bank)?;
         let (customers, outcomes) = source.labels()?;
         let roster = Roster::new(&customers, &secret)?;
+        let loan_terms = LoanTerms::read(&source, &fields, &roster)?;
         source
             .label_copies(true, &roster, &outcomes)
-            .map(|copies| (BankFile { roster, customers, outcomes }, copies))
+            .map(|copies| (BankFile { roster, customers, outcomes, loan_terms }, copies))
     };
     let (file, copies) = blocking(read).await?;
     let mut warnings = label_checks::check(hub, (record, run), &file.roster, &file.outcomes).await?;
@@ -119,7 +139,7 @@ async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, V
 async fn read(
     leader: &Leader,
     run: &Run,
-    BankFile { roster, customers, outcomes }: BankFile,
+    BankFile { roster, customers, outcomes, loan_terms }: BankFile,
     mut draw: Option<Draw>,
 ) -> Result<(Inputs, Option<Draw>), RunError> {
     let (hub, charter) = (&leader.hub, leader.hub.charter());
@@ -136,6 +156,10 @@ async fn read(
             blocking(|| training.into_par_iter().enumerate().filter_map(keyed).collect()).await;
         if known.is_empty() {
             return Err(RunError::NoLabels { bank: charter.label_holder.clone() });
+        }
+        if let Some(field) = loan_terms.unrecorded(&rows) {
+            let (bank, field) = (charter.label_holder.clone(), charter.application[field].clone());
+            return Err(RunError::FieldUnrecorded { bank, field });
         }
         if let Job::Train { epochs } = run.job {
             plan = Some(Plan::new(charter, known.len(), epochs));
@@ -155,6 +179,10 @@ async fn read(
         labels: hub.cache.save(&folder, LABELS.write(&[rows.len(), 2], &labels)?).await?,
         held_out: hub.cache.save(&folder, split.held_out.to_bytes()?).await?,
         trained: hub.cache.save(&folder, split.trained.to_bytes()?).await?,
+        loan_terms: match loan_terms.to_bytes()? {
+            Some(file) => Some(hub.cache.save(&folder, file).await?),
+            None => None,
+        },
         customers: roster.len() as u64,
         labelled_rows: (rows.len() + split.hidden) as u64,
         held_out_rows: split.hidden as u64,

@@ -15,7 +15,7 @@ use control::{
     reports::{self, Report},
 };
 use futures::stream;
-use model::{Heads, Layout, Plan};
+use model::{Applications, Heads, Layout, Plan};
 use tracing::Instrument;
 
 use super::{
@@ -249,7 +249,9 @@ impl Attempt<'_> {
 
     /// The towers are frozen and nothing goes back to the members, so this may use the true labels.
     async fn refit(&self, heads: Heads, pinned: &Pinned, plan: &Plan) -> Result<Heads, RunError> {
-        let labels = pinned.labels.truth(&plan.refit_positions());
+        let (positions, fields) = (plan.refit_positions(), self.leader.hub.charter().application.clone());
+        let (labels, values) =
+            (pinned.labels.truth(&positions), pinned.loan_terms.pick(&pinned.labelled.rows(&positions)));
         let embed = self.trainers.each(async |member, mut trainer| {
             let chunks = trainer.embed(wire::EmbedRequest { term: self.term.0 }).await?.into_inner();
             collect(chunks, |chunk| chunk.data, labels.len() * self.layout.embedding_bytes(member)).await
@@ -259,7 +261,8 @@ impl Attempt<'_> {
             let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
             let suspects: Vec<_> =
                 embeddings.iter().map(|sent| label_checks::gives_labels_away(sent, &labels)).collect();
-            (heads.refit(&embeddings, &labels, seed), suspects)
+            let applications = Applications { fields: &fields, values: &values };
+            (heads.refit_with(&embeddings, applications, &labels, seed), suspects)
         })
         .await;
         for (member, _) in self.leader.hub.charter().members.iter().zip(suspects).filter(|&(_, is)| is) {

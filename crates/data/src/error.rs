@@ -68,6 +68,12 @@ pub enum Problem {
     NoIds,
     #[error("has no `default` column; the label holder's file needs one, holding 0, 1 or null")]
     NoLabels,
+    #[error("has no column `{0}`, which the charter lists under `application`; add it, or amend the charter")]
+    NoField(String),
+    #[error(
+        "column `{column}`, row {row}: an application field must be a number; correct it, or make it null"
+    )]
+    FieldNotNumber { column: String, row: u64 },
     #[error("has more than one column named `{0}`; rename or remove the duplicate")]
     DuplicateColumn(String),
     #[error("column `{column}` has the unsupported type {found}; export it as {wanted}")]

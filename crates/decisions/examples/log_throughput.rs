@@ -128,6 +128,9 @@ fn decision<'a>(customer_id: &'a str, application_id: &'a str, random: u64) -> D
         reason: None,
         offer: Some([f64::from(risk) * 1.1, if flagged { 0.25 } else { 1.0 }]),
         within_grace: false,
+        application: Default::default(),
+        incomplete: false,
+        out_of_range: false,
     }
 }
 

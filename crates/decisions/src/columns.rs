@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use arrow_array::{
     ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array,
-    builder::{ArrayBuilder, BooleanBuilder, Float64Builder, ListBuilder, StringBuilder, StructBuilder},
+    builder::{
+        ArrayBuilder, BooleanBuilder, Float64Builder, ListBuilder, MapBuilder, StringBuilder, StructBuilder,
+    },
 };
 use arrow_schema::{ArrowError, DataType, Field};
-use charter::{MemberSet, Version};
+use charter::{MAX_FIELDS, MemberSet, Version};
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
     file::properties::{EnabledStatistics, WriterProperties},
@@ -50,6 +52,14 @@ pub struct Decision<'a> {
     /// Whether the charter's grace covered the missing member.
     #[serde(default)]
     pub within_grace: bool,
+    /// The application fields that the request gave, by name.
+    #[serde(default, borrow)]
+    pub application: [Option<(&'a str, f64)>; MAX_FIELDS],
+    /// Whether the application left a field out, and whether one was out of range. These alerts name no member.
+    #[serde(default)]
+    pub incomplete: bool,
+    #[serde(default)]
+    pub out_of_range: bool,
 }
 
 /// Consecutive decisions of one stream, with the time of each.
@@ -97,11 +107,24 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         for (kind, members) in [("replay", replay), ("anomaly", anomaly)] {
             names(members).for_each(|member| append_words(lists.values(), [member, Some(kind)]));
         }
-        if decision.no_record {
-            append_words(lists.values(), [None, Some("no_record")]);
+        let nameless = [
+            ("no_record", decision.no_record),
+            ("incomplete", decision.incomplete),
+            ("anomaly", decision.out_of_range),
+        ];
+        for (kind, _) in nameless.into_iter().filter(|&(_, is_raised)| is_raised) {
+            append_words(lists.values(), [None, Some(kind)]);
         }
         lists.append(true);
     });
+    let mut applications = MapBuilder::new(None, StringBuilder::new(), Float64Builder::new());
+    for decision in decisions {
+        for &(name, value) in decision.application.iter().flatten() {
+            applications.keys().append_value(name);
+            applications.values().append_value(value);
+        }
+        applications.append(decision.application[0].is_some())?;
+    }
 
     let (required, nullable) = (false, true);
     RecordBatch::try_from_iter_with_nullable([
@@ -112,6 +135,7 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         ("token", words(|decision| Some(decision.token)), required),
         (APPLICATION_ID, words(|decision| decision.application_id), nullable),
         (CUSTOMER_ID, words(|decision| Some(decision.customer_id)), required),
+        ("application", Arc::new(applications.finish()), nullable),
         ("version", Arc::new(versions), required),
         ("status", words(|decision| Some(decision.status)), required),
         ("prediction", words(|decision| decision.prediction), nullable),

@@ -126,6 +126,9 @@ fn decision(customer_id: &str) -> Decision<'_> {
         reason: None,
         offer: Some([0.105, 1.0]),
         within_grace: false,
+        application: Default::default(),
+        incomplete: false,
+        out_of_range: false,
     }
 }
 

@@ -22,7 +22,12 @@ pub async fn check(charter: &Charter, folders: impl IntoIterator<Item = (String,
     let copies = timeout(PATIENCE, label_copies(charter, folders.clone()));
     let survey = async |(member, folder): (String, PathBuf)| {
         let (name, has_labels) = (member.clone(), member == charter.label_holder);
-        let read = move || Source::find(&folder, &name)?.survey(has_labels, Instant::now() + READING);
+        let fields = if has_labels { charter.application.clone() } else { Vec::new() };
+        let read = move || {
+            let source = Source::find(&folder, &name)?;
+            source.require_fields(&fields)?;
+            source.survey(has_labels, Instant::now() + READING)
+        };
         (member, timeout(PATIENCE, cluster::blocking(read)).await)
     };
     let (surveys, copies) = tokio::join!(join_all(folders.into_iter().map(survey)), copies);

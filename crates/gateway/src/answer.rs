@@ -1,9 +1,9 @@
 //! What the gateway says about one application, and how that is written in JSON.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use bundle::{Bundle, Receipt};
-use charter::{Charter, CustomerId, MemberId, MemberSet, Version};
+use charter::{Charter, CustomerId, FieldMap, FieldValues, MemberId, MemberSet, Version};
 use decisions::Decision;
 use model::{
     Drivers, Layout,
@@ -16,13 +16,16 @@ use serde::{Serialize, Serializer};
 
 use super::mark::Mark;
 
-/// The one kind of alert that names no member.
+/// The kinds of alert that never name a member.
 const NO_RECORD: &str = "no_record";
+const INCOMPLETE: &str = "incomplete";
 
 pub struct Answer {
     pub customer: CustomerId,
     /// What the client calls this application, if it said.
     pub application_id: Option<String>,
+    /// What the request said of the version's application fields.
+    pub application: FieldValues,
     /// Absent if the application was refused before it had one.
     pub version: Option<Arc<Bundle>>,
     pub verdict: Result<Verdict, Refusal>,
@@ -109,6 +112,7 @@ impl Answer {
         Self {
             customer,
             application_id: None,
+            application: FieldValues::NONE,
             version: None,
             verdict: Err(refusal),
             advice: None,
@@ -150,12 +154,17 @@ impl Answer {
     /// The kind of each alert, and the member that it names, if any.
     pub fn each_alert(&self) -> impl Iterator<Item = (&'static str, Option<MemberId>)> {
         let of_kind = |mark: Mark| mark.on(self).iter().map(move |member| (mark.name(), Some(member)));
-        Mark::ALERTS.into_iter().flat_map(of_kind).chain(self.alerts.no_record.then_some((NO_RECORD, None)))
+        let Alerts { no_record, incomplete, out_of_range, .. } = self.alerts;
+        let nameless =
+            [(NO_RECORD, no_record), (INCOMPLETE, incomplete), (Mark::Anomaly.name(), out_of_range)];
+        let nameless = nameless.into_iter().filter_map(|(kind, is_raised)| is_raised.then_some((kind, None)));
+        Mark::ALERTS.into_iter().flat_map(of_kind).chain(nameless)
     }
 
     /// What the decision log keeps of an answer that has a version.
     pub fn decision<'a>(&'a self, token: &'a str) -> Option<Decision<'a>> {
         let verdict = self.verdict.ok();
+        let mut fields = self.application.named(&self.version.as_ref()?.charter);
         Some(Decision {
             token,
             application_id: self.application_id.as_deref(),
@@ -174,6 +183,9 @@ impl Answer {
             reason: self.verdict.err().map(Refusal::reason),
             offer: self.offer().map(|offer| [offer.risk, offer.limit]),
             within_grace: self.is_within_grace(),
+            application: std::array::from_fn(|_| fields.next()),
+            incomplete: self.alerts.incomplete,
+            out_of_range: self.alerts.out_of_range,
         })
     }
 
@@ -205,6 +217,11 @@ impl Answer {
             let driver = |&(member, log_odds)| DriverJson { member: terms.charter.name(member), log_odds };
             drivers.log_odds.iter().map(driver).collect()
         });
+        let with_fields = terms.map(|terms| terms.charter).filter(|charter| !charter.application.is_empty());
+        let field_drivers = with_fields.zip(self.explanation.as_deref()).map(|(charter, explanation)| {
+            let fields = charter.application.iter().zip(&explanation.drivers.fields);
+            fields.map(|(field, &log_odds)| FieldDriverJson { field, log_odds }).collect()
+        });
         let alert = |(kind, member)| {
             let member = terms.zip(member).map(|(terms, member)| terms.charter.name(member));
             AlertJson { member, kind }
@@ -212,6 +229,7 @@ impl Answer {
         AnswerJson {
             customer_id: self.customer,
             application_id: self.application_id.as_deref(),
+            application: with_fields.map(|charter| self.application.as_map(charter)),
             version: terms.map(|terms| terms.version.0),
             status: self.status().name(),
             prediction: self.prediction(),
@@ -227,6 +245,7 @@ impl Answer {
             panels,
             base_risk: explained.map(|(_, explanation)| explanation.drivers.base_risk),
             drivers,
+            field_drivers,
             receipt: self.receipt.as_deref(),
         }
     }
@@ -252,6 +271,11 @@ pub struct AnswerJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "String")]
     application_id: Option<&'a str>,
+    /// The terms that this answer holds for, as the request gave them. Absent unless the version has
+    /// application fields.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "BTreeMap<String, f64>")]
+    application: Option<FieldMap<'a>>,
     /// It never falls. Only a refusal can lack one.
     #[schemars(range(min = 1))]
     version: Option<u64>,
@@ -297,6 +321,10 @@ pub struct AnswerJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Vec<DriverJson>")]
     drivers: Option<Vec<DriverJson<'a>>>,
+    /// With `explain`. What each application field added, against the median loan's, in the charter's order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Vec<FieldDriverJson>")]
+    field_drivers: Option<Vec<FieldDriverJson<'a>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Receipt")]
     receipt: Option<&'a Receipt>,
@@ -317,14 +345,14 @@ struct OfferJson {
 #[derive(Serialize, JsonSchema)]
 #[schemars(rename = "Alert", deny_unknown_fields)]
 struct AlertJson<'a> {
-    /// Null for `no_record`, which blames no member.
+    /// Null for `no_record` and `incomplete`, and for the `anomaly` of an application field that is out of range.
     member: Option<&'a str>,
     #[schemars(extend("enum" = alert_kinds()))]
     kind: &'a str,
 }
 
 fn alert_kinds() -> Vec<&'static str> {
-    Mark::ALERTS.into_iter().map(Mark::name).chain([NO_RECORD]).collect()
+    Mark::ALERTS.into_iter().map(Mark::name).chain([NO_RECORD, INCOMPLETE]).collect()
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -339,5 +367,12 @@ struct PanelJson<'a> {
 #[schemars(rename = "Driver", deny_unknown_fields)]
 struct DriverJson<'a> {
     member: &'a str,
+    log_odds: f64,
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "FieldDriver", deny_unknown_fields)]
+struct FieldDriverJson<'a> {
+    field: &'a str,
     log_odds: f64,
 }

@@ -1,7 +1,7 @@
 //! Working an answer out again from its receipt.
 
 use bundle::{Proven, Receipt, Unproven};
-use charter::{Charter, CustomerId, Digest, MemberSet};
+use charter::{Charter, CustomerId, Digest, FieldValues, MemberSet};
 use model::{Heads, Layout, WeightsError, offer::OfferRule, verdict::Rule};
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -54,7 +54,10 @@ impl Auditor {
         let missing = stated.get("missing").and_then(Value::as_array).into_iter().flatten();
         let missing = missing.filter_map(|name| self.charter.member(name.as_str()?)).collect();
         let recently_present = stated.contains_key("within_grace");
-        let mut answer = self.recompute(customer, missing, recently_present, &receipt)?;
+        // No member signs the terms. The answer must be the one that is due for those that it states.
+        let application =
+            FieldValues::new(&self.charter, |name| stated.get("application")?.get(name)?.as_f64());
+        let mut answer = self.recompute((customer, application), missing, recently_present, &receipt)?;
         // The client chose it, and no member signed it.
         answer.application_id = stated.get("application_id").and_then(Value::as_str).map(str::to_owned);
 
@@ -73,7 +76,7 @@ impl Auditor {
 
     fn recompute(
         &self,
-        customer: CustomerId,
+        (customer, application): (CustomerId, FieldValues),
         missing: MemberSet,
         recently_present: bool,
         receipt: &Receipt,
@@ -88,11 +91,14 @@ impl Auditor {
         }
 
         let embeddings: Vec<_> = embeddings.into_iter().map(Some).collect();
-        let risks = self.heads.risks(&embeddings, 1);
+        let fields = application.of(&self.charter);
+        let (risks, alerts) =
+            (self.heads.risks_with(&embeddings, fields, 1), self.heads.alerts_with(alerts, fields));
         let verdict = Rule::new(self.charter.everyone(), self.charter.cutoff).judge(missing, alerts, &risks);
         let verdict = verdict.ok_or(Forgery::TooFewMembers)?;
-        let drivers = self.heads.drivers(&embeddings, verdict.risk);
+        let drivers = self.heads.drivers(&embeddings, fields, verdict.risk);
         Ok(Answer {
+            application,
             verdict: Ok(verdict),
             advice: Some(OfferRule::of(&self.charter).advise(&verdict, alerts, recently_present, &risks)),
             missing,

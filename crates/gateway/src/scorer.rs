@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bundle::Bundle;
-use charter::{CustomerId, MAX_MEMBERS, MemberSet};
+use charter::{Charter, CustomerId, FieldValues, MAX_MEMBERS, MemberSet};
 use control::clock;
 
 use crate::{
@@ -34,25 +34,38 @@ impl Scorer {
         Ok(Self { bundle: served.bundle, missing, recently_present })
     }
 
-    pub fn score(&self, customer: CustomerId, explain: bool) -> Answer {
+    pub fn charter(&self) -> &Charter {
+        &self.bundle.charter
+    }
+
+    pub fn score(&self, customer: CustomerId, application: FieldValues, explain: bool) -> Answer {
         let (bundle, missing) = (&self.bundle, self.missing);
-        let refused =
-            |refusal| Answer { version: Some(bundle.clone()), ..Answer::refused(customer, refusal) };
+        let refused = |refusal| Answer {
+            version: Some(bundle.clone()),
+            application,
+            ..Answer::refused(customer, refusal)
+        };
         let Some(row) = bundle.roster.row(customer) else { return refused(Refusal::UnknownCustomer) };
 
-        let (embeddings, alerts, mut room) = (bundle.embeddings(row), bundle.alerts(row), [0.0; MAX_RISKS]);
+        let (embeddings, fields, mut room) =
+            (bundle.embeddings(row), application.of(&bundle.charter), [0.0; MAX_RISKS]);
+        let alerts = bundle.heads.alerts_with(bundle.alerts(row), fields);
         let risks = &mut room[..bundle.layout.panels().len()];
-        bundle.heads.customer_risks(&embeddings, risks);
+        bundle.heads.customer_risks_with(&embeddings, fields, risks);
         let Some(verdict) = bundle.rule.judge(missing, alerts, risks) else {
             return Answer { missing, ..refused(Refusal::TooFewMembers) };
         };
         let explain = explain.then(|| {
             let embeddings: Vec<_> = embeddings.into_iter().map(Some).collect();
-            Explanation { drivers: bundle.heads.drivers(&embeddings, verdict.risk), risks: risks.to_vec() }
+            Explanation {
+                drivers: bundle.heads.drivers(&embeddings, fields, verdict.risk),
+                risks: risks.to_vec(),
+            }
         });
         Answer {
             customer,
             application_id: None,
+            application,
             version: Some(bundle.clone()),
             verdict: Ok(verdict),
             advice: Some(bundle.offer_rule.advise(&verdict, alerts, self.recently_present, risks)),

@@ -33,6 +33,6 @@ fn main() -> anyhow::Result<()> {
     let gateways = Gateways { urls, token: "unchecked".into(), authority_pem: None };
     let customers = (0..1_000_000).map(CustomerId::from).collect();
     let traffic = Traffic::Rate { per_second: rate, seconds, keys: Keys::Uneven, customers, seed: 0 };
-    println!("{}", Load { gateways, traffic, history, explain: false, threads }.run_over(http)?);
+    println!("{}", Load { gateways, traffic, history, explain: false, threads }.run_over(http, None)?);
     Ok(())
 }

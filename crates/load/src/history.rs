@@ -4,12 +4,13 @@ use std::{
     fs::File,
     io::Write,
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
 use charter::CustomerId;
-use client::{Answer, Error, Exchange, Status};
+use client::{Answer, Error, Exchange, Fields, Status};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -28,6 +29,9 @@ pub struct Line {
     pub started_unix: f64,
     /// Who was asked about.
     pub customer_id: String,
+    /// The application fields that the request gave.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub application: Option<Fields>,
     /// Whether the request asked for the panels and the drivers.
     pub explain: bool,
     /// Who answered or failed, as a position in the list of URLs. Null if all that were asked kept silent.
@@ -64,6 +68,7 @@ pub struct Request {
 /// What became of one request.
 pub struct Outcome {
     pub request: Request,
+    pub application: Option<Arc<Fields>>,
     pub explain: bool,
     pub sent: Instant,
     pub received: Instant,
@@ -94,6 +99,7 @@ impl Outcome {
             received: clock.seconds(self.received),
             started_unix: clock.started_unix,
             customer_id: request.customer.to_string(),
+            application: self.application.as_deref().cloned(),
             explain: self.explain,
             gateway: exchange.gateway,
             http_status: exchange.reply.as_ref().ok().map(|(status, _)| status.as_u16()),

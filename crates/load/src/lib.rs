@@ -21,7 +21,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use client::{Gateways, Http};
+use client::{Fields, Gateways, Http};
 
 pub use history::{Clock, History, Line, Outcome, Request};
 pub use keys::Keys;
@@ -54,20 +54,22 @@ pub struct Load {
 impl Load {
     /// Blocks until every request is answered or given up.
     pub fn run(self) -> Result<Report> {
-        self.run_over(Http::One)
+        self.run_over(Http::One, None)
     }
 
-    pub fn run_over(self, http: Http) -> Result<Report> {
+    /// Every request gives the same `application` fields.
+    pub fn run_over(self, http: Http, application: Option<Fields>) -> Result<Report> {
         let schedule = self.traffic.schedule()?;
         let threads = self.threads.unwrap_or_else(|| threads_for(schedule.per_second()));
         ensure!(threads > 0, "the load needs at least one thread");
         let mut plan = Plan::new(schedule.per_second(), threads, self.gateways.urls.len(), http);
         (plan.explain, plan.keeps_history) = (self.explain, self.history.is_some());
+        plan.application = application.map(Into::into);
         let tally = Tally::new(schedule.seconds)?;
         let history = self.history.as_deref().map(History::create).transpose()?;
 
         thread::scope(|scope| {
-            let spawn = |_| Sender::spawn(scope, &self.gateways, plan);
+            let spawn = |_| Sender::spawn(scope, &self.gateways, plan.clone());
             let senders: Vec<_> = (0..threads).map(spawn).collect::<Result<_>>()?;
             senders.iter().try_for_each(Sender::wait_until_warm)?;
 

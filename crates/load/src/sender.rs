@@ -3,13 +3,14 @@
 use std::{
     mem,
     panic::resume_unwind,
+    sync::Arc,
     sync::mpsc as blocking,
     thread::Scope,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use client::{Application, Client, Error, Exchange, Gateways, Http, Options};
+use client::{Application, Client, Error, Exchange, Fields, Gateways, Http, Options};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     sync::mpsc,
@@ -36,8 +37,9 @@ const USUAL_LATENCY_S: f64 = 0.015;
 type Round = Vec<Request>;
 
 /// How each sender of one load works.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Plan {
+    pub application: Option<Arc<Fields>>,
     pub explain: bool,
     pub keeps_history: bool,
     pub options: Options,
@@ -56,6 +58,7 @@ impl Plan {
             in_flight(LONGEST_LATENCY_S).max(Options::default().connections).min(affordable).max(1);
         let short_backlog = Duration::from_secs_f64(SHORT_BACKLOG * threads as f64 / per_second);
         Self {
+            application: None,
             explain: false,
             keeps_history: false,
             options: Options { deadline: DEADLINE, grace: PATIENCE - DEADLINE, connections, http },
@@ -146,11 +149,12 @@ async fn send_all(client: Client, plan: Plan, mut queue: mpsc::Receiver<Round>, 
             Some(round) = queue.recv() => {
                 let sent = Instant::now();
                 for request in round {
+                    let application = plan.application.clone();
                     if sent > request.due + plan.max_lag {
                         let exchange = Exchange::failed(Error::Shed);
-                        record(Outcome { request, explain, sent, received: sent, exchange })?;
+                        record(Outcome { request, application, explain, sent, received: sent, exchange })?;
                     } else {
-                        in_flight.spawn(send(client.clone(), request, explain));
+                        in_flight.spawn(send(client.clone(), request, application, explain));
                     }
                 }
                 yield_now().await;
@@ -160,8 +164,10 @@ async fn send_all(client: Client, plan: Plan, mut queue: mpsc::Receiver<Round>, 
     }
 }
 
-async fn send(client: Client, request: Request, explain: bool) -> Outcome {
+async fn send(client: Client, request: Request, application: Option<Arc<Fields>>, explain: bool) -> Outcome {
     let sent = Instant::now();
-    let exchange = client.exchange(&Application::new(request.customer, explain)).await;
-    Outcome { request, explain, sent, received: Instant::now(), exchange }
+    let asked =
+        Application { application: application.as_deref(), ..Application::new(request.customer, explain) };
+    let exchange = client.exchange(&asked).await;
+    Outcome { request, application, explain, sent, received: Instant::now(), exchange }
 }

@@ -5,7 +5,7 @@
 use std::{hint::black_box, ops::Range, time::Instant};
 
 use charter::{Charter, Disclosure, Epsilon, Input, Member, MemberId, PublicKey, Secret};
-use model::{HeadTraining, Layout, Plan, TowerTraining};
+use model::{Applications, HeadTraining, Layout, Plan, TowerTraining};
 
 const INPUTS: usize = 400;
 const ROUNDS: usize = 31;
@@ -46,6 +46,20 @@ fn main() {
     time("heads, one customer", rows, || {
         for embedding in embeddings.chunks(layout.embedding_bytes(MemberId(1))) {
             heads.customer_risks(&[embedding; 5], black_box(&mut risks));
+        }
+    });
+    let fields = ["amount", "term"].map(String::from);
+    let values: Vec<_> = (0..2 * rows).map(|at| (at * 7919 % 9973) as f64).collect();
+    let heads = heads.refit_with(
+        &[&embeddings[..]; 5],
+        Applications { fields: &fields, values: &values },
+        &labels,
+        1,
+    );
+    time("the same, two fields", rows, || {
+        for (embedding, terms) in embeddings.chunks(layout.embedding_bytes(MemberId(1))).zip(values.chunks(2))
+        {
+            heads.customer_risks_with(&[embedding; 5], terms, black_box(&mut risks));
         }
     });
     println!(

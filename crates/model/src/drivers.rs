@@ -18,6 +18,8 @@ pub struct Drivers {
     pub base_risk: f64,
     /// What each member that was heard added to the log-odds of default, greatest first.
     pub log_odds: Vec<(MemberId, f64)>,
+    /// What each application field added, against the median loan's, in the charter's order.
+    pub fields: Vec<f64>,
 }
 
 /// `panels` are those that seat only members who were `heard`, without the bench, each with its log-odds.

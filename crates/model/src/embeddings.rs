@@ -7,6 +7,7 @@ use charter::MemberId;
 use crate::{
     Layout, Levels,
     encoding::{GRADIENT_BYTES, decode_embedding, encode_gradient},
+    fields::FieldInputs,
 };
 
 /// The default width of a `rich` embedding. Knowing it lets the compiler convert a tower's values at once.
@@ -17,6 +18,8 @@ pub struct Embeddings<'a> {
     layout: &'a Layout,
     by_member: &'a [&'a [u8]],
     levels: fn(&Layout, MemberId) -> &Levels,
+    field_count: usize,
+    fields: &'a [FieldInputs],
 }
 
 impl<'a> Embeddings<'a> {
@@ -27,16 +30,27 @@ impl<'a> Embeddings<'a> {
     pub fn sealed(layout: &'a Layout, by_member: &'a [&'a [u8]], rows: usize) -> Self {
         let due = layout.members().iter().map(|member| rows * layout.embedding_bytes(member));
         assert!(due.eq(by_member.iter().map(|bytes| bytes.len())));
-        Self { layout, by_member, levels: Layout::sealed_levels }
+        Self { layout, by_member, levels: Layout::sealed_levels, field_count: 0, fields: &[] }
+    }
+
+    /// Ends each row's inputs with so many application fields.
+    pub fn with_fields(self, count: usize, fields: &'a [FieldInputs]) -> Self {
+        Self { field_count: count, fields, ..self }
     }
 
     /// Writes a panel's inputs, reading each byte as its nearest level.
     pub fn gather(&self, panel: usize, rows: impl Iterator<Item = usize> + Clone, inputs: &mut [f32]) {
         let (seats, width) = (self.layout.seats(panel), self.layout.embedding_width());
+        let row_inputs = seats.len() * width + self.field_count;
+        if self.field_count > 0 {
+            for (row, inputs) in rows.clone().zip(inputs.chunks_exact_mut(row_inputs)) {
+                inputs[seats.len() * width..].copy_from_slice(&self.fields[row][..self.field_count]);
+            }
+        }
         for (index, seat) in seats.iter().enumerate() {
             let (bytes, levels) =
                 (self.by_member[seat.member.index()], (self.levels)(self.layout, seat.member));
-            for (row, inputs) in rows.clone().zip(inputs.chunks_exact_mut(seats.len() * width)) {
+            for (row, inputs) in rows.clone().zip(inputs.chunks_exact_mut(row_inputs)) {
                 let tower = &bytes[row * seat.stride + seat.start..][..width];
                 convert(tower, &mut inputs[index * width..][..width], |byte| {
                     decode_embedding(levels.nearest(byte))

@@ -5,15 +5,15 @@
 //! [`Network::forward`], and so gives the same bits. No operation mixes two lanes.
 
 use bytemuck::{Pod, Zeroable};
-use charter::{MAX_EMBEDDING_WIDTH, MAX_MEMBERS};
+use charter::{MAX_EMBEDDING_WIDTH, MAX_FIELDS, MAX_MEMBERS};
 
-use crate::{Layout, encoding::decode_embedding, kernel::widely, network::Network};
+use crate::{Layout, encoding::decode_embedding, fields::FieldInputs, kernel::widely, network::Network};
 
 const LANES: usize = 16;
 
-/// The most inputs that a head has with the default widths. Only wider heads pay to clear a larger buffer.
-const USUAL_INPUTS: usize = 20;
-const MAX_INPUTS: usize = MAX_MEMBERS * MAX_EMBEDDING_WIDTH;
+/// The most inputs that a head has with the default widths and four application fields. Only wider heads pay to clear a larger buffer.
+const USUAL_INPUTS: usize = 24;
+const MAX_INPUTS: usize = MAX_MEMBERS * MAX_EMBEDDING_WIDTH + MAX_FIELDS;
 
 /// One number from each of sixteen heads.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -35,12 +35,14 @@ impl Lanes {
 #[derive(Clone)]
 pub struct HeadLanes(Vec<Group>);
 
-/// Up to sixteen heads. Those with fewer inputs than the widest are padded with zeros.
+/// Up to sixteen heads. Those with fewer members than the widest are padded with zeros, and the
+/// application fields come after the padding, where one value serves all the lanes.
 #[derive(Clone)]
 struct Group {
     /// For each member, where its values go.
     routes: Vec<Vec<Route>>,
     inputs: usize,
+    fields: usize,
     /// For each hidden unit: its bias, its weight from each input, and its output weight.
     weights: Vec<Lanes>,
     output_bias: Lanes,
@@ -61,12 +63,13 @@ impl HeadLanes {
         Self(groups.map(|(index, heads)| Group::new(layout, index * LANES, heads)).collect())
     }
 
-    /// Writes each panel's log-odds, given each member's embedding of one customer.
-    pub fn score(&self, layout: &Layout, embeddings: &[&[u8]], scores: &mut [f32]) {
+    /// Writes each panel's log-odds, given each member's embedding of one customer, and the inputs for the
+    /// application fields.
+    pub fn score(&self, layout: &Layout, embeddings: &[&[u8]], fields: &FieldInputs, scores: &mut [f32]) {
         for (group, scores) in self.0.iter().zip(scores.chunks_mut(LANES)) {
             let lanes = match group.inputs {
-                ..=USUAL_INPUTS => group.score::<USUAL_INPUTS>(layout, embeddings),
-                _ => group.score::<MAX_INPUTS>(layout, embeddings),
+                ..=USUAL_INPUTS => group.score::<USUAL_INPUTS>(layout, embeddings, fields),
+                _ => group.score::<MAX_INPUTS>(layout, embeddings, fields),
             };
             scores.copy_from_slice(&lanes.0[..scores.len()]);
         }
@@ -77,9 +80,11 @@ impl Group {
     fn new(layout: &Layout, first_panel: usize, heads: &[Network]) -> Self {
         let inputs = heads.iter().map(|head| head.shape.inputs).max().unwrap_or(0);
         let (hidden, width) = (heads[0].shape.hidden, layout.embedding_width());
+        let fields = heads[0].shape.inputs - layout.seats(first_panel).len() * width;
         let mut group = Self {
             routes: vec![Vec::new(); layout.members().len()],
             inputs,
+            fields,
             weights: vec![Zeroable::zeroed(); hidden * (inputs + 2)],
             output_bias: Lanes::zeroed(),
         };
@@ -89,7 +94,8 @@ impl Group {
                 group.routes[seat.member.index()].extend((0..width).map(route));
             }
             let at = head.shape.ranges();
-            let from_inputs = (1..).zip(head.weights[at.hidden_weight].chunks(hidden));
+            let places = (1..=head.shape.inputs - fields).chain(inputs - fields + 1..=inputs);
+            let from_inputs = places.zip(head.weights[at.hidden_weight].chunks(hidden));
             let ends = [(0, &head.weights[at.hidden_bias]), (inputs + 1, &head.weights[at.output_weight])];
             for (place, units) in from_inputs.chain(ends) {
                 for (unit, &weight) in units.iter().enumerate() {
@@ -101,13 +107,16 @@ impl Group {
         group
     }
 
-    fn score<const ROOM: usize>(&self, layout: &Layout, embeddings: &[&[u8]]) -> Lanes {
+    fn score<const ROOM: usize>(&self, layout: &Layout, embeddings: &[&[u8]], fields: &FieldInputs) -> Lanes {
         let mut inputs = [Lanes::zeroed(); ROOM];
         for ((member, routes), embedding) in layout.members().iter().zip(&self.routes).zip(embeddings) {
             let levels = layout.sealed_levels(member);
             for route in routes {
                 inputs[route.input].0[route.lane] = decode_embedding(levels.nearest(embedding[route.from]));
             }
+        }
+        for (input, &field) in inputs[self.inputs - self.fields..self.inputs].iter_mut().zip(fields) {
+            *input = Lanes([field; LANES]);
         }
         widely(
             #[inline(always)]
@@ -143,12 +152,13 @@ mod tests {
     fn one_customer_gets_the_bits_that_a_block_of_rows_does() {
         const ROWS: usize = 50;
         let mut rng = SeededRng::new(1, "test");
-        for (members, embedding_width, head_hidden) in [(3, 1, 2), (5, 1, 32), (5, 4, 32), (8, 32, 21)] {
+        let shapes = [(3, 1, 2, 0), (5, 1, 32, 0), (5, 1, 32, 2), (5, 4, 32, 0), (8, 32, 21, MAX_FIELDS)];
+        for (members, embedding_width, head_hidden, field_count) in shapes {
             let everyone = MemberSet::all(members);
             let learning = Learning { embedding_width, head_hidden, ..Learning::default() };
             let layout = Layout::new([everyone.panels(), vec![everyone]].concat(), &learning);
             let random_head = |&panel| {
-                let shape = layout.head_shape(panel);
+                let shape = layout.head_shape(panel).with_more_inputs(field_count);
                 let mut weights = Floats::zeros(shape.weights());
                 weights.fill_with(|| rng.within(1.0));
                 Network { shape, weights }
@@ -158,13 +168,16 @@ mod tests {
             let tables: Vec<Vec<u8>> =
                 (0..members).map(|_| (0..ROWS * width).map(|_| rng.below(256) as u8).collect()).collect();
             let tables: Vec<_> = tables.iter().map(Vec::as_slice).collect();
+            let fields: Vec<FieldInputs> =
+                (0..ROWS).map(|_| std::array::from_fn(|_| rng.within(1.0))).collect();
 
             let (lanes, mut scores) = (HeadLanes::new(&layout, &heads), vec![0.0; ROWS * heads.len()]);
             for (row, scores) in scores.chunks_mut(heads.len()).enumerate() {
                 let embeddings: Vec<_> = tables.iter().map(|table| &table[row * width..][..width]).collect();
-                lanes.score(&layout, &embeddings, scores);
+                lanes.score(&layout, &embeddings, &fields[row], scores);
             }
-            let (embeddings, mut block) = (Embeddings::sealed(&layout, &tables, ROWS), Block::default());
+            let embeddings = Embeddings::sealed(&layout, &tables, ROWS).with_fields(field_count, &fields);
+            let mut block = Block::default();
             for (panel, head) in heads.iter().enumerate() {
                 head.forward(&mut block, ROWS, |inputs| embeddings.gather(panel, 0..ROWS, inputs));
                 let alone = scores[panel..].iter().step_by(heads.len());

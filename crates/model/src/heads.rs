@@ -2,17 +2,21 @@
 //!
 //! Embeddings come as one slice for each member. Every function here panics if a slice is not
 //! [`Layout::embedding_bytes`] for each row, so check what arrives from the network first.
+//!
+//! Where the charter names application fields, the refit gives every head an input for each. The methods
+//! whose names end in `_with` take their values, and the others answer for the median loan.
 
 use std::ops::Range;
 
-use charter::{Disclosure, Epsilon, MAX_MEMBERS, MemberId, Secret, Step};
+use charter::{Disclosure, Epsilon, MAX_FIELDS, MAX_MEMBERS, MemberId, Panel, Secret, Step};
 use rayon::prelude::*;
 
 use crate::{
     Layout, Plan, Schedule,
-    alerts::Scale,
+    alerts::{Alerts, Scale},
     drivers::{self, Drivers},
     embeddings::{Embeddings, Replies},
+    fields::{Applications, FieldInputs, Fields},
     head_lanes::HeadLanes,
     layout::seed_name,
     learner::{Learner, TASK_WEIGHTS, shard_rows},
@@ -44,12 +48,15 @@ pub struct Heads {
     slopes: Vec<Vec<f32>>,
     /// For each member, how it moved its panels on the refit's rows. Only the alerts use them.
     scales: Vec<Scale>,
+    /// There are none before the refit.
+    fields: Fields,
 }
 
 impl Heads {
     fn new(layout: Layout, networks: Vec<Network>, base_log_odds: f32) -> Self {
         let (slopes, scales) = (slopes::of_sum_head(&layout), vec![Scale::UNIT; layout.members().len()]);
-        Self { lanes: HeadLanes::new(&layout, &networks), layout, networks, base_log_odds, slopes, scales }
+        let (lanes, fields) = (HeadLanes::new(&layout, &networks), Fields::default());
+        Self { lanes, layout, networks, base_log_odds, slopes, scales, fields }
     }
 
     /// Heads that have learned nothing yet.
@@ -83,14 +90,28 @@ impl Heads {
     /// Writes each panel's probability of default for one customer, with the bench's last. It allocates
     /// nothing, and gives the same bits as [`Self::risks`].
     pub fn customer_risks(&self, embeddings: &[&[u8]], risks: &mut [f32]) {
-        self.customer_scores(embeddings, risks);
+        self.customer_risks_with(embeddings, &[], risks);
+    }
+
+    /// `application` has a value for each field, or NaN, which is read as the median.
+    pub fn customer_risks_with(&self, embeddings: &[&[u8]], application: &[f64], risks: &mut [f32]) {
+        self.score_lanes(embeddings, &self.fields.inputs(application), risks);
         risks.iter_mut().for_each(|score| *score = sigmoid(*score));
     }
 
-    /// The same, in log-odds.
+    /// The same as [`Self::customer_risks`], in log-odds.
     pub(crate) fn customer_scores(&self, embeddings: &[&[u8]], scores: &mut [f32]) {
+        self.score_lanes(embeddings, &[0.0; MAX_FIELDS], scores);
+    }
+
+    fn score_lanes(&self, embeddings: &[&[u8]], fields: &FieldInputs, scores: &mut [f32]) {
         assert!(embeddings.len() == self.layout.members().len() && scores.len() == self.networks.len());
-        self.lanes.score(&self.layout, embeddings, scores);
+        self.lanes.score(&self.layout, embeddings, fields, scores);
+    }
+
+    /// A customer's sealed alerts, and those that the application draws by itself.
+    pub fn alerts_with(&self, sealed: Alerts, application: &[f64]) -> Alerts {
+        self.fields.alert(application, sealed)
     }
 
     pub(crate) fn base_log_odds(&self) -> f32 {
@@ -103,23 +124,49 @@ impl Heads {
 
     /// Each panel's probability of default, row by row. A panel that seats a missing member gives NaN.
     pub fn risks(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<f32> {
-        self.scores(embeddings, rows).into_iter().map(sigmoid).collect()
+        self.risks_with(embeddings, &[], rows)
     }
 
-    /// Which members drove one customer's served `risk`. At most one may be missing.
-    pub fn drivers(&self, embeddings: &[Option<&[u8]>], risk: f64) -> Drivers {
+    /// `applications` has each row's values, end to end.
+    pub fn risks_with(&self, embeddings: &[Option<&[u8]>], applications: &[f64], rows: usize) -> Vec<f32> {
+        self.scores_with(embeddings, applications, rows).into_iter().map(sigmoid).collect()
+    }
+
+    /// Which members and which fields drove one application's served `risk`. At most one member may be missing.
+    pub fn drivers(&self, embeddings: &[Option<&[u8]>], application: &[f64], risk: f64) -> Drivers {
         let (everyone, is_heard) =
             (self.layout.members(), |member: &MemberId| embeddings[member.index()].is_some());
-        let mut panels =
-            self.layout.panels().iter().copied().zip(self.scores(embeddings, 1)).collect::<Vec<_>>();
-        panels.retain(|&(panel, _)| panel != everyone && panel.iter().all(|member| is_heard(&member)));
-        let log_odds =
-            drivers::share(everyone.iter().filter(is_heard).collect(), &panels, self.base_log_odds, risk);
-        Drivers { base_risk: sigmoid(self.base_log_odds).into(), log_odds }
+        let panels_at = |application: &[f64]| {
+            let panels =
+                self.layout.panels().iter().copied().zip(self.scores_with(embeddings, application, 1));
+            let counts = |panel: Panel| panel != everyone && panel.iter().all(|member| is_heard(&member));
+            panels.filter(|&(panel, _)| counts(panel)).collect::<Vec<_>>()
+        };
+        let panels = panels_at(application);
+        let effect = |field: usize| {
+            let mut median = application.to_vec();
+            median[field] = f64::NAN;
+            let changes = panels.iter().zip(panels_at(&median)).map(|(asked, median)| asked.1 - median.1);
+            changes.sum::<f32>() / panels.len() as f32
+        };
+        let fields: Vec<_> = (0..application.len()).map(effect).collect();
+        // The members share what the fields leave unexplained.
+        let start = fields.iter().fold(self.base_log_odds, |sum, effect| sum + effect);
+        Drivers {
+            base_risk: sigmoid(self.base_log_odds).into(),
+            log_odds: drivers::share(everyone.iter().filter(is_heard).collect(), &panels, start, risk),
+            fields: fields.into_iter().map(f64::from).collect(),
+        }
     }
 
     /// Each panel's log-odds of default, row by row.
     pub(crate) fn scores(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<f32> {
+        self.scores_with(embeddings, &[], rows)
+    }
+
+    fn scores_with(&self, embeddings: &[Option<&[u8]>], applications: &[f64], rows: usize) -> Vec<f32> {
+        let fields = if applications.is_empty() { 0 } else { self.fields.len() };
+        assert_eq!(applications.len(), rows * fields);
         let (layout, mut scores) = (&self.layout, vec![0.0; rows * self.networks.len()]);
         let widths: Vec<_> = layout.members().iter().map(|member| layout.embedding_bytes(member)).collect();
         assert_eq!(embeddings.len(), widths.len());
@@ -136,7 +183,7 @@ impl Heads {
             customer.extend(
                 tables().map(|(table, width)| table.map_or(&zeros[..], |table| &table[row * width..])),
             );
-            self.lanes.score(layout, &customer, scores);
+            self.score_lanes(&customer, &self.fields.inputs(&applications[row * fields..][..fields]), scores);
             unheard.iter().for_each(|&panel| scores[panel] = f32::NAN);
         }
         scores
@@ -146,14 +193,34 @@ impl Heads {
     /// and the result must never start a run.
     #[must_use]
     pub fn refit(self, tables: &[&[u8]], true_labels: &[bool], seed: u64) -> Self {
+        self.refit_with(tables, Applications::default(), true_labels, seed)
+    }
+
+    /// This is where the application fields enter, so no gradient that a member gets depends on them.
+    #[must_use]
+    pub fn refit_with(
+        self,
+        tables: &[&[u8]],
+        applications: Applications,
+        true_labels: &[bool],
+        seed: u64,
+    ) -> Self {
         if true_labels.is_empty() {
             return self;
         }
-        let embeddings = Embeddings::sealed(&self.layout, tables, true_labels.len());
+        let fields = Fields::fit(applications);
+        assert_eq!(applications.values.len(), true_labels.len() * fields.len());
+        let field_inputs: Vec<_> =
+            applications.values.chunks(fields.len().max(1)).map(|row| fields.inputs(row)).collect();
+        let embeddings = Embeddings::sealed(&self.layout, tables, true_labels.len())
+            .with_fields(fields.len(), &field_inputs);
         let plan = Plan::refit(true_labels.len());
         let defaults = true_labels.iter().filter(|&&defaulted| defaulted).count();
         let base_log_odds = log_odds((defaults + 1) as f64 / (true_labels.len() + 2) as f64);
-        let refit = |(panel, mut head): (usize, Network)| {
+        let refit = |(panel, head): (usize, Network)| {
+            let seated = self.layout.panels()[panel];
+            let rng = SeededRng::new(seed, &format!("fields of {}", seed_name(seated)));
+            let mut head = head.widened(self.layout.head_shape(seated).inputs + fields.len(), rng);
             if self.layout.disclosure() == Disclosure::Scores {
                 // These heads are fresh, and the true base rate is a better start than a guess.
                 head.weights[head.shape.ranges().output_bias].fill(base_log_odds);
@@ -176,7 +243,7 @@ impl Heads {
             learner.network
         };
         let networks = self.networks.into_par_iter().enumerate().map(refit).collect();
-        let heads = Self { slopes: self.slopes, ..Self::new(self.layout, networks, base_log_odds) };
+        let heads = Self { slopes: self.slopes, fields, ..Self::new(self.layout, networks, base_log_odds) };
         let measure = |(member, table): (_, &&[u8])| Scale::measure(&heads, member, table);
         Self { scales: heads.layout.members().iter().zip(tables).map(measure).collect(), ..heads }
     }
@@ -187,6 +254,7 @@ impl Heads {
             writer.weights(&prefix(panel), head.shape, &head.weights);
         }
         writer.number(BASE_LOG_ODDS, self.base_log_odds);
+        self.fields.write(&mut writer);
         for member in self.layout.members().iter() {
             writer.vector(&slopes_name(member), self.slopes(member));
             self.scale(member).write(member, &mut writer);
@@ -196,7 +264,9 @@ impl Heads {
 
     pub fn from_bytes(layout: &Layout, bytes: &[u8]) -> Result<Self, WeightsError> {
         let reader = Reader::new(bytes)?;
-        let shapes = layout.panels().iter().map(|&panel| layout.head_shape(panel)).enumerate();
+        let fields = Fields::read(layout.fields(), &reader)?;
+        let shape = |&panel| layout.head_shape(panel).with_more_inputs(fields.len());
+        let shapes = layout.panels().iter().map(shape).enumerate();
         let networks = shapes
             .map(|(panel, shape)| Ok(Network { shape, weights: reader.weights(&prefix(panel), shape)? }));
         let networks = networks.collect::<Result<_, WeightsError>>()?;
@@ -204,7 +274,12 @@ impl Heads {
         let slopes = layout.members().iter().map(slopes).collect::<Result<_, _>>()?;
         let scales = layout.members().iter().map(|member| Scale::read(member, &reader));
         let scales = scales.collect::<Result<_, _>>()?;
-        Ok(Self { slopes, scales, ..Self::new(layout.clone(), networks, reader.number(BASE_LOG_ODDS)?) })
+        Ok(Self {
+            slopes,
+            scales,
+            fields,
+            ..Self::new(layout.clone(), networks, reader.number(BASE_LOG_ODDS)?)
+        })
     }
 }
 

@@ -25,6 +25,8 @@ pub struct Layout {
     bank: Option<MemberId>,
     /// For each member: in training, and sealed.
     levels: Vec<[Levels; 2]>,
+    /// The application fields, which the heads read once they have been refitted.
+    fields: Vec<String>,
 }
 
 /// Where one of a panel's towers lies in its member's rows, counted in values.
@@ -47,7 +49,7 @@ impl Layout {
         let counts = |member| if member == bank { [Levels::FINEST; 2] } else { level_counts(disclosure) };
         let levels = everyone.iter().map(|member| counts(member).map(Levels::new)).collect();
         let plain = Self::new([everyone.panels(), vec![everyone]].concat(), &learning);
-        Self { disclosure, bank: Some(bank), levels, ..plain }
+        Self { disclosure, bank: Some(bank), levels, fields: charter.application.clone(), ..plain }
     }
 
     /// Plain split networks that hide nothing, to compare ours with. Any panels will do, as long as none
@@ -74,6 +76,7 @@ impl Layout {
             disclosure: Disclosure::Rich,
             bank: None,
             levels: vec![[Levels::FINEST; 2].map(Levels::new); members.len()],
+            fields: Vec::new(),
         }
     }
 
@@ -117,6 +120,10 @@ impl Layout {
     /// For one row.
     pub fn gradient_bytes(&self, member: MemberId) -> usize {
         self.embedding_bytes(member) * GRADIENT_BYTES
+    }
+
+    pub(crate) fn fields(&self) -> &[String] {
+        &self.fields
     }
 
     pub(crate) fn bank(&self) -> Option<MemberId> {

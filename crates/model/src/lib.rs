@@ -8,6 +8,7 @@ mod dither;
 mod drivers;
 mod embeddings;
 mod encoding;
+mod fields;
 mod head_lanes;
 mod heads;
 mod kernel;
@@ -34,6 +35,7 @@ pub mod verdict;
 
 pub use drivers::Drivers;
 pub use encoding::{decode_embedding, decode_gradient, encode_gradient};
+pub use fields::Applications;
 pub use heads::{HeadTraining, Heads};
 pub use layout::Layout;
 pub use levels::Levels;

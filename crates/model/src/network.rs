@@ -36,6 +36,11 @@ impl Shape {
         self.stacked * self.hidden
     }
 
+    #[must_use]
+    pub fn with_more_inputs(self, more: usize) -> Self {
+        Self { inputs: self.inputs + more, ..self }
+    }
+
     pub fn all_outputs(self) -> usize {
         self.stacked * self.outputs
     }
@@ -107,6 +112,16 @@ impl Network {
             weights[output_weight].fill_with(|| rng.within(limit(shape.hidden)));
         }
         Self { shape, weights }
+    }
+
+    /// Adds inputs after the others until there are this many, with first weights as [`Self::seeded`] draws them.
+    #[must_use]
+    pub fn widened(self, inputs: usize, mut rng: SeededRng) -> Self {
+        let (from_inputs, rest) = self.weights.split_at(self.shape.ranges().hidden_weight.end);
+        let added = (self.shape.inputs * self.shape.all_hidden()..inputs * self.shape.all_hidden())
+            .map(|_| rng.within(1.0 / (inputs as f32).sqrt()));
+        let weights: Vec<_> = from_inputs.iter().copied().chain(added).chain(rest.iter().copied()).collect();
+        Self { shape: Shape { inputs, ..self.shape }, weights: Floats::from(weights.as_slice()) }
     }
 
     pub fn hidden_weight(&self) -> View<'_> {

@@ -20,6 +20,8 @@
 //! With `n` sealed levels on each side of zero, a tower's value is `round(n * z / sqrt(1 + z * z)) / n`,
 //! and is sent as the nearest number of 127ths. A head's `x` is its members' values side by side, and its
 //! `z` is log-odds. A checkpoint adds the optimiser's tensors.
+//!
+//! With application fields, a head's `x` ends with each field's rank among the `application.*.quantiles`.
 
 use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
 
@@ -33,6 +35,8 @@ pub enum WeightsError {
         "tensor `{name}` is {found}, not {expected}: it was trained under another charter or on other columns"
     )]
     Shape { name: String, found: String, expected: String },
+    #[error("the heads were fitted to other application fields than the charter lists; train afresh")]
+    OtherFields,
 }
 
 #[derive(Default)]
@@ -85,6 +89,11 @@ impl<'a> Reader<'a> {
     /// How many inputs the network under this prefix says that it has.
     pub fn inputs(&self, prefix: &str) -> Result<usize, WeightsError> {
         Ok(self.0.tensor(&format!("{prefix}.hidden.weight"))?.shape().first().copied().unwrap_or(0))
+    }
+
+    /// How many tensors have a name that begins so.
+    pub fn count_under(&self, prefix: &str) -> usize {
+        self.0.names().into_iter().filter(|name| name.starts_with(prefix)).count()
     }
 
     pub fn weights(&self, prefix: &str, shape: Shape) -> Result<Floats, WeightsError> {

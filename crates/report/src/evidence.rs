@@ -2,7 +2,7 @@
 
 use charter::{Charter, CustomerKey, Learning, MemberId, MemberSet};
 use model::{
-    Heads, Layout,
+    Applications, Heads, Layout,
     alerts::Alerts,
     verdict::{Rule, Standing, Verdict},
 };
@@ -23,6 +23,11 @@ pub struct Evidence<'a> {
     pub embeddings: &'a [Vec<u8>],
     /// The bank's embeddings of some training customers, and their true labels.
     pub trained: (&'a [u8], Vec<bool>),
+    /// The application fields that the bank recorded, row by row. A null is read as the median, and draws no
+    /// alert, since a customer who has had no loan would name its terms on applying.
+    pub applications: Vec<f64>,
+    /// The same for the training customers.
+    pub trained_applications: Vec<f64>,
 }
 
 impl Evidence<'_> {
@@ -76,14 +81,20 @@ impl Evidence<'_> {
         }
     }
 
-    /// One more head, over all of the bank's towers as if they were one wide tower.
+    /// One more head, over all of the bank's towers as if they were one wide tower, and the application fields.
     fn bank_alone(&self) -> Option<Ranking> {
         let (charter, bank, (trained, labels)) = (self.charter, self.charter.bank(), &self.trained);
         let embedding_width = self.heads.layout().embedding_bytes(bank);
         let layout =
             Layout::new(vec![MemberSet::all(1)], &Learning { embedding_width, ..charter.learning.clone() });
-        let head = Heads::seeded(&layout, charter.seed).refit(&[trained], labels, charter.seed);
-        let risks = head.risks(&[Some(&self.embeddings[bank.index()])], self.customers.len());
+        let applications = Applications { fields: &charter.application, values: &self.trained_applications };
+        let head =
+            Heads::seeded(&layout, charter.seed).refit_with(&[trained], applications, labels, charter.seed);
+        let risks = head.risks_with(
+            &[Some(&self.embeddings[bank.index()])],
+            &self.applications,
+            self.customers.len(),
+        );
         self.rank(risks.into_iter().map(f64::from))
     }
 
@@ -96,7 +107,7 @@ impl Evidence<'_> {
         if let Some((member, average)) = &average {
             embeddings[member.index()] = Some(average);
         }
-        self.heads.risks(&embeddings, rows)
+        self.heads.risks_with(&embeddings, &self.applications, rows)
     }
 
     fn verdicts(&self, risks: &[f32]) -> Vec<Verdict> {

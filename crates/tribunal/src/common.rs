@@ -87,3 +87,23 @@ pub fn enter_node(file: &Path) -> anyhow::Result<NodeConfig> {
     std::env::set_current_dir(file.parent().unwrap_or(&file))?;
     Ok(config)
 }
+
+/// The terms of the loan that is asked about.
+#[derive(Args)]
+pub struct LoanTerms {
+    /// An application field that the charter names, as in --field amount=12000. May be repeated
+    #[arg(long = "field", value_name = "NAME=NUMBER", value_parser = field)]
+    fields: Vec<(String, serde_json::Number)>,
+}
+
+impl LoanTerms {
+    /// `None` if no field was given.
+    pub fn fields(self) -> Option<client::Fields> {
+        (!self.fields.is_empty()).then(|| self.fields.into_iter().collect())
+    }
+}
+
+fn field(text: &str) -> Result<(String, serde_json::Number), &'static str> {
+    let field = text.split_once('=').and_then(|(name, number)| Some((name.into(), number.parse().ok()?)));
+    field.ok_or("give a name and a number, such as amount=12000")
+}

@@ -1,15 +1,19 @@
 """What a gateway says about one customer."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal, Self
 
 
 @dataclass(frozen=True, slots=True)
 class Alert:
-    """A reason to refer. `no_record` has no member: it says that most members do not know the customer."""
+    """A reason to refer. Three have no member.
+
+    `no_record` says that most members do not know the customer, `incomplete` that an application field was
+    left out, and `anomaly` without a member that a field is outside the range that the model learned from.
+    """
 
     member: str | None
-    kind: Literal[ "replay", "anomaly", "no_record"]
+    kind: Literal[ "replay", "anomaly", "no_record", "incomplete"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,6 +58,10 @@ class Answer:
     drivers: tuple[Driver, ...]
     application_id: str | None = None
     """As it was sent."""
+    application: dict[str, float] = field(default_factory=dict, hash=False)
+    """The terms of the loan that this answer holds for."""
+    field_drivers: dict[str, float] = field(default_factory=dict, hash=False)
+    """With `explain`, what each of them added to the log-odds of default."""
     offer: Offer | None = None
     """None only in a refusal."""
     within_grace: bool = False
@@ -64,6 +72,8 @@ class Answer:
         return cls(
             customer_id=answer["customer_id"],
             application_id=answer.get("application_id"),
+            application=answer.get("application", {}),
+            field_drivers={each["field"]: each["log_odds"] for each in answer.get("field_drivers", ())},
             version=answer["version"],
             status=answer["status"],
             prediction=answer["prediction"],

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import json
+import math
 import operator
 import random
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple, Self, SupportsIndex, TypedDict, Unpack
+from typing import TYPE_CHECKING, Any, NamedTuple, Self, SupportsFloat, SupportsIndex, TypedDict, Unpack
 
 import urllib3
 
@@ -21,6 +22,8 @@ if TYPE_CHECKING:
     import pandas
 
 CustomerId = SupportsIndex | str
+# The terms of a loan, under the names in the charter's `application`.
+Fields = Mapping[str, SupportsFloat | None]
 
 # Customers in one request.
 CHUNK = 1000
@@ -89,9 +92,16 @@ class Client:
         cluster = json.loads(Path(file).read_text())
         return cls(cluster["gateways"], cluster["token"], authority=cluster.get("authority"), **options)
 
-    def score(self, customer: CustomerId, *, application_id: str | None = None, explain: bool = False) -> Answer:
-        """The answer and the decision log repeat `application_id`."""
-        request = {**_application(customer, application_id), "explain": explain}
+    def score(
+        self,
+        customer: CustomerId,
+        *,
+        application_id: str | None = None,
+        application: Fields | None = None,
+        explain: bool = False,
+    ) -> Answer:
+        """The answer and the decision log repeat `application_id`, and the loan's terms in `application`."""
+        request = {**_application(customer, application_id, application), "explain": explain}
         return self._ask("/v1/score", request, self._single)[0]
 
     def score_many(
@@ -99,32 +109,41 @@ class Client:
         customers: Iterable[CustomerId],
         *,
         application_ids: Iterable[str | None] | None = None,
+        applications: Iterable[Fields | None] | None = None,
         explain: bool = False,
     ) -> list[Answer]:
         """One answer for each, in order. A roll-out during a long call raises `version` part of the way."""
         if isinstance(customers, (str, bytes)) or isinstance(application_ids, (str, bytes)):
             raise TypeError("give `score_many` a list of IDs, or give this one to `score`")
         items: list[Any]
-        if application_ids is None:
+        if application_ids is None and applications is None:
             field, items = "customer_ids", [_id_text(customer) for customer in customers]
         else:
-            pairs = zip(customers, application_ids, strict=True)
-            field, items = "applications", [_application(*pair) for pair in pairs]
+            customers = list(customers)
+            nothing = [None] * len(customers)
+            ids = nothing if application_ids is None else application_ids
+            rows = zip(customers, ids, nothing if applications is None else applications, strict=True)
+            field, items = "applications", [_application(*row) for row in rows]
         answers: list[Answer] = []
         for start in range(0, len(items), CHUNK):
             request = {field: items[start : start + CHUNK], "explain": explain}
             answers += self._ask("/v1/score/batch", request, self._batch)
         return answers
 
-    def score_frame(self, frame: pandas.DataFrame, column: str = "customer_id") -> pandas.DataFrame:
+    def score_frame(
+        self, frame: pandas.DataFrame, column: str = "customer_id", *, fields: Sequence[str] = ()
+    ) -> pandas.DataFrame:
         """Scores the IDs in a column, or in an index of that name. Keeps the frame's index and order.
 
-        A column called `application_id` is sent along.
+        A column called `application_id` is sent along, and so are those in `fields`, as application fields.
         """
-        from .frames import application_ids, tabulate
+        from .frames import application_ids, applications, tabulate
 
         ids = frame[column] if column in frame.columns else frame.index.get_level_values(column)
-        return tabulate(self.score_many(ids.tolist(), application_ids=application_ids(frame)), frame.index)
+        answers = self.score_many(
+            ids.tolist(), application_ids=application_ids(frame), applications=applications(frame, fields)
+        )
+        return tabulate(answers, frame.index)
 
     def close(self) -> None:
         self._balancer.close()
@@ -189,8 +208,22 @@ class Client:
         raise Unavailable(f"HTTP {response.status}: {response.data[:200].decode(errors='replace')}")
 
 
-def _application(customer: CustomerId, application_id: str | None) -> dict[str, str | None]:
-    return {"customer_id": _id_text(customer), "application_id": application_id}
+def _application(customer: CustomerId, application_id: str | None, fields: Fields | None) -> dict[str, Any]:
+    request: dict[str, Any] = {"customer_id": _id_text(customer), "application_id": application_id}
+    if fields is not None:
+        request["application"] = {name: _number(name, value) for name, value in fields.items()}
+    return request
+
+
+def _number(name: str, value: SupportsFloat | None) -> float | None:
+    """None and NaN leave the field out."""
+    if value is None:
+        return None
+    if isinstance(value, (bool, str)) or not hasattr(value, "__float__"):
+        raise TypeError(f"the application field {name!r} must be a number, not {value!r}")
+    if math.isinf(value):
+        raise ValueError(f"the application field {name!r} must be finite")
+    return None if math.isnan(value) else float(value)
 
 
 def _id_text(customer: CustomerId) -> str:

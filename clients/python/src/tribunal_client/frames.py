@@ -14,6 +14,13 @@ def application_ids(frame: pandas.DataFrame) -> list[str | None] | None:
     return [None if pandas.isna(each) else each for each in frame["application_id"].astype("string")]
 
 
+def applications(frame: pandas.DataFrame, fields: Sequence[str]) -> list[dict[str, float]] | None:
+    if not fields:
+        return None
+    rows = frame[list(fields)].itertuples(index=False, name=None)
+    return [{name: value for name, value in zip(fields, row) if not pandas.isna(value)} for row in rows]
+
+
 def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame:
     def column(field: str, dtype: str) -> pandas.Series:
         return pandas.Series([getattr(answer, field) for answer in answers], dtype=dtype)

@@ -145,6 +145,19 @@ impl Source {
         self.columns.contains_key(LABEL_COLUMN)
     }
 
+    /// Fails unless there is a column for each of the charter's application fields.
+    pub fn require_fields(&self, fields: &[String]) -> Result<(), DataError> {
+        let lacking = fields.iter().find(|&field| !self.columns.contains_key(field));
+        lacking.map_or(Ok(()), |field| Err(self.error(Problem::NoField(field.clone()))))
+    }
+
+    /// The same file, as if it did not have these columns.
+    #[must_use]
+    pub fn without(mut self, columns: &[String]) -> Self {
+        self.columns.retain(|name, _| !columns.contains(name));
+        self
+    }
+
     /// The label holder's customers in a roster's order, and their labels.
     pub fn labels(&self) -> Result<(CustomerList, Vec<Option<bool>>), DataError> {
         if !self.has_labels() {

@@ -2,7 +2,7 @@
 
 use std::{fs::File, io::BufWriter, ops::Range, sync::Arc};
 
-use arrow_array::{ArrayRef, Int8Array, UInt64Array};
+use arrow_array::{ArrayRef, Int8Array, UInt32Array, UInt64Array};
 use arrow_schema::{DataType, Field, Schema};
 use parquet::{
     arrow::{ArrowWriter, arrow_writer::compute_leaves},
@@ -20,6 +20,8 @@ use super::{
 use crate::{ID_COLUMN, LABEL_COLUMN};
 
 const GROUP_ROWS: u64 = 131_072;
+/// They follow the bank's label, in the order of [`World::loan`].
+const LOAN_COLUMNS: [&str; 2] = ["amount", "term"];
 /// A prime above any number of customers, so that stepping by a power of it visits each exactly once.
 const STRIDE_PRIME: u128 = (1 << 61) - 1;
 
@@ -84,7 +86,12 @@ impl<'a> MemberFile<'a> {
     pub fn fields(&self) -> Vec<Field> {
         let labels = (self.member == 0).then(|| Field::new(LABEL_COLUMN, DataType::Int8, true));
         let ids = Field::new(ID_COLUMN, DataType::UInt64, false);
-        [ids].into_iter().chain(self.columns.iter().map(Column::field)).chain(labels).collect()
+        let has_loans = self.member == 0 && self.world.settings.application > 0.0;
+        let loans = LOAN_COLUMNS
+            .into_iter()
+            .filter(|_| has_loans)
+            .map(|name| Field::new(name, DataType::UInt32, false));
+        [ids].into_iter().chain(self.columns.iter().map(Column::field)).chain(labels).chain(loans).collect()
     }
 
     /// The cells of the field at `position`.
@@ -95,6 +102,10 @@ impl<'a> MemberFile<'a> {
                 indices.iter().map(|&index| world.customer_number(index)),
             )),
             Some(Some(column)) => column.cells(&habits[column.habit], rng),
+            Some(None) if position > self.columns.len() + 1 => {
+                let term = |&index: &u64| world.loan(index)[position - self.columns.len() - 2];
+                Arc::new(UInt32Array::from(indices.par_iter().map(term).collect::<Vec<_>>()))
+            }
             Some(None) => {
                 let label = |&index: &u64| world.is_labelled(index).then(|| i8::from(world.defaults(index)));
                 Arc::new(Int8Array::from(indices.par_iter().map(label).collect::<Vec<_>>()))

@@ -43,6 +43,15 @@ pub struct Settings {
     /// Of all the signal's variance, the share that only two members together can see.
     #[arg(long, default_value_t = Settings::default().interactions)]
     pub interactions: f64,
+    /// Of all the signal's variance, the share that comes from the loan's terms. Above 0, the bank's file gains
+    /// the columns `amount` and `term`.
+    #[arg(long, default_value_t = Settings::default().application)]
+    #[serde(default)]
+    pub application: f64,
+    /// Of that, the share that acts through the other members: a large loan makes their columns matter more.
+    #[arg(long, default_value_t = Settings::default().application_interactions)]
+    #[serde(default)]
+    pub application_interactions: f64,
     /// The variance of the bank's private signal, over another member's. It sees repayments, so it knows more.
     #[arg(long, default_value_t = Settings::default().bank_weight)]
     pub bank_weight: f64,
@@ -77,6 +86,8 @@ impl Default for Settings {
             members: 5,
             shared: 0.5,
             interactions: 0.05,
+            application: 0.0,
+            application_interactions: 0.0,
             bank_weight: 2.0,
             useless: 0,
             missing: 0.05,
@@ -97,6 +108,8 @@ impl Settings {
             ("features", self.features as f64, self.members as f64, MAX_FEATURES as f64),
             ("shared", self.shared, 0.0, 1.0),
             ("interactions", self.interactions, 0.0, 1.0),
+            ("application", self.application, 0.0, 1.0),
+            ("application_interactions", self.application_interactions, 0.0, 1.0),
             ("bank_weight", self.bank_weight, 0.0, 1000.0),
             ("useless", self.useless as f64, 0.0, self.members as f64),
             ("missing", self.missing, 0.0, 0.9),
@@ -204,6 +217,11 @@ impl World {
     /// The true probability of default, which no model can beat.
     pub fn probability(&self, index: u64) -> f64 {
         self.risk.probability(&self.factors(index))
+    }
+
+    /// The loan that the customer took: its amount, and its term in months.
+    pub fn loan(&self, index: u64) -> [u32; 2] {
+        self.factors(index).loan.terms()
     }
 
     /// The outcome, whether or not the bank's file shows it.

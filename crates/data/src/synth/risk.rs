@@ -15,6 +15,27 @@ const CALIBRATION_CUSTOMERS: u64 = 50_000;
 pub(super) struct Factors {
     pub common: [f32; COMMON_FACTORS],
     pub private: [[f32; PRIVATE_FACTORS]; MAX_MEMBERS],
+    pub loan: Loan,
+}
+
+/// The loan that a customer took. Larger loans tend to be longer.
+pub(super) struct Loan {
+    /// A standard normal.
+    size: f32,
+    /// A whole number from -2 to 2.
+    length: f32,
+}
+
+impl Loan {
+    fn draw(rng: &mut SeededRng) -> Self {
+        let size = rng.normal();
+        Self { size, length: (0.5 * size + 0.87 * rng.normal()).round().clamp(-2.0, 2.0) }
+    }
+
+    /// An amount in hundreds around 10,000, and a term of 12 to 60 months.
+    pub fn terms(&self) -> [u32; 2] {
+        [100 * (100.0 * libm::expf(0.6 * self.size)).round() as u32, (36.0 + 12.0 * self.length) as u32]
+    }
 }
 
 impl Factors {
@@ -22,6 +43,7 @@ impl Factors {
         Self {
             common: std::array::from_fn(|_| rng.normal()),
             private: std::array::from_fn(|_| std::array::from_fn(|_| rng.normal())),
+            loan: Loan::draw(&mut rng),
         }
     }
 }
@@ -33,13 +55,16 @@ pub(super) struct Risk {
     common_weight: f32,
     private_weight: f32,
     interaction_weight: f32,
+    loan_weight: f32,
+    loan_interaction_weight: f32,
     intercept: f32,
 }
 
 impl Risk {
     /// Shares the variance out as the settings say, and finds the intercept that gives their default rate.
     pub fn calibrate(settings: &Settings, rng: SeededRng) -> Self {
-        let weight = |share: f64| SPREAD * share.sqrt() as f32;
+        let weight = |share: f64| SPREAD * (share * (1.0 - settings.application)).sqrt() as f32;
+        let loan_weight = |share: f64| SPREAD * (share * settings.application).sqrt() as f32;
         let additive = 1.0 - settings.interactions;
         let mut risk = Self {
             members: settings.members,
@@ -47,6 +72,8 @@ impl Risk {
             common_weight: weight(additive * settings.shared),
             private_weight: weight(additive * (1.0 - settings.shared)),
             interaction_weight: weight(settings.interactions),
+            loan_weight: loan_weight(1.0 - settings.application_interactions),
+            loan_interaction_weight: loan_weight(settings.application_interactions),
             intercept: 0.0,
         };
         let signals: Vec<f32> =
@@ -63,7 +90,7 @@ impl Risk {
         sigmoid(self.intercept + self.signal(factors))
     }
 
-    /// Each of the three parts has unit variance before it is weighted.
+    /// Each part has unit variance before it is weighted.
     fn signal(&self, factors: &Factors) -> f32 {
         let [strain, instability, thin_means] = factors.common;
         let common = 0.74 * strain + 0.5 * hinge(instability) + 0.4 * thin_means + 0.2 * strain * thin_means;
@@ -78,7 +105,16 @@ impl Risk {
         let products = members.iter().zip(members.iter().cycle().skip(1)).map(|(one, next)| one[0] * next[1]);
         let interactions = products.sum::<f32>() / (self.members as f32).sqrt();
 
-        self.common_weight * common + self.private_weight * private + self.interaction_weight * interactions
+        let Loan { size, length } = factors.loan;
+        let conduct_elsewhere =
+            members[1..].iter().map(|[conduct, _]| conduct).sum::<f32>() / ((self.members - 1) as f32).sqrt();
+        let loan = self.loan_weight * (0.7 * size + 0.45 * length)
+            + self.loan_interaction_weight * size * conduct_elsewhere;
+
+        self.common_weight * common
+            + self.private_weight * private
+            + self.interaction_weight * interactions
+            + loan
     }
 }
 

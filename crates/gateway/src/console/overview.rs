@@ -53,6 +53,8 @@ pub struct Overview {
 struct Served {
     version: Version,
     cutoff: f64,
+    /// The names of its application fields.
+    application: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -124,7 +126,11 @@ impl Observer {
             gateway: node.name.clone(),
             label_holder: charter.label_holder.clone(),
             members: charter.names(charter.everyone()),
-            served: served.map(|it| Served { version: it.publication.version, cutoff: it.charter.cutoff }),
+            served: served.map(|it| Served {
+                version: it.publication.version,
+                cutoff: it.charter.cutoff,
+                application: it.charter.application.clone(),
+            }),
             nodes,
             traffic: Rates::of(self.roll.traffic().collect(), own),
             status,

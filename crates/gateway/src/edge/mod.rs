@@ -90,6 +90,21 @@ fn routes() -> Router<Arc<Edge>> {
         .fallback(async || Rejection::NoSuchPath)
 }
 
+/// Why none of a call's applications was scored.
+#[derive(Debug, thiserror::Error)]
+enum Unanswered {
+    #[error("{}", .0.reason())]
+    Refused(Refusal),
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+}
+
+impl From<Refusal> for Unanswered {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
 impl Edge {
     /// Checks the token and its permission, before any of the body is read.
     pub fn admit(
@@ -105,32 +120,53 @@ impl Edge {
         Ok((holder, request.into_body()))
     }
 
-    async fn judge(&self, applications: &[Application]) -> Result<Vec<Answer>, Refusal> {
+    async fn judge(&self, applications: &[Application]) -> Result<Vec<Answer>, Unanswered> {
         let _turn = self.admission.admit(applications.len()).await?;
         let (scorer, mut answers) =
             (Scorer::pin(&self.versions).await?, Vec::with_capacity(applications.len()));
+        for (at, application) in applications.iter().enumerate() {
+            application.check_fields(scorer.charter(), &self.node.charter).map_err(|rejection| {
+                match applications {
+                    [_] => rejection,
+                    _ => Rejection::InApplication(at, rejection.into()),
+                }
+            })?;
+        }
         for some in applications.chunks(APPLICATIONS_PER_TURN) {
             if !answers.is_empty() {
                 tokio::task::yield_now().await;
             }
-            answers.extend(
-                some.iter().map(|application| scorer.score(application.customer, application.explain)),
-            );
+            answers.extend(some.iter().map(|application| {
+                scorer.score(
+                    application.customer,
+                    application.field_values(scorer.charter()),
+                    application.explain,
+                )
+            }));
         }
         Ok(answers)
     }
 
     /// Every protocol gets its answers here, so none can send one that is not in the decision log.
-    pub async fn score(&self, applications: &mut [Application], holder: &Holder) -> Vec<Answer> {
+    pub async fn score(
+        &self,
+        applications: &mut [Application],
+        holder: &Holder,
+    ) -> Result<Vec<Answer>, Rejection> {
         let began = Instant::now();
-        let mut answers = self.judge(applications).await.unwrap_or_else(|refusal| {
-            applications.iter().map(|application| Answer::refused(application.customer, refusal)).collect()
-        });
+        let mut answers = match self.judge(applications).await {
+            Ok(answers) => answers,
+            Err(Unanswered::Refused(refusal)) => applications
+                .iter()
+                .map(|application| Answer::refused(application.customer, refusal))
+                .collect(),
+            Err(Unanswered::Rejected(rejection)) => return Err(rejection),
+        };
         for (answer, application) in answers.iter_mut().zip(applications) {
             answer.application_id = application.id.take();
         }
         self.log.record(&mut answers, &holder.name).await;
         self.metrics.note_request(&answers, began.elapsed());
-        answers
+        Ok(answers)
     }
 }

@@ -1,6 +1,8 @@
 //! Reading what a client sends, and saying what is wrong with it.
 
-use charter::CustomerId;
+use std::{collections::BTreeMap, sync::Arc};
+
+use charter::{Charter, CustomerId, FieldValues, MAX_FIELD_NAME_BYTES};
 use cluster::config::Permission;
 use schemars::{JsonSchema, Schema};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -23,6 +25,11 @@ pub struct Single {
     #[schemars(with = "Option<String>", length(min = 1, max = MAX_APPLICATION_ID_CHARS))]
     #[schemars(pattern(r"^[^\x00-\x1f\x7f-\x9f]+$"))]
     application_id: Value,
+    /// The terms of the loan, under the names in the charter's `application`. A field that is left out, or
+    /// null, draws the alert `incomplete`. One that the charter does not name is an error.
+    #[serde(default)]
+    #[schemars(with = "Option<BTreeMap<String, Option<f64>>>")]
+    application: Value,
     /// Adds what lies behind the answer. The token must allow it.
     #[serde(default)]
     #[schemars(with = "Option<bool>")]
@@ -62,6 +69,8 @@ pub struct Application {
     pub customer: CustomerId,
     /// The client's own name for it, which the answer and the decision log repeat.
     pub id: Option<String>,
+    /// The application fields by name, with NaN for a null. Only a version can say which names are right.
+    pub fields: Vec<(Arc<str>, f64)>,
     pub explain: bool,
     /// Implies `explain`.
     pub receipt: bool,
@@ -69,7 +78,44 @@ pub struct Application {
 
 impl From<CustomerId> for Application {
     fn from(customer: CustomerId) -> Self {
-        Self { customer, id: None, explain: false, receipt: false }
+        Self { customer, id: None, fields: Vec::new(), explain: false, receipt: false }
+    }
+}
+
+impl Application {
+    /// Fails on a field that neither charter names. After an amendment, clients may so begin to send a
+    /// new field before the first version that reads it is served.
+    pub fn check_fields(&self, served: &Charter, latest: &Charter) -> Result<(), Rejection> {
+        let names = |charter: &Charter, name: &str| charter.application.iter().any(|field| field == name);
+        match self.fields.iter().find(|(name, _)| !names(served, name) && !names(latest, name)) {
+            Some((name, _)) => {
+                Err(Rejection::UnknownField { field: shortened(name), known: served.application.clone() })
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub fn field_values(&self, charter: &Charter) -> FieldValues {
+        FieldValues::new(charter, |field| {
+            self.fields.iter().find(|(name, _)| **name == *field).map(|&(_, value)| value)
+        })
+    }
+}
+
+/// A name that is safe to quote back, however long a client made it.
+pub fn shortened(field: &str) -> String {
+    field.chars().take(2 * MAX_FIELD_NAME_BYTES).collect()
+}
+
+fn fields(application: Value) -> Result<Vec<(Arc<str>, f64)>, Rejection> {
+    let field = |(name, value): (String, Value)| match value.as_f64() {
+        None if !value.is_null() => Err(Rejection::NotANumber(shortened(&name))),
+        number => Ok((name.into(), number.unwrap_or(f64::NAN))),
+    };
+    match application {
+        Value::Null => Ok(Vec::new()),
+        Value::Object(fields) => fields.into_iter().map(field).collect(),
+        _ => Err(Rejection::NotFields),
     }
 }
 
@@ -137,7 +183,7 @@ impl Single {
         if explain {
             permissions.require(Permission::Explain)?;
         }
-        Ok(Application { customer, id, explain, receipt })
+        Ok(Application { customer, id, fields: fields(self.application)?, explain, receipt })
     }
 }
 
@@ -196,6 +242,12 @@ pub enum Rejection {
     NotAnId(String),
     #[error("`application_id` must be a string of 1 to {MAX_APPLICATION_ID_CHARS} printable characters")]
     NotAnApplicationId,
+    #[error("`application` must be an object, such as {{\"amount\": 12000}}")]
+    NotFields,
+    #[error("the application field `{0}` must be a number")]
+    NotANumber(String),
+    #[error("`{field}` is not an application field; the charter names {known:?}")]
+    UnknownField { field: String, known: Vec<String> },
     #[error("send either `customer_ids` or `applications`, which must be a list")]
     NotAList,
     #[error("a batch gives no `receipt`; ask for each at POST /v1/score")]

@@ -81,7 +81,7 @@ fn killing_a_gateway_loses_nothing() {
 fn nor_does_it_when_requests_share_connections() {
     let [doomed, other] = [Health::Slow(Duration::from_millis(40)); 2].map(Gateway::start);
     let load = load(gateways(&[&doomed, &other]), 2.0);
-    let running = thread::spawn(|| load.run_over(Http::Two).unwrap());
+    let running = thread::spawn(|| load.run_over(Http::Two, None).unwrap());
     wait_for_requests(&doomed, 20);
     doomed.set(Health::Killed);
     assert_eq!(running.join().unwrap().by_status, healthy(4));

@@ -31,7 +31,12 @@ impl Session {
             ]);
         };
 
-        let changes = profile.changes_since(&served, order.preprocessing.is_some());
+        let mut changes = profile.changes_since(&served, order.preprocessing.is_some());
+        if self.member() == self.charter().bank() {
+            // An amendment that makes a column an application field takes it out of the table.
+            let fields = &self.charter().application;
+            changes.retain(|change| !matches!(change, Change::ColumnGone(column) if fields.contains(column)));
+        }
         for change in &changes {
             tracing::warn!(run = self.run.0, %change, "the data differs from the served version's");
         }

@@ -113,8 +113,10 @@ impl Session {
         let (cancel, (sender, mut shards)) = (CancelOnDrop::default(), mpsc::channel(1));
         let cancelled = cancel.0.clone();
         let read = blocking(move || {
-            let source = Source::find(&home.data, &name)?;
             let is_label_holder = name == home.node.charter.label_holder;
+            // The heads read the application fields from each request. A tower would add the last loan's.
+            let fields = if is_label_holder { &home.node.charter.application[..] } else { &[] };
+            let source = Source::find(&home.data, &name)?.without(fields);
             let preprocessing =
                 earlier.map_or_else(|| Preprocessing::fit(&source, &roster, is_label_holder), Ok)?;
             let emit = |shard| sender.blocking_send(shard).map_err(|_| io::ErrorKind::Interrupted.into());

@@ -35,6 +35,11 @@ pub struct Alerts {
     pub anomaly: MemberSet,
     /// No majority of the members holds a record of the customer, who may be an invented identity.
     pub no_record: bool,
+    /// The application leaves out a field that the charter names. This and the next come from the
+    /// request, so they are no part of a bundle.
+    pub incomplete: bool,
+    /// A field lies outside the range of all the loans that the heads were fitted to.
+    pub out_of_range: bool,
 }
 
 impl Alerts {
@@ -46,7 +51,7 @@ impl Alerts {
 
     pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
         let [replay, anomaly, no_record] = bytes.map(MemberSet::from_bits);
-        Self { replay, anomaly, no_record: !no_record.is_empty() }
+        Self { replay, anomaly, no_record: !no_record.is_empty(), ..Self::default() }
     }
 
     pub fn is_empty(self) -> bool {

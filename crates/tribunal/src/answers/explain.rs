@@ -4,9 +4,9 @@ use std::fmt;
 
 use charter::CustomerId;
 use clap::Args;
-use client::{Answer, Client};
+use client::{Answer, Application, Client};
 
-use crate::common::Reporting;
+use crate::common::{LoanTerms, Reporting};
 
 /// The characters in a bar, on each side of zero.
 const BAR_WIDTH: usize = 12;
@@ -18,16 +18,33 @@ pub struct Explain {
     /// An ID, such as one that `tribunal customers` prints
     #[arg(allow_negative_numbers = true)]
     customer: CustomerId,
+    #[command(flatten)]
+    terms: LoanTerms,
 }
 
 impl Explain {
     pub async fn run(self) -> anyhow::Result<()> {
-        let answer = Client::new(self.target.cluster.gateways()?)?.score(self.customer, true).await?;
+        let fields = self.terms.fields();
+        let application =
+            Application { application: fields.as_ref(), ..Application::new(self.customer, true) };
+        let answer = Client::new(self.target.cluster.gateways()?)?.decide(&application).await?;
         if let Some(reason) = &answer.reason {
             anyhow::bail!("customer {} was refused: {reason}", self.customer);
         }
         self.target.print(&answer, InWords(&answer))
     }
+}
+
+/// The members and the application fields together, with the one that adds the most risk first.
+fn drivers(answer: &Answer) -> Vec<(String, f64)> {
+    let members = answer.drivers.iter().flatten().map(|driver| (driver.member.clone(), driver.log_odds));
+    let fields = answer.field_drivers.iter().flatten().map(|driver| {
+        let value = answer.application.as_ref().and_then(|fields| fields.get(&driver.field));
+        (format!("{} = {}", driver.field, value.map_or("?".into(), ToString::to_string)), driver.log_odds)
+    });
+    let mut drivers: Vec<_> = members.chain(fields).collect();
+    drivers.sort_by(|a, b| b.1.total_cmp(&a.1));
+    drivers
 }
 
 struct InWords<'a>(&'a Answer);
@@ -44,15 +61,15 @@ impl fmt::Display for InWords<'_> {
         }
         writeln!(f)?;
 
-        let drivers = self.0.drivers.as_deref().unwrap_or_default();
-        let names = drivers.iter().map(|driver| driver.member.len()).fold("member".len(), usize::max);
-        let longest = drivers.iter().map(|driver| driver.log_odds.abs()).fold(1.0, f64::max);
+        let drivers = drivers(self.0);
+        let names = drivers.iter().map(|(name, _)| name.len()).fold("member".len(), usize::max);
+        let longest = drivers.iter().map(|(_, log_odds)| log_odds.abs()).fold(1.0, f64::max);
         writeln!(f, "{:names$}  log-odds    odds  {:>BAR_WIDTH$}|against", "member", "for")?;
-        for driver in drivers {
-            let (log_odds, odds) = (driver.log_odds, format!("×{:.2}", driver.log_odds.exp()));
+        for (name, log_odds) in drivers {
+            let odds = format!("×{:.2}", log_odds.exp());
             let bar = |length: f64| "█".repeat((length / longest * BAR_WIDTH as f64).round() as usize);
             let (left, right) = (bar(-log_odds), bar(log_odds));
-            writeln!(f, "{:names$}  {log_odds:+8.2}  {odds:>6}  {left:>BAR_WIDTH$}|{right}", driver.member)?;
+            writeln!(f, "{name:names$}  {log_odds:+8.2}  {odds:>6}  {left:>BAR_WIDTH$}|{right}")?;
         }
         writeln!(f)?;
         for (what, members) in [("could flip it", could_flip), ("missing", missing)] {

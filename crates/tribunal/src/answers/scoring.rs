@@ -4,9 +4,9 @@ use std::io::Write;
 
 use charter::CustomerId;
 use clap::Args;
-use client::Client;
+use client::{Application, Client};
 
-use crate::common::Target;
+use crate::common::{LoanTerms, Target};
 
 #[derive(Args)]
 pub struct Customers {
@@ -33,6 +33,8 @@ pub struct Score {
     /// IDs, such as those that `tribunal customers` prints
     #[arg(required = true, value_name = "CUSTOMER", allow_negative_numbers = true)]
     customers: Vec<CustomerId>,
+    #[command(flatten)]
+    terms: LoanTerms,
     /// Add each panel's risk
     #[arg(long)]
     explain: bool,
@@ -44,13 +46,19 @@ pub struct Score {
 impl Score {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = Client::new(self.cluster.gateways()?)?;
+        let fields = self.terms.fields();
+        let apply = |customer| Application {
+            application: fields.as_ref(),
+            ..Application::new(customer, self.explain)
+        };
+        let applications: Vec<_> = self.customers.into_iter().map(apply).collect();
         if self.receipt {
-            for customer in self.customers {
-                writeln!(std::io::stdout(), "{}", client.receipt(customer).await?)?;
+            for application in &applications {
+                writeln!(std::io::stdout(), "{}", client.receipt_for(application).await?)?;
             }
             return Ok(());
         }
-        for answer in client.score_all(&self.customers, self.explain).await? {
+        for answer in client.decide_all(&applications).await? {
             writeln!(std::io::stdout(), "{}", serde_json::to_string(&answer)?)?;
         }
         Ok(())

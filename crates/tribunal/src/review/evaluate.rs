@@ -4,8 +4,8 @@ use std::{fmt, path::PathBuf};
 
 use anyhow::ensure;
 use clap::Args;
-use client::{Answer, Client, Prediction, Status};
-use data::{Roster, Source};
+use client::{Answer, Application, Client, Fields, Prediction, Status};
+use data::{LoanTerms, Roster, Source};
 use serde::Serialize;
 
 use crate::common::Reporting;
@@ -24,9 +24,11 @@ pub struct Evaluate {
 
 impl Evaluate {
     pub async fn run(self) -> anyhow::Result<()> {
-        let bank = self.target.cluster.operator()?.charter.label_holder.clone();
+        let operator = self.target.cluster.operator()?;
+        let (bank, names) = (operator.charter.label_holder.clone(), &operator.charter.application);
         let (earlier, seen) = Source::find(&self.data, &bank)?.labels()?;
-        let (later, outcomes) = Source::find(&self.outcomes, &bank)?.labels()?;
+        let source = Source::find(&self.outcomes, &bank)?;
+        let (later, outcomes) = source.labels()?;
         let later = Roster::for_inspection(&later)?;
         let unseen = earlier.iter().zip(seen).filter(|(_, label)| label.is_none());
         let (customers, defaults): (Vec<_>, Vec<_>) = unseen
@@ -37,7 +39,21 @@ impl Evaluate {
             "no customer has a null label in --data and an outcome in --outcomes. \
             To try this, run `tribunal synth` twice, with `--unlabelled 0.1` for --data"
         );
-        let answers = Client::new(self.target.cluster.gateways()?)?.score_all(&customers, false).await?;
+        // An outcome belongs to a loan, so each customer applies for the one that is recorded beside it.
+        let terms = LoanTerms::read(&source, names, &later)?;
+        let recorded = |&customer| -> Fields {
+            let values = names.iter().zip(terms.pick(later.row(customer).as_slice()));
+            values
+                .filter_map(|(name, value)| Some((name.clone(), serde_json::Number::from_f64(value)?)))
+                .collect()
+        };
+        let fields: Vec<_> = customers.iter().map(recorded).collect();
+        let apply = |(&customer, fields)| Application {
+            application: Some(fields),
+            ..Application::new(customer, false)
+        };
+        let applications: Vec<_> = customers.iter().zip(&fields).map(apply).collect();
+        let answers = Client::new(self.target.cluster.gateways()?)?.decide_all(&applications).await?;
         let quality = Quality::of(&answers, defaults);
         self.target.print(&quality, &quality)
     }

@@ -6,7 +6,7 @@ use clap::Args;
 use client::Http;
 use load::{Keys, Traffic};
 
-use crate::common::Reporting;
+use crate::common::{LoanTerms, Reporting};
 
 #[derive(Args)]
 pub struct Load {
@@ -30,6 +30,8 @@ pub struct Load {
     /// Record every request and answer, as JSON lines
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    #[command(flatten)]
+    terms: LoanTerms,
     /// Ask for each panel's risk
     #[arg(long)]
     explain: bool,
@@ -63,7 +65,7 @@ impl Load {
             gateways.urls = self.gateways;
         }
         let load = load::Load { gateways, traffic, history, explain, threads };
-        let report = cluster::blocking(move || load.run_over(self.http)).await?;
+        let report = cluster::blocking(move || load.run_over(self.http, self.terms.fields())).await?;
         self.target.print(&report, &report)
     }
 }

@@ -16,6 +16,11 @@ use cluster::{
 
 use super::keys::Folder;
 
+const FIELDS_WARNING: &str = "\
+WARNING: every panel takes these from the bank on trust, so a certificate is no defence against a lie in them.
+They must be only the terms that bind the loan, such as its amount and length. A claim about the applicant,
+such as income, must stay an ordinary column of the bank's. Nothing but your review can tell the two apart.";
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Draft a charter from the members' cards
@@ -145,8 +150,12 @@ fn terms(charter: &Charter) -> Vec<String> {
 
 fn standing(file: &CharterFile) -> String {
     let (digest, unsigned) = (file.draft.digest(), file.draft.names(file.unsigned_by()));
-    match &unsigned[..] {
+    let signatures = match &unsigned[..] {
         [] => format!("Charter {digest:.32} is signed by every member."),
         _ => format!("Charter {digest:.32} awaits the signature of {}.", unsigned.join(", ")),
+    };
+    match &file.draft.application[..] {
+        [] => signatures,
+        fields => format!("Application fields: {}.\n{FIELDS_WARNING}\n\n{signatures}", fields.join(", ")),
     }
 }

@@ -1,6 +1,7 @@
 //! Whole consortia on real processes, driven as a user would drive them.
 
 mod answers;
+mod application_fields;
 mod attacks;
 mod bad_input;
 mod broken_data;

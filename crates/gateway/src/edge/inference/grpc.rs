@@ -27,7 +27,7 @@ use tonic::{Code, Status};
 
 use super::{
     Call, EXTENSIONS, Failure, Model, NAME, RELEASE, Reply,
-    input::{self, Datatype, Input},
+    input::{self, Datatype, Input, Sorted},
     output::{self, Metadata},
 };
 use crate::edge::{
@@ -76,7 +76,8 @@ async fn model_ready(edge: &Edge, request: Request, caller: &Caller) -> Result<B
 
 async fn model_metadata(edge: &Edge, request: Request, caller: &Caller) -> Result<Bytes, Failure> {
     let (ModelRequest { name, version }, ..) = receive(edge, request, caller).await?;
-    let (version, (inputs, outputs)) = (Model { name, version }.resolve(edge).await?, output::signature());
+    let served = Model { name, version }.resolve(edge).await?;
+    let (version, (inputs, outputs)) = (served.version(), output::signature(&served.charter));
     let metadata = ModelMetadataResponse {
         name: NAME.into(),
         versions: vec![version.to_string()],
@@ -116,8 +117,9 @@ fn call(request: ModelInferRequest) -> Result<(Call, String), Failure> {
         .enumerate()
         .map(|(at, it)| (it, it.contents.as_ref().unwrap_or(&none), raw.get(at)))
         .collect();
-    let (&(tensor, contents, raw), ids) = input::sort(&inputs, |(tensor, ..)| &tensor.name)?;
-    let input = Input::new(&tensor.name, &tensor.datatype, &tensor.shape)?;
+    let Sorted { customers: &(tensor, contents, raw), application_ids, fields } =
+        input::sort(&inputs, |(tensor, ..)| &tensor.name)?;
+    let input = Input::new(&tensor.datatype, &tensor.shape)?;
     let mut applications = match (raw, input.datatype) {
         (None, Datatype::Uint64) => {
             input.customers(contents.uint64_contents.iter().map(|&id| Some(CustomerId::from(id))))
@@ -130,10 +132,18 @@ fn call(request: ModelInferRequest) -> Result<(Call, String), Failure> {
         }
         (Some(raw), _) => input.raw(raw),
     }?;
-    if let Some((tensor, contents, raw)) = ids {
+    if let Some((tensor, contents, raw)) = application_ids {
         let listed = contents.bytes_contents.iter().map(|id| Some(&id[..]));
         let raw = input::raw_strings(raw.map_or(&[], |raw| raw));
         input::add_ids(&mut applications, &tensor.datatype, listed.chain(raw))?;
+    }
+    for &(tensor, contents, raw) in fields {
+        let listed = (contents.fp64_contents.iter().copied())
+            .chain(contents.fp32_contents.iter().map(|&value| value.into()))
+            .chain(contents.int64_contents.iter().map(|&value| value as f64))
+            .chain(contents.int_contents.iter().map(|&value| value.into()));
+        let raw = raw.map_or(&[][..], |raw| raw);
+        input::add_field(&mut applications, (&tensor.name, &tensor.datatype), listed.map(Some), raw)?;
     }
     let outputs = output::requested(request.outputs.iter().map(|output| output.name.as_str()))?;
     let model = Model { name: request.model_name, version: request.model_version };
@@ -173,7 +183,7 @@ fn prefix_of(message_bytes: usize) -> [u8; 5] {
 
 impl From<Metadata> for TensorMetadata {
     fn from(Metadata { name, datatype, shape }: Metadata) -> Self {
-        Self { name: name.into(), datatype: datatype.into(), shape }
+        Self { name, datatype: datatype.into(), shape }
     }
 }
 

@@ -1,6 +1,8 @@
-//! The input tensors: customer IDs, as integers or as strings, and optionally application IDs.
+//! The input tensors: customer IDs, as integers or as strings, and optionally application IDs and fields.
 
-use charter::CustomerId;
+use std::sync::Arc;
+
+use charter::{CustomerId, MAX_FIELDS};
 
 use super::Failure;
 use crate::edge::request::{self, Application, MAX_BATCH_CUSTOMERS, Rejection};
@@ -21,14 +23,60 @@ pub struct Input {
     rows: usize,
 }
 
-/// A request's tensor of customers, and its tensor of application IDs if it has one.
-pub fn sort<T>(inputs: &[T], name: impl Fn(&T) -> &str) -> Result<(&T, Option<&T>), Failure> {
-    match inputs {
-        [customers] => Ok((customers, None)),
-        [customers, ids] if name(ids) == APPLICATION_ID => Ok((customers, Some(ids))),
-        [ids, customers] if name(ids) == APPLICATION_ID => Ok((customers, Some(ids))),
-        _ => Err(Failure::malformed(format!("send one input, `{NAME}`, and optionally `{APPLICATION_ID}`"))),
+/// A request's tensors, by what they hold.
+pub struct Sorted<'a, T> {
+    pub customers: &'a T,
+    pub application_ids: Option<&'a T>,
+    /// One for each application field that is sent.
+    pub fields: Vec<&'a T>,
+}
+
+pub fn sort<T>(inputs: &[T], name: impl Fn(&T) -> &str) -> Result<Sorted<'_, T>, Failure> {
+    let named = |wanted: &str| inputs.iter().find(|&input| name(input) == wanted);
+    let fields: Vec<_> =
+        inputs.iter().filter(|&input| ![NAME, APPLICATION_ID].contains(&name(input))).collect();
+    let repeats = |at: usize| inputs[..at].iter().any(|earlier| name(earlier) == name(&inputs[at]));
+    match named(NAME) {
+        Some(customers) if fields.len() <= MAX_FIELDS && !(0..inputs.len()).any(repeats) => {
+            Ok(Sorted { customers, application_ids: named(APPLICATION_ID), fields })
+        }
+        _ => Err(Failure::malformed(format!(
+            "send one input called `{NAME}`, and at most one for `{APPLICATION_ID}` and for each application field"
+        ))),
     }
+}
+
+/// Reads one number of a raw tensor.
+type Decoder = fn(&[u8]) -> Option<f64>;
+
+/// Gives each application a field from a tensor of this name and datatype, whose numbers are `listed` or
+/// `raw`. NaN stands for a field that is left out, and `None` for an element that is not a number.
+pub fn add_field(
+    applications: &mut [Application],
+    (name, datatype): (&str, &str),
+    listed: impl Iterator<Item = Option<f64>>,
+    raw: &[u8],
+) -> Result<(), Failure> {
+    let name: Arc<str> = request::shortened(name).into();
+    let misshapen = || {
+        Failure::malformed(format!(
+            "the input `{name}` is taken for an application field, so it must be FP64, FP32, INT64 or INT32, \
+             with one finite number for each customer"
+        ))
+    };
+    let (bytes, decode): (_, Decoder) = match datatype {
+        "FP64" => (8, |word| Some(f64::from_le_bytes(*word.as_array()?))),
+        "FP32" => (4, |word| Some(f32::from_le_bytes(*word.as_array()?).into())),
+        "INT64" => (8, |word| Some(i64::from_le_bytes(*word.as_array()?) as f64)),
+        "INT32" => (4, |word| Some(i32::from_le_bytes(*word.as_array()?).into())),
+        _ => return Err(misshapen()),
+    };
+    let mut values = listed.chain(raw.chunks(bytes).map(decode));
+    for application in applications {
+        let value = values.next().flatten().filter(|value| !value.is_infinite()).ok_or_else(misshapen)?;
+        application.fields.push((name.clone(), value));
+    }
+    if values.next().is_none() { Ok(()) } else { Err(misshapen()) }
 }
 
 /// Gives each application its ID from a tensor of this datatype. The empty string stands for no ID, and
@@ -58,10 +106,7 @@ pub fn raw_strings(mut bytes: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
 }
 
 impl Input {
-    pub fn new(name: &str, datatype: &str, shape: &[i64]) -> Result<Self, Failure> {
-        if name != NAME {
-            return Err(Failure::malformed(format!("the input must be called `{NAME}`")));
-        }
+    pub fn new(datatype: &str, shape: &[i64]) -> Result<Self, Failure> {
         let datatype = match datatype {
             "UINT64" => Datatype::Uint64,
             "INT64" => Datatype::Int64,

@@ -9,6 +9,7 @@ pub mod rest;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
+use bundle::Bundle;
 use bytes::Bytes;
 use charter::Version;
 use cluster::net::Caller;
@@ -81,11 +82,12 @@ impl Failure {
 
 impl Model {
     /// The served version, if this names it.
-    async fn resolve(&self, edge: &Edge) -> Result<Version, Failure> {
+    async fn resolve(&self, edge: &Edge) -> Result<Arc<Bundle>, Failure> {
         if self.name != NAME {
             return Err(Failure::NoSuchModel);
         }
-        self.accept(edge.versions.pin().await.map_err(Failure::Refused)?.bundle.version())
+        let bundle = edge.versions.pin().await.map_err(Failure::Refused)?.bundle;
+        self.accept(bundle.version()).map(|_| bundle)
     }
 
     fn accept(&self, served: Version) -> Result<Version, Failure> {
@@ -103,10 +105,10 @@ impl Call {
         encode: impl FnOnce(Reply) -> Result<(T, Vec<u8>), Failure> + Send + 'static,
     ) -> Result<(T, Bytes), Failure> {
         let Self { model, mut applications, outputs } = self;
-        let resolved = model.resolve(edge).await?;
+        let resolved = model.resolve(edge).await?.version();
         let id_bytes: usize = applications.iter().flat_map(|it| &it.id).map(|id| 2 * id.len()).sum();
         share.grow(applications.len() * ANSWER_BYTES + id_bytes).map_err(|_| Rejection::Busy)?;
-        let answers = edge.score(&mut applications, &holder).await;
+        let answers = edge.score(&mut applications, &holder).await?;
         // A roll-out may have come between. All of a call's answers are from one version.
         let version = match answers.first().map(|answer| (&answer.version, answer.verdict)) {
             Some((Some(loaded), _)) => model.accept(loaded.publication.version)?,

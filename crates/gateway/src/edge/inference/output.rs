@@ -1,6 +1,6 @@
 //! Answers as tensors: one for each of an answer's fields, with a row for each customer.
 
-use charter::MemberSet;
+use charter::{Charter, MemberSet};
 use schemars::JsonSchema;
 use serde::Serialize;
 
@@ -42,7 +42,7 @@ enum Field {
 #[derive(Serialize, JsonSchema)]
 #[schemars(rename = "TensorMetadata")]
 pub struct Metadata {
-    pub name: &'static str,
+    pub name: String,
     #[schemars(extend("enum" = ["BYTES", "FP64"]))]
     pub datatype: &'static str,
     /// In metadata, -1 stands for any number of rows.
@@ -65,9 +65,13 @@ pub enum Elements {
 
 /// The model's inputs and outputs, where -1 stands for any number of rows. The protocol cannot
 /// mark an input as optional, so `application_id` is not listed.
-pub fn signature() -> (Vec<Metadata>, Vec<Metadata>) {
-    let input = Metadata { name: super::input::NAME, datatype: "BYTES", shape: vec![-1] };
-    (vec![input], ALL.iter().map(|output| output.metadata(-1)).collect())
+pub fn signature(charter: &Charter) -> (Vec<Metadata>, Vec<Metadata>) {
+    let input = |name: &str, datatype| Metadata { name: name.into(), datatype, shape: vec![-1] };
+    let fields = charter.application.iter().map(|field| input(field, "FP64"));
+    (
+        [input(super::input::NAME, "BYTES")].into_iter().chain(fields).collect(),
+        ALL.iter().map(|output| output.metadata(-1)).collect(),
+    )
 }
 
 /// The outputs with these names. To name none is to ask for all.
@@ -96,7 +100,7 @@ impl Output {
             Field::Number(_) => ("FP64", vec![rows]),
             Field::Pair(_) => ("FP64", vec![rows, 2]),
         };
-        Metadata { name: self.name, datatype, shape }
+        Metadata { name: self.name.into(), datatype, shape }
     }
 
     pub fn of(self, answers: &[Answer]) -> Tensor {

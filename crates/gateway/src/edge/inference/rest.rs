@@ -9,7 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use charter::CustomerId;
+use charter::{CustomerId, MAX_FIELDS};
 use cluster::{config::Permission, net::Caller};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 
 use super::{
     Call, EXTENSIONS, Failure, Model, NAME, RELEASE, Reply,
-    input::{self, Datatype, Input},
+    input::{self, Datatype, Input, Sorted},
     output::{self, Elements, Metadata, Tensor},
 };
 use crate::edge::{
@@ -48,7 +48,7 @@ pub fn routes() -> Router<Arc<Edge>> {
 pub struct InferRequest {
     id: Option<String>,
     parameters: Option<Parameters>,
-    #[schemars(length(min = 1, max = 2))]
+    #[schemars(length(min = 1, max = 2 + MAX_FIELDS))]
     inputs: Vec<InputJson>,
     /// Each at most once. To name none is to ask for all.
     outputs: Option<Vec<RequestedOutput>>,
@@ -57,15 +57,16 @@ pub struct InferRequest {
 #[derive(Deserialize, JsonSchema)]
 #[schemars(rename = "Input")]
 struct InputJson {
-    #[schemars(extend("enum" = [input::NAME, input::APPLICATION_ID]))]
+    /// `customer_id`, `application_id`, or one of the charter's application fields.
+    #[schemars(extend("examples" = [input::NAME, input::APPLICATION_ID]))]
     name: String,
-    #[schemars(extend("enum" = ["BYTES", "INT64", "UINT64"]))]
+    #[schemars(extend("enum" = ["BYTES", "INT64", "UINT64", "INT32", "FP32", "FP64"]))]
     datatype: String,
     /// `[n]` or `[n, 1]`.
     #[schemars(length(min = 1, max = 2), inner(range(min = 0, max = MAX_BATCH_CUSTOMERS)))]
     shape: Vec<i64>,
     parameters: Option<Parameters>,
-    /// Strings if the datatype is `BYTES`, and otherwise integers.
+    /// Strings if the datatype is `BYTES`, and otherwise numbers. Null leaves an application field out.
     data: Option<Vec<Value>>,
 }
 
@@ -152,7 +153,8 @@ async fn model_metadata(
     request: Request,
 ) -> Result<Json<ModelMetadata>, Failure> {
     edge.admit(request, &caller, Permission::Score).map(drop)?;
-    let (versions, (inputs, outputs)) = ([model.resolve(&edge).await?.to_string()], output::signature());
+    let served = model.resolve(&edge).await?;
+    let (versions, (inputs, outputs)) = ([served.version().to_string()], output::signature(&served.charter));
     Ok(Json(ModelMetadata { name: NAME, versions, platform: NAME, inputs, outputs }))
 }
 
@@ -214,8 +216,9 @@ fn applications(inputs: Vec<InputJson>, mut raw: &[u8]) -> Result<Vec<Applicatio
     let inputs: Option<Vec<_>> = inputs.into_iter().map(with_bytes).collect();
     let inputs = inputs.filter(|_| raw.is_empty()).ok_or_else(unaccounted)?;
 
-    let ((customers, raw), ids) = input::sort(&inputs, |(input, _)| &input.name)?;
-    let input = Input::new(&customers.name, &customers.datatype, &customers.shape)?;
+    let Sorted { customers: (customers, raw), application_ids, fields } =
+        input::sort(&inputs, |(input, _)| &input.name)?;
+    let input = Input::new(&customers.datatype, &customers.shape)?;
     let mut applications = match (&customers.data, input.datatype) {
         (None, _) => input.raw(raw),
         (_, Datatype::Uint64) => {
@@ -226,9 +229,13 @@ fn applications(inputs: Vec<InputJson>, mut raw: &[u8]) -> Result<Vec<Applicatio
         }
         (_, Datatype::Bytes) => input.customers(customers.elements().map(|id| id.as_str()?.parse().ok())),
     }?;
-    if let Some((ids, raw)) = ids {
+    if let Some((ids, raw)) = application_ids {
         let listed = ids.elements().map(|id| id.as_str().map(str::as_bytes));
         input::add_ids(&mut applications, &ids.datatype, listed.chain(input::raw_strings(raw)))?;
+    }
+    for (field, raw) in fields {
+        let listed = field.elements().map(|value| value.as_f64().or(value.is_null().then_some(f64::NAN)));
+        input::add_field(&mut applications, (&field.name, &field.datatype), listed, raw)?;
     }
     Ok(applications)
 }
@@ -254,7 +261,7 @@ impl InferRequest {
     fn encode(&self, reply: Reply) -> Result<(Option<usize>, Vec<u8>), Failure> {
         let mut raw = Vec::new();
         let write = |Tensor { metadata, elements }| {
-            if !self.wants_raw(metadata.name) {
+            if !self.wants_raw(&metadata.name) {
                 return OutputJson { metadata, contents: Contents::Data(elements) };
             }
             let bytes = elements.raw();

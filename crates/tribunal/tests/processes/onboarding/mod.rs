@@ -1,6 +1,6 @@
 //! Separate organisations set a consortium up, rotate its certificates, and find what is wrong with it.
 
 mod diagnoses;
-mod rotation;
+pub mod rotation;
 mod signing;
 mod tutorial;

@@ -1,0 +1,221 @@
+//! The terms of the loan, from the charter through training to every kind of answer.
+
+use std::fs;
+
+use client::{Action, AlertKind, Answer, Application, Fields, Status};
+use data::synth;
+use serde_json::{Value, json};
+use servers::Browser;
+
+use crate::{onboarding::rotation::amend, support::*};
+
+const FIELDS: &str = "application = ['amount', 'term']";
+
+async fn with_loans(amendments: &[&str]) -> Consortium {
+    Consortium::up_with(synth::Settings { application: 0.4, ..small_world() }, |settings| {
+        settings.replicas = 1;
+        settings.amendments.extend(amendments.iter().map(|&amendment| amendment.to_owned()));
+    })
+    .await
+}
+
+async fn post(consortium: &Consortium, path: &str, body: Value) -> (u16, Value) {
+    let (status, reply) = consortium.client().post(0, path, body.to_string().into()).await.unwrap();
+    (status.as_u16(), serde_json::from_slice(&reply).unwrap())
+}
+
+/// The answers that the first 200 customers get on the same terms.
+async fn answers_on(consortium: &Consortium, terms: Value) -> Vec<Answer> {
+    let fields: Fields = serde_json::from_value(terms).unwrap();
+    let apply = |index| Application {
+        application: Some(&fields),
+        ..Application::new(consortium.world.customer(index), true)
+    };
+    consortium.client().decide_all(&(0..200).map(apply).collect::<Vec<_>>()).await.unwrap()
+}
+
+fn has_nameless(answer: &Answer, kind: AlertKind) -> bool {
+    answer.alerts.iter().any(|alert| alert.kind == kind && alert.member.is_none())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_terms_of_a_loan_move_its_risk_and_are_repeated_wherever_it_is_recorded() {
+    let consortium = with_loans(&[FIELDS]).await;
+    consortium.train().await;
+    every_panel_reads_the_terms(&consortium).await;
+    bad_terms_are_rejected_by_name(&consortium).await;
+    the_inference_protocol_agrees(&consortium).await;
+    the_log_and_receipts_repeat_the_terms(&consortium).await;
+    check_holds_answers_to_the_terms_that_were_sent(&consortium).await;
+    assert!(!towers_read_the_terms(&consortium).await);
+    the_console_asks_for_the_terms(&consortium).unwrap();
+}
+
+async fn every_panel_reads_the_terms(consortium: &Consortium) {
+    let small = answers_on(consortium, json!({"amount": 4000, "term": 24})).await;
+    let large = answers_on(consortium, json!({"amount": 25_000.5, "term": 48})).await;
+    assert_eq!(json!(large[0].application), json!({"amount": 25_000.5, "term": 48}));
+    for panel in 0..11 {
+        let total = |answers: &[Answer]| {
+            answers.iter().map(|it| it.panels.as_ref().unwrap()[panel].risk).sum::<f64>()
+        };
+        assert!(total(&large) > 2.0 * total(&small), "panel {panel} takes little notice of the loan");
+    }
+    assert!(small.iter().filter(|answer| answer.status == Status::Certified).count() > 100);
+
+    let log_odds = |risk: Option<f64>| risk.map(|risk| (risk / (1.0 - risk)).ln()).unwrap();
+    for answer in &large {
+        let members = answer.drivers.iter().flatten().map(|driver| driver.log_odds);
+        let fields = answer.field_drivers.iter().flatten().map(|driver| driver.log_odds);
+        assert!(fields.clone().sum::<f64>() > 0.0, "{answer:?}");
+        let explained = log_odds(answer.base_risk) + members.chain(fields).sum::<f64>();
+        assert!((explained - log_odds(answer.risk)).abs() < 1e-3, "{answer:?}");
+    }
+
+    for (terms, kind) in [
+        (json!({"amount": 4000}), AlertKind::Incomplete),
+        (json!({}), AlertKind::Incomplete),
+        (json!({"amount": 1e9, "term": 24}), AlertKind::Anomaly),
+    ] {
+        for answer in answers_on(consortium, terms).await {
+            assert!(has_nameless(&answer, kind), "{answer:?}");
+            assert_eq!((answer.status, answer.action), (Status::Flagged, Action::Refer));
+        }
+    }
+}
+
+async fn bad_terms_are_rejected_by_name(consortium: &Consortium) {
+    let customer = consortium.world.customer(0);
+    for (terms, name) in [
+        (json!({"amount": "12000", "term": 36}), "`amount`"),
+        (json!({"amount": 12000, "term": true}), "`term`"),
+        (json!({"amount": 12000, "term": 36, "income": 1}), "`income`"),
+        (json!([12000, 36]), "`application`"),
+    ] {
+        let single = json!({"customer_id": customer, "application": terms});
+        let batch = json!({"applications": [{"customer_id": customer}, single]});
+        for (path, body, place) in [("/v1/score", single, ""), ("/v1/score/batch", batch, "applications[1]")]
+        {
+            let (status, reply) = post(consortium, path, body).await;
+            let error = reply["error"].as_str().unwrap_or_default();
+            assert!(status == 400 && error.contains(name) && error.contains(place), "{status}: {reply}");
+        }
+    }
+}
+
+async fn the_inference_protocol_agrees(consortium: &Consortium) {
+    let tensor =
+        |name, datatype, data| json!({"name": name, "datatype": datatype, "shape": [2], "data": data});
+    let customers =
+        tensor("customer_id", "BYTES", json!([0, 1].map(|index| consortium.world.customer(index))));
+    let infer = async |amount: Value| {
+        let inputs = json!([tensor("term", "INT64", json!([24, null])), customers, amount]);
+        let body = json!({"inputs": inputs, "outputs": [{"name": "risk"}, {"name": "alerts"}]});
+        post(consortium, "/v2/models/tribunal/infer", body).await
+    };
+    let (_, reply) = infer(tensor("amount", "FP64", json!([4000, 4000]))).await;
+    let direct = answers_on(consortium, json!({"amount": 4000, "term": 24})).await;
+    assert_eq!(reply["outputs"][0]["data"][0].as_f64(), direct[0].risk, "{reply}");
+    assert!(reply["outputs"][1]["data"][1].as_str().unwrap().contains("incomplete"), "{reply}");
+    for (name, datatype, data) in [
+        ("amount", "BYTES", json!(["1", "2"])),
+        ("amount", "FP64", json!([1])),
+        ("income", "FP64", json!([1, 2])),
+    ] {
+        let (status, reply) = infer(tensor(name, datatype, data)).await;
+        assert!(status == 400 && reply["error"].as_str().unwrap().contains(name), "{status}: {reply}");
+    }
+}
+
+async fn the_log_and_receipts_repeat_the_terms(consortium: &Consortium) {
+    let customer = consortium.world.customer(5000).to_string();
+    let score = ["score", "--receipt", "--field", "amount=12000", "--field", "term=36", &customer];
+    let receipt: Value = serde_json::from_str(&success(consortium.command(&score).await)).unwrap();
+    assert_eq!(receipt["application"], json!({"amount": 12000, "term": 36}));
+    eventually("the terms are in the log", async || {
+        let logged = consortium.command(&["decisions", "--customer", &customer]).await.stdout;
+        let logged: Value = serde_json::from_slice(&logged).unwrap_or_default();
+        logged["application"] == json!({"amount": 12000.0, "term": 36.0})
+    })
+    .await;
+
+    let [charter, heads, file] =
+        ["charter.toml", "heads", "receipt"].map(|name| consortium.cluster.dir.join(name));
+    success(consortium.command(&["heads", "--out", text(&heads)]).await);
+    let verify = async |terms: Value| {
+        let mut receipt = receipt.clone();
+        receipt["application"] = terms;
+        fs::write(&file, receipt.to_string()).unwrap();
+        tribunal(&["verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)]).await
+    };
+    success(verify(json!({"amount": 12000, "term": 36})).await);
+    for forged in [
+        json!({"amount": 20000, "term": 36}),
+        json!({"amount": 12000}),
+        json!({"amount": 12000, "term": 36, "rate": 1}),
+    ] {
+        assert!(!verify(forged.clone()).await.status.success(), "a receipt was accepted for {forged}");
+    }
+    let review = success(tribunal(&["charter", "review", text(&charter)]).await);
+    assert!(review.contains("Application fields: amount, term") && review.contains("WARNING"), "{review}");
+}
+
+async fn check_holds_answers_to_the_terms_that_were_sent(consortium: &Consortium) {
+    let history = consortium.cluster.dir.join("history");
+    let load = ["load", "--rate", "20", "--seconds", "2", "--explain", "--history", text(&history)];
+    success(
+        consortium.command(&[&load[..], &["--field", "amount=7000", "--field", "term=48"]].concat()).await,
+    );
+    success(consortium.command(&["check", text(&history)]).await);
+
+    let recorded = fs::read_to_string(&history).unwrap();
+    let other_terms = |line: &str| line.replacen("\"amount\":7000", "\"amount\":9000", 1) + "\n";
+    fs::write(&history, recorded.lines().map(other_terms).collect::<String>()).unwrap();
+    assert!(!consortium.command(&["check", text(&history)]).await.status.success());
+}
+
+/// If the bank's towers read application fields, the last loan's terms would count towards every later one.
+async fn towers_read_the_terms(consortium: &Consortium) -> bool {
+    let ids: Vec<_> = (0..50).map(|index| consortium.world.customer(index).to_string()).collect();
+    let reasons: Vec<_> = ["reasons"].into_iter().chain(ids.iter().map(String::as_str)).collect();
+    let reasons = success(consortium.command(&reasons).await);
+    reasons.contains("  amount = ") || reasons.contains("  term = ")
+}
+
+fn the_console_asks_for_the_terms(consortium: &Consortium) -> anyhow::Result<()> {
+    let (mut browser, customer) = (Browser::start()?, consortium.world.customer(0).to_string());
+    browser.open(&format!("{}#token={}", consortium.cluster.console(), consortium.cluster.token))?;
+    browser.sees("#versions", "served")?;
+    browser.evaluate("document.querySelector('[name=amount]').value = '12000'")?;
+    browser.submit("#customer", &customer)?;
+    browser.sees("#answer", "leaves out one of the loan's terms")?;
+    browser.sees("#answer", "12000 (odds")
+}
+
+#[tokio::test]
+async fn a_field_that_the_file_lacks_halts_the_run_by_name() {
+    let consortium = with_loans(&["application = ['amount', 'rate']"]).await;
+    assert_fails_naming(consortium.command(&["train"]).await, &["`rate`", "application"]);
+}
+
+#[tokio::test]
+async fn an_amendment_turns_columns_into_fields_at_the_next_training() {
+    let mut consortium = with_loans(&[RICH]).await;
+    consortium.train().await;
+    assert!(towers_read_the_terms(&consortium).await);
+    amend(&consortium, &["--set", FIELDS]).await;
+    consortium.kill("").await;
+    consortium.start("");
+    consortium.ready("").await;
+
+    let terms = json!({"amount": 4000, "term": 24});
+    let before = answers_on(&consortium, terms.clone()).await;
+    assert!(before.iter().all(|answer| answer.version == Some(1) && answer.application.is_none()));
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["other application fields"]);
+
+    consortium.train().await;
+    success(consortium.command(&["refresh", "--refit"]).await);
+    let after = answers_on(&consortium, terms.clone()).await;
+    assert!(after.iter().all(|answer| answer.version == Some(3) && json!(answer.application) == terms));
+    assert!(!towers_read_the_terms(&consortium).await);
+}
