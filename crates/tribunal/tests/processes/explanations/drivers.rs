@@ -21,7 +21,8 @@ pub async fn check(consortium: &Consortium, planted: &Planted) {
     }
     let words = success(consortium.command(&["explain", &worst[0].to_string()]).await);
     assert!(
-        words.lines().nth(4).unwrap().starts_with("telecom") && words.contains("missing: payroll"),
+        words.lines().skip_while(|line| !line.starts_with("member")).nth(1).unwrap().starts_with("telecom")
+            && words.contains("missing: payroll"),
         "{words}"
     );
 }
