@@ -64,8 +64,10 @@ For `rich`, 9 and 15 levels won back .004 of AUC on the harder world of products
 ## What a fixed dither does not do
 
 It stops averaging. It does not stop a bank from watching a value cross between levels as the towers change, and that is why the leak grows with epochs and nights.
-Thirty nights took Taiwan from .60 to .93, which is far worse than the prototype's .79 after 24. Seals have no dither, so slightly different towers round a customer
-differently, and the mean of many seals approaches the unrounded value. We have not tried the two likely cures: a fixed dither in the seal too, and an order of rows
+Thirty nights took Taiwan from .60 to .93, which is far worse than the prototype's .79 after 24. They took 25 features from .49 to .95, and
+60,000 customers with 200 features from .18 to .61. We see two likely causes. Seals have no dither, so slightly different towers round a customer differently, and the mean
+of many seals approaches the unrounded value. And the noise of training makes each night's towers another mixture of the columns.
+We have not tried the two likely cures: a fixed dither in the seal too, and an order of rows
 that a few new labels hardly change, so that each night's towers come out nearly the same.
 
 With no rounding at all, Taiwan's seven scores and their history give .95 / .99, so the rounding does most of the hiding there. A budget that adds up over
