@@ -45,6 +45,9 @@ With few labels, which column a tower leans on is partly luck. We considered a t
 So the allowance depends only on the run that set the baseline. It is .05, plus a share of what was hidden, and at most .7 in all. The share is .35 + 25/√n, at most .85, where n is what that run's labels were worth in true ones.
 The constants were set above this table, so the table does not test them, and nothing larger than 300,000 customers was measured.
 
+One honest run outside the table did halt: 50,000 customers, 5% of them with −9 in every numeric column (`bench/alerts.py --only codes`). The towers singled that group out in the second run, and readings went from .62 to .98, against budgets of .95.
+Since then, a column whose baseline is .5 or more has no default limit if that limit would be over .9. That mends this case and not its cause: a group that the first run happened to ignore can still halt a later one.
+
 A wider fixed rise failed too: with `rich`, where honest readings are high, it gave every column a budget of 1. And without the cap of .7, a hijack went from .04 to .83 unhalted.
 
 Reading at the sealed levels during training would catch a hijack sooner, and would show what a bank could piece together over the epochs. But that reading moves faster for the same drift, so it would need several times as many readings.

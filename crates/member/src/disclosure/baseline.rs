@@ -26,7 +26,9 @@ impl Usual {
     /// `journal/disclosure-meter.md` has the rises that the constants are set above.
     fn default_rise(self) -> f32 {
         let share = (0.35 + 25.0 / self.labels.sqrt()).min(0.85);
-        (0.05 + share * (1.0 - self.reading)).min(0.7)
+        let rise = (0.05 + share * (1.0 - self.reading)).min(0.7);
+        // A limit so near 1, on a column that is half revealed already, would mostly halt honest runs.
+        if self.reading >= 0.5 && self.reading + rise > 0.9 { 1.0 } else { rise }
     }
 }
 
@@ -47,6 +49,12 @@ mod tests {
     use cluster::config::Share;
 
     use super::*;
+
+    #[test]
+    fn a_half_revealed_column_has_a_default_limit_only_if_labels_are_plenty() {
+        let rises = [4000.0, 4e6].map(|labels| Usual { reading: 0.6, labels }.default_rise());
+        assert!(rises[0] == 1.0 && rises[1] < 0.2, "{rises:?}");
+    }
 
     #[test]
     fn a_members_only_column_has_no_limit_by_default() {
