@@ -86,12 +86,13 @@ fn without_ledger(evidence: &Evidence, fault: &Fault, findings: &mut Findings) {
 }
 
 /// Waiting for a silent member would also keep it out of every answer. So over all the silences that met
-/// no other fault, 99 in 100 applications must get an answer or a refusal on time. One line of the log can
-/// strike gateways along with a member, and that is another fault too.
+/// no other fault, 99 in 100 applications must get an answer or a refusal on time. A fault that also
+/// strikes every gateway leaves nobody to answer, so it is left out. One that spares a gateway is not.
 fn on_time_without_embedders(evidence: &Evidence, findings: &mut Findings) {
+    let last_gateway = evidence.record.replies.iter().map(|reply| reply.gateway).max().unwrap_or(0);
     let lone_silences = evidence.faults.iter().filter(|fault| {
         MEMBERS.iter().any(|member| fault.silences(member, "embedder"))
-            && fault.gateways.is_empty()
+            && (0..=last_gateway).any(|gateway| !fault.gateways.contains(&gateway))
             && evidence.is_alone(fault, fault.to_us)
     });
     let mut applications: BTreeMap<u32, bool> = BTreeMap::new();

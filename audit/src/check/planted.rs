@@ -159,6 +159,10 @@ const PLANTS: &[(Promise, Plant)] = &[
     (SilentMembersAreMissing, |e| e.record.replies.push(reply(23, 0, 1, truth(0, 0).full()))),
     (SilentMembersDelayNobody, |e| e.record.replies[WITHOUT_INSURER].received_us += SECOND_US),
     (SilentMembersDelayNobody, |e| *answer(e, WITHOUT_INSURER) = Answer::default()),
+    (SilentMembersDelayNobody, |e| {
+        e.faults[WIPE].silenced = vec!["insurer-embedder".into()];
+        e.record.replies.push(Reply { gateway: 1, application: 9, ..reply(47, 0, 0, Answer::default()) });
+    }),
     (MembersReturnWithinASecond, |e| answer(e, AFTER_RETURN).missing = INSURER),
     (ScoringOutlivesTheLedger, |e| *answer(e, WITHOUT_LEDGER) = Answer::bare(REFUSED)),
     (SilentMembersPauseTraining, |e| last_poll(e).waiting_for = vec!["payroll".into()]),

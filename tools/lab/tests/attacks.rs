@@ -70,10 +70,14 @@ fn every_attack_meant_to_flip_beats_the_plain_network() {
             trials.iter().filter(|trial| trial.attack == attack.name).map(|trial| trial.tally).sum();
         // Silence can only make a member look average.
         let mut least = if attack.name.contains("silence") { 0.15 } else { 0.4 };
-        // This one weakens its lies until they raise no alert, so it must flip some and go unnoticed.
+        // These weaken their lies until they raise no alert, so they flip fewer, and must go unnoticed.
         if attack.name.contains("below the alerts") {
-            least = 0.05;
-            assert!(tally.share(tally.detected) < 0.01, "{}: {tally:?}", attack.name);
+            least = if attack.name.contains("poison") { 0.2 } else { 0.08 };
+            assert_eq!(tally.detected, 0, "{}: {tally:?}", attack.name);
+        }
+        // The same lies at full strength must be noticed, or going unnoticed would prove nothing.
+        if attack.name.ends_with("crafted") {
+            assert!(tally.share(tally.detected) > 0.95, "{}: {tally:?}", attack.name);
         }
         assert!(tally.share(tally.flipped) > least, "{}: {tally:?}", attack.name);
     }

@@ -1,6 +1,9 @@
 //! Kills at each point of a commit, and in every other stage of a run.
 
+use std::path::PathBuf;
+
 use lab::proxy::Call;
+use rustix::process::Signal;
 
 use super::{
     damage::{self, Jam, limit_files},
@@ -154,9 +157,19 @@ async fn a_trainer_dies_halfway_through_writing_a_table_a_checkpoint_and_a_seal(
     // All that a member stores of a seal is a short note of its digests.
     for (bytes, next) in [(4096, Call::Train), (4096, Call::Seal), (64, Call::Sign)] {
         let seated = trial.sprung().await;
+        // The standby shares the store, and would sweep the torn file away before it had been seen.
+        let standby = trial.nodes("telecom-trainer").into_iter().find(|it| it.name != seated.name).unwrap();
+        trial.signal(&standby.name, Signal::STOP);
         limit_files(&seated, Some(bytes));
         trial.set(Trap::Call(next));
         trial.until("the write kills it", async || seated.running().is_none()).await;
+        // A line of its log would have killed it too, and then nothing would have been tested.
+        let written = [damage::files(&trial.store("telecom")), damage::files(&seated.data_dir)].concat();
+        let is_torn = |file: &&PathBuf| {
+            file.parent().unwrap().ends_with(".drafts") && file.metadata().unwrap().len() == bytes
+        };
+        assert_ne!(written.iter().filter(is_torn).count(), 0, "no write was cut short before {next:?}");
+        trial.signal(&standby.name, Signal::CONT);
         trial.revive(&[&seated.name]).await;
     }
     trial.finish(train).await;

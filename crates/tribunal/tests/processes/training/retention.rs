@@ -28,6 +28,8 @@ async fn members_keep_signatures_only_for_the_versions_that_are_kept() {
     }
     for member in consortium.world.members() {
         let store = consortium.cluster.store(member);
+        eventually("the last run's scratch is deleted", async || files(&store.join("scratch")).is_empty())
+            .await;
         eventually("the old signatures are pruned", async || files(&store.join("signed")).len() <= 3).await;
         let kept = ["5", "6", "7"].map(|version| files(&store.join("signed").join(version)).len());
         assert_eq!((kept, files(&store.join("signed")).len()), ([1; 3], 3));
