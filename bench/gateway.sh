@@ -15,8 +15,8 @@ cd "$(dirname "$0")/.."
 [ -n "$TRIBUNAL" ] || cargo build --release --quiet --bin tribunal
 tribunal=${TRIBUNAL:-target/release/tribunal}
 cores=$FIRST_CORE-$((FIRST_CORE + THREADS - 1))
-work=$(mktemp -d) && dir=$work/cluster nginx=
-trap '$tribunal down --dir "$dir" 2>/dev/null; [ -z "$nginx" ] || kill $nginx; rm -rf "$work"' EXIT
+work=$(mktemp -d) && dir=$work/cluster gateway= nginx=
+trap '$tribunal down --dir "$dir" 2>/dev/null; kill $gateway $nginx; rm -rf "$work"' EXIT
 ulimit -n hard
 # Everything else keeps off the gateway's cores.
 taskset -cp "$((FIRST_CORE + THREADS))-$LAST_CORE" $$ >/dev/null
@@ -31,15 +31,18 @@ start() {
   $tribunal train --dir "$dir" --epochs 1
   url=$(cluster '.gateways[0]') token=$(cluster .token)
   mapfile -t embedders < <(cluster '.nodes[] | select(.role == "embedder") | .pid')
-
-  local config=$dir/nodes/bank-gateway-0.toml
   gateway=$(cluster '.nodes[] | select(.role == "gateway") | .pid')
+  restart_gateway
+  $tribunal customers --dir "$dir" --count 200000 >"$work/customers"
+}
+
+restart_gateway() {
+  local config=$dir/nodes/bank-gateway-0.toml
   kill "$gateway" && tail --pid "$gateway" -s 0.1 -f /dev/null
   sed -i "s/^threads = .*/threads = $THREADS/" "$config"
-  taskset -c "$cores" "$tribunal" node --config "$config" &
+  taskset -c "$cores" "$tribunal" node --config "$config" 2>>"$work/gateway.log" &
   gateway=$!
   timeout 30 sh -c "until curl -sf $url/readyz; do sleep 0.1; done"
-  $tribunal customers --dir "$dir" --count 200000 >"$work/customers"
 }
 
 # The yardstick: nginx on the gateway's cores, sending one real answer from memory and logging nothing.

@@ -9,6 +9,7 @@ mod console;
 
 mod edge;
 
+mod laps;
 mod log;
 mod mark;
 mod metrics;
@@ -71,7 +72,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let api = Api::new(Edge {
         node: node.clone(),
         tokens: tokens.clone(),
-        admission: Admission::new(deadline, listener.runtimes.len()),
+        admission: Admission::new(deadline),
         versions: versions.clone(),
         buffers: Buffers::default(),
         log: log.clone(),

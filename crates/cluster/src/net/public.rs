@@ -83,7 +83,7 @@ impl PublicListener {
         let mut http = Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(MAX_HEAD_BYTES);
         http.http2()
-            .max_concurrent_streams(MAX_STREAMS)
+            .max_concurrent_streams(super::knob("STREAMS", MAX_STREAMS.into()) as u32)
             .max_header_list_size(MAX_HEAD_BYTES as u32)
             .initial_connection_window_size(WINDOW_BYTES)
             .initial_stream_window_size(WINDOW_BYTES);
@@ -92,7 +92,7 @@ impl PublicListener {
 
         let connections = TaskTracker::new();
         let runtimes: Vec<_> =
-            runtimes.into_iter().map(|it| (it, Arc::new(Semaphore::new(ARRIVALS_PER_LAP)))).collect();
+            runtimes.into_iter().map(|it| (it, Arc::new(Semaphore::new(super::knob("ACCEPTS", ARRIVALS_PER_LAP as u64) as usize)))).collect();
         for (runtime, arrivals) in runtimes.iter().cycle() {
             let next = async { (arrivals.clone().acquire_owned().await, socket.accept().await) };
             let Some((arrival, accepted)) = stopping.run_until_cancelled(next).await else { break };

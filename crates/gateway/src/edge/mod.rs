@@ -121,7 +121,6 @@ impl Edge {
     }
 
     async fn judge(&self, applications: &[Application]) -> Result<Vec<Answer>, Unanswered> {
-        let _turn = self.admission.admit(applications.len()).await?;
         let (scorer, mut answers) =
             (Scorer::pin(&self.versions).await?, Vec::with_capacity(applications.len()));
         for (at, application) in applications.iter().enumerate() {
@@ -154,7 +153,12 @@ impl Edge {
         holder: &Holder,
     ) -> Result<Vec<Answer>, Rejection> {
         let began = Instant::now();
-        let mut answers = match self.judge(applications).await {
+        let permit = self.admission.admit(applications.len()).await;
+        let judged = match permit {
+            Ok(_) => self.judge(applications).await,
+            Err(refusal) => Err(refusal.into()),
+        };
+        let mut answers = match judged {
             Ok(answers) => answers,
             Err(Unanswered::Refused(refusal)) => applications
                 .iter()
