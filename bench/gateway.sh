@@ -4,19 +4,22 @@
 #     bench/gateway.sh [PART...]      parts: efficiency peak batches overload (the default), and stock
 #
 # The gateway gets THREADS (2) cores from FIRST_CORE (0), and everything else the rest up to LAST_CORE.
-# RATES replaces the rates offered, HTTP (1.1) is their version of HTTP, and each lasts RUN_SECONDS (5).
+# Each run lasts RUN_SECONDS (5). RATES replaces the rates of `efficiency`. HTTP ("1.1 2") lists the versions
+# of HTTP for `overload` and `stock`, which search for the best rate on time unless BEST gives it.
 # CUSTOMERS (1000000) is the size of the world. TRIBUNAL names a binary to use instead of building one.
-# The part `stock` needs oha (cargo install oha) and httperf.
+# The part `stock` needs oha (cargo install oha --version 1.10.0 --locked).
 set -euo pipefail
 cd "$(dirname "$0")/.."
-: "${THREADS:=2}" "${FIRST_CORE:=0}" "${RUN_SECONDS:=5}" "${HTTP:=1.1}" "${CUSTOMERS:=1000000}" "${TRIBUNAL:=}"
+: "${THREADS:=2}" "${FIRST_CORE:=0}" "${RUN_SECONDS:=5}" "${HTTP:=1.1 2}" "${BEST:=}" "${CUSTOMERS:=1000000}" "${TRIBUNAL:=}"
 : "${LAST_CORE:=$(($(nproc --all) - 1))}"
 
 [ -n "$TRIBUNAL" ] || cargo build --release --quiet --bin tribunal
 tribunal=${TRIBUNAL:-target/release/tribunal}
 cores=$FIRST_CORE-$((FIRST_CORE + THREADS - 1))
+# The histories are large, and are kept off the disk that the decision log syncs to.
+histories=$(mktemp -d -p /dev/shm)
 work=$(mktemp -d) && dir=$work/cluster gateway= nginx=
-trap '$tribunal down --dir "$dir" 2>/dev/null; kill $gateway $nginx; rm -rf "$work"' EXIT
+trap 'kill $gateway $nginx; $tribunal down --dir "$dir" 2>/dev/null; rm -rf "$work" "$histories"' EXIT
 ulimit -n hard
 # Everything else keeps off the gateway's cores.
 taskset -cp "$((FIRST_CORE + THREADS))-$LAST_CORE" $$ >/dev/null
@@ -67,7 +70,7 @@ load() {
   echo "offered/s on_time/s refused/s degraded p50_ms p99_ms p999_ms send_lag_p99_ms gateway_cores embedder_cores peak_MB"
   for rate; do
     local own=$(ticks "$gateway") others=$(ticks "${embedders[@]}")
-    $tribunal load --dir "$dir" --rate "$rate" --seconds "$RUN_SECONDS" --keys uniform --http "$HTTP" --json >"$work/report"
+    $tribunal load --dir "$dir" --rate "$rate" --seconds "$RUN_SECONDS" --keys uniform --json >"$work/report"
     jq -r --argjson s "$RUN_SECONDS" --argjson own "$(micros_since "$own" "$gateway")" \
       --argjson others "$(micros_since "$others" "${embedders[@]}")" \
       --argjson kb "$(awk '/VmHWM/ { print $2 }' "/proc/$gateway/status")" \
@@ -85,7 +88,72 @@ hammer() {
 }
 
 efficiency() { load ${RATES:-1000 10000 30000}; }
-overload() { load ${RATES:-100000 200000 300000 600000 100000}; }
+
+# HTTP RATE SECONDS [OPTION...]
+offer() { $tribunal load --dir "$dir" --keys uniform --json --http "$1" --rate "$2" --seconds "$3" "${@:4}"; }
+
+# Raises the rate by a fifth at a time, until a twentieth of it is no longer on time.
+best_rate() {
+  local rate=$((25000 * THREADS)) best=${BEST:-0} on_time
+  while [ -z "$BEST" ]; do
+    on_time=$(offer "$1" $rate 3 | jq '.on_time / 3 | round')
+    best=$((on_time > best ? on_time : best))
+    ((on_time > rate * 19 / 20)) && rate=$((rate * 6 / 5)) || break
+  done
+  echo $best
+}
+
+# One client offers half of the best rate throughout. Another adds a surge, which brings the total to 1.5 or 3
+# times the best. Service is normal again once the first has had its last late or missing answer.
+overload() {
+  echo "http best/s offered/s on_time/s share refused/s normal_after_s check"
+  for http in $HTTP; do
+    local best=$(best_rate "$http")
+    for halves in 3 6; do
+      offer "$http" $((best / 2)) $((RUN_SECONDS + 5)) --history "$histories/steady" >"$work/steady" &
+      sleep 1
+      offer "$http" $((best * (halves - 1) / 2)) "$RUN_SECONDS" --history "$histories/surge" --seed 1 >"$work/surge"
+      wait $!
+      local check=passed
+      $tribunal check --dir "$dir" "$histories"/* >"$work/check" 2>&1 || { check=FAILED && cat "$work/check" >&2; }
+      jq -rn --arg http "$http" --arg check $check --argjson best "$best" --argjson s "$RUN_SECONDS" --slurpfile surge "$work/surge" \
+        '$surge[0] as $surge | reduce inputs as $line ({on_time: $surge.on_time, sent: $surge.sent, refused: $surge.by_status.refused, last: 0};
+           ($line.started_unix + $line.due - $surge.started_unix) as $due
+           | ($line.http_status == 200 and $line.received - $line.due <= 0.15) as $on_time
+           | if $on_time then . else .last = ([.last, $due - $s] | max) end
+           | if $due < 0 or $due >= $s then . else .sent += 1 |
+               if $on_time then .on_time += 1 elif $line.http_status == 429 then .refused += 1 else . end end)
+         | [$http, $best, (.sent / $s | round), (.on_time / $s | round), "\(.on_time / $s / $best * 100 | round)%",
+            (.refused / $s | round), (.last * 100 | ceil / 100), $check] | join(" ")' "$histories/steady"
+    done
+  done
+}
+
+# oha knows nothing of our client. It sends at a fixed rate over a fixed number of connections, or of streams,
+# and keeps the requests that find none free in a queue of its own, oldest first. So an answer can be timed
+# from when its request was sent, or from when it was due. This prints both rates on time, from a run each.
+oha_on_time() {
+  local lanes=(-c "$3") body=$(jq -Rc '{customer_id: .}' <<<"$(head -1 "$work/customers")")
+  [ "$1" = 1.1 ] || lanes=(--http2 -c $(($3 / 128)) -p 128)
+  for timing in "" --latency-correction; do
+    oha --no-tui --output-format csv -z "${RUN_SECONDS}s" -q "$2" "${lanes[@]}" $timing -m POST -d "$body" \
+      -H "Authorization: Bearer $token" -T application/json "$url/v1/score" |
+      awk -F, -v s="$RUN_SECONDS" '$7 == 200 && $5 <= 0.15 { on_time++ } $7 == 429 { refused++ }
+        END { printf " %d %d", on_time / s, refused / s }'
+  done
+}
+
+stock() {
+  echo "http lanes offered/s from_sent:on_time/s refused/s from_due:on_time/s refused/s"
+  for http in $HTTP; do
+    local best=$(best_rate "$http")
+    for lanes in ${LANES:-1024 16384}; do
+      for tenths in ${TENTHS:-7 15 30}; do
+        echo "$http $lanes $((best * tenths / 10))$(oha_on_time "$http" $((best * tenths / 10)) "$lanes")"
+      done
+    done
+  done
+}
 
 peak() {
   start_nginx
