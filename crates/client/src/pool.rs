@@ -6,8 +6,12 @@
 //! which would cause a longer one.
 
 use std::{
+    collections::BTreeMap,
     io,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -35,10 +39,15 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(10);
 
 pub type Reply = (StatusCode, Bytes);
 
+/// Lanes are numbered in the order in which they were opened.
+type Numbered = (u64, Lane);
+
 pub struct Pool {
     endpoint: Endpoint,
-    /// The newest is used first, which keeps the set in use small and in the processor's cache.
-    idle: Mutex<Vec<Lane>>,
+    /// The lowest number is used first. That keeps requests on few connections, even after a burst has opened
+    /// many, so that streams of HTTP/2 share their packets and system calls.
+    idle: Mutex<BTreeMap<u64, Lane>>,
+    opened: AtomicU64,
     /// Counts `idle`, and serves those who wait for one in order.
     available: Semaphore,
     opening: Semaphore,
@@ -55,6 +64,7 @@ impl Pool {
         Self {
             endpoint,
             idle: Mutex::default(),
+            opened: AtomicU64::new(0),
             available,
             opening,
             permits,
@@ -96,7 +106,7 @@ impl Pool {
 
     pub fn close_idle(&self) {
         for _ in 0..self.available.forget_permits(usize::MAX) {
-            self.idle().pop();
+            self.idle().pop_last();
         }
     }
 
@@ -116,41 +126,42 @@ impl Pool {
     }
 
     /// Returns one lane of a new connection, and leaves any others idle.
-    async fn open(&self, _turn: Result<SemaphorePermit<'_>, AcquireError>) -> io::Result<Lane> {
+    async fn open(&self, _turn: Result<SemaphorePermit<'_>, AcquireError>) -> io::Result<Numbered> {
         let last_failure = || self.last_failure.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some((_, cause)) = last_failure().as_ref().filter(|(at, _)| at.elapsed() < RECONNECT_PAUSE) {
             return Err(io::Error::other(cause.clone()));
         }
         let opened = timeout(CONNECT_TIMEOUT, self.endpoint.connect()).await?;
-        let mut lanes =
+        let lanes =
             opened.inspect_err(|cause| *last_failure() = Some((Instant::now(), cause.to_string())))?;
-        let first = lanes.pop().expect("a connection has a lane");
-        lanes.into_iter().for_each(|lane| self.give_back(lane));
+        let mut lanes = (self.opened.fetch_add(lanes.len() as u64, Relaxed)..).zip(lanes);
+        let first = lanes.next().expect("a connection has a lane");
+        lanes.for_each(|lane| self.give_back(lane));
         Ok(first)
     }
 
-    async fn exchange(&self, mut lane: Lane, request: Request<Full<Bytes>>) -> io::Result<Reply> {
+    async fn exchange(&self, (number, mut lane): Numbered, request: Request<Full<Bytes>>) -> io::Result<Reply> {
         let (head, body) = lane.send(request).await.map_err(io::Error::other)?.into_parts();
         let body = Limited::new(body, MAX_REPLY_BYTES).collect().await.map_err(io::Error::other)?;
-        self.give_back(lane);
+        self.give_back((number, lane));
         Ok((head.status, body.to_bytes()))
     }
 
-    async fn take_idle(&self) -> Lane {
+    async fn take_idle(&self) -> Numbered {
         loop {
             self.available.acquire().await.map(SemaphorePermit::forget).ok();
-            if let Some(lane) = self.idle().pop().filter(|lane| !lane.is_closed()) {
+            if let Some(lane) = self.idle().pop_first().filter(|(_, lane)| !lane.is_closed()) {
                 return lane;
             }
         }
     }
 
-    fn give_back(&self, lane: Lane) {
-        self.idle().push(lane);
+    fn give_back(&self, (number, lane): Numbered) {
+        self.idle().insert(number, lane);
         self.available.add_permits(1);
     }
 
-    fn idle(&self) -> MutexGuard<'_, Vec<Lane>> {
+    fn idle(&self) -> MutexGuard<'_, BTreeMap<u64, Lane>> {
         self.idle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
