@@ -4,7 +4,6 @@
 use std::{convert::Infallible, pin::pin, sync::Arc};
 
 use axum::{Router, body::Body, response::Response};
-use futures::FutureExt;
 use http::{Request, Version};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
@@ -55,16 +54,12 @@ pub struct Tls {
 }
 
 pub trait Site: Send + Sync + 'static {
-    fn respond(
-        self: Arc<Self>,
-        request: Request<Body>,
-        caller: Arc<Caller>,
-    ) -> impl Future<Output = Response> + Send;
+    fn respond(&self, request: Request<Body>, caller: &Arc<Caller>) -> impl Future<Output = Response> + Send;
 }
 
 impl Site for Router {
-    async fn respond(self: Arc<Self>, request: Request<Body>, _: Arc<Caller>) -> Response {
-        let Ok(response) = Self::clone(&self).oneshot(request).await;
+    async fn respond(&self, request: Request<Body>, _: &Arc<Caller>) -> Response {
+        let Ok(response) = self.clone().oneshot(request).await;
         response
     }
 }
@@ -140,9 +135,15 @@ impl<S: Site> Server<S> {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         caller: &Arc<Caller>,
     ) {
+        // Each request counts a reference to this, rather than to the site, which all threads would fight over.
+        let connection = Arc::new((self.site.clone(), caller.clone()));
         let service = service_fn(|request: Request<Incoming>| {
             self.table.hear(caller, request.version() == Version::HTTP_2);
-            self.site.clone().respond(request.map(Body::new), caller.clone()).map(Ok::<_, Infallible>)
+            let connection = connection.clone();
+            async move {
+                let (site, caller) = &*connection;
+                Ok::<_, Infallible>(site.respond(request.map(Body::new), caller).await)
+            }
         });
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         if caller.draining.run_until_raised(connection.as_mut()).await.is_none() {

@@ -12,19 +12,22 @@ use tokio::{
     runtime::{Builder, Handle},
 };
 
+/// Clients cannot take these, so that the gateway's own sockets and files always find a descriptor.
+const OWN_DESCRIPTORS: u64 = 2048;
+
 pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> anyhow::Result<PublicListener> {
     let address = socket.local_addr()?;
     anyhow::ensure!(
         tls.is_some() || address.ip().is_loopback(),
         "plain HTTP is allowed on loopback only; give `role.gateway.tls` a certificate and a key to listen on {address}"
     );
-    // The gateway's own sockets and files must always find a descriptor.
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let for_clients = descriptors - OWN_DESCRIPTORS.min(descriptors / 4);
     let cores = Handle::current().metrics().num_workers();
     Ok(PublicListener {
         socket,
         tls: tls.map(https).transpose()?,
-        max_connections: max_connections.min((descriptors / 4 * 3) as usize),
+        max_connections: max_connections.min(for_clients as usize),
         runtimes: (0..cores).map(|_| client_thread("clients")).collect::<Result<_, _>>()?,
     })
 }
@@ -32,7 +35,7 @@ pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> an
 /// Clients get threads of their own, for as long as the process lives. However many queue there, the
 /// members' replies and the lease's renewals do not queue behind them.
 fn client_thread(name: &str) -> io::Result<Handle> {
-    // Answers come from other threads, through the global queue. They go before requests not yet read.
+    // News of a sync comes from the log's thread, through the global queue. It goes before requests not yet read.
     let runtime = Builder::new_current_thread().global_queue_interval(1).enable_all().build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;

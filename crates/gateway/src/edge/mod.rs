@@ -56,24 +56,24 @@ pub struct Edge {
 
 pub struct Api {
     edge: Arc<Edge>,
-    routes: Arc<Router>,
+    routes: Router,
 }
 
 impl Site for Api {
-    async fn respond(self: Arc<Self>, mut request: Request, caller: Arc<Caller>) -> Response {
+    async fn respond(&self, mut request: Request, caller: &Arc<Caller>) -> Response {
         // Nearly every request is this one, and the router would add a tenth to its cost.
         if request.uri().path() == "/v1/score" {
-            return v1::score(&self.edge, request, &caller).await.into_response();
+            return v1::score(&self.edge, request, caller).await.into_response();
         }
         request.extensions_mut().insert(caller.clone());
-        Box::pin(self.routes.clone().respond(request, caller)).await
+        Box::pin(self.routes.respond(request, caller)).await
     }
 }
 
 impl Api {
     pub fn new(edge: Edge) -> Self {
         let edge = Arc::new(edge);
-        Self { routes: Arc::new(routes().with_state(edge.clone())), edge }
+        Self { routes: routes().with_state(edge.clone()), edge }
     }
 }
 
