@@ -9,7 +9,6 @@ mod console;
 
 mod edge;
 
-mod laps;
 mod log;
 mod mark;
 mod metrics;

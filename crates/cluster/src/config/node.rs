@@ -103,7 +103,8 @@ pub struct GatewayConfig {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// How long a request may wait at the gateway, for its turn or for the ledger. Then it is refused.
+    /// How soon the gateway tries to answer. A request waits this long for the ledger before it is refused.
+    /// In an overload it waits up to ten times as long for its turn, while newer requests go first.
     pub deadline_ms: u64,
 
     /// Beyond this, strangers and then the longest idle are closed. One of HTTP/2 counts as 32.

@@ -49,8 +49,3 @@ pub enum NetError {
 pub(crate) fn is_loopback(host: &str) -> bool {
     host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
-
-/// A setting of the experiment on admission, from the environment.
-pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(format!("ADMISSION_{name}")).map_or(default, |value| value.parse().expect("a number"))
-}

@@ -33,7 +33,7 @@ use super::{
 /// How many new connections may wait in one runtime's queue. An idle runtime takes them as fast as they
 /// come. A saturated one takes only this many each time its queue comes round, and the rest stay in the
 /// kernel's backlog, where they cost nothing.
-const ARRIVALS_PER_LAP: usize = 16;
+const ARRIVALS_AT_ONCE: usize = 16;
 const MAX_HEAD_BYTES: usize = 16 << 10;
 const MAX_STREAMS: u32 = 256;
 const WINDOW_BYTES: u32 = 256 << 10;
@@ -78,7 +78,7 @@ impl PublicListener {
         let mut http = Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(MAX_HEAD_BYTES);
         http.http2()
-            .max_concurrent_streams(super::knob("STREAMS", MAX_STREAMS.into()) as u32)
+            .max_concurrent_streams(MAX_STREAMS)
             .max_header_list_size(MAX_HEAD_BYTES as u32)
             .initial_connection_window_size(WINDOW_BYTES)
             .initial_stream_window_size(WINDOW_BYTES);
@@ -87,7 +87,7 @@ impl PublicListener {
 
         let connections = TaskTracker::new();
         let runtimes: Vec<_> =
-            runtimes.into_iter().map(|it| (it, Arc::new(Semaphore::new(super::knob("ACCEPTS", ARRIVALS_PER_LAP as u64) as usize)))).collect();
+            runtimes.into_iter().map(|it| (it, Arc::new(Semaphore::new(ARRIVALS_AT_ONCE)))).collect();
         for (runtime, arrivals) in runtimes.iter().cycle() {
             let next = async { (arrivals.clone().acquire_owned().await, socket.accept().await) };
             let Some((arrival, accepted)) = stopping.run_until_cancelled(next).await else { break };

@@ -48,12 +48,7 @@ pub async fn score(edge: &Edge, request: Request, caller: &Caller) -> Result<Res
         answers = issued.await.map_err(|_| Rejection::Unwritable)?;
     }
     let status = answers[0].verdict.map_or_else(Refusal::status, |_| StatusCode::OK);
-    let mut response = json(status, encode(&answers[0], reply_bytes)?);
-    static CLOSE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| cluster::net::knob("CLOSE", 0));
-    if status == StatusCode::TOO_MANY_REQUESTS && *CLOSE == 1 {
-        response.headers_mut().insert(header::CONNECTION, header::HeaderValue::from_static("close"));
-    }
-    Ok(response)
+    Ok(json(status, encode(&answers[0], reply_bytes)?))
 }
 
 pub async fn score_batch(
