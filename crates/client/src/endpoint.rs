@@ -23,8 +23,9 @@ use tokio_rustls::TlsConnector;
 
 use crate::Gateways;
 
-/// Few enough that a busy client has a connection on each of a gateway's threads.
-const STREAMS_PER_CONNECTION: usize = 32;
+/// Few enough that a busy client has a connection on each of a gateway's threads, and enough that a
+/// burst does not fill the gateway's table of connections.
+const STREAMS_PER_CONNECTION: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Http {

@@ -62,7 +62,7 @@ pub struct Options {
     pub deadline: Duration,
     /// How long after the deadline a late answer is still wanted.
     pub grace: Duration,
-    /// The most connections to each gateway. Over HTTP/2 this counts streams, 32 to a connection.
+    /// The most connections to each gateway. Over HTTP/2 this counts streams, 64 to a connection.
     pub connections: usize,
     pub http: Http,
 }

@@ -140,7 +140,11 @@ impl Pool {
         Ok(first)
     }
 
-    async fn exchange(&self, (number, mut lane): Numbered, request: Request<Full<Bytes>>) -> io::Result<Reply> {
+    async fn exchange(
+        &self,
+        (number, mut lane): Numbered,
+        request: Request<Full<Bytes>>,
+    ) -> io::Result<Reply> {
         let (head, body) = lane.send(request).await.map_err(io::Error::other)?.into_parts();
         let body = Limited::new(body, MAX_REPLY_BYTES).collect().await.map_err(io::Error::other)?;
         self.give_back((number, lane));

@@ -26,6 +26,7 @@ const CLEARED_PART: usize = 32;
 
 pub(super) struct ConnectionTable {
     capacity: usize,
+    multiplexed_weight: usize,
     /// Counts arrivals. It is all the clock that is needed to tell who has been quiet longest.
     arrivals: AtomicU64,
     entries: Mutex<Entries>,
@@ -87,8 +88,13 @@ impl Caller {
 }
 
 impl ConnectionTable {
-    pub fn new(capacity: usize) -> Self {
-        Self { capacity, arrivals: AtomicU64::new(0), entries: Mutex::default() }
+    /// There is memory for `max_connections` of HTTP/1.1, and there are file descriptors for `max_sockets`.
+    pub fn new(max_connections: usize, max_sockets: usize) -> Self {
+        let capacity = max_connections.min(max_sockets);
+        // A connection of HTTP/2 needs more memory but no more descriptors, so it keeps its share of the whole.
+        let share = (MULTIPLEXED_WEIGHT * capacity).div_ceil(max_connections);
+        let multiplexed_weight = share.min(capacity.div_ceil(2 * STRANGERS_PART));
+        Self { capacity, multiplexed_weight, arrivals: AtomicU64::new(0), entries: Mutex::default() }
     }
 
     pub fn enter(&self) -> Arc<Caller> {
@@ -108,7 +114,7 @@ impl ConnectionTable {
     pub fn hear(&self, caller: &Arc<Caller>, multiplexed: bool) {
         caller.last_heard.store(self.arrivals.load(Relaxed), Relaxed);
         if multiplexed && !caller.multiplexed.swap(true, Relaxed) {
-            self.weigh(caller, MULTIPLEXED_WEIGHT.min(self.capacity.div_ceil(2 * STRANGERS_PART)));
+            self.weigh(caller, self.multiplexed_weight);
         }
     }
 
@@ -175,7 +181,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_strangers_displaces_only_itself() {
-        let table = ConnectionTable::new(100);
+        let table = ConnectionTable::new(100, usize::MAX);
         let clients = clients(&table, 70);
         let flood: Vec<_> = (0..1000).map(|_| table.enter()).collect();
         assert_eq!(staying(&clients), 70);
@@ -185,7 +191,7 @@ mod tests {
 
     #[test]
     fn strangers_that_talk_do_not_outrank_a_newcomer_that_is_yet_to_be_read() {
-        let table = ConnectionTable::new(64);
+        let table = ConnectionTable::new(64, usize::MAX);
         let flood: Vec<_> = (0..63).map(|_| table.enter()).collect();
         let newcomer = table.enter();
         flood.iter().for_each(|it| table.hear(it, false));
@@ -195,7 +201,7 @@ mod tests {
 
     #[test]
     fn the_quietest_clients_make_room_for_newcomers() {
-        let table = ConnectionTable::new(100);
+        let table = ConnectionTable::new(100, usize::MAX);
         let clients = clients(&table, 100);
         table.hear(&clients[0], false);
         let newcomers: Vec<_> = (0..10).map(|_| table.enter()).collect();
@@ -204,10 +210,19 @@ mod tests {
 
     #[test]
     fn multiplexed_connections_take_more_room_and_give_it_back() {
-        let table = ConnectionTable::new(320);
+        let table = ConnectionTable::new(320, usize::MAX);
         let flood: Vec<_> = (0..50).map(|_| table.enter()).inspect(|it| table.hear(it, true)).collect();
         assert!(staying(&flood) <= 10);
         flood.iter().for_each(|caller| table.leave(caller));
         assert_eq!(staying(&clients(&table, 320)), 320);
+    }
+
+    #[test]
+    fn a_lack_of_descriptors_leaves_as_much_room_for_multiplexed_connections() {
+        let table = ConnectionTable::new(3200, 800);
+        let multiplexed: Vec<_> =
+            (0..100).map(|_| table.enter()).inspect(|it| table.hear(it, true)).collect();
+        assert_eq!(staying(&multiplexed), 100);
+        assert!(staying(&clients(&table, 1000)) <= 800);
     }
 }

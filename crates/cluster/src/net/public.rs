@@ -10,6 +10,7 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto::Builder,
 };
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -34,6 +35,8 @@ use super::{
 /// come. A saturated one takes only this many each time its queue comes round, and the rest stay in the
 /// kernel's backlog, where they cost nothing.
 const ARRIVALS_AT_ONCE: usize = 16;
+/// Callers cannot take these, so that the node's own sockets and files always find a descriptor.
+const OWN_DESCRIPTORS: usize = 2048;
 const MAX_HEAD_BYTES: usize = 16 << 10;
 const MAX_STREAMS: u32 = 256;
 const WINDOW_BYTES: u32 = 256 << 10;
@@ -82,8 +85,9 @@ impl PublicListener {
             .max_header_list_size(MAX_HEAD_BYTES as u32)
             .initial_connection_window_size(WINDOW_BYTES)
             .initial_stream_window_size(WINDOW_BYTES);
-        let (site, table) = (Arc::new(site), ConnectionTable::new(max_connections));
-        let server = Arc::new(Server { site, http, tls, table });
+        let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let table = ConnectionTable::new(max_connections, descriptors - OWN_DESCRIPTORS.min(descriptors / 4));
+        let server = Arc::new(Server { site: Arc::new(site), http, tls, table });
 
         let connections = TaskTracker::new();
         let runtimes: Vec<_> =

@@ -6,14 +6,10 @@ use cluster::{
     identity::Key,
     net::{PublicListener, Tls},
 };
-use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Handle},
 };
-
-/// Clients cannot take these, so that the gateway's own sockets and files always find a descriptor.
-const OWN_DESCRIPTORS: u64 = 2048;
 
 pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> anyhow::Result<PublicListener> {
     let address = socket.local_addr()?;
@@ -21,13 +17,11 @@ pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> an
         tls.is_some() || address.ip().is_loopback(),
         "plain HTTP is allowed on loopback only; give `role.gateway.tls` a certificate and a key to listen on {address}"
     );
-    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let for_clients = descriptors - OWN_DESCRIPTORS.min(descriptors / 4);
     let cores = Handle::current().metrics().num_workers();
     Ok(PublicListener {
         socket,
         tls: tls.map(https).transpose()?,
-        max_connections: max_connections.min(for_clients as usize),
+        max_connections,
         runtimes: (0..cores).map(|_| client_thread("clients")).collect::<Result<_, _>>()?,
     })
 }
