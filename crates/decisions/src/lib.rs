@@ -18,6 +18,7 @@ mod log;
 mod outbox;
 mod search;
 mod segment;
+mod shared;
 mod stream;
 mod writer;
 
@@ -25,7 +26,8 @@ pub use chrono::NaiveDate as Day;
 pub use columns::Decision;
 pub use file::announce;
 pub use gaps::{Coverage, Gap, Loss};
-pub use log::{Log, Settings, Unavailable};
+pub use log::Log;
 pub use outbox::Counts;
 pub use search::{Search, Witnessed};
+pub use shared::{Settings, Unavailable};
 pub use stream::{Origin, Stream};

@@ -5,31 +5,25 @@
 //! a group costs one timer and one wake-up from another thread, however many answers it holds.
 
 use std::{
-    path::PathBuf,
-    sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc,
-    },
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
     thread,
     time::Duration,
 };
 
-use chrono::{DateTime, Utc};
 use cluster::store::Store;
 use thread_local::ThreadLocal;
 use tokio::{
-    sync::{Notify, SetOnce, oneshot, watch},
+    sync::{oneshot, watch},
     task::yield_now,
     time::timeout,
 };
-use tokio_util::sync::CancellationToken;
 
 use crate::{
     Decision,
     converter::Converter,
-    outbox::{Counts, Outbox},
-    stream::{Origin, Stream},
+    outbox::Outbox,
+    shared::{Group, Lane, Outcome, Settings, Shared, Unavailable},
+    stream::Stream,
     writer::{Request, Writer},
 };
 
@@ -38,53 +32,12 @@ const GROUP_BYTES: usize = 16 << 10;
 /// How often the folder is looked at when the writer has finished nothing, in case converting failed.
 const RESCAN: Duration = Duration::from_secs(1);
 
-#[derive(Clone)]
-pub struct Settings {
-    /// For the segments.
-    pub folder: PathBuf,
-    /// For the files that the store has yet to take.
-    pub outbox: PathBuf,
-    pub origin: Origin,
-    /// How often a segment is finished and sent to the store.
-    pub file_every: Duration,
-    /// How long an answer may wait for the disk.
-    pub timeout: Duration,
-    pub clock: fn() -> DateTime<Utc>,
-    pub counts: Counts,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the decision log cannot be written")]
-pub struct Unavailable;
-
 pub struct Log {
     shared: Arc<Shared>,
     lanes: ThreadLocal<Arc<Lane>>,
     requests: mpsc::Sender<Request>,
     outbox: Outbox,
 }
-
-/// What the writer's thread shares with the others.
-pub(crate) struct Shared {
-    pub settings: Settings,
-    pub writable: AtomicBool,
-    pub stream: watch::Sender<Option<Stream>>,
-    pub segment_finished: Notify,
-    stopped: CancellationToken,
-}
-
-/// The group that one thread is filling. The writer locks it once a sync, to take the group.
-#[derive(Default)]
-pub(crate) struct Lane(Mutex<Option<Group>>);
-
-pub(crate) struct Group {
-    pub rows: u32,
-    /// In MessagePack, one after another.
-    pub decisions: Vec<u8>,
-    outcome: Arc<Outcome>,
-}
-
-type Outcome = SetOnce<Result<(), Unavailable>>;
 
 impl Log {
     /// Starts the writer. Nothing reaches the store unless [`Self::ship`] is running.
@@ -173,22 +126,5 @@ impl Log {
     /// Ends the stream after the groups that are being synced. Later decisions get an error.
     pub fn close(&self) {
         self.requests.send(Request::Close).ok();
-    }
-}
-
-impl Lane {
-    pub fn take(&self) -> Option<Group> {
-        self.lock().take()
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Option<Group>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-impl Group {
-    /// A group that is settled before it is written has timed out, and its applications were refused.
-    pub fn is_settled(&self) -> bool {
-        self.outcome.initialized()
     }
 }

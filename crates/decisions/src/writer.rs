@@ -11,8 +11,8 @@ use chrono::{DateTime, Utc};
 use tokio::sync::oneshot;
 
 use crate::{
-    log::{Group, Lane, Shared},
     segment::Segment,
+    shared::{Group, Lane, Shared},
     stream::Stream,
 };
 

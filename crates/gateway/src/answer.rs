@@ -151,9 +151,24 @@ impl Answer {
         self.advice.is_some_and(|advice| advice.within_grace)
     }
 
+    /// The members that get this mark from the answer.
+    pub fn marked(&self, mark: Mark) -> MemberSet {
+        let could_flip = self.verdict.map_or(MemberSet::EMPTY, |verdict| verdict.standing.could_flip());
+        match (mark, &self.version) {
+            (Mark::Silent, _) => self.missing,
+            (Mark::Replay, _) => self.alerts.replay,
+            (Mark::Anomaly, _) => self.alerts.anomaly,
+            (Mark::CouldFlip, _) => could_flip,
+            (Mark::Dissent, Some(version)) if could_flip.len() + 1 == version.charter.members.len() => {
+                could_flip.iter().fold(version.charter.everyone(), MemberSet::without)
+            }
+            (Mark::Dissent, _) => MemberSet::EMPTY,
+        }
+    }
+
     /// The kind of each alert, and the member that it names, if any.
     pub fn each_alert(&self) -> impl Iterator<Item = (&'static str, Option<MemberId>)> {
-        let of_kind = |mark: Mark| mark.on(self).iter().map(move |member| (mark.name(), Some(member)));
+        let of_kind = |mark: Mark| self.marked(mark).iter().map(move |member| (mark.name(), Some(member)));
         let Alerts { no_record, incomplete, out_of_range, .. } = self.alerts;
         let nameless =
             [(NO_RECORD, no_record), (INCOMPLETE, incomplete), (Mark::Anomaly.name(), out_of_range)];
@@ -175,7 +190,7 @@ impl Answer {
             action: self.action().name(),
             risk: verdict.map(|verdict| verdict.risk),
             risk_bounds: verdict.map(|verdict| verdict.risk_bounds),
-            could_flip: Mark::CouldFlip.on(self),
+            could_flip: self.marked(Mark::CouldFlip),
             missing: self.missing,
             replay: self.alerts.replay,
             anomaly: self.alerts.anomaly,
@@ -237,7 +252,7 @@ impl Answer {
             risk: verdict.map(|verdict| verdict.risk),
             risk_bounds: verdict.map(|verdict| verdict.risk_bounds),
             offer: self.offer().map(|Offer { risk, limit }| OfferJson { risk, limit }),
-            could_flip: names(Mark::CouldFlip.on(self)).collect(),
+            could_flip: names(self.marked(Mark::CouldFlip)).collect(),
             missing: names(self.missing).collect(),
             within_grace: self.is_within_grace().then_some(true),
             alerts: self.each_alert().map(alert).collect(),

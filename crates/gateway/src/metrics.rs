@@ -95,7 +95,7 @@ impl Metrics {
         }
         if status != Status::Certified {
             for mark in Mark::ALL {
-                for member in mark.on(answer).iter() {
+                for member in answer.marked(mark).iter() {
                     self.of(member).tally[mark as usize].inc();
                 }
             }

@@ -4,7 +4,6 @@
 mod headlines;
 mod health;
 mod overview;
-pub mod site;
 
 use std::{convert::Infallible, time::Duration};
 
@@ -51,7 +50,7 @@ impl Console {
     }
 
     /// The page of a run's report, if it has one.
-    async fn report(&self, run: RunId) -> anyhow::Result<Option<String>> {
+    pub async fn report(&self, run: RunId) -> anyhow::Result<Option<String>> {
         let render = async {
             let reports = self.reports.lock().await;
             let report = reports.get(Which::Run(run)).await?;
@@ -60,7 +59,7 @@ impl Console {
         timeout(REPORT_PATIENCE, render).await.context("the bank's store is not answering")?
     }
 
-    async fn overview(&self) -> Bytes {
+    pub async fn overview(&self) -> Bytes {
         self.wanted.notify_one();
         let mut latest = self.latest.subscribe();
         loop {

@@ -3,6 +3,7 @@
 
 mod body;
 pub mod buffers;
+mod console;
 mod inference;
 pub mod listener;
 mod openapi;
@@ -36,7 +37,7 @@ use self::{
 use super::{
     admission::{APPLICATIONS_PER_TURN, Admission},
     answer::{Answer, Refusal},
-    console::{self, Console},
+    console::Console,
     log::Log,
     metrics::Metrics,
     scorer::Scorer,
@@ -85,7 +86,7 @@ fn routes() -> Router<Arc<Edge>> {
         .route("/openapi.json", get(async || json(StatusCode::OK, openapi::DOCUMENT.as_str())))
         .merge(inference::rest::routes())
         .merge(inference::grpc::routes())
-        .merge(console::site::routes())
+        .merge(console::routes())
         .method_not_allowed_fallback(async || Rejection::WrongMethod)
         .fallback(async || Rejection::NoSuchPath)
 }

@@ -8,8 +8,6 @@ use schemars::{JsonSchema, Schema};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-pub use super::tokens::Permissions;
-
 pub const MAX_BATCH_CUSTOMERS: usize = 10_000;
 pub const MAX_APPLICATION_ID_CHARS: usize = 128;
 
@@ -116,6 +114,24 @@ fn fields(application: Value) -> Result<Vec<(Arc<str>, f64)>, Rejection> {
         Value::Null => Ok(Vec::new()),
         Value::Object(fields) => fields.into_iter().map(field).collect(),
         _ => Err(Rejection::NotFields),
+    }
+}
+
+/// What the token that came with a request allows.
+#[derive(Clone, Copy)]
+pub struct Permissions(u8);
+
+impl Permissions {
+    pub fn of(granted: &[Permission]) -> Self {
+        Self(granted.iter().fold(0, |bits, &permission| bits | 1 << permission as u8))
+    }
+
+    pub fn has(self, permission: Permission) -> bool {
+        self.0 & 1 << permission as u8 != 0
+    }
+
+    pub fn require(self, permission: Permission) -> Result<(), Rejection> {
+        if self.has(permission) { Ok(()) } else { Err(Rejection::Forbidden(permission)) }
     }
 }
 

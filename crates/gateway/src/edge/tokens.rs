@@ -11,30 +11,13 @@ use anyhow::Context;
 use arrayvec::ArrayString;
 use cluster::config::{self, MAX_TOKEN_NAME_BYTES, Permission};
 
-use super::request::Rejection;
+use super::request::{Permissions, Rejection};
 
 /// What a token stands for. Every request takes a copy, so that threads share no reference count.
 #[derive(Clone, Copy)]
 pub struct Holder {
     pub name: ArrayString<MAX_TOKEN_NAME_BYTES>,
     pub permissions: Permissions,
-}
-
-#[derive(Clone, Copy)]
-pub struct Permissions(u8);
-
-impl Permissions {
-    pub fn of(granted: &[Permission]) -> Self {
-        Self(granted.iter().fold(0, |bits, &permission| bits | 1 << permission as u8))
-    }
-
-    pub fn has(self, permission: Permission) -> bool {
-        self.0 & 1 << permission as u8 != 0
-    }
-
-    pub fn require(self, permission: Permission) -> Result<(), Rejection> {
-        if self.has(permission) { Ok(()) } else { Err(Rejection::Forbidden(permission)) }
-    }
 }
 
 pub struct Tokens {

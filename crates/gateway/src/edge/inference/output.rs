@@ -19,7 +19,7 @@ pub const ALL: [Output; 12] = [
     Output { name: "risk_bounds", field: Field::Pair(|answer| answer.verdict.ok()?.risk_bounds.into()) },
     Output { name: "offer_risk", field: Field::Number(|answer| Some(answer.offer()?.risk)) },
     Output { name: "offer_limit", field: Field::Number(|answer| Some(answer.offer()?.limit)) },
-    Output::text("could_flip", |answer| names(answer, Mark::CouldFlip.on(answer)).join(",")),
+    Output::text("could_flip", |answer| names(answer, answer.marked(Mark::CouldFlip)).join(",")),
     Output::text("missing", |answer| names(answer, answer.missing).join(",")),
     Output::text("alerts", alerts),
     Output::text("reason", |answer| answer.verdict.err().map_or("", Refusal::reason).into()),

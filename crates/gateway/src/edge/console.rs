@@ -17,7 +17,7 @@ use charter::RunId;
 use cluster::{config::Permission, net::Caller};
 use tokio::time::timeout;
 
-use crate::edge::{Edge, request::Rejection};
+use super::{Edge, request::Rejection};
 
 /// Trusted types with no policy make the browser itself refuse to treat any string as HTML.
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
