@@ -53,8 +53,8 @@ impl Reference {
         Some(self.bundle.heads.drivers(&self.embeddings(customer)?, application.of(&self.charter), risk))
     }
 
-    fn embeddings(&self, customer: CustomerId) -> Option<Vec<Option<&[u8]>>> {
-        Some(self.bundle.embeddings(self.bundle.roster.row(customer)?).into_iter().map(Some).collect())
+    fn embeddings(&self, customer: CustomerId) -> Option<Vec<&[u8]>> {
+        Some(self.bundle.embeddings(self.bundle.roster.row(customer)?).to_vec())
     }
 }
 

@@ -90,7 +90,6 @@ impl Auditor {
             return Err(Forgery::OtherHeads(publication.version));
         }
 
-        let embeddings: Vec<_> = embeddings.into_iter().map(Some).collect();
         let fields = application.of(&self.charter);
         let (risks, alerts) =
             (self.heads.risks_with(&embeddings, fields, 1), self.heads.alerts_with(alerts, fields));

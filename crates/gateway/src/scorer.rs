@@ -55,12 +55,9 @@ impl Scorer {
         let Some(verdict) = bundle.rule.judge(missing, alerts, risks) else {
             return Answer { missing, ..refused(Refusal::TooFewMembers) };
         };
-        let explain = explain.then(|| {
-            let embeddings: Vec<_> = embeddings.into_iter().map(Some).collect();
-            Explanation {
-                drivers: bundle.heads.drivers(&embeddings, fields, verdict.risk),
-                risks: risks.to_vec(),
-            }
+        let explain = explain.then(|| Explanation {
+            drivers: bundle.heads.drivers(&embeddings, fields, verdict.risk),
+            risks: risks.to_vec(),
         });
         Answer {
             customer,

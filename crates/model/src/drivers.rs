@@ -16,27 +16,27 @@ const LEAST_RISK: f64 = 1e-9;
 pub struct Drivers {
     /// The default rate among the customers that the heads were fitted to.
     pub base_risk: f64,
-    /// What each member that was heard added to the log-odds of default, greatest first.
+    /// What each member added to the log-odds of default, greatest first.
     pub log_odds: Vec<(MemberId, f64)>,
     /// What each application field added, against the median loan's, in the charter's order.
     pub fields: Vec<f64>,
 }
 
-/// `panels` are those that seat only members who were `heard`, without the bench, each with its log-odds.
+/// `panels` are all but the bench, each with its log-odds.
 pub fn share(
-    heard: MemberSet,
+    everyone: MemberSet,
     panels: &[(Panel, f32)],
     base_log_odds: f32,
     risk: f64,
 ) -> Vec<(MemberId, f64)> {
     let whole = log_odds(risk.clamp(LEAST_RISK, 1.0 - LEAST_RISK)) - base_log_odds;
-    let members = heard.len() as f32;
+    let members = everyone.len() as f32;
     let mean = |member, seated| {
         let scores = panels.iter().filter(|(panel, _)| panel.contains(member) == seated);
         scores.clone().map(|(_, score)| score).sum::<f32>() / scores.count() as f32
     };
     let part = |member| (whole + (members - 1.0) * (mean(member, true) - mean(member, false))) / members;
-    let mut parts: Vec<_> = heard.iter().map(|member| (member, f64::from(part(member)))).collect();
+    let mut parts: Vec<_> = everyone.iter().map(|member| (member, f64::from(part(member)))).collect();
     parts.sort_by(|a, b| b.1.total_cmp(&a.1));
     parts
 }
@@ -49,20 +49,16 @@ mod tests {
     use crate::privacy::sigmoid;
 
     #[test]
-    fn effects_that_add_up_are_recovered_also_with_a_member_missing() {
+    fn effects_that_add_up_are_recovered() {
         let (base, effects) = (-2.4, [0.3, -1.1, 2.0, 0.0, 0.6, -0.2, 0.9, -0.7]);
         let score = |members: MemberSet| base + members.iter().map(|m| effects[m.index()]).sum::<f32>();
         for everyone in (MIN_MEMBERS..=MAX_MEMBERS).map(MemberSet::all) {
-            for heard in everyone.iter().map(|missing| everyone.without(missing)).chain([everyone]) {
-                let panels = everyone.panels().into_iter().filter(|p| p.iter().all(|m| heard.contains(m)));
-                let panels: Vec<_> = panels.map(|panel| (panel, score(panel))).collect();
-                let parts = share(heard, &panels, base, sigmoid(score(heard)).into());
-                assert_eq!(parts.len(), heard.len());
-                assert!(
-                    parts.iter().all(|(member, part)| (*part as f32 - effects[member.index()]).abs() < 1e-4)
-                );
-                assert!(parts.is_sorted_by(|a, b| a.1 >= b.1));
-            }
+            let panels = everyone.panels().into_iter();
+            let panels: Vec<_> = panels.map(|panel| (panel, score(panel))).collect();
+            let parts = share(everyone, &panels, base, sigmoid(score(everyone)).into());
+            assert_eq!(parts.len(), everyone.len());
+            assert!(parts.iter().all(|(member, part)| (*part as f32 - effects[member.index()]).abs() < 1e-4));
+            assert!(parts.is_sorted_by(|a, b| a.1 >= b.1));
         }
     }
 }

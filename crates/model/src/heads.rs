@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use charter::{Disclosure, Epsilon, MAX_FIELDS, MAX_MEMBERS, MemberId, Panel, Secret, Step};
+use charter::{Disclosure, Epsilon, MAX_FIELDS, MAX_MEMBERS, MemberId, Secret, Step};
 use rayon::prelude::*;
 
 use crate::{
@@ -122,25 +122,23 @@ impl Heads {
         self.scales[member.index()]
     }
 
-    /// Each panel's probability of default, row by row. A panel that seats a missing member gives NaN.
-    pub fn risks(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<f32> {
+    /// Each panel's probability of default, row by row.
+    pub fn risks(&self, embeddings: &[&[u8]], rows: usize) -> Vec<f32> {
         self.risks_with(embeddings, &[], rows)
     }
 
     /// `applications` has each row's values, end to end.
-    pub fn risks_with(&self, embeddings: &[Option<&[u8]>], applications: &[f64], rows: usize) -> Vec<f32> {
+    pub fn risks_with(&self, embeddings: &[&[u8]], applications: &[f64], rows: usize) -> Vec<f32> {
         self.scores_with(embeddings, applications, rows).into_iter().map(sigmoid).collect()
     }
 
-    /// Which members and which fields drove one application's served `risk`. At most one member may be missing.
-    pub fn drivers(&self, embeddings: &[Option<&[u8]>], application: &[f64], risk: f64) -> Drivers {
-        let (everyone, is_heard) =
-            (self.layout.members(), |member: &MemberId| embeddings[member.index()].is_some());
+    /// Which members and which fields drove one application's served `risk`.
+    pub fn drivers(&self, embeddings: &[&[u8]], application: &[f64], risk: f64) -> Drivers {
+        let everyone = self.layout.members();
         let panels_at = |application: &[f64]| {
             let panels =
                 self.layout.panels().iter().copied().zip(self.scores_with(embeddings, application, 1));
-            let counts = |panel: Panel| panel != everyone && panel.iter().all(|member| is_heard(&member));
-            panels.filter(|&(panel, _)| counts(panel)).collect::<Vec<_>>()
+            panels.filter(|&(panel, _)| panel != everyone).collect::<Vec<_>>()
         };
         let panels = panels_at(application);
         let effect = |field: usize| {
@@ -154,37 +152,30 @@ impl Heads {
         let start = fields.iter().fold(self.base_log_odds, |sum, effect| sum + effect);
         Drivers {
             base_risk: sigmoid(self.base_log_odds).into(),
-            log_odds: drivers::share(everyone.iter().filter(is_heard).collect(), &panels, start, risk),
+            log_odds: drivers::share(everyone, &panels, start, risk),
             fields: fields.into_iter().map(f64::from).collect(),
         }
     }
 
     /// Each panel's log-odds of default, row by row.
-    pub(crate) fn scores(&self, embeddings: &[Option<&[u8]>], rows: usize) -> Vec<f32> {
+    pub(crate) fn scores(&self, embeddings: &[&[u8]], rows: usize) -> Vec<f32> {
         self.scores_with(embeddings, &[], rows)
     }
 
-    fn scores_with(&self, embeddings: &[Option<&[u8]>], applications: &[f64], rows: usize) -> Vec<f32> {
+    fn scores_with(&self, embeddings: &[&[u8]], applications: &[f64], rows: usize) -> Vec<f32> {
         let fields = if applications.is_empty() { 0 } else { self.fields.len() };
         assert_eq!(applications.len(), rows * fields);
         let (layout, mut scores) = (&self.layout, vec![0.0; rows * self.networks.len()]);
         let widths: Vec<_> = layout.members().iter().map(|member| layout.embedding_bytes(member)).collect();
         assert_eq!(embeddings.len(), widths.len());
         let tables = || embeddings.iter().zip(&widths);
-        assert!(tables().all(|(table, width)| table.is_none_or(|table| table.len() == rows * width)));
-        let zeros = vec![0; widths.iter().copied().max().unwrap_or(0)];
-        let is_heard = |member: MemberId| embeddings[member.index()].is_some();
-        let unheard: Vec<_> =
-            (0..self.networks.len()).filter(|&at| !layout.panels()[at].iter().all(is_heard)).collect();
+        assert!(tables().all(|(table, width)| table.len() == rows * width));
 
         let mut customer = Vec::new();
         for (row, scores) in scores.chunks_mut(self.networks.len()).enumerate() {
             customer.clear();
-            customer.extend(
-                tables().map(|(table, width)| table.map_or(&zeros[..], |table| &table[row * width..])),
-            );
+            customer.extend(tables().map(|(table, width)| &table[row * width..]));
             self.score_lanes(&customer, &self.fields.inputs(&applications[row * fields..][..fields]), scores);
-            unheard.iter().for_each(|&panel| scores[panel] = f32::NAN);
         }
         scores
     }

@@ -40,7 +40,7 @@ pub(crate) fn measure(heads: &Heads, member: MemberId) -> Vec<f32> {
     let mean_with = |at: usize, value: f32| {
         let mut probes = probes.clone();
         probes[member.index()].chunks_exact_mut(width).for_each(|row| row[at] = encode_embedding(value));
-        let embeddings: Vec<_> = probes.iter().map(|rows| Some(&rows[..])).collect();
+        let embeddings: Vec<_> = probes.iter().map(Vec::as_slice).collect();
         let scores = heads.scores(&embeddings, PROBES);
         let seated = layout.panels().iter().cycle().zip(scores).filter(|(panel, _)| panel.contains(member));
         seated.clone().map(|(_, score)| f64::from(score)).sum::<f64>() / seated.count() as f64

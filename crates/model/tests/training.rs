@@ -148,8 +148,7 @@ impl<'a> Run<'a> {
     /// For each panel, its risk for every row.
     fn risks(&self, heads: &Heads) -> Vec<Vec<f32>> {
         let embeddings = self.embeddings();
-        let risks =
-            heads.risks(&slices(&embeddings).into_iter().map(Some).collect::<Vec<_>>(), self.world.plan.rows);
+        let risks = heads.risks(&slices(&embeddings), self.world.plan.rows);
         let panels = self.world.layout.panels().len();
         (0..panels).map(|panel| risks.iter().copied().skip(panel).step_by(panels).collect()).collect()
     }
@@ -257,11 +256,11 @@ fn forged_embeddings_reach_only_the_panels_that_seat_the_poisoner() {
 }
 
 #[test]
-fn a_row_scores_the_same_alone_and_without_members_that_its_panel_lacks() {
+fn a_row_scores_the_same_alone_and_whatever_the_members_that_its_panel_lacks_say() {
     for disclosure in MODES {
         let world = World::brief(disclosure, 5);
         let run = Run::whole(&world);
-        let (heads, embeddings, missing) = (run.refitted(), run.embeddings(), MemberId(3));
+        let (heads, embeddings, liar) = (run.refitted(), run.embeddings(), MemberId(3));
         let together = run.risks(&heads);
         for row in [0, 95, 96, 999] {
             let embed = |member: MemberId| {
@@ -274,12 +273,12 @@ fn a_row_scores_the_same_alone_and_without_members_that_its_panel_lacks() {
             let mut risks = [0.0; 11];
             heads.customer_risks(&slices(&alone), &mut risks);
             assert!(risks.into_iter().eq(together.iter().map(|panel| panel[row as usize])));
-            let mut sent: Vec<_> = slices(&alone).into_iter().map(Some).collect();
-            sent[missing.index()] = None;
+            let (mut sent, lie) = (slices(&alone), vec![127; alone[liar.index()].len()]);
+            sent[liar.index()] = &lie;
             for ((risk, panel), together) in
                 heads.risks(&sent, 1).into_iter().zip(world.layout.panels()).zip(&together)
             {
-                assert!(if panel.contains(missing) { risk.is_nan() } else { risk == together[row as usize] });
+                assert_eq!(risk != together[row as usize], panel.contains(liar));
             }
         }
     }

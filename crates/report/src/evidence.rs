@@ -90,22 +90,19 @@ impl Evidence<'_> {
         let applications = Applications { fields: &charter.application, values: &self.trained_applications };
         let head =
             Heads::seeded(&layout, charter.seed).refit_with(&[trained], applications, labels, charter.seed);
-        let risks = head.risks_with(
-            &[Some(&self.embeddings[bank.index()])],
-            &self.applications,
-            self.customers.len(),
-        );
+        let risks =
+            head.risks_with(&[&self.embeddings[bank.index()]], &self.applications, self.customers.len());
         self.rank(risks.into_iter().map(f64::from))
     }
 
     /// A muted member gives every customer its average embedding.
     fn risks(&self, muted: Option<MemberId>) -> Vec<f32> {
         let rows = self.customers.len();
-        let mut embeddings: Vec<_> = self.embeddings.iter().map(|member| Some(&member[..])).collect();
+        let mut embeddings: Vec<_> = self.embeddings.iter().map(|member| &member[..]).collect();
         let average =
             muted.map(|member| (member, average(&self.embeddings[member.index()], rows).repeat(rows)));
         if let Some((member, average)) = &average {
-            embeddings[member.index()] = Some(average);
+            embeddings[member.index()] = average;
         }
         self.heads.risks_with(&embeddings, &self.applications, rows)
     }

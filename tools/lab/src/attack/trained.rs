@@ -141,7 +141,7 @@ impl<'a> Trained<'a> {
 
     /// Each panel's risk, row by row.
     pub fn risks(&self, said: &[Sheet]) -> Vec<f32> {
-        let embeddings: Vec<_> = said.iter().map(|sheet| Some(&sheet.bytes[..])).collect();
+        let embeddings: Vec<_> = said.iter().map(|sheet| &sheet.bytes[..]).collect();
         self.heads.risks(&embeddings, said[0].rows())
     }
 
