@@ -52,7 +52,7 @@ def pairs(report, before, after):
         yield f"{name} Gini", figures[name]["gini"], 2 * auc - 1
         yield f"{name} KS", figures[name]["ks"], ks_2samp(risk[known.default == 1], risk[known.default == 0]).statistic
     ordered = known.sort_values("risk", kind="stable")
-    for at, group in enumerate(figures["calibration"]):
+    for at, group in enumerate(figures["calibration"]["groups"]):
         tenth = ordered.iloc[at * len(known) // 10:(at + 1) * len(known) // 10]
         yield "calibration", group["mean_risk"], tenth.risk.mean()
         yield "calibration", group["default_rate"], tenth.default.mean()
@@ -60,6 +60,11 @@ def pairs(report, before, after):
         yield "approvals", at["approvals"], (after.risk <= at["cutoff"]).mean()
         yield "default rate", at["default_rate"], after.default[after.risk <= at["cutoff"]].mean()
     at = figures["at_cutoff"]
+    served = next(it for it in figures["lending"] if it["cutoff"] == at["cutoff"])["policies"][0]
+    for action in ["approve", "approve_limited", "decline", "refer"]:
+        yield "actions", served[action], (after.action == action).mean()
+    yield "lent to defaulters", served["book"]["defaulted"], ((known.action == "approve") & (known.default == 1)).mean()
+
     yield "certified", at["certified_approvals"] + at["certified_declines"], after.certified.mean()
     yield "certified default rate", at["certified_default_rate"], after.default[after.action == "approve"].mean()
     for member in figures["members"]:

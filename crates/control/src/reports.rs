@@ -12,7 +12,7 @@ use cluster::{
 };
 use commit::{Job, Record, ReportEntry, StoredReport};
 use futures::{StreamExt, TryStreamExt, stream};
-pub use report::{Headline, Report};
+pub use report::{Assumptions, Headline, Report};
 
 use crate::ledger::keys;
 

@@ -301,6 +301,10 @@ impl Attempt<'_> {
             self.examine(&contents, (&pinned.roster, &heads), &assessment, history).await?;
         self.keep_alert_history(&manifest, history).await?;
         let report = self.assess((&manifest, heads), assessment, sampled).await?;
+        if let Some(warning) = report.warning() {
+            let bank = self.leader.hub.charter().label_holder.clone();
+            self.leader.update(move |record| record.run_mut().warn(&bank, &warning)).await;
+        }
         Ok(Candidate { manifest, report: Some(report) })
     }
 

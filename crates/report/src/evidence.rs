@@ -4,10 +4,11 @@ use charter::{Charter, CustomerKey, Learning, MemberId, MemberSet};
 use model::{
     Applications, Heads, Layout,
     alerts::Alerts,
+    offer::OfferRule,
     verdict::{Rule, Standing, Verdict},
 };
 
-use crate::{Answer, Figures, MemberFigures, Ranking, ScoredBatch, share};
+use crate::{Answer, Calibration, Figures, MemberFigures, Ranking, ScoredBatch, lending::Applicants, share};
 
 /// The cut-offs that are tried each approve another such part of the customers.
 const CUTOFFS: u32 = 40;
@@ -46,8 +47,19 @@ impl Evidence<'_> {
 
     fn figures(&self, risks: &[f32], verdicts: &[Verdict]) -> Figures {
         let everyone = self.charter.everyone();
-        let alerted = self.alerts.iter().map(|alerts| !alerts.is_empty());
-        let scored = ScoredBatch::new(everyone, risks, alerted.zip(self.defaulted.iter().copied()));
+        let alerted: Vec<_> = self.alerts.iter().map(|alerts| !alerts.is_empty()).collect();
+        let scored =
+            ScoredBatch::new(everyone, risks, alerted.iter().copied().zip(self.defaulted.iter().copied()));
+        let (bank_alone, rule) = (self.bank_alone(), OfferRule::of(self.charter));
+        let offered =
+            risks.chunks(self.heads.layout().panels().len()).map(|risks| rule.assess(risks).offer_risk);
+        let applicants = Applicants {
+            charter: self.charter,
+            risks,
+            alerted: &alerted,
+            defaulted: self.defaulted,
+            bank_alone: &bank_alone,
+        };
         let served = scored.served();
         let approving = |parts| scored.at_approvals(f64::from(parts) / f64::from(CUTOFFS));
         Figures {
@@ -55,11 +67,13 @@ impl Evidence<'_> {
             labelled: self.defaulted.iter().flatten().count(),
             default_rate: share(self.defaulted.iter().flatten().copied()),
             bench: scored.bench(),
-            bank_alone: self.bank_alone(),
+            bank_alone: self.rank(bank_alone.iter().copied().map(f64::from)),
             calibration: scored.calibration(),
-            calibration_error: scored.calibration_error(),
+            offer_calibration: Calibration::of(self.known(offered)),
             at_cutoff: scored.at_cutoff(self.charter.cutoff),
             cutoffs: (1..CUTOFFS).map(approving).collect(),
+            policy: self.charter.policy.flagged,
+            lending: applicants.lending(),
             members: everyone.iter().map(|member| self.member(member, verdicts, served.as_ref())).collect(),
             served,
         }
@@ -82,7 +96,7 @@ impl Evidence<'_> {
     }
 
     /// One more head, over all of the bank's towers as if they were one wide tower, and the application fields.
-    fn bank_alone(&self) -> Option<Ranking> {
+    fn bank_alone(&self) -> Vec<f32> {
         let (charter, bank, (trained, labels)) = (self.charter, self.charter.bank(), &self.trained);
         let embedding_width = self.heads.layout().embedding_bytes(bank);
         let layout =
@@ -90,9 +104,7 @@ impl Evidence<'_> {
         let applications = Applications { fields: &charter.application, values: &self.trained_applications };
         let head =
             Heads::seeded(&layout, charter.seed).refit_with(&[trained], applications, labels, charter.seed);
-        let risks =
-            head.risks_with(&[&self.embeddings[bank.index()]], &self.applications, self.customers.len());
-        self.rank(risks.into_iter().map(f64::from))
+        head.risks_with(&[&self.embeddings[bank.index()]], &self.applications, self.customers.len())
     }
 
     /// A muted member gives every customer its average embedding.
@@ -113,7 +125,12 @@ impl Evidence<'_> {
     }
 
     fn rank(&self, risks: impl Iterator<Item = f64>) -> Option<Ranking> {
-        Ranking::of(risks.zip(self.defaulted).filter_map(|(risk, &defaulted)| Some((risk, defaulted?))))
+        Ranking::of(self.known(risks))
+    }
+
+    /// The risks of those who have a label, each with its label.
+    fn known(&self, risks: impl Iterator<Item = f64>) -> impl Iterator<Item = (f64, bool)> {
+        risks.zip(self.defaulted).filter_map(|(risk, &defaulted)| Some((risk, defaulted?)))
     }
 }
 

@@ -1,8 +1,9 @@
 //! A candidate's figures on the held-out customers.
 
+use charter::FlaggedPolicy;
 use serde::{Deserialize, Serialize};
 
-use crate::{AtCutoff, Group, Ranking};
+use crate::{AtCutoff, Calibration, Lending, Ranking, UnderPolicy};
 
 /// Shares are of all held-out customers. Whatever needs an outcome is over those with a label.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,11 +15,15 @@ pub struct Figures {
     pub bench: Option<Ranking>,
     /// From a head over the bank's embeddings, and nobody else's.
     pub bank_alone: Option<Ranking>,
-    pub calibration: Vec<Group>,
-    pub calibration_error: Option<f64>,
+    pub calibration: Option<Calibration>,
+    pub offer_calibration: Option<Calibration>,
     /// At the charter's.
     pub at_cutoff: AtCutoff,
     pub cutoffs: Vec<AtCutoff>,
+    /// The charter's.
+    pub policy: FlaggedPolicy,
+    /// In rising order of cut-off.
+    pub lending: Vec<Lending>,
     pub members: Vec<MemberFigures>,
 }
 
@@ -34,6 +39,15 @@ pub struct MemberFigures {
 }
 
 impl Figures {
+    pub fn lending_at(&self, cutoff: f64) -> Option<&Lending> {
+        self.lending.iter().find(|lending| lending.cutoff == cutoff)
+    }
+
+    /// Under the charter's policy and cut-off.
+    pub fn as_served(&self) -> Option<&UnderPolicy> {
+        Some(self.lending_at(self.at_cutoff.cutoff)?.under(self.policy))
+    }
+
     pub fn auc(&self) -> Option<f64> {
         self.served.as_ref().map(|served| served.auc)
     }

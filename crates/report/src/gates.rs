@@ -128,8 +128,8 @@ mod tests {
             served: Ranking::of([(0.1, false), (0.2, true), (0.3, false), (0.4, true)]),
             bench: None,
             bank_alone: None,
-            calibration: Vec::new(),
-            calibration_error: None,
+            calibration: None,
+            offer_calibration: None,
             at_cutoff: AtCutoff {
                 cutoff: 0.25,
                 approvals: 0.5,
@@ -139,6 +139,8 @@ mod tests {
                 certified_default_rate,
             },
             cutoffs: Vec::new(),
+            policy: charter::FlaggedPolicy::Refer,
+            lending: Vec::new(),
             members: Vec::new(),
         }
     }

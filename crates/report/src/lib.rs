@@ -1,24 +1,31 @@
 //! How good a candidate is: its figures on held-out customers, what the charter's gates make of them,
 //! and the page that shows both. No I/O. Nothing here may be sent to a member, since it comes from true labels.
 
+mod calibration;
 mod comparison;
 mod evidence;
 mod figures;
 mod gates;
+mod lending;
 mod page;
 pub mod plot;
 mod ranking;
 mod scored;
 
+pub use calibration::{Calibration, Group};
 use charter::{Digest, LabelPrivacy, RunId, Version};
 use commit::Job;
 pub use comparison::{Answer, Band, Comparison, Pair};
 pub use evidence::Evidence;
 pub use figures::{Figures, MemberFigures};
 pub use gates::{Check, Finding, Gate, check};
+pub use lending::{Book, Economics, Lending, UnderPolicy, WorstLie};
+pub use page::Assumptions;
 pub use ranking::{Ranking, auc};
-pub use scored::{AtCutoff, Group, ScoredBatch};
+pub use scored::{AtCutoff, ScoredBatch};
 use serde::{Deserialize, Serialize};
+
+const FEW_APPROVALS: f64 = 0.05;
 
 /// All that is kept about one version, or one rejected candidate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +54,7 @@ pub struct Headline {
     pub job: Job,
     pub assessed_unix_ms: u64,
     pub auc: Option<f64>,
+    /// The share whose action is `approve` or `approve_limited`.
     pub approvals: Option<f64>,
     pub certified: Option<f64>,
     pub drift: Option<f64>,
@@ -60,6 +68,19 @@ impl Report {
         failed.map(Check::to_string).reduce(|reasons, reason| format!("{reasons}; {reason}"))
     }
 
+    /// What the operator should hear of, though no gate forbids it.
+    pub fn warning(&self) -> Option<String> {
+        let at = self.figures.as_ref()?.at_cutoff;
+        (at.approvals < FEW_APPROVALS).then(|| {
+            format!(
+                "the cut-off of {} approves only {:.1}% of the held-out customers; `tribunal report` shows what \
+                 other cut-offs would do",
+                at.cutoff,
+                100.0 * at.approvals
+            )
+        })
+    }
+
     pub fn headline(&self) -> Headline {
         let figures = self.figures.as_ref();
         Headline {
@@ -68,7 +89,7 @@ impl Report {
             job: self.job,
             assessed_unix_ms: self.assessed_unix_ms,
             auc: figures.and_then(Figures::auc),
-            approvals: figures.map(|figures| figures.at_cutoff.approvals),
+            approvals: figures.and_then(Figures::as_served).map(UnderPolicy::approvals),
             certified: figures.map(|figures| figures.at_cutoff.certified()),
             drift: self.comparison.as_ref().map(|comparison| comparison.drift),
             rejection: self.rejection(),

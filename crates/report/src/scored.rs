@@ -4,9 +4,7 @@ use charter::MemberSet;
 use model::verdict::{Rule, widen};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ranking, share};
-
-const CALIBRATION_GROUPS: usize = 10;
+use crate::{Calibration, Ranking, share};
 
 struct Scored {
     risk: f64,
@@ -24,6 +22,7 @@ pub struct ScoredBatch(Vec<Scored>);
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AtCutoff {
     pub cutoff: f64,
+    /// By the prediction, whatever the action.
     pub approvals: f64,
     pub certified_approvals: f64,
     pub certified_declines: f64,
@@ -37,14 +36,6 @@ impl AtCutoff {
     pub fn certified(self) -> f64 {
         self.certified_approvals + self.certified_declines
     }
-}
-
-/// Customers of about the same risk, whose outcomes are known.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Group {
-    pub customers: usize,
-    pub mean_risk: f64,
-    pub default_rate: f64,
 }
 
 impl ScoredBatch {
@@ -75,25 +66,8 @@ impl ScoredBatch {
         Ranking::of(self.known(|scored| scored.bench))
     }
 
-    /// Groups of nearly equal size, by served risk.
-    pub fn calibration(&self) -> Vec<Group> {
-        let known: Vec<_> = self.known(|scored| scored.risk).collect();
-        let group = |group: &[(f64, bool)]| Group {
-            customers: group.len(),
-            mean_risk: group.iter().map(|(risk, _)| risk).sum::<f64>() / group.len() as f64,
-            default_rate: share(group.iter().map(|&(_, defaulted)| defaulted)).unwrap_or_default(),
-        };
-        let edge = |at| at * known.len() / CALIBRATION_GROUPS;
-        let groups = (0..CALIBRATION_GROUPS).map(|at| &known[edge(at)..edge(at + 1)]);
-        groups.filter(|group| !group.is_empty()).map(group).collect()
-    }
-
-    /// How far the served risk is from the share who defaulted, on average over those groups.
-    pub fn calibration_error(&self) -> Option<f64> {
-        let groups = self.calibration();
-        let excess = |group: &Group| (group.mean_risk - group.default_rate).abs() * group.customers as f64;
-        let customers: usize = groups.iter().map(|group| group.customers).sum();
-        (customers > 0).then(|| groups.iter().map(excess).sum::<f64>() / customers as f64)
+    pub fn calibration(&self) -> Option<Calibration> {
+        Calibration::of(self.known(|scored| scored.risk))
     }
 
     pub fn mean_bounds_width(&self) -> f64 {

@@ -37,7 +37,7 @@ impl Report {
         Self {
             auc: auc(scored.served()),
             bench_auc: auc(scored.bench()),
-            calibration_error: scored.calibration_error().unwrap_or(f64::NAN),
+            calibration_error: scored.calibration().map_or(f64::NAN, |calibration| calibration.error),
             mean_bounds_width: scored.mean_bounds_width(),
             at_charter_cutoff: scored.at_cutoff(charter.cutoff),
             at_80_percent_approvals: scored.at_approvals(USUAL_APPROVALS),

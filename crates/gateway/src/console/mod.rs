@@ -11,7 +11,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use charter::RunId;
 use cluster::wire;
-use control::reports::{Reports, Which};
+use control::reports::{Assumptions, Reports, Which};
 use tokio::{
     sync::{Mutex, Notify, watch},
     time::{Instant, sleep_until, timeout},
@@ -54,7 +54,8 @@ impl Console {
         let render = async {
             let reports = self.reports.lock().await;
             let report = reports.get(Which::Run(run)).await?;
-            cluster::blocking(move || report.map(|report| report.page()).transpose()).await
+            cluster::blocking(move || report.map(|report| report.page(Assumptions::default())).transpose())
+                .await
         };
         timeout(REPORT_PATIENCE, render).await.context("the bank's store is not answering")?
     }

@@ -1,16 +1,34 @@
 //! One HTML page for a report, which needs no script and no other file.
 
+mod lending;
 mod plots;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use chrono::DateTime;
 use commit::Job;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-use crate::{Comparison, Figures, Finding, Report};
+use crate::{Comparison, Economics, Figures, Finding, Lending, Report};
+
+/// What the reader would like to see. Whatever is left out follows from the charter.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Assumptions {
+    pub cutoff: Option<f64>,
+    pub margin: Option<f64>,
+    pub loss: Option<f64>,
+}
+
+impl Assumptions {
+    /// The cut-off that was measured nearest to the one that is asked for.
+    fn lending(self, figures: &Figures) -> Result<&Lending> {
+        let distance = |at: &Lending| (at.cutoff - self.cutoff.unwrap_or(figures.at_cutoff.cutoff)).abs();
+        let nearest = figures.lending.iter().min_by(|a, b| distance(a).total_cmp(&distance(b)));
+        nearest.context("the report has no cut-offs")
+    }
+}
 
 impl Report {
-    pub fn page(&self) -> Result<String> {
+    pub fn page(&self, assumptions: Assumptions) -> Result<String> {
         let title = self.title();
         let page = html! {
             (DOCTYPE)
@@ -26,7 +44,10 @@ impl Report {
                     (self.origin())
                     @if let Some(figures) = &self.figures {
                         (summary(figures))
+                        @if let Some(warning) = self.warning() { p.warning { "Note that " (warning) "." } }
                         (self.gates())
+                        @let economics = Economics::new(figures.at_cutoff.cutoff, assumptions.margin, assumptions.loss);
+                        (lending::section(figures, assumptions.lending(figures)?, economics)?)
                         (ranking(figures)?)
                         (cutoff(figures)?)
                         (calibration(figures)?)
@@ -108,20 +129,21 @@ impl Report {
 }
 
 fn summary(figures: &Figures) -> Markup {
-    let at = figures.at_cutoff;
+    let (at, served) = (figures.at_cutoff, figures.as_served());
     let tiles = [
-        (number(figures.auc()), "AUC"),
-        (percent(at.approvals), "approved"),
+        (percent(served.map(|it| it.approvals())), "approved"),
+        (percent(served.map(|it| it.refer)), "referred"),
+        (percent(served.map(|it| it.decline)), "declined"),
+        (percent(served.and_then(|it| it.default_rate)), "defaults, if approved"),
         (percent(at.certified()), "certified"),
-        (percent(at.default_rate), "defaults, if approved"),
-        (percent(at.certified_default_rate), "and if also certified"),
+        (number(figures.auc()), "AUC"),
     ];
     html! {
         div.tiles { @for (figure, name) in tiles { div { b { (figure) } (name) } } }
         p.note {
-            "At the cut-off of " (at.cutoff) ", on " (figures.customers) " held-out customers, whose labels neither training nor \
+            "These are the actions under the policy " code { (figures.policy.name()) } " at the cut-off of " (at.cutoff) ", on " (figures.customers) " held-out customers, whose labels neither training nor \
              the refit has seen. " (figures.labelled) " of them have a label, and " (percent(figures.default_rate))
-            " of those defaulted. An answer with an alert counts as not certified."
+            " of those defaulted. An answer with an alert is referred, and is not certified."
         }
     }
 }
@@ -164,7 +186,7 @@ fn ranking(figures: &Figures) -> Result<Markup> {
 
 fn cutoff(figures: &Figures) -> Result<Markup> {
     Ok(html! {
-        h2 { "Against the cut-off" }
+        h2 { "Predictions against the cut-off" }
         div.pair { (PreEscaped(plots::shares(figures)?)) (PreEscaped(plots::defaults(figures)?)) }
         p.note {
             "Choosing a cut-off from these curves lets members' data sway it."
@@ -173,15 +195,24 @@ fn cutoff(figures: &Figures) -> Result<Markup> {
 }
 
 fn calibration(figures: &Figures) -> Result<Markup> {
+    let named = [("risk", &figures.calibration), ("offer.risk", &figures.offer_calibration)];
+    let calibrations: Vec<_> = named.iter().filter_map(|(name, it)| Some((*name, it.as_ref()?))).collect();
     Ok(html! {
         h2 { "Calibration" }
         div.pair {
-            (PreEscaped(plots::calibration(figures)?))
+            (PreEscaped(plots::calibration(&calibrations)?))
             div {
-                p { "The served risk is " b { (percent(figures.calibration_error)) } " from the default rate, on average over these groups. Chance alone puts small groups some way off." }
+                table {
+                    tr { th { "field" } th { "mean" } th { "defaulted" } th { "mean error of a tenth" } }
+                    @for (name, it) in &calibrations {
+                        tr { td { code { (name) } } @for share in [Some(it.mean_risk), figures.default_rate, Some(it.error)] { td { (percent(share)) } } }
+                    }
+                }
                 p.note {
-                    "The bounds draw the served risk towards the middle of the panels. Check this plot before \
-                     reading a served risk as a probability."
+                    "Use " code { "risk" } " to rank applicants and to explain a prediction. Its bounds draw it towards the middle \
+                    of the panels, so it can understate the default rate. Use " code { "offer.risk" } " to set a limit or a price: it \
+                    is cautious on purpose, and one member can move it only so far. For provisions, read the default rate from this \
+                    plot instead of taking either at its word. Chance alone puts small groups some way off."
                 }
             }
         }

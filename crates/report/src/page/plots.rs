@@ -1,8 +1,9 @@
 use anyhow::Result;
+use charter::FlaggedPolicy;
 use plotters::prelude::*;
 
 use crate::{
-    AtCutoff, Comparison, Figures, Ranking,
+    AtCutoff, Book, Calibration, Comparison, Economics, Figures, Lending, Ranking, UnderPolicy,
     plot::{COLOURS, TEXT, frame, legend, svg},
 };
 
@@ -35,33 +36,65 @@ pub fn ranking(rankings: &[(&str, &Ranking)]) -> Result<String> {
     .draw()
 }
 
-pub fn calibration(figures: &Figures) -> Result<String> {
-    let points: Vec<_> = figures.calibration.iter().map(|it| (it.mean_risk, it.default_rate)).collect();
-    let most = points.iter().fold(0.0, |most, &(across, up)| across.max(up).max(most));
+pub fn calibration(calibrations: &[(&str, &Calibration)]) -> Result<String> {
+    let line = |(name, calibration): &(&str, &Calibration)| -> Line {
+        (name.to_string(), calibration.groups.iter().map(|it| (it.mean_risk, it.default_rate)).collect())
+    };
+    let lines: Vec<_> = calibrations.iter().map(line).collect();
+    let most =
+        lines.iter().flat_map(|(_, points)| points).fold(0.0, |most, &(across, up)| across.max(up).max(most));
     Plot {
         title: "Calibration, in tenths by risk",
-        across: "mean served risk",
+        across: "mean risk",
         up: "defaulted",
-        lines: vec![("served".into(), points)],
+        lines,
         guide: ("perfect".into(), vec![(0.0, 0.0), (most, most)]),
         legend: SeriesLabelPosition::LowerRight,
     }
     .draw()
 }
 
+pub fn actions(figures: &Figures) -> Result<String> {
+    let line = |name: &str, of: fn(&UnderPolicy) -> f64| {
+        by_lending(figures, name, |at| of(at.under(figures.policy)))
+    };
+    let lines = vec![
+        line("approve", |it| it.approve),
+        line("approve_limited", |it| it.approve_limited),
+        line("refer", |it| it.refer),
+        line("decline", |it| it.decline),
+    ];
+    against_cutoff(
+        figures,
+        &format!("Actions under \"{}\"", figures.policy.name()),
+        "of all customers",
+        lines,
+    )
+}
+
+/// `refer` lends what `strict` does, unless the label holder is trusted.
+pub fn profits(figures: &Figures, economics: Economics) -> Result<String> {
+    let line =
+        |name, book: &dyn Fn(&Lending) -> Book| by_lending(figures, name, |at| book(at).profit(economics));
+    let mut lines: Vec<_> =
+        FlaggedPolicy::ALL.map(|policy| line(policy.name(), &|at| at.under(policy).book)).into();
+    lines.push(line("the bank alone", &|at| at.bank_alone));
+    against_cutoff(figures, "Profit", "of all that is asked for", lines)
+}
+
 pub fn shares(figures: &Figures) -> Result<String> {
     let lines = vec![
-        by_cutoff(figures, "approved", |at| Some(at.approvals)),
+        by_cutoff(figures, "predicted to repay", |at| Some(at.approvals)),
         by_cutoff(figures, "certified", |at| Some(at.certified())),
-        by_cutoff(figures, "approved and certified", |at| Some(at.certified_approvals)),
+        by_cutoff(figures, "both", |at| Some(at.certified_approvals)),
     ];
-    against_cutoff(figures, "Approved and certified", "of all customers", lines)
+    against_cutoff(figures, "Predictions and certificates", "of all customers", lines)
 }
 
 pub fn defaults(figures: &Figures) -> Result<String> {
     let lines = vec![
-        by_cutoff(figures, "of approvals", |at| at.default_rate),
-        by_cutoff(figures, "of certified approvals", |at| at.certified_default_rate),
+        by_cutoff(figures, "if predicted to repay", |at| at.default_rate),
+        by_cutoff(figures, "if also certified", |at| at.certified_default_rate),
     ];
     against_cutoff(figures, "Default rate", "defaulted", lines)
 }
@@ -93,6 +126,13 @@ fn by_cutoff(figures: &Figures, name: &str, of: fn(&AtCutoff) -> Option<f64>) ->
     (name.into(), figures.cutoffs.iter().filter_map(|at| Some((at.cutoff, of(at)?))).collect())
 }
 
+/// It stops where the other plots do, at a cut-off that approves nearly everyone.
+fn by_lending(figures: &Figures, name: &str, of: impl Fn(&Lending) -> f64) -> Line {
+    let highest = figures.cutoffs.iter().fold(figures.at_cutoff.cutoff, |highest, at| at.cutoff.max(highest));
+    let shown = figures.lending.iter().take_while(|at| at.cutoff <= highest);
+    (name.into(), shown.map(|at| (at.cutoff, of(at))).collect())
+}
+
 fn against_cutoff(figures: &Figures, title: &str, up: &str, lines: Vec<Line>) -> Result<String> {
     let cutoff = figures.at_cutoff.cutoff;
     let most = lines.iter().flat_map(|(_, points)| points).fold(0.0, |most, &(_, up)| up.max(most));
@@ -103,9 +143,11 @@ fn against_cutoff(figures: &Figures, title: &str, up: &str, lines: Vec<Line>) ->
 impl Plot<'_> {
     fn draw(self) -> Result<String> {
         let points = self.lines.iter().chain([&self.guide]).flat_map(|(_, points)| points);
+        let down = points.clone().fold(0.0, |down, &(_, y)| y.min(down));
         let (across, up) = points.fold((0.01, 0.01), |(across, up), &(x, y)| (x.max(across), y.max(up)));
         svg(SIZE, self.title, |canvas| {
-            let mut chart = frame(canvas, 66).build_cartesian_2d(0.0..1.03 * across, 0.0..1.03 * up)?;
+            let mut chart =
+                frame(canvas, 66).build_cartesian_2d(0.0..1.03 * across, 1.03 * down..1.03 * up)?;
             let mut mesh = chart.configure_mesh();
             mesh.x_labels(7).y_labels(7).x_label_formatter(&percent).y_label_formatter(&percent);
             mesh.max_light_lines(0).label_style(TEXT).x_desc(self.across).y_desc(self.up).draw()?;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use charter::{RunId, Version};
 use clap::Args;
-use control::reports::Which;
+use control::reports::{Assumptions, Which};
 
 use crate::common::Reporting;
 
@@ -22,6 +22,20 @@ pub struct Report {
     /// Write the page to this HTML file
     #[arg(long, value_name = "FILE", required_unless_present = "json")]
     out: Option<PathBuf>,
+    /// Compare the policies at the measured cut-off nearest to this [default: the charter's]
+    #[arg(long, value_name = "RISK", value_parser = share, requires = "out")]
+    cutoff: Option<f64>,
+    /// The share of a loan that is earned if it is repaid [default: what breaks even at the charter's cut-off]
+    #[arg(long, value_name = "SHARE", value_parser = share, requires = "out")]
+    margin: Option<f64>,
+    /// The share of a loan that is lost if the borrower defaults [default: 0.6]
+    #[arg(long, value_name = "SHARE", value_parser = share, requires = "out")]
+    loss: Option<f64>,
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or("give a number from 0 to 1, such as 0.08 for 8%")
 }
 
 impl Report {
@@ -39,7 +53,8 @@ impl Report {
             anyhow::bail!("the bank's store has no report on {which}; it has them on versions {versions:?}");
         };
         let Some(out) = &self.out else { return self.target.print(&report, "") };
-        std::fs::write(out, report.page()?).with_context(|| format!("cannot write {}", out.display()))?;
+        let page = report.page(Assumptions { cutoff: self.cutoff, margin: self.margin, loss: self.loss })?;
+        std::fs::write(out, page).with_context(|| format!("cannot write {}", out.display()))?;
         self.target.print(&report, format!("The report on {which} is in {}.", out.display()))
     }
 }

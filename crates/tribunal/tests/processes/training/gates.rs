@@ -3,7 +3,7 @@
 use std::{collections::HashMap, fs, process::Output};
 
 use charter::{CustomerId, RunId, Version};
-use client::Status;
+use client::{Action, Status};
 use control::{
     operator::{Published, State},
     reports::Report,
@@ -76,6 +76,13 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
     assert_eq!((figures.auc(), trained.held_out), (Some(lab::auc(&scored)), scored.len() as u64));
     let certified = answers.iter().filter(|answer| answer.status == Status::Certified).count();
     assert_eq!((figures.at_cutoff.certified() * answers.len() as f64).round(), certified as f64);
+    let served = figures.as_served().unwrap();
+    for (action, share) in
+        [(Action::Approve, served.approve), (Action::Decline, served.decline), (Action::Refer, served.refer)]
+    {
+        let taken = answers.iter().filter(|answer| answer.action == action).count();
+        assert_eq!((share * answers.len() as f64).round(), taken as f64, "{action:?}");
+    }
 
     // Their labels change no bit of the model, but they decide whether it is published.
     let bank = Records::read(&consortium.file("bank")).unwrap();
@@ -112,7 +119,7 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
     let page = stores.with_file_name("report.html");
     success(consortium.command(&["report", "--run", "3", "--out", text(&page)]).await);
     let page = fs::read_to_string(page).unwrap();
-    assert!(page.matches("<svg").count() == 5 && page.contains("Not published") && !page.contains("NaN"));
+    assert!(page.matches("<svg").count() == 7 && page.contains("Not published") && !page.contains("NaN"));
 
     // Neither lost reports nor lost answers hold up the next version.
     bank.write(&consortium.file("bank")).unwrap();
@@ -132,4 +139,15 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
         vec![message]
     };
     assert_fails_naming(crash_at_signing(&mut consortium, &telecom, another_try).await, &["something else"]);
+}
+
+#[tokio::test]
+async fn a_cutoff_that_approves_almost_nobody_draws_a_warning() {
+    let consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
+        settings.replicas = 1;
+        settings.amendments.extend(["held_out = 0.2", "cutoff = 0.0001"].map(Into::into));
+    })
+    .await;
+    let warning = consortium.train().await.warning.unwrap();
+    assert!(warning.contains("the cut-off of 0.0001 approves only"), "{warning}");
 }

@@ -1,0 +1,244 @@
+//! What each policy would have lent to the held-out customers, at many cut-offs, with and without a liar.
+
+use charter::{Charter, FlaggedPolicy, MemberId, Policy};
+use model::offer::{Action, Assessment, OfferRule};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::share;
+
+/// The cut-offs that are measured besides the charter's, in thousandths: the first, the last and the step.
+const CUTOFFS: [(u16, u16, usize); 4] = [(2, 20, 2), (25, 100, 5), (110, 300, 10), (350, 900, 50)];
+const USUAL_LOSS: f64 = 0.6;
+
+/// What a loan earns or costs, as shares of the amount that is lent.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Economics {
+    /// Earned if the loan is repaid.
+    pub margin: f64,
+    /// Lost if the borrower defaults.
+    pub loss: f64,
+}
+
+impl Economics {
+    /// Without a margin, it takes the one at which a loan just breaks even at the cut-off.
+    pub fn new(cutoff: f64, margin: Option<f64>, loss: Option<f64>) -> Self {
+        let loss = loss.unwrap_or(USUAL_LOSS);
+        Self { margin: margin.unwrap_or(loss * cutoff / (1.0 - cutoff)), loss }
+    }
+}
+
+/// What was lent without a review, as shares of all that the labelled customers asked for. Each asks for the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Book {
+    pub repaid: f64,
+    pub defaulted: f64,
+}
+
+impl Book {
+    /// Takes each customer's share of the full amount, and whether they defaulted.
+    fn of(lent: impl Iterator<Item = f64>, defaulted: &[Option<bool>]) -> Self {
+        let (mut sums, mut labelled) = ([0.0; 2], 0);
+        for (lent, defaulted) in lent.zip(defaulted).filter_map(|(lent, &known)| Some((lent, known?))) {
+            sums[usize::from(defaulted)] += lent;
+            labelled += 1;
+        }
+        let [repaid, defaulted] = sums.map(|sum| sum / f64::from(labelled.max(1)));
+        Self { repaid, defaulted }
+    }
+
+    /// As a share of all that was asked for.
+    pub fn profit(self, economics: Economics) -> f64 {
+        economics.margin * self.repaid - economics.loss * self.defaulted
+    }
+}
+
+/// The worst that any one member could do, if it knew who would default and raised no alert.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorstLie {
+    pub member: String,
+    pub book: Book,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnderPolicy {
+    pub policy: FlaggedPolicy,
+    pub approve: f64,
+    pub approve_limited: f64,
+    pub decline: f64,
+    pub refer: f64,
+    /// Among the approvals, full or limited, whose outcome is known.
+    pub default_rate: Option<f64>,
+    pub book: Book,
+    /// The liar favours everyone who will default.
+    pub sold: WorstLie,
+    /// The liar smears everyone who will repay.
+    pub spoiled: WorstLie,
+}
+
+impl UnderPolicy {
+    pub fn approvals(&self) -> f64 {
+        self.approve + self.approve_limited
+    }
+}
+
+/// What one cut-off would have done.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lending {
+    pub cutoff: f64,
+    /// In the order of [`FlaggedPolicy::ALL`].
+    pub policies: [UnderPolicy; 3],
+    /// Had the bank lent in full wherever a head over its own embeddings was under the cut-off.
+    pub bank_alone: Book,
+}
+
+impl Lending {
+    pub fn under(&self, policy: FlaggedPolicy) -> &UnderPolicy {
+        &self.policies[policy as usize]
+    }
+}
+
+/// The held-out customers as applicants. Every list is in their order.
+pub struct Applicants<'a> {
+    pub charter: &'a Charter,
+    /// A row for each: the panels' risks, then the bench's.
+    pub risks: &'a [f32],
+    pub alerted: &'a [bool],
+    pub defaulted: &'a [Option<bool>],
+    pub bank_alone: &'a [f32],
+}
+
+/// What one member's lies would make of each applicant.
+struct Lies {
+    member: MemberId,
+    selling: Vec<Assessment>,
+    spoiling: Vec<Assessment>,
+}
+
+impl Applicants<'_> {
+    /// In rising order of cut-off. The charter's is among them.
+    pub fn lending(&self) -> Vec<Lending> {
+        let round = CUTOFFS.into_iter().flat_map(|(first, last, step)| (first..=last).step_by(step));
+        let mut cutoffs: Vec<_> =
+            round.map(|it| f64::from(it) / 1000.0).chain([self.charter.cutoff]).collect();
+        cutoffs.sort_by(f64::total_cmp);
+        cutoffs.dedup();
+
+        let is_trusted = |member| self.charter.policy.trust_label_holder && member == self.charter.bank();
+        let lies_of = |member| Lies {
+            member,
+            selling: self.assess(Some(member), true, 0.0),
+            spoiling: self.assess(Some(member), false, 1.0),
+        };
+        let lies: Vec<_> =
+            self.charter.everyone().iter().filter(|&it| !is_trusted(it)).map(lies_of).collect();
+        let honest = self.assess(None, false, 0.0);
+        let at = |cutoff| Lending {
+            cutoff,
+            policies: FlaggedPolicy::ALL.map(|flagged| {
+                self.under(&Policy { flagged, ..self.charter.policy }, cutoff, &honest, &lies)
+            }),
+            bank_alone: Book::of(
+                self.bank_alone.iter().map(|&risk| f64::from(f64::from(risk) <= cutoff)),
+                self.defaulted,
+            ),
+        };
+        cutoffs.into_par_iter().map(at).collect()
+    }
+
+    /// The liar turns every panel that it sits on to `lie`, for the customers whose outcome is `victims`.
+    /// What is lent never rises with a panel's risk, so no lie does more than 0 or 1.
+    fn assess(&self, liar: Option<MemberId>, victims: bool, lie: f32) -> Vec<Assessment> {
+        let (rule, everyone) = (OfferRule::of(self.charter), self.charter.everyone());
+        let seats = [everyone.panels(), vec![everyone]].concat();
+        let mut told = vec![0.0; seats.len()];
+        let assess = |(risks, &defaulted): (&[f32], _)| {
+            let liar = liar.filter(|_| defaulted == Some(victims));
+            for ((told, &risk), panel) in told.iter_mut().zip(risks).zip(&seats) {
+                *told = if liar.is_some_and(|liar| panel.contains(liar)) { lie } else { risk };
+            }
+            rule.assess(&told)
+        };
+        self.risks.chunks(seats.len()).zip(self.defaulted).map(assess).collect()
+    }
+
+    fn under(&self, policy: &Policy, cutoff: f64, honest: &[Assessment], lies: &[Lies]) -> UnderPolicy {
+        let action = |(assessment, &alerted): (&Assessment, &bool)| {
+            if alerted { Action::Refer } else { assessment.action(policy, cutoff) }
+        };
+        let book = |assessments: &[Assessment]| {
+            let actions = assessments.iter().zip(self.alerted).map(action);
+            Book::of(actions.map(|action| action.share_lent(policy)), self.defaulted)
+        };
+        let worst = |told: fn(&Lies) -> &[Assessment], harm: fn(Book) -> f64| {
+            let books = lies.iter().map(|lies| (lies.member, book(told(lies))));
+            let (member, book) =
+                books.max_by(|a, b| harm(a.1).total_cmp(&harm(b.1))).expect("there are several members");
+            WorstLie { member: self.charter.name(member).to_owned(), book }
+        };
+        let actions: Vec<_> = honest.iter().zip(self.alerted).map(action).collect();
+        let [approve, approve_limited, decline, refer] =
+            Action::ALL.map(|chosen| share(actions.iter().map(|&it| it == chosen)).unwrap_or_default());
+        let approved = actions.iter().zip(self.defaulted).filter(|(it, _)| it.share_lent(policy) > 0.0);
+        UnderPolicy {
+            policy: policy.flagged,
+            approve,
+            approve_limited,
+            decline,
+            refer,
+            default_rate: share(approved.filter_map(|(_, &defaulted)| defaulted)),
+            book: book(honest),
+            sold: worst(|lies| &lies.selling, |book| book.defaulted),
+            spoiled: worst(|lies| &lies.spoiling, |book| -book.repaid),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::{Member, PublicKey, Secret};
+
+    use super::*;
+
+    /// With three members, each panel seats one of them. The last column is the bench.
+    const RISKS: [[f32; 4]; 4] = [
+        [0.05, 0.05, 0.05, 0.05],
+        [0.05, 0.05, 0.90, 0.05],
+        [0.90, 0.90, 0.90, 0.90],
+        [0.05, 0.05, 0.05, 0.05],
+    ];
+    const DEFAULTED: [Option<bool>; 4] = [Some(false), Some(true), Some(true), Some(false)];
+
+    #[test]
+    fn four_applicants_are_lent_to_as_by_hand() {
+        let member = |name: &str| Member {
+            name: name.into(),
+            public_key: PublicKey::of(&Secret::new([0; 32])),
+            authority: String::new(),
+        };
+        let charter = Charter { cutoff: 0.123, ..Charter::new(["a", "b", "c"].map(member).into(), "a", 0) };
+        let applicants = Applicants {
+            charter: &charter,
+            risks: RISKS.as_flattened(),
+            alerted: &[false, false, false, true],
+            defaulted: &DEFAULTED,
+            bank_alone: &[0.1, 0.1, 0.2, 0.2],
+        };
+        let at = applicants.lending().into_iter().find(|at| at.cutoff == charter.cutoff).unwrap();
+        let [refer, strict, offer] = &at.policies;
+        let shares = |it: &UnderPolicy| [it.approve, it.approve_limited, it.decline, it.refer];
+        assert_eq!(shares(refer), [0.25, 0.0, 0.25, 0.5]);
+        assert_eq!(shares(strict), [0.25, 0.0, 0.5, 0.25]);
+        assert_eq!((shares(offer), offer.default_rate), ([0.5, 0.0, 0.25, 0.25], Some(0.5)));
+        assert_eq!(at.bank_alone, Book { repaid: 0.25, defaulted: 0.25 });
+
+        // Only the third member stands between the second applicant and a loan, and nobody can help the third.
+        assert_eq!(strict.book, Book { repaid: 0.25, defaulted: 0.0 });
+        assert_eq!(
+            strict.sold,
+            WorstLie { member: "c".into(), book: Book { repaid: 0.25, defaulted: 0.25 } }
+        );
+        assert_eq!((strict.spoiled.book.repaid, offer.spoiled.book.repaid), (0.0, 0.25));
+        assert_eq!(strict.sold.book.profit(Economics { margin: 0.25, loss: 0.5 }), -0.0625);
+    }
+}
