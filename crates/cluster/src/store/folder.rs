@@ -25,8 +25,9 @@ pub enum Durability {
     Synced,
     /// After a loss of power, a file may hold anything.
     Unsynced,
-    /// Like `Unsynced`, but flushed a little at a time. A file system can make one file's sync wait for
-    /// all of another's unwritten pages, and a gateway's answers wait for the sync of its log.
+    /// After a loss of power, a file is whole or absent. It is synced a little at a time, since a file system
+    /// can make one file's sync wait for all of another's unwritten pages, and a gateway's answers wait for
+    /// the sync of its log.
     Paced,
 }
 
@@ -71,7 +72,7 @@ impl Folder {
         draft.as_file().lock()?;
         for piece in bytes.chunks(PIECE_BYTES) {
             draft.write_all(piece)?;
-            if self.durability == Durability::Paced && piece.len() == PIECE_BYTES {
+            if self.durability == Durability::Paced {
                 draft.as_file().sync_data()?;
             }
         }
