@@ -11,7 +11,8 @@ Options without a figure were rejected by arithmetic, not built.
   memory at any thread count, and sees rows in file order, so the error reported is always the same one.
 - **Sort on disk, by shard.** Writing rows straight into a 16 GB map dirties a random page for each. Instead each
   shard has a region of one nameless scratch file and rows are appended to it. The first shard lies last, so the
-  file shrinks as shards are emitted.
+  file shrinks as shards are emitted. A retry must first drop the shards of the attempt before it. At 40 million
+  customers, a trainer whose store had briefly been full could not fit both on its disk, and its next attempt failed too.
 - **Fit on the 32,768 customers whose IDs hash lowest.** The first rows of a sorted export would be biased, and a
   reservoir depends on row order. The price is two more passes, one over IDs alone. A test gets equal bytes from
   Parquet and CSV, shuffled, with other row groups and threads.

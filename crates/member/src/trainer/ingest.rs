@@ -109,6 +109,10 @@ impl Session {
             }
             None => None,
         };
+        // Reading takes as much room as the table, so the disk may not also hold an interrupted attempt's shards.
+        let (cache, folder) = (&self.home.cache, folders::sealed(self.run, "table"));
+        cache.retain(|cached| cached != folder).await;
+
         let (home, name) = (self.home.clone(), self.charter().name(self.member()).to_owned());
         let (cancel, (sender, mut shards)) = (CancelOnDrop::default(), mpsc::channel(1));
         let cancelled = cancel.0.clone();
@@ -125,7 +129,6 @@ impl Session {
             Ok::<_, TrainerError>((preprocessing, doubts))
         });
 
-        let (cache, folder) = (&self.home.cache, folders::sealed(self.run, "table"));
         let saved = stream::poll_fn(move |context| shards.poll_recv(context))
             .map(|shard| cache.save(&folder, shard))
             .buffered(PARALLEL_SHARDS)

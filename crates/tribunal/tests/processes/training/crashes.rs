@@ -1,7 +1,8 @@
 //! Kills at each point of a commit, and in every other stage of a run.
 
-use std::path::PathBuf;
+use std::{fs, path::PathBuf};
 
+use charter::Digest;
 use lab::proxy::Call;
 use rustix::process::Signal;
 
@@ -172,6 +173,25 @@ async fn a_trainer_dies_halfway_through_writing_a_table_a_checkpoint_and_a_seal(
         trial.signal(&standby.name, Signal::CONT);
         trial.revive(&[&seated.name]).await;
     }
+    trial.finish(train).await;
+}
+
+/// Reading the file takes as much room as the whole table, so a disk that was just large enough for the
+/// first attempt would be too small for every later one.
+#[tokio::test]
+async fn an_ingest_begins_by_clearing_the_shards_that_an_interrupted_one_left_on_the_disk() {
+    let mut trial = Trial::up_with(Shape::default(), 10, |settings| settings.replicas = 1).await;
+    trial.set(Trap::Call(Call::Ingest));
+    let train = trial.order();
+    let table = trial.sprung().await.data_dir.join("cache/sealed/1/table");
+    let leftover = table.join(Digest::of(b"a shard").to_string());
+    fs::create_dir_all(&table).unwrap();
+    fs::write(&leftover, b"a shard").unwrap();
+
+    trial.set(Trap::Call(Call::Train));
+    trial.sprung().await;
+    let shards = damage::files(&table);
+    assert!(!shards.is_empty() && !shards.contains(&leftover), "{shards:?}");
     trial.finish(train).await;
 }
 
