@@ -53,5 +53,10 @@ shared the machine, so whether the remaining differences are its own use of the 
 - The first attacker ran on the test's own threads, and the test's connections timed out. It now has its own. Its 1,000 simultaneous handshakes also rarely became connections, so that attack
   is now two: `connections`, which opens them in turn and holds them, and `sockets`.
 
+
+- We took the cap of 256 handshakes for a bound on their memory. But an evicted handshake keeps its socket until it is polled again, and a fast flood was accepted sooner than it was cleared away.
+  The test of `sockets` showed it once, as 123 MB of growth. Six processes that opened and reset connections then took a coordinator to 16,532 open files and 168 MB. The listener now accepts nothing while
+  an evicted handshake is still there, and the same flood gives 282 files and 42 MB.
+
 **Not tested.** Three bounds at the trainer were found by reading and have no test of their own: on concurrent `Ingest` and `Seal` calls, which share the lock that the test of `Supply` exercises, on replies
 that the bank leaves unread, and on checkpoints that wait for the store. [The guide](../docs/quotas.md#what-quotas-do-not-cover) lists what is not covered at all.

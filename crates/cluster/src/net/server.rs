@@ -1,7 +1,7 @@
 //! Serves gRPC to the nodes of other members, each within its member's quota.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeMap, HashMap},
     error::Error,
     io,
     net::{IpAddr, SocketAddr},
@@ -100,11 +100,12 @@ impl Server {
         loop {
             tokio::select! {
                 () = self.shutdown.cancelled() => break,
-                accepted = listener.accept() => match accepted {
+                // An evicted handshake keeps its socket and its memory until it is polled again.
+                accepted = listener.accept(), if handshakes.len() <= MAX_HANDSHAKES => match accepted {
                     Ok((socket, from)) => {
                         let (handshake, handle) = abortable(self.handshake(socket, from));
-                        pending.add(from, handle);
-                        handshakes.push(async move { (from, handshake.await) });
+                        let number = pending.add(from.ip(), handle);
+                        handshakes.push(async move { (number, handshake.await) });
                     }
                     // Accepting fails when descriptors run out, and a stranger's is the first to go.
                     Err(error) => {
@@ -113,8 +114,8 @@ impl Server {
                         sleep(ACCEPT_PAUSE).await;
                     }
                 },
-                Some((from, ended)) = handshakes.next() => {
-                    pending.remove(from);
+                Some((number, ended)) = handshakes.next() => {
+                    pending.remove(number);
                     if let Ok(Some(connection)) = ended {
                         connections.spawn(connection.serve(self.routes.clone(), self.shutdown.clone()));
                     }
@@ -159,30 +160,37 @@ impl Server {
     }
 }
 
-/// The handshakes under way, oldest first.
+/// The handshakes under way, numbered in order of arrival. An address would not tell them apart, since a
+/// peer can reset a connection and use its port again.
 #[derive(Default)]
-struct PendingHandshakes(VecDeque<(SocketAddr, AbortHandle)>);
+struct PendingHandshakes {
+    arrivals: u64,
+    by_number: BTreeMap<u64, (IpAddr, AbortHandle)>,
+}
 
 impl PendingHandshakes {
-    fn add(&mut self, from: SocketAddr, handshake: AbortHandle) {
-        if self.0.len() == MAX_HANDSHAKES {
+    fn add(&mut self, host: IpAddr, handshake: AbortHandle) -> u64 {
+        if self.by_number.len() == MAX_HANDSHAKES {
             self.evict();
         }
-        self.0.push_back((from, handshake));
+        self.arrivals += 1;
+        self.by_number.insert(self.arrivals, (host, handshake));
+        self.arrivals
     }
 
-    fn remove(&mut self, ended: SocketAddr) {
-        self.0.retain(|&(from, _)| from != ended);
+    fn remove(&mut self, number: u64) {
+        self.by_number.remove(&number);
     }
 
     /// Ends the oldest handshake of the host that has the most, so that a flood displaces only itself.
     fn evict(&mut self) {
         let mut counts = HashMap::<IpAddr, usize>::new();
-        self.0.iter().for_each(|(from, _)| *counts.entry(from.ip()).or_default() += 1);
+        self.by_number.values().for_each(|&(host, _)| *counts.entry(host).or_default() += 1);
         let most = counts.values().max();
-        let oldest = self.0.iter().position(|(from, _)| counts.get(&from.ip()) == most);
-        if let Some((_, handshake)) = oldest.and_then(|at| self.0.remove(at)) {
+        let oldest = self.by_number.iter().find(|(_, (host, _))| counts.get(host) == most);
+        if let Some((&number, (_, handshake))) = oldest {
             handshake.abort();
+            self.remove(number);
         }
     }
 }
@@ -227,13 +235,13 @@ mod tests {
     #[test]
     fn a_flood_of_handshakes_from_one_host_displaces_only_its_own() {
         let mut pending = PendingHandshakes::default();
-        let mut begin = |host, port| {
+        let mut begin = |host| {
             let (handle, _) = AbortHandle::new_pair();
-            pending.add(([10, 0, 0, host], port).into(), handle.clone());
+            pending.add([10, 0, 0, host].into(), handle.clone());
             handle
         };
-        let honest = begin(1, 1);
-        let flood: Vec<_> = (0..1000).map(|port| begin(2, port)).collect();
+        let honest = begin(1);
+        let flood: Vec<_> = (0..1000).map(|_| begin(2)).collect();
         assert!(!honest.is_aborted());
         assert_eq!(flood.iter().filter(|handshake| !handshake.is_aborted()).count(), MAX_HANDSHAKES - 1);
     }
