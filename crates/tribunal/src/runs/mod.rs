@@ -86,8 +86,12 @@ async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Result<()
     let to = match to {
         Some(to) => to,
         None => {
-            let previous = target.cluster.operator()?.status().await?.past_versions.pop();
-            previous.context("there is no earlier version to return to")?
+            // After an outage, another version might be the previous one, so this does not wait.
+            let status = target.cluster.operator()?.status().await;
+            let mut status = status.context(
+                "cannot tell which version came before; name it with --to, which waits for the ledger",
+            )?;
+            status.past_versions.pop().context("there is no earlier version to return to")?
         }
     };
     publish(target, Job::Rollback { to }, Accepted::default()).await
