@@ -52,8 +52,6 @@ shared the machine, so whether the remaining differences are its own use of the 
 - We first allowed 100 handshakes a second. On the busy machine a coordinator could not complete many more than that, so a flood kept one thread busy and was never named. The limit is now 25.
 - The first attacker ran on the test's own threads, and the test's connections timed out. It now has its own. Its 1,000 simultaneous handshakes also rarely became connections, so that attack
   is now two: `connections`, which opens them in turn and holds them, and `sockets`.
-
-
 - We took the cap of 256 handshakes for a bound on their memory. But an evicted handshake keeps its socket until it is polled again, and a fast flood was accepted sooner than it was cleared away.
   The test of `sockets` showed it once, as 123 MB of growth. Six processes that opened and reset connections then took a coordinator to 16,532 open files and 168 MB. The listener now accepts nothing while
   an evicted handshake is still there, and the same flood gives 282 files and 42 MB.

@@ -12,11 +12,8 @@ use tokio::sync::Mutex;
 
 use crate::{
     cache::Cache,
-    store::{Series, Store, StoreError, unless_lost},
+    store::{RUN_FOLDERS, Series, Store, StoreError, unless_lost},
 };
-
-/// The folders below which runs keep their objects.
-pub(crate) const RUN_FOLDERS: [&str; 2] = ["scratch", "sealed"];
 
 /// What a run needs only until it ends.
 pub fn scratch(run: RunId, kind: &str) -> String {

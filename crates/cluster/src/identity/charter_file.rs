@@ -6,10 +6,7 @@ use anyhow::{Context, ensure};
 use charter::{Charter, MemberSet, Signatures};
 
 use super::{Authorities, Keys};
-use crate::{
-    config,
-    files::{self, Readers},
-};
+use crate::files::{self, Readers};
 
 pub struct CharterFile {
     path: PathBuf,
@@ -25,7 +22,7 @@ impl CharterFile {
         let invalid = || format!("{} is not a valid charter", path.display());
         let draft = Charter::from_toml(&text).with_context(invalid)?;
         Authorities::of(&draft).with_context(invalid)?;
-        let signatures = if beside.exists() { config::read(&beside)? } else { Signatures::default() };
+        let signatures = if beside.exists() { files::read_toml(&beside)? } else { Signatures::default() };
         Ok(Self { path: path.to_owned(), text, draft, signatures })
     }
 

@@ -30,6 +30,9 @@ use crate::{
     quota::{Account, Exceeded},
 };
 
+/// The folders below which runs keep their objects.
+pub(crate) const RUN_FOLDERS: [&str; 2] = ["scratch", "sealed"];
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StoreConfig {

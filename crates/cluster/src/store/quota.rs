@@ -4,11 +4,8 @@ use std::sync::Arc;
 
 use tokio::sync::Mutex;
 
-use super::{Store, StoreError};
-use crate::{
-    folders::RUN_FOLDERS,
-    quota::{Account, Resource},
-};
+use super::{RUN_FOLDERS, Store, StoreError};
+use crate::quota::{Account, Resource};
 
 /// However small an object is, it takes about this much, so the quota bounds their number too.
 const MIN_OBJECT_BYTES: u64 = 4096;
