@@ -29,6 +29,9 @@ use crate::{
 
 /// Room for about 150 decisions.
 const GROUP_BYTES: usize = 16 << 10;
+/// A group of this many is handed over without waiting for the thread to run out of requests, so that the
+/// thread has work to do while the disk syncs. With fewer, the extra syncs cost more than that saves.
+const EARLY_ROWS: u32 = 128;
 /// How often the folder is looked at when the writer has finished nothing, in case converting failed.
 const RESCAN: Duration = Duration::from_secs(1);
 
@@ -64,9 +67,13 @@ impl Log {
             let lane = self.lanes.get_or_default();
             let mut group = lane.lock();
             let group = group.get_or_insert_with(|| self.begin_group(lane.clone()));
+            let before = group.rows;
             for decision in decisions {
                 rmp_serde::encode::write(&mut group.decisions, &decision).expect("a vector takes any write");
                 group.rows += 1;
+            }
+            if before < EARLY_ROWS && group.rows >= EARLY_ROWS {
+                self.requests.send(Request::Sync(lane.clone())).ok();
             }
             group.outcome.clone()
         };
@@ -74,20 +81,22 @@ impl Log {
     }
 
     fn begin_group(&self, lane: Arc<Lane>) -> Group {
-        let outcome = Arc::new(Outcome::new());
+        let (outcome, (synced, reply)) = (Arc::new(Outcome::new()), oneshot::channel());
         let (shared, requests, settled) = (self.shared.clone(), self.requests.clone(), outcome.clone());
         tokio::spawn(async move {
             // Requests that have already arrived on this thread join the group first.
             yield_now().await;
-            let (reply, synced) = oneshot::channel();
-            requests.send(Request::Sync(lane, reply)).ok();
-            let waited = timeout(shared.settings.timeout, synced).await;
+            if reply.is_empty() && requests.send(Request::Sync(lane.clone())).is_err() {
+                // The writer has gone, so nothing else would end the wait.
+                lane.take();
+            }
+            let waited = timeout(shared.settings.timeout, reply).await;
             if waited.is_err() && shared.writable.swap(false, Relaxed) {
                 tracing::error!("the disk is not answering, so every application is refused until it does");
             }
             settled.set(waited.ok().and_then(Result::ok).ok_or(Unavailable)).ok();
         });
-        Group { rows: 0, decisions: Vec::with_capacity(GROUP_BYTES), outcome }
+        Group { rows: 0, decisions: Vec::with_capacity(GROUP_BYTES), synced, outcome }
     }
 
     /// False from a write that failed or took too long, until the disk works again.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use chrono::{DateTime, Utc};
-use tokio::sync::{Notify, SetOnce, watch};
+use tokio::sync::{Notify, SetOnce, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -50,6 +50,8 @@ pub struct Group {
     pub rows: u32,
     /// In MessagePack, one after another.
     pub decisions: Vec<u8>,
+    /// Dropping it unused says that the group was not synced.
+    pub synced: oneshot::Sender<()>,
     pub outcome: Arc<Outcome>,
 }
 

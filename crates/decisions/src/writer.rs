@@ -8,7 +8,6 @@ use std::{
 };
 
 use chrono::{DateTime, Utc};
-use tokio::sync::oneshot;
 
 use crate::{
     segment::Segment,
@@ -24,8 +23,8 @@ const RETRY: Duration = Duration::from_secs(1);
 const FULL_SEGMENT_ROWS: u64 = 1 << 18;
 
 pub enum Request {
-    /// Take this lane's group, and reply once it is synced. Dropping the sender means that it was not.
-    Sync(Arc<Lane>, oneshot::Sender<()>),
+    /// Take this lane's group, if it still has one.
+    Sync(Arc<Lane>),
     Close,
 }
 
@@ -52,7 +51,7 @@ impl Writer {
 
     /// Returns when it is asked to close, or the log is dropped.
     pub fn run(mut self, requests: &Receiver<Request>) {
-        let (mut groups, mut replies, mut closing) = (Vec::new(), Vec::new(), false);
+        let (mut groups, mut closing) = (Vec::new(), false);
         self.commit(&[]);
         while !closing {
             let first = match requests.recv_timeout(TICK) {
@@ -61,17 +60,13 @@ impl Writer {
             };
             for request in first.into_iter().chain(requests.try_iter()) {
                 match request {
-                    Request::Sync(lane, reply) => {
-                        groups.extend(lane.take().filter(|group| !group.is_settled()));
-                        replies.push(reply);
-                    }
+                    Request::Sync(lane) => groups.extend(lane.take().filter(|group| !group.is_settled())),
                     Request::Close => closing = true,
                 }
             }
             if self.commit(&groups) {
-                replies.drain(..).for_each(|reply| _ = reply.send(()));
+                groups.drain(..).for_each(|group| _ = group.synced.send(()));
             }
-            replies.clear();
             groups.clear();
         }
         self.shared.writable.store(false, Relaxed);
