@@ -3,12 +3,12 @@
 #
 #     bench/rollout.sh [ROUNDS]
 #
-# Each round offers RATE (30000) requests a second for RUN_SECONDS (80), and retrains meanwhile. One of the two
+# Each round offers RATE (30000) requests a second for RUN_SECONDS (100), and retrains meanwhile. One of the two
 # gateways is killed 20 s into the retrain, and started again 5 s later, so that both load the new bundle.
 # The world has CUSTOMERS (4000000) and FEATURES (2000), for which TMPDIR needs about 25 GB.
 # It runs TRIBUNAL (target/release/tribunal).
 set -euo pipefail
-: "${RATE:=30000}" "${RUN_SECONDS:=80}" "${CUSTOMERS:=4000000}" "${FEATURES:=2000}" "${TRIBUNAL:=target/release/tribunal}"
+: "${RATE:=30000}" "${RUN_SECONDS:=100}" "${CUSTOMERS:=4000000}" "${FEATURES:=2000}" "${TRIBUNAL:=target/release/tribunal}"
 work=$(mktemp -d) && dir=$work/cluster gateway=
 trap 'kill $gateway; $TRIBUNAL down --dir "$dir" 2>/dev/null; rm -rf "$work"' EXIT
 ulimit -n hard

@@ -54,7 +54,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Hedging](hedging.md): when to ask a second embedder, likewise.
 - [Gateway efficiency](gateway-efficiency.md): what one core serves.
 - [Scaling](scaling.md): from one gateway to eight, by counting packets.
-- [Overload](overload.md): why a gateway must be rated well below its peak.
+- [Overload](overload.md): serving the newest first, why refusing at once fails, and what no server can cure.
 - [Loitering connections](loitering-connections.md): close nothing until room runs out.
 - [Failover](failover.md): the storm of TLS handshakes when a gateway dies at peak.
 - [The client and the load generator](load-generator.md): failing over in time, without making overload worse.

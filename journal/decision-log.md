@@ -70,7 +70,7 @@ sync took 330 µs when appending, 310 µs after `fallocate`, and 170 µs over ze
 At 256 connections the cores were idle for a fifth of the time, and we guessed that each thread ran out of work while its one large group
 synced. The commit "Try handing a group to the writer as soon as it has 32 decisions" overlaps the two. In three alternating runs it gave
 76, 103 and 111 thousand against 70, 109 and 87, and at 1,024 connections 87, 74 and 86 against 71, 95 and 96. That is no gain that we could
-see, for up to twelve times the syncs, so it was reverted.
+see, for up to twelve times the syncs, so it was reverted. On a quiet machine, handing over at 128 decisions [did gain](gateway-efficiency.md), and that is in use.
 
 ## The first design
 

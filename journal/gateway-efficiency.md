@@ -1,40 +1,40 @@
 # What a gateway core serves
 
-**Problem.** A gateway core should answer at least half as many single requests as the same HTTP stack with a constant body,
-and 30,000 a second should take at most 4 cores over all gateways and embedders.
+**Problem.** With every decision synced before it is answered, a gateway should answer at least 55% as many single requests as nginx does with a constant reply,
+on the same two cores. The aim was 80%. The gateway that asked the members for each customer reached 30% to 37%.
 
     bench/gateway.sh peak
-    THREADS=4 REPLICAS=2 RATES=30000 bench/gateway.sh efficiency
 
-Figures are from a 32-core AMD EPYC virtual machine that ran only these benchmarks, up to four at once on separate cores. The world has
-200,000 customers, so its tables fit the caches far better than 40 million would. Clients use plain HTTP/1.1 on loopback, and members
-mutual TLS. Processor time includes the kernel's. "Before" is the first whole system.
+Figures are from two cores of an AMD EPYC virtual machine that ran nothing else. The world has 300,000 customers, so its tables fit the caches far better than
+40 million would. `wrk` uses 512 connections of plain HTTP/1.1 on loopback, and the servers took turns.
 
-| `wrk`, 512 connections, one core, 9 runs | answers a core-second: median (range) | median over that of the constant beside it | p99 |
+| thousand answers a second | three runs | share of nginx | the same for each second of processor time |
 |---|---|---|---|
-| constant body, axum | 54,500 (48,100-57,100) | | 70 ms |
-| constant body, bare hyper | 63,700 (57,600-69,900) | | 70 ms |
-| gateway before | 29,600 (27,900-34,000) | 51% | 54 ms |
-| **gateway now** | **40,100 (36,300-46,700)** | **74%** (63% of bare hyper) | 19 ms |
+| nginx | 157, 159, 160 | | |
+| a group is synced when the thread has read all its requests | 82, 77, 88 | 52%, 49%, 55% | 60%, 54%, 65% |
+| or as soon as it has 64 decisions | 85, 81, 93 | 54%, 51%, 58% | 58%, 52%, 60% |
+| **or as soon as it has 128** | **91, 93, 97** | **58%, 59%, 60%** | 60%, 61%, 63% |
 
-| 30,000 a second on 2 gateways of 4 threads and 10 embedders, 3 runs | gateways' cores | embedders' cores | p99 |
-|---|---|---|---|
-| before | 2.07-2.46 | 0.67-0.77 | 3.7-4.3 ms |
-| **now** | **1.69-1.86** | **0.38-0.41** | 7.5-7.7 ms |
+The target is met, and the aim is not. Without the early sync, a thread read all its requests, sat idle during one sync, and then wrote all the answers.
+The share depends on the number of connections, since each waits for the disk. In one run each, without the early sync, it was 27% at 64 connections and 56% at 2,048.
 
-Both targets are met. `wrk` and our load generator agree in kind: `wrk` gets 40,000 a second from a core, and the generator, with its
-thousands of colder connections, fills one at about 30,000.
+**The profile** (`perf`, at the peak) is flat. The kernel's work for clients' sockets is 54%, the gateway's own code on those threads 35%, the log's writer 5%, and the background
+threads, which turn the log into Parquet, 6%. The heads are under 2%, and no function in user space takes more than 2.1%. The kernel's part alone is nearly all of what nginx spends, so 80% would mean replacing hyper with HTTP
+of our own. Some reference counts, a lock on the tokens and the histograms are still shared between threads. They do not show on two cores, and we have not profiled more.
 
-**The profile** (`perf`, at peak, on a busy shared machine, before the router was bypassed): 48% is the kernel, nearly all of it for
-clients' sockets. 29% is hyper, axum and JSON. 21% is scoring, of which checking seals is 9 points and the heads about 1.
-The ten panels are not what costs.
+## The heads
+Scoring one customer first took 2.2 µs, about a tenth of a request. Each lane of a vector register was meant to hold another head. But the loop took eight hidden units at a time, and
+the compiler vectorised across those units instead, with gathers. Without that tiling it takes 55 ns, measured in isolation on a busy machine.
+The commit is "Score one customer's heads forty times faster, and wake a connection without taking a lock".
 
-## Options
-- **Fewer batches.** See [batching](batching.md). It was the largest saving below peak.
-- **Threads.** We built three: one shared runtime; a second work-stealing runtime for clients; and a single-threaded runtime for each core's
-  clients. On one core of the busy machine their peaks could not be told apart (28,000-40,000, 30,000-40,000 and 33,000-38,000; one more run of the
-  first fell to 12,000 while shedding). We took the third for its order of service: see [overload](overload.md). We did not compare them on several cores.
-- **axum or bare hyper.** The router costs 2.7 µs of a request's 25 to 30. Only `POST /v1/score` bypasses it. All else keeps axum.
-- **Streamed lookups** were not built. Everything that the gateway does for members, besides seals, was about a tenth of the profile.
+## Wrong at first
+- `wrk` lets its first threads send while it sets up the others, and leaves that time out. Our script took long to set up, so both servers' rates were about a third too high. It now builds requests as it sends them.
+- An early sync at 32 decisions had shown no gain on a busy machine, and was [reverted](decision-log.md).
 
-**Wrong at first.** The yardstick used the system's allocator while the gateway used mimalloc. It now uses mimalloc too.
+## Earlier, when every application crossed the network
+The yardstick then was our own HTTP stack with a constant body, which gave 54,500 answers a core-second with axum and 63,700 with bare hyper. The first gateway gave 29,600, and 40,100 after these changes:
+
+- **Fewer batches** to the members. See [batching](batching.md).
+- **Threads.** One shared runtime, a second work-stealing runtime for clients, and a single-threaded runtime for each core could not be told apart on one core. We took the third, so that the
+  lease and the members' replies never wait behind clients.
+- **The router** cost 2.7 µs a request, so `POST /v1/score` bypasses it.

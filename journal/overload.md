@@ -1,43 +1,66 @@
 # Overload
 
-**Problem.** At three times capacity, the excess must be refused at once and the rest stay on time. The first gateway had a cap on applications in flight and
-a check of its batch queue's age. But when the processor is the bottleneck, requests queue unread in sockets, and the members' replies queue behind them.
-Offered 45,000 a second, one core answered at most 1,100 on time, and blamed members for thousands of degraded answers.
+**Problem.** Offered 1.5 or 3 times its capacity, a gateway should still answer 70% of its best rate within 150 ms, and be back to normal a second
+later, with no rating to tune. The first gateways collapsed to a few percent. Reading a request and writing any reply is most of the cost, so a gateway
+cannot even refuse three times its capacity. The excess has to be kept from arriving.
 
-    RATES='34000 45000 20000' bench/gateway.sh overload
-    LIMITS='max_per_second = 6000' RATES='18000 5000' bench/gateway.sh overload
+    bench/gateway.sh overload stock
 
-**The hard limit.** Reading a request and writing any reply is most of the cost: a constant body takes 18 µs, and an answer 25. A refusal is already
-little more than that constant. So three times a core's *peak* cannot even be refused, by any design that answers each request.
+All figures are for a gateway on two cores of an AMD EPYC virtual machine that ran nothing else, with 300,000 customers, plain HTTP on loopback, every decision
+synced, and runs of 3 to 6 s. Its host had other tenants, and the same run varied by up to a third. Rates are thousands on time a second.
 
 ## Choice
-1. **Clients have threads of their own**, one single-threaded runtime for each core, where answers go before unread requests. Members' replies and the lease
-   never wait behind clients. In one shared runtime they did. A second work-stealing runtime cured that too, but it looks only now and then at the queue where answers arrive.
-2. **Shedding on measured delay.** An empty task is timed through each client thread's queue. Once it has waited over 60 ms three times running, behind at least 64 calls,
-   a growing share is refused. The count of calls keeps a pause or a noisy neighbour from being taken for load.
-3. **A rating**, `max_per_second` (`up --max-per-second`), with a burst of 100 ms. It is unset by default, since it depends on the machine. Calls of over 64 customers
-   take turns instead, and do not count towards it.
+Each thread works on at most 1,000 applications at a time, and the rest wait. Once the oldest has waited 50 ms, the newest goes first. A request is refused only
+after a second. A waiting request costs nothing, and keeps its connection from bringing another. A busy thread also accepts only 16 connections in each pass over its
+ready sockets. [docs/one-machine.md](../docs/one-machine.md#overload) has the results.
 
-## Figures
-These were taken while shedding began at 30 ms. That refused answers that would have been on time (see [failover](failover.md)).
-One gateway core, runs of 4 or 5 s, on the machine described in [gateway efficiency](gateway-efficiency.md). Unrated, it is full at about 30,000 a second.
-The p99 includes refusals. In no run was an answer degraded.
+## Options
+The commit "Try a queue that serves the newest first, beside other ways of admission that the environment selects" holds them all. *Lap timing* is CoDel on the time
+that a thread takes to pass over its ready sockets, with each refusal held back for 0.5 s. It was in use before the queue.
 
-| rating | offered | on time a second | p99 | runs |
+First, one run each, with `oha` on 16,384 connections or streams, timed from when each request was sent:
+
+| | HTTP/1.1, 200 offered | HTTP/2, 330 offered |
+|---|---|---|
+| **the queue** | 60 | 92 |
+| lap timing | 60 | 97 |
+| no admission, and no limit on accepting | 37 | 93 |
+| refusing at once when the places are full | 2 | 27 |
+| the queue, with 300 places | 64 | 83 |
+| the queue, refusing after 3 s | 53 | 76 |
+| the queue, with 32 streams a connection in place of 256 | 50 | 13 |
+
+Refusing at once is the worst choice. Closing the connection with each refusal did a little better than that with the oldest-first client below, and still left most requests late.
+
+Then the closest ones took turns, while the host was busier. The first two columns use `tribunal load`. The last two use its earlier form, from the commit
+"Score from a verified bundle in memory, and ask the members only whether they are present", which opens a connection whenever it waits and sends its oldest request first.
+It offered 50 for 5 s, which was close to capacity, and the gateway was paused for 0.3 s.
+
+| three runs each | HTTP/1.1, 210 offered | HTTP/2, 300 offered | after a pause: on time, of 250 | refused |
 |---|---|---|---|---|
-| 6,000 (another machine, shared and busy) | 18,000 | 6,115-6,120 | 11-12 ms | 3 |
-| 8,000 | 24,000 | 3,900-8,300 | 9-1,800 ms | 6 |
-| 10,000 | 30,000 | 36-6,800 | 0.6-3.3 s | 6 |
-| 12,000 | 36,000 | 0-5,100 | 0.1-3.0 s | 6 |
-| 15,000 | 45,000 | 2-2,400 | 3.6-5 s | 6 |
-| none | 34,000 | 1,100-15,300 | 0.1-5 s | 3 |
-| none | 45,000 to 70,000 | 26-3,700 | 5 s and more | 9 |
+| **the queue** | 46, 37, 54 | 62, 51, 81 | 57, 78, 204 | 30, 26, 8 |
+| lap timing | 49, 37, 41 | 67, 61, 54 | 176, 109, 26 | 14, 27, 42 |
+| 2,000 places, refusing after 3 s | 41, 47, 44 | 58, 61, 63 | 126, 101, 102 | 1, 1, 2 |
+| the same, with no limit on accepting | 44, 49, 43 | 68, 65, 63 | 86, 99, 90 | 5, 5, 5 |
+| no admission, and no limit on accepting | | | 28, 65, 79 | 0, 0, 0 |
 
-**So the promise holds only for a gateway rated at about a fifth of what fills it**: 6,000 a second for each of these cores. 30,000 a second then wants five or six cores, of which it keeps about two busy.
+An earlier three turns gave the queue 48, 48 and 50 against lap timing's 51, 49 and 40 over HTTP/1.1, and 63, 54 and 62 against 79, 65 and 67 over HTTP/2.
 
-**When refusals fill the core**, nearly everything is late, refusals too. Clients then open more connections, whose buffers are cold, and each request costs up to twice as much.
-Memory stayed under 490 MB, and the next load, below capacity and begun at once, was on time in every run (one lost 10 requests of 35,000 to its rating). Only a limit in front of the gateway, or more gateways, helps there.
+**So the measurements do not show that the queue beats lap timing.** Over HTTP/2 it is probably about a tenth worse. We kept it because it never refuses a request that it
+finds room for within a second, and because it does not depend on the order in which the runtime polls its tasks. Waiting for 3 s refuses far fewer, but has not been through
+the full benchmark, and its extra answers are late.
 
-**Wrong guesses.** We expected a rating of half the peak to be enough, reckoning with `wrk`'s 512 warm connections. And we expected more of shedding on delay: since a refusal saves so little,
-it must refuse a great deal to gain a little (up to 22% at 30,000 a second), and beyond about 1.2 times capacity it does not keep answers on time. There it did no better than the first gateway, and cleared
-its backlog more slowly.
+**It can be worse than no admission below capacity.** At 35, half of capacity, a pause of 0.3 s led to no refusals, and the next second was all on time. At 50, in a quieter run
+than those above, the queue refused 5,372 and took two more seconds to recover, whereas a gateway with no admission refused none and recovered at once.
+Without a pause, 50 was on time with no refusals, also straight after an overload.
+
+## What no server can cure
+A client that keeps its excess in a queue of its own, and sends the oldest first, makes every request late before it is sent. The gateway could empty that queue only
+by replying as fast as requests fall due, and a refusal costs nearly as much as an answer. The earlier `load`, offering 100, had nothing on time after its first second, though the
+gateway gave 83 full answers a second. `oha` shows the same when it times requests from when they were due. Such a client needs a deadline, or more gateways.
+
+## Wrong guesses
+- We blamed admission when 354 over HTTP/2 gave only 58% of the best rate, and took 2.2 s to recover. The likelier cause was that a limit of 20,000 file descriptors left room
+  for only 560 connections of HTTP/2, fewer than the client opened. There is now room for about 1,000, and the client opens half as many. Later runs gave 79% and 83%, but of a lower best rate.
+- The first gateway capped the applications in flight and the age of its queue. The second shed load on measured delay, and had a rating, `max_per_second`. Both refused at once.
+  A core that was full at 30 gave at most 3.7 at an offered 45 to 70, and stayed on time only if it was rated at a fifth of its capacity.
