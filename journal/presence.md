@@ -34,6 +34,10 @@ Scoring stopped 15 s into an outage of the ledger. The lease is now a term of th
   in the ledger, and that is what the coordinator waits for. An entry that cannot be read is given the longest lease that any charter allows. `restore-ledger`, which has no entries to go by, waits for the longer of the present charter's lease and the active version's.
 - **A fixed second of slack no longer covers clocks that tick at different rates.** The simulator lets each drift by 1%, which is 1.2 s between two clocks over a minute. The slack is now a fifteenth of the lease.
 
+To keep a switch under a second, we also began to postpone it after 0.7 s of a gateway's silence, in place of 1 s. **That brought in a bug.** A switch could still *begin* with a gateway that had been silent
+for up to 1 s, so the postponed switch was tried again at once, and the second try lasted for the dead gateway's whole lease. No answer was wrong, but scoring needed the ledger all that time. The test of that
+very fault usually passed, since it caught the moment between the two tries. There is now one limit for both, and a test that steps through the silence.
+
 ## The tests
 
 The tests run with a presence limit of 2 s, so that a busy machine makes nobody absent. That nearly made several of them unable to fail: a test that kills one embedder and then watches 20 answers is over

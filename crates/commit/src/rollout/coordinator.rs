@@ -7,11 +7,9 @@ use crate::{Moment, Record, UnchangedTimer};
 
 /// A lease is waited out for one part in this many longer, which covers clocks that tick at different rates.
 const LEASE_SLACK_PART: u32 = 15;
-/// A gateway this quiet may not yield in time, so the switch waits for it to speak or expire.
-const UNRESPONSIVE: Duration = Duration::from_secs(1);
-/// A gateway this quiet in the middle of a switch postpones it, so that the others never go a whole
-/// second without a lease on its account.
-const STALLED: Duration = Duration::from_millis(700);
+/// A gateway this quiet may not yield in time, so a switch waits for it to speak or expire. If the switch has
+/// begun it is postponed, so that the others never go a whole second without a lease on its account.
+const UNRESPONSIVE: Duration = Duration::from_millis(700);
 /// A gateway that takes this much longer to load than the first is left to catch up afterwards.
 const LOADING_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -81,7 +79,7 @@ impl Rollout {
 
     fn finish(&mut self, version: Option<Version>, sequence: u64) -> Decision {
         let holds = |gateway: &Watched| gateway.registration.yielded_at != Some(sequence);
-        let stalled = self.gateways.values().any(|gateway| holds(gateway) && gateway.quiet > STALLED);
+        let stalled = self.gateways.values().any(|gateway| holds(gateway) && gateway.quiet > UNRESPONSIVE);
         let others_wait = !self.gateways.values().all(holds);
         if stalled && others_wait && self.postponed != version {
             self.postponed = version;

@@ -124,3 +124,24 @@ fn each_gateway_is_waited_for_as_long_as_its_own_lease_lasts() {
     assert_eq!(rollout.observe(listing(), at(63)), std::slice::from_ref(&brief));
     assert_eq!(rollout.observe(listing(), at(65)), listing());
 }
+
+/// A switch is postponed only once, so a second try at once would last as long as the dead gateway's lease.
+#[test]
+fn a_switch_is_not_tried_again_while_the_gateway_that_postponed_it_is_silent() {
+    let (mut record, mut rollout) = (announced(), Rollout::default());
+    write(&mut record, Record::switch);
+    let yielded = Some(record.sequence);
+    let mut postponed = false;
+    for step in 0..200 {
+        let now = Moment(Duration::from_millis(25) * step);
+        rollout.observe(vec![seen("alive", step.into(), yielded), seen("dead", 0, None)], now);
+        match decide(&mut rollout, &record, now) {
+            Decision::Postpone => {
+                write(&mut record, Record::postpone);
+                postponed = true;
+            }
+            decision => assert_eq!(decision, Decision::Wait(vec!["dead".into()]), "at {now:?}"),
+        }
+    }
+    assert!(postponed);
+}
