@@ -18,7 +18,7 @@ for field, label, colour in [("max_ms", "slowest", "0.75"), ("p99_ms", "p99", "C
     latency.plot(seconds, [second[field] for second in series], label=label, color=colour, linewidth=1)
 latency.axhline(150, color="C3", linewidth=1, label="deadline")
 latency.set(ylabel="ms from when due", ylim=(0, 260))
-latency.legend(loc="upper right", ncols=2)
+latency.legend(loc="lower center", bbox_to_anchor=(0.5, 1), ncols=4, frameon=False)
 answers.plot(seconds, [second["on_time"] for second in series], linewidth=1)
 answers.set(xlabel="second", ylabel="full and on time", ylim=(0, None))
 

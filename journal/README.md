@@ -47,13 +47,14 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Serving
 - [The bundle](the-bundle.md): scoring from memory, and how a gateway verifies 200 million embeddings.
+- [Lookup against bundle](lookup-against-bundle.md): the two serving paths side by side, on separate machines.
 - [Presence](presence.md): a ping that names no customer, and a lease that is a term of the charter.
 - [Versions never go back](versions-never-go-back.md): a lease that a gateway yields.
 - [Switching on an ailing ledger](switching-on-an-ailing-ledger.md): a slow server, or a gateway that dies in the switch.
 - [Batching](batching.md): how long to gather applications, when they still went to the members.
 - [Hedging](hedging.md): when to ask a second embedder, likewise.
 - [Gateway efficiency](gateway-efficiency.md): what one core serves.
-- [Scaling](scaling.md): from one gateway to eight, by counting packets.
+- [Scaling](scaling.md): from one gateway to fourteen, and what one does past its capacity.
 - [Overload](overload.md): serving the newest first, why refusing at once fails, and what no server can cure.
 - [Loitering connections](loitering-connections.md): close nothing until room runs out.
 - [Failover](failover.md): the storm of TLS handshakes when a gateway dies at peak.

@@ -126,7 +126,7 @@ It also showed three things that no check covers:
 
 - **Scoring was overloaded for 214 s of the first seven minutes:** 4.4 million applications were answered late, and 1.0 million not at all. The client itself fell behind, and its second tries raised the load to
   50,000 a second. It came during and between those episodes, and ended before the last two. Slow machines may be the cause, but we could not show it. Afterwards about 89.6% were full and on time.
-  The scoring code is round 4's, and [the two builds are alike on one machine](../docs/performance.md).
+  The scoring code is round 4's, and [the two builds are alike on one machine](lookup-against-bundle.md#the-lookup-path-at-full-size).
 - **Rollbacks slow down as a round goes on,** from about 2 s to 7.5 s by version 180. Rounds 3 and 4 show it too.
 - **`waiting_for` can name the wrong member.** Once, for 10 s after the coordinators woke, it named the telecom, whose own silence was over.
 

@@ -25,7 +25,7 @@ connections. Each opens its own, a TLS handshake costs as much as many requests 
   at least 75 ms however long a batch has queued.
 - The load uses a thread for each 8,000 requests a second, not 20,000, and captures no backtrace for a failed request.
 
-We changed these together, and did not measure them apart. The runs are in [performance](../docs/performance.md).
+We changed these together, and did not measure them apart. The runs are in [another entry](lookup-against-bundle.md#the-lookup-path-at-full-size).
 
 ## The wrong guess
 
