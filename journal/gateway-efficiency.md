@@ -14,8 +14,12 @@ Figures are from two cores of an AMD EPYC virtual machine that ran nothing else.
 | a group is synced when the thread has read all its requests | 82, 77, 88 | 52%, 49%, 55% | 60%, 54%, 65% |
 | or as soon as it has 64 decisions | 85, 81, 93 | 54%, 51%, 58% | 58%, 52%, 60% |
 | **or as soon as it has 128** | **91, 93, 97** | **58%, 59%, 60%** | 60%, 61%, 63% |
+| **the same, in a later build on another such machine**, where nginx gave 157, 156, 157 | **76, 72, 79** | **49%, 46%, 50%** | 51%, 48%, 51% |
 
-The target is met, and the aim is not. Without the early sync, a thread read all its requests, sat idle during one sync, and then wrote all the answers.
+So the target was met on one machine and missed on the next, and the aim is far off. We do not know whether the machine or the later build made the difference.
+nginx was as fast on both, but it uses no disk.
+
+Without the early sync, a thread read all its requests, sat idle during one sync, and then wrote all the answers.
 The share depends on the number of connections, since each waits for the disk. In one run each, without the early sync, it was 27% at 64 connections and 56% at 2,048.
 
 **The profile** (`perf`, at the peak) is flat. The kernel's work for clients' sockets is 54%, the gateway's own code on those threads 35%, the log's writer 5%, and the background
