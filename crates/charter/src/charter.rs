@@ -31,6 +31,9 @@ pub struct Charter {
     /// terms that bind the loan, such as its amount, since no panel is free of them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub application: Vec<String>,
+    /// No member's towers may read a column with one of these names, in upper or lower case.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub banned_columns: Vec<String>,
     #[serde(default)]
     pub policy: Policy,
     #[serde(default)]
@@ -154,6 +157,7 @@ impl Charter {
             keep_versions: default_keep_versions(),
             held_out: default_held_out(),
             application: Vec::new(),
+            banned_columns: Vec::new(),
             policy: Policy::default(),
             privacy: Privacy::default(),
             learning: Learning::default(),
@@ -194,6 +198,10 @@ impl Charter {
         members.iter().map(|member| self.name(member).to_owned()).collect()
     }
 
+    pub fn bans(&self, column: &str) -> bool {
+        self.banned_columns.iter().any(|banned| banned.to_lowercase() == column.trim().to_lowercase())
+    }
+
     /// The label holder, whatever its name.
     pub fn bank(&self) -> MemberId {
         self.member(&self.label_holder).expect("a valid charter lists its label holder")
@@ -228,6 +236,13 @@ impl Charter {
         self.schedule.iter().try_for_each(Schedule::validate)?;
         self.gates.iter().try_for_each(|gates| gates.validate(self.held_out))?;
         crate::application::validate(&self.application)?;
+        for needed in self.application.iter().map(String::as_str).chain(["customer_id", "default"]) {
+            require(
+                !self.bans(needed),
+                "banned_columns",
+                format!("cannot list `{needed}`, which the bank needs"),
+            )?;
+        }
         self.policy.validate()?;
         self.serving.validate()?;
         self.learning.validate()

@@ -100,6 +100,7 @@ impl Attempt<'_> {
             assessed_unix_ms: clock::unix_ms(),
             model_digest: manifest.contents.model_digest(),
             label_privacy: self.leader.record().label_privacy(),
+            columns: self.columns.lock().await.clone(),
             checks: report::check(&gates, figures.as_ref(), comparison.as_ref()),
             figures,
             comparison,

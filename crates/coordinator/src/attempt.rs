@@ -1,6 +1,6 @@
 //! What every stage of a term works with.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use charter::{RunId, Term};
@@ -8,9 +8,12 @@ use commit::{Run, Stage};
 use control::clock;
 use futures::{Stream, StreamExt};
 use model::Layout;
+use tokio::sync::Mutex;
 use tonic::Status;
 
 use super::{error::RunError, leader::Leader, trainers::Trainers};
+
+const MAX_COLUMN_NAME_CHARS: usize = 64;
 
 /// One term: the leader's attempt at a run, with one trainer of each member.
 pub struct Attempt<'a> {
@@ -19,11 +22,20 @@ pub struct Attempt<'a> {
     pub run: RunId,
     pub term: Term,
     pub layout: Layout,
+    /// The columns that each member says it uses, by its name. They are known once it has ingested.
+    pub columns: Mutex<BTreeMap<String, Vec<String>>>,
 }
 
 impl Attempt<'_> {
     pub async fn reach(&self, stage: Stage) {
         self.leader.update(move |record| record.run_mut().reach(stage, clock::unix_ms())).await;
+    }
+
+    /// The names are bound for a report, and a member may be hostile, so they are cut to size.
+    pub async fn declare(&self, member: &str, columns: &[String]) {
+        let shorten = |name: &String| cluster::quote(name.chars().take(MAX_COLUMN_NAME_CHARS).collect());
+        let columns = columns.iter().take(data::MAX_COLUMNS).map(shorten).collect();
+        self.columns.lock().await.insert(member.to_owned(), columns);
     }
 
     /// Some part of what the ledger holds of this run.

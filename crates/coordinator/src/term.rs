@@ -51,7 +51,14 @@ pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<En
     let trainers = queues.choose(leader).await;
     let term = leader.update(|record| record.term = record.term.next()).await.term;
     leader.hub.metrics.terms.inc();
-    let attempt = Attempt { leader, trainers, run: run.id, term, layout: Layout::of(leader.hub.charter()) };
+    let attempt = Attempt {
+        leader,
+        trainers,
+        run: run.id,
+        term,
+        layout: Layout::of(leader.hub.charter()),
+        columns: <_>::default(),
+    };
     let work = async {
         tracing::info!("beginning a term");
         tokio::select! {
@@ -221,9 +228,11 @@ impl Attempt<'_> {
                     .and_then(|it| Some(wire::Earlier::new(it.run, *it.tables.get(at)?))),
                 accept_change: accepted.contains(member),
             };
-            let wire::IngestReply { ingested, warning } = trainer.ingest(request).await?.into_inner();
+            let wire::IngestReply { ingested, warning, columns } =
+                trainer.ingest(request).await?.into_inner();
             let ingested = Ingested::try_from(ingested.unwrap_or_default())?;
             let name = charter.name(member).to_owned();
+            self.declare(&name, &columns).await;
             let pin = move |record: &mut Record| {
                 record.run_mut().ingested[at] = Some(ingested);
                 record.run_mut().warn(&name, &cluster::quote(warning));

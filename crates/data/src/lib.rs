@@ -30,7 +30,7 @@ pub use preprocessing::{MISSING, Preprocessing};
 pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;
-pub use source::{Doubt, Kind, Source, Survey, members_in};
+pub use source::{Doubt, Kind, MAX_COLUMNS, Source, Survey, members_in};
 pub use table::{SHARD_ROWS, Table};
 pub use tensor::Tensor;
 

@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 use crate::stream::{Origin, Stream};
 
 pub const CUSTOMER_ID: &str = "customer_id";
+pub const PREDICTION: &str = "prediction";
+pub const ACTION: &str = "action";
 pub const APPLICATION_ID: &str = "application_id";
 
 /// One answer, in the words that its client read.
@@ -138,8 +140,8 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         ("application", Arc::new(applications.finish()), nullable),
         ("version", Arc::new(versions), required),
         ("status", words(|decision| Some(decision.status)), required),
-        ("prediction", words(|decision| decision.prediction), nullable),
-        ("action", words(|decision| Some(decision.action)), required),
+        (PREDICTION, words(|decision| decision.prediction), nullable),
+        (ACTION, words(|decision| Some(decision.action)), required),
         ("risk", risks, nullable),
         ("risk_bounds", bounds, nullable),
         ("offer", offers, nullable),

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use arrow_array::{BooleanArray, RecordBatch, cast::AsArray};
+use arrow_array::{Array, BooleanArray, RecordBatch, cast::AsArray};
 use arrow_json::{WriterBuilder, writer::LineDelimited};
 use arrow_select::filter::filter_record_batch;
 use charter::{CustomerId, Digest};
@@ -85,6 +85,27 @@ impl Search {
     /// Reads every file, only to check it.
     pub async fn check(&self, store: &Store) -> Result<Coverage> {
         self.each(store, |_| Ok(())).await
+    }
+
+    /// Gives `take` the customer and the action of each decision that has a prediction.
+    pub async fn for_each_action(
+        &self,
+        store: &Store,
+        mut take: impl FnMut(&str, &str) -> Result<()>,
+    ) -> Result<Coverage> {
+        self.each(store, |table| {
+            let words = |name| {
+                table
+                    .column_by_name(name)
+                    .and_then(|it| it.as_string_opt::<i32>())
+                    .context("a file of the log lacks a column")
+            };
+            let (customers, predictions, actions) =
+                (words(CUSTOMER_ID)?, words(columns::PREDICTION)?, words(columns::ACTION)?);
+            let mut predicted = (0..table.num_rows()).filter(|&row| predictions.is_valid(row));
+            predicted.try_for_each(|row| take(customers.value(row), actions.value(row)))
+        })
+        .await
     }
 
     async fn each(&self, store: &Store, mut take: impl FnMut(RecordBatch) -> Result<()>) -> Result<Coverage> {

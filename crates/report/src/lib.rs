@@ -13,6 +13,8 @@ mod ranking;
 mod scored;
 
 pub use calibration::{Calibration, Group};
+use std::collections::BTreeMap;
+
 use charter::{Digest, LabelPrivacy, RunId, Version};
 use commit::Job;
 pub use comparison::{Answer, Band, Comparison, Pair};
@@ -44,6 +46,8 @@ pub struct Report {
     pub comparison: Option<Comparison>,
     /// One for each of the charter's gates.
     pub checks: Vec<Check>,
+    /// The columns that each member says its towers read.
+    pub columns: BTreeMap<String, Vec<String>>,
 }
 
 /// One line in a list of reports.

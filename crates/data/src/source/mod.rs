@@ -15,7 +15,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use charter::Row;
+use charter::{CustomerKey, Row};
 use rayon::prelude::*;
 
 pub(crate) use self::{
@@ -39,7 +39,7 @@ use crate::{CustomerList, DataError, ID_COLUMN, LABEL_COLUMN, Problem, Roster};
 /// Where pandas leaves its row numbers, in CSV and in Parquet. They would only teach the export's order.
 const INDEX_COLUMNS: [&str; 2] = ["", "__index_level_0__"];
 const EXTENSIONS: [&str; 3] = ["parquet", "csv", "world"];
-const MAX_COLUMNS: usize = 4_096;
+pub const MAX_COLUMNS: usize = 4_096;
 const BATCH_ROWS: usize = 16_384;
 
 /// The sorted stems of a folder's data files.
@@ -118,6 +118,12 @@ impl Source {
         }
     }
 
+    /// Opens a Parquet or CSV file that is no member's.
+    pub fn at(path: &Path) -> Result<Self, DataError> {
+        let extension = if path.extension().is_some_and(|it| it == "parquet") { "parquet" } else { "csv" };
+        Self::open(path, "", extension).map_err(|problem| DataError::File { path: path.into(), problem })
+    }
+
     fn open(path: &Path, member: &str, extension: &str) -> Result<Self, Problem> {
         let file = Snapshot::open(path)?;
         let (names, format) = match extension {
@@ -151,10 +157,10 @@ impl Source {
         lacking.map_or(Ok(()), |field| Err(self.error(Problem::NoField(field.clone()))))
     }
 
-    /// The same file, as if it did not have these columns.
+    /// The same file, as if it did not have some of its columns.
     #[must_use]
-    pub fn without(mut self, columns: &[String]) -> Self {
-        self.columns.retain(|name, _| !columns.contains(name));
+    pub fn without(mut self, is_left_out: impl Fn(&str) -> bool) -> Self {
+        self.columns.retain(|name, _| !is_left_out(name));
         self
     }
 
@@ -180,6 +186,23 @@ impl Source {
         // They are sorted by their hashes.
         let (customers, _) = ids.into_sorted().map_err(|problem| self.error(problem))?;
         Roster::for_inspection(&CustomerList::sorted(customers.iter().take(most)))
+    }
+
+    /// Gives `visit` each row's customer, and a way to read the named columns' cells as text, by their
+    /// position in `names`. Nothing seen may be relied on until this returns `Ok`.
+    pub fn for_each_row(
+        &self,
+        names: &[&str],
+        mut visit: impl FnMut(CustomerKey, &dyn Fn(usize) -> String) + Send,
+    ) -> Result<(), DataError> {
+        let mut ids = FileIds::default();
+        self.scan(names, |batch| {
+            for (at, &customer) in batch.ids.keys.iter().enumerate() {
+                visit(customer, &|column| batch.columns[column].value(at));
+            }
+            ids.extend(&batch.ids).map_err(|problem| self.error(problem))
+        })?;
+        ids.into_sorted().map(drop).map_err(|problem| self.error(problem))
     }
 
     /// The names of the feature columns, sorted.

@@ -120,7 +120,9 @@ impl Session {
             let is_label_holder = name == home.node.charter.label_holder;
             // The heads read the application fields from each request. A tower would add the last loan's.
             let fields = if is_label_holder { &home.node.charter.application[..] } else { &[] };
-            let source = Source::find(&home.data, &name)?.without(fields);
+            let is_left_out =
+                |column: &str| fields.iter().any(|field| field == column) || home.node.charter.bans(column);
+            let source = Source::find(&home.data, &name)?.without(is_left_out);
             let preprocessing =
                 earlier.map_or_else(|| Preprocessing::fit(&source, &roster, is_label_holder), Ok)?;
             let emit = |shard| sender.blocking_send(shard).map_err(|_| io::ErrorKind::Interrupted.into());

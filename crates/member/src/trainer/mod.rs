@@ -198,6 +198,7 @@ impl trainer_server::Trainer for Trainer {
         Ok(Response::new(wire::IngestReply {
             ingested: Some(ingested.into()),
             warning: check::summarise(&warnings),
+            columns: session.material()?.preprocessing.columns().map(String::from).collect(),
         }))
     }
 

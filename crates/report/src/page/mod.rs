@@ -57,6 +57,7 @@ impl Report {
                         p.warning { "Nobody was held out, so nothing was measured. Label more customers, or raise the charter's " code { "held_out" } "." }
                     }
                     (self.privacy())
+                    (self.columns())
                 }
             }
         };
@@ -112,6 +113,16 @@ impl Report {
                         }
                     }
                 }
+            }
+        }
+    }
+
+    fn columns(&self) -> Markup {
+        html! {
+            h2 { "Columns" }
+            p.note { "These are the columns that each member says it uses. Nobody else can check that." }
+            @for (member, columns) in &self.columns {
+                details { summary { (member) ": " (columns.len()) } p { (columns.join(", ")) } }
             }
         }
     }

@@ -41,12 +41,7 @@ pub struct Decisions {
 impl Decisions {
     pub async fn run(self) -> anyhow::Result<()> {
         let store = Store::open(&self.cluster.config()?.store)?;
-        let witnessed = self.witnessed().await.unwrap_or_else(|error| {
-            eprintln!(
-                "warning: without the ledger, streams that are still open will show as gaps: {error:#}"
-            );
-            Witnessed::default()
-        });
+        let witnessed = witnessed(&self.cluster).await;
         let Self { day, customer, application_id, check, out, .. } = self;
         let search = Search { day, customer, application_id, witnessed };
         let coverage = match out {
@@ -66,9 +61,12 @@ impl Decisions {
         }
         Ok(())
     }
+}
 
-    async fn witnessed(&self) -> anyhow::Result<Witnessed> {
-        let (operator, mut witnessed) = (self.cluster.operator()?, Witnessed::default());
+/// The streams that the ledger knows of. If it cannot be read, there is a warning.
+pub async fn witnessed(cluster: &Target) -> Witnessed {
+    let read = async {
+        let (operator, mut witnessed) = (cluster.operator()?, Witnessed::default());
         for listed in
             timeout(LEDGER_PATIENCE, operator.log_streams()).await.context("it is not answering")??
         {
@@ -76,8 +74,12 @@ impl Decisions {
             witnessed.open.extend(listed.open.then(|| stream.clone()));
             witnessed.begun.insert(stream);
         }
-        Ok(witnessed)
-    }
+        anyhow::Ok(witnessed)
+    };
+    read.await.unwrap_or_else(|error| {
+        eprintln!("warning: without the ledger, streams that are still open will show as gaps: {error:#}");
+        Witnessed::default()
+    })
 }
 
 async fn export(search: &Search, store: &Store, out: &Path) -> anyhow::Result<Coverage> {

@@ -1,6 +1,6 @@
 //! Scoring customers, and looking into their answers.
 
-mod decisions;
+pub mod decisions;
 mod explain;
 mod reasons;
 mod scoring;

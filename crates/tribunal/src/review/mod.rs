@@ -4,6 +4,7 @@ mod auditing;
 mod contributions;
 mod disclosure;
 pub mod evaluate;
+mod fairness;
 mod report;
 mod strict_json;
 mod tally;
@@ -19,6 +20,8 @@ pub enum Command {
     Report(report::Report),
     /// Measure the served version on outcomes that training never saw
     Evaluate(evaluate::Evaluate),
+    /// Show how often each group of customers got each action
+    Fairness(fairness::Fairness),
     /// Show each member's alerts, silence and part in referrals
     Tally(Reporting),
     /// Write a version's heads to a file, for an auditor
@@ -38,6 +41,7 @@ impl Command {
         match self {
             Self::Report(report) => report.run().await,
             Self::Evaluate(evaluate) => evaluate.run().await,
+            Self::Fairness(fairness) => fairness.run().await,
             Self::Tally(target) => tally::run(&target).await,
             Self::Heads(heads) => heads.run().await,
             Self::Towers(towers) => towers.run().await,

@@ -13,6 +13,7 @@ mod defences;
 mod disclosure;
 mod edge;
 mod explanations;
+mod fair_lending;
 mod interfaces;
 mod no_record;
 mod observability;
