@@ -9,6 +9,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Ten panels](ten-panels.md): the top layer, and the ones it beat.
 - [The frontier](frontier.md): accuracy against referrals, and two dials that we built and then removed.
 - [Offers](offers.md): a decision for every flagged answer, and what each policy earns with and without a liar.
+- [A report in a lender's language](lenders-report.md): actions, profit and the worst liar at any cut-off, and rates by group.
 - [Learning defaults](learning-defaults.md) that suit any size of table, with no early stopping.
 - [Embedding precision](embedding-precision.md): one byte a value cost nothing that we could measure.
 - [Disclosure](disclosure.md): one rounded score a tower, so that embeddings do not give the columns away.

@@ -1,0 +1,21 @@
+# A report in a lender's language
+
+**The problem.** The report led with "84% approved" for a version under which 56% of applicants got that action, because it counted predictions, and a flagged prediction is referred.
+It had no word on profit or on what a liar could do, and nothing showed that one group of customers was referred three times as often as another.
+
+| for | we weighed | and chose |
+|---|---|---|
+| any cut-off | Keeping every held-out customer's panels would give any cut-off exactly, but takes up to 11 MB a report, and puts true labels beside single customers. | About sixty round cut-offs and the charter's own. A report grew from 25 kB to 100 kB. |
+| the reader's margin and loss | Sliders need a script, and the page runs in a sandbox with none. | Profit is linear in the shares lent to those who repaid and to those who defaulted. The report stores those two, and `tribunal report` takes the terms. |
+| the worst liar | A liar that picks its victims by a model of risk, as `bench/offers.py` has, needs a model over all columns, which nobody holds. | A liar that knows every outcome. It is stronger than any real one, and who does the most harm no longer depends on the terms. |
+| groups | Rates on the held-out customers would be there before a version is served, but the coordinator would have to read the groups. | A command that joins the groups to the decision log, on the operator's machine. It measures what was really decided, on the terms that were really asked for. |
+| a banned column in a member's file | Halting the run would make each member keep a second export. | The trainer leaves the column out, and the report lists the columns that are left. |
+
+These choices were made by argument, and the losers were not built.
+
+**What we checked.** On 60,000 synthetic customers, the report's shares of each action, and the share lent to defaulters, equalled those of a running cluster's answers exactly
+(`audit/report.py`). That run used the policy `refer`. The other policies and the liars are checked against a small case worked by hand.
+The old curves could mislead, since training then depended on the cut-off. It no longer does.
+
+**What is missing.** "The bank alone" is still a head over the bank's embeddings, and not a model of its raw columns, because the coordinator has the labels but no features.
+So the page tends to overstate what the consortium adds, and says so. `bench/offers.py` has the comparison with a real model.
