@@ -18,7 +18,7 @@ async fn silence_only_refers_and_no_sealed_lie_gets_a_flip_certified() {
     let _turn = turn().await;
     let names = ["replay", "crafted", "silence", "crafted, another member down", "inferred labels fed back"];
     let attacks: Vec<_> = ATTACKS.iter().copied().filter(|attack| names.contains(&attack.name)).collect();
-    let trials = live::attack(PROGRAM.as_ref(), attacks, |member| member == "telecom").await.unwrap();
+    let trials = live::attack(PROGRAM.as_ref(), attacks, "telecom").await.unwrap();
     let by = |route| trials.iter().filter(move |trial| trial.route == route).map(|trial| trial.tally);
     assert_eq!([Route::Silence, Route::Sealed].map(|route| by(route).count()), [1, 4]);
     assert!(by(Route::Silence).all(|tally| tally.flipped == 0 && tally.referred > 0), "{trials:#?}");

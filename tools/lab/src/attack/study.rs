@@ -86,7 +86,10 @@ impl Study {
             worlds.push(blocking(move || WorldFindings::of(&name, &scene, &EPSILONS)).await?);
         }
         progress("attacking a running cluster");
-        let cluster = live::attack(&self.program, ATTACKS.to_vec(), |_| true).await?;
+        let mut cluster = Vec::new();
+        for attacker in ["bank", "insurer", "payroll", "retailer", "telecom"] {
+            cluster.extend(live::attack(&self.program, ATTACKS.to_vec(), attacker).await?);
+        }
         progress("listening to a running cluster, night after night");
         let mut nights = listen_nightly(&self.program, Epsilon::default(), NIGHTS).await?;
         nights.extend(listen_nightly(&self.program, Epsilon::Off, 2).await?);

@@ -22,17 +22,18 @@ pub use self::rig::Rig;
 use super::{Arena, Attack, Baseline, InProcess, Lie, Meddler, Outcome, Plot, Route, Trial};
 use crate::rivals::{Ruling, TopLayer};
 
-/// Starts a cluster with `program`, the `tribunal` binary, and has the chosen members attack it in turn.
-pub async fn attack(program: &Path, attacks: Vec<Attack>, chosen: fn(&str) -> bool) -> Result<Vec<Trial>> {
+/// Starts a cluster with `program`, the `tribunal` binary, and has one member attack it.
+///
+/// Each attacker needs a cluster of its own. The alerts remember a poisoned training, and would go on
+/// naming the last attacker during the next one's turn.
+pub async fn attack(program: &Path, attacks: Vec<Attack>, attacker: &'static str) -> Result<Vec<Trial>> {
     let rig = Rig::up(program, Epsilon::Off).await?;
     let runtime = Handle::current();
     blocking(move || {
         let (baseline, charter) = (Baseline::new(&rig.scene, TopLayer::Tribunal), &rig.scene.charter);
         let histories = (History::empty(charter.members.len(), rig.scene.roster.len()), None);
-        let mut live = Live { rig: &rig, runtime, histories };
-        let attackers = charter.everyone().iter().filter(|&member| chosen(charter.name(member)));
-        let trials = attackers.map(|attacker| baseline.suffer(&attacks, attacker, &mut live));
-        Ok(trials.collect::<Result<Vec<_>>>()?.concat())
+        let attacker = charter.member(attacker).context("there is no such member")?;
+        baseline.suffer(&attacks, attacker, &mut Live { rig: &rig, runtime, histories })
     })
     .await
 }
