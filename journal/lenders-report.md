@@ -17,5 +17,8 @@ These choices were made by argument, and the losers were not built.
 (`audit/report.py`). That run used the policy `refer`. The other policies and the liars are checked against a small case worked by hand.
 The old curves could mislead, since training then depended on the cut-off. It no longer does.
 
+**What the curves showed at once.** The policies are usually compared at one cut-off, where `offer` earns far more than `strict`: 4.35 against 3.72 for each 100 asked, on the demo's data at 0.12. But `strict` at a cut-off
+near 0.22 earned about as much as `offer` at its best. A liar can sell more at that cut-off too, and we have not compared the two at equal risk.
+
 **What is missing.** "The bank alone" is still a head over the bank's embeddings, and not a model of its raw columns, because the coordinator has the labels but no features.
 So the page tends to overstate what the consortium adds, and says so. `bench/offers.py` has the comparison with a real model.
