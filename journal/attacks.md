@@ -32,3 +32,9 @@ a plain replay already gets nearly all that is to be had (44% against 46%, all r
   trigger flips 41% with no poison at all, hence the control.
 - Two attacks are weak by nature. Silence flips 26% of the plain network's declines, and a useless member's replay under 1%, until it poisons.
 - Replay flips 69% of the plain network's declines over all worlds and members, and 76% in the ordinary one, below the prototype's 78% to 94%.
+
+## A cluster for each attacker
+
+When alerts began to compare each version with the one before, the lab reported that 40% to 64% of attacked applications framed an honest member, even when the attack was only silence. The first attacker
+framed nobody, which gave the cause away. All five took turns on one cluster, so the alerts still remembered the last attacker's poisoned training, and went on naming it after it had become "honest". With a cluster
+for each attacker, the figure is at most 0.1%. The mistake does show something true of the product: a member that stops poisoning can draw alerts on many customers afterwards, unless the poisoned version is rolled back first.
