@@ -36,7 +36,7 @@ start() {
   mapfile -t embedders < <(cluster '.nodes[] | select(.role == "embedder") | .pid')
   gateway=$(cluster '.nodes[] | select(.role == "gateway") | .pid')
   restart_gateway
-  $tribunal customers --dir "$dir" --count 200000 >"$work/customers"
+  $tribunal export customers --dir "$dir" --count 200000 >"$work/customers"
 }
 
 restart_gateway() {

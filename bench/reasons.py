@@ -169,7 +169,7 @@ def main(program, seed="1"):
             answers = [answer for answer in answers if answer["prediction"] == "decline"][:DECLINED]
             declined = [int(answer["customer_id"]) for answer in answers]
             contents = json.loads(run("score", "--receipt", 0))["receipt"]["publication"]["manifest"]["contents"]
-            roster = [int(customer) for customer in run("customers", "--count", CUSTOMERS).split()]
+            roster = [int(customer) for customer in run("export", "customers", "--count", CUSTOMERS).split()]
             notices = json.loads(run("reasons", "--json", *declined))["notices"]
         finally:
             run("down")

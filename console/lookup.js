@@ -39,7 +39,7 @@ export function startLookUp(permissions) {
     "answer",
     empty(
       "Enter a customer's ID to see the decision, and how each panel voted. On a trial cluster, ",
-      code("tribunal customers"),
+      code("tribunal export customers"),
       " lists some.",
     ),
   );

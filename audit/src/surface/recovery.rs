@@ -71,7 +71,7 @@ pub async fn an_old_ledger_serves_no_old_version(scratch: &Scratch) -> Result<()
         "a gateway predicts under an old ledger"
     );
     ensure!(
-        operator.command(&["restore-ledger"]).output().await?.status.success(),
+        operator.command(&["repair", "restore-ledger"]).output().await?.status.success(),
         "`restore-ledger` failed"
     );
     ensure!(full_answers(gateway, &[0]).await?[0]["version"] == 2, "version 2 is not served again");

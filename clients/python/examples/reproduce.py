@@ -2,7 +2,7 @@
 
     python reproduce.py CHARTER DATA WEIGHTS CUSTOMER...
 
-WEIGHTS holds `heads.safetensors`, and for each member a folder from `tribunal towers`. In a real
+WEIGHTS holds `heads.safetensors`, and for each member a folder from `tribunal export towers`. In a real
 consortium nobody has all of that: each member runs `embed`, and the bank runs `judge`.
 """
 

@@ -10,7 +10,7 @@ def test_numpy_reproduces_the_served_risks(cluster, tmp_path):
     ).check_returncode()
     for node in cluster.named("-trainer-0"):
         member = node.name.removesuffix("-trainer-0")
-        cluster.tribunal("towers", "--config", node.config, "--out", tmp_path / member).check_returncode()
+        cluster.tribunal("export", "towers", "--config", node.config, "--out", tmp_path / member).check_returncode()
 
     risks, panels = reproduce(cluster.folder / "charter.toml", cluster.data, tmp_path, cluster.customers)
     answers = cluster.answers(cluster.customers, explain=True)
@@ -27,5 +27,5 @@ def test_numpy_reproduces_the_served_risks(cluster, tmp_path):
 def test_what_cannot_be_exported(cluster, tmp_path):
     for node, why in [("telecom-trainer-0", "has not signed version 3"), ("gateway-0", "a trainer's")]:
         config = cluster.named(node)[0].config
-        run = cluster.tribunal("towers", "--config", config, "--version=3", "--out", tmp_path)
+        run = cluster.tribunal("export", "towers", "--config", config, "--version=3", "--out", tmp_path)
         assert run.returncode != 0 and why in run.stderr

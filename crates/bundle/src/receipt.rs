@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Bundle, Subject, seal::Opening};
 
-/// What `tribunal verify` recomputes an answer from.
+/// What `tribunal review verify` recomputes an answer from.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Receipt {

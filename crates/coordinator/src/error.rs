@@ -52,7 +52,7 @@ pub enum RunError {
     LabelsNotKept,
     #[error(
         "the bank's store has lost the noisy labels, {folder}/{digest}; restore them from a backup, or spend \
-         more label privacy on a new draw with `tribunal redraw-labels`"
+         more label privacy on a new draw with `tribunal repair redraw-labels`"
     )]
     DrawLost { folder: String, digest: Digest },
     #[error("{}: recomputing step {step} gave other results than were committed", suspects.join(" or "))]

@@ -113,7 +113,7 @@ impl View {
             let name = format!("{} at {address}", identity.describe(*peer));
             let mut finding = reach::probe(identity, &name, address, *peer).await;
             if let (Check::Reachability, Some(fix)) = (finding.check, &mut finding.fix) {
-                *fix += &format!(". If it is gone for good, run `tribunal forget {address}`");
+                *fix += &format!(". If it is gone for good, run `tribunal repair forget {address}`");
             }
             finding
         };

@@ -45,7 +45,7 @@ pub async fn record(operator: &Operator) -> Finding {
         Ok(false) => subject.ok("it is not behind the bank's store"),
         Ok(true) => subject.failed(
             "it is behind the copy in the bank's store, or has forked from it",
-            "run `tribunal restore-ledger`",
+            "run `tribunal repair restore-ledger`",
         ),
         Err(error) => subject.failed(error, "bring back the ledger, and run one release on every node"),
     })

@@ -1,7 +1,10 @@
-//! The command line. Each folder is one section of `tribunal --help`.
+//! The command line. Each folder holds the commands of one subject.
 
 mod answers;
 mod common;
+mod export;
+mod help;
+mod repair;
 mod review;
 mod runs;
 mod stress;
@@ -10,14 +13,14 @@ mod upkeep;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand, builder::Styles};
+use clap::{Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// One credit-risk model across several organisations, that no single member can steer.
 #[derive(Parser)]
-#[command(name = "tribunal", version, help_template = help())]
+#[command(name = "tribunal", version, help_template = help::template())]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -34,7 +37,12 @@ enum Command {
     #[command(flatten)]
     Review(review::Command),
     #[command(flatten)]
+    Export(export::Command),
+    #[command(flatten)]
     Upkeep(upkeep::Command),
+    /// Mend a consortium after a loss
+    #[command(subcommand)]
+    Repair(repair::Command),
     #[command(flatten)]
     Stress(stress::Command),
 }
@@ -46,39 +54,12 @@ impl Command {
             Self::Runs(command) => command.run().await,
             Self::Answers(command) => command.run().await,
             Self::Review(command) => command.run().await,
+            Self::Export(command) => command.run().await,
             Self::Upkeep(command) => command.run().await,
+            Self::Repair(command) => command.run().await,
             Self::Stress(command) => command.run().await,
         }
     }
-}
-
-/// Clap would list all the commands under one heading.
-fn help() -> String {
-    let sections = [
-        section::<trial::Command>("Try it on one machine"),
-        section::<runs::Command>("Train and publish"),
-        section::<answers::Command>("Score and explain"),
-        section::<review::Command>("Review and audit"),
-        section::<upkeep::Command>("Run it for real"),
-        section::<stress::Command>("Put it to the test"),
-    ];
-    let heading = *Styles::default().get_header();
-    format!(
-        "{{about}}\n\n{{usage-heading}} {{usage}}\n\n{}\n{heading}Options:{heading:#}\n{{options}}",
-        sections.join("\n")
-    )
-}
-
-fn section<S: Subcommand>(title: &str) -> String {
-    let styles = Styles::default();
-    let (heading, bold) = (styles.get_header(), styles.get_literal());
-    let line = |command: &clap::Command| {
-        let about = command.get_about().cloned().unwrap_or_default();
-        format!("  {bold}{:16}{bold:#}{about}\n", command.get_name())
-    };
-    let lines: String =
-        S::augment_subcommands(clap::Command::default()).get_subcommands().map(line).collect();
-    format!("{heading}{title}:{heading:#}\n{lines}")
 }
 
 /// Runs `task`, and does not wait for any blocking work that it abandoned.

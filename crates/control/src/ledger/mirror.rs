@@ -12,7 +12,7 @@ const FOLDER: &str = "ledger";
 const SWEEP_EVERY: u64 = 16;
 
 pub const STALE_LEDGER: &str = "the ledger is behind the copy in the bank's store, or has forked from it, so it was \
-    probably restored from a backup; run `tribunal restore-ledger`";
+    probably restored from a backup; run `tribunal repair restore-ledger`";
 
 pub async fn write(store: &Store, record: &Record) -> Result<(), StoreError> {
     let (copies, sequence) = (store.series(FOLDER), record.sequence);

@@ -15,7 +15,7 @@ const BAR_WIDTH: usize = 12;
 pub struct Explain {
     #[command(flatten)]
     target: Reporting,
-    /// An ID, such as one that `tribunal customers` prints
+    /// An ID, such as one that `tribunal export customers` prints
     #[arg(allow_negative_numbers = true)]
     customer: CustomerId,
     #[command(flatten)]

@@ -1,4 +1,4 @@
-//! `tribunal slopes` at the bank, and `tribunal reasons` at a member.
+//! `tribunal export slopes` at the bank, and `tribunal reasons` at a member.
 
 use std::{fmt, fs, path::PathBuf};
 
@@ -39,7 +39,7 @@ pub struct Reasons {
     /// The configuration of one of this member's trainers
     #[arg(long, value_name = "FILE", requires = "slopes", required_unless_present = "dir")]
     config: Option<PathBuf>,
-    /// What the bank wrote with `tribunal slopes`, for this member and the decision's version
+    /// What the bank wrote with `tribunal export slopes`, for this member and the decision's version
     #[arg(long, value_name = "FILE", requires = "config")]
     slopes: Option<PathBuf>,
     /// Instead, play the bank and every member of a cluster that `up` started
@@ -76,7 +76,7 @@ impl Reasons {
         if let (Some(config), Some(file)) = (&self.config, &self.slopes) {
             let json = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
             let slopes = serde_json::from_slice(&json)
-                .with_context(|| format!("{} is not what `tribunal slopes` writes", file.display()))?;
+                .with_context(|| format!("{} is not what `tribunal export slopes` writes", file.display()))?;
             return Ok(vec![(config.clone(), slopes)]);
         }
         let target = Target { dir: self.dir.clone().unwrap_or_default() };

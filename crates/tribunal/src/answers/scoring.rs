@@ -1,4 +1,4 @@
-//! `tribunal customers` and `tribunal score`.
+//! `tribunal score`.
 
 use std::io::Write;
 
@@ -9,28 +9,10 @@ use client::{Application, Client};
 use crate::common::{LoanTerms, Target};
 
 #[derive(Args)]
-pub struct Customers {
-    #[command(flatten)]
-    cluster: Target,
-    /// How many to print
-    #[arg(long, value_name = "N", default_value_t = 10)]
-    count: usize,
-}
-
-impl Customers {
-    pub async fn run(self) -> anyhow::Result<()> {
-        for customer in self.cluster.operator()?.customers().await?.iter().take(self.count) {
-            writeln!(std::io::stdout(), "{customer}")?;
-        }
-        Ok(())
-    }
-}
-
-#[derive(Args)]
 pub struct Score {
     #[command(flatten)]
     cluster: Target,
-    /// IDs, such as those that `tribunal customers` prints
+    /// IDs, such as those that `tribunal export customers` prints
     #[arg(required = true, value_name = "CUSTOMER", allow_negative_numbers = true)]
     customers: Vec<CustomerId>,
     #[command(flatten)]
@@ -38,7 +20,7 @@ pub struct Score {
     /// Add each panel's risk
     #[arg(long)]
     explain: bool,
-    /// Add the panels, and a receipt that `tribunal verify` can check
+    /// Add the panels, and a receipt that `tribunal review verify` can check
     #[arg(long)]
     receipt: bool,
 }

@@ -1,4 +1,4 @@
-//! `tribunal fairness`: how often each group of customers got each action, by the decision log.
+//! `tribunal review fairness`: how often each group of customers got each action, by the decision log.
 
 use std::{
     collections::{BTreeMap, HashMap},

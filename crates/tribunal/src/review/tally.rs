@@ -1,4 +1,4 @@
-//! `tribunal tally`.
+//! `tribunal review tally`.
 
 use std::{collections::BTreeMap, fmt};
 

@@ -1,15 +1,12 @@
-//! Setting up a real consortium, running its nodes, and mending it.
+//! Setting up a real consortium, and running its nodes.
 
 mod charters;
 mod doctor;
 mod keys;
-mod ledger;
 mod logs;
 mod node;
 
 use clap::Subcommand;
-
-use crate::common::Target;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -23,17 +20,6 @@ pub enum Command {
     Node(node::Run),
     /// Check data, certificates, the charter, stores, the ledger and every node, and say what to fix
     Doctor(doctor::Doctor),
-    /// Strike a trainer or an embedder that is gone for good off the bank's list
-    Forget {
-        #[command(flatten)]
-        target: Target,
-        /// The address that it advertised
-        address: String,
-    },
-    /// Bring a lost or old ledger up to the copy in the bank's store
-    RestoreLedger(Target),
-    /// Give up noisy labels that are lost, and spend the label epsilon again on new ones
-    RedrawLabels(Target),
 }
 
 impl Command {
@@ -43,9 +29,6 @@ impl Command {
             Self::Charter(command) => command.run(),
             Self::Node(_) => unreachable!("a node makes its own runtime"),
             Self::Doctor(doctor) => doctor.run().await,
-            Self::Forget { target, address } => ledger::forget(&target, &address).await,
-            Self::RedrawLabels(target) => ledger::redraw_labels(&target).await,
-            Self::RestoreLedger(target) => ledger::restore_ledger(&target).await,
         }
     }
 }

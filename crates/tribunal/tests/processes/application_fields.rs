@@ -146,7 +146,8 @@ async fn the_log_and_receipts_repeat_the_terms(consortium: &Consortium) {
         let mut receipt = receipt.clone();
         receipt["application"] = terms;
         fs::write(&file, receipt.to_string()).unwrap();
-        tribunal(&["verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)]).await
+        tribunal(&["review", "verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)])
+            .await
     };
     success(verify(json!({"amount": 12000, "term": 36})).await);
     for forged in [

@@ -46,10 +46,10 @@ async fn the_commands_take_a_consortium_from_nothing_to_answers_and_back() {
 #[tokio::test]
 async fn the_customers_listed_are_the_first_on_the_served_roster() {
     let consortium = Consortium::without_standbys().await;
-    assert_fails_naming(consortium.command(&["customers"]).await, &["tribunal train"]);
+    assert_fails_naming(consortium.command(&["export", "customers"]).await, &["tribunal train"]);
     consortium.train().await;
     let mut roster = consortium.customers();
     roster.sort_by_cached_key(|customer| customer.key());
-    let listed = success(consortium.command(&["customers", "--count", "2"]).await);
+    let listed = success(consortium.command(&["export", "customers", "--count", "2"]).await);
     assert_eq!(listed, format!("{}\n{}\n", roster[0], roster[1]));
 }

@@ -54,7 +54,7 @@ async fn customers_keep_their_answers_under_awkward_ids() {
         assert_eq!((&after.customer_id, &after.panels), (id, &before.panels));
     }
 
-    let listed = run(&["customers", "--count", "1000000"]).await;
+    let listed = run(&["export", "customers", "--count", "1000000"]).await;
     let (mut listed, mut all) = (Vec::from_iter(listed.lines()), ids.clone());
     listed.sort_unstable();
     all.sort_unstable();
@@ -82,7 +82,8 @@ async fn customers_keep_their_answers_under_awkward_ids() {
     let genuine = run(&[&["score", "--receipt"], &few[..]].concat()).await;
     let verify = async |lines: &str| {
         fs::write(&receipts, lines).unwrap();
-        tribunal(&["verify", "--charter", text(&charter), "--heads", text(&heads), text(&receipts)]).await
+        tribunal(&["review", "verify", "--charter", text(&charter), "--heads", text(&heads), text(&receipts)])
+            .await
     };
     assert_eq!(success(verify(&genuine).await).matches("verified").count(), SPELLINGS);
     let forged = genuine.replace(r#""customer_id":"01""#, r#""customer_id":"1""#);

@@ -46,7 +46,7 @@ async fn the_rates_by_group_are_those_of_the_answers_that_were_served() {
         let rows = customers[..600].iter().enumerate().map(|(at, id)| format!("{id},{}\n", group(at)));
         fs::write(&file, format!("customer_id,band\n{}", rows.collect::<String>())).unwrap();
     };
-    let command = ["fairness", "--groups", text(&file), "--json"];
+    let command = ["review", "fairness", "--groups", text(&file), "--json"];
 
     write(|at| if at < 200 { "young" } else { "" }.into());
     let findings = async || serde_json::from_slice::<Value>(&consortium.command(&command).await.stdout).ok();

@@ -86,7 +86,8 @@ async fn a_customer_is_referred_unless_a_majority_of_members_hold_a_record() {
     success(consortium.command(&["heads", "--out", text(&heads)]).await);
     let verify = async |receipt: &Value| {
         fs::write(&file, receipt.to_string()).unwrap();
-        tribunal(&["verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)]).await
+        tribunal(&["review", "verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)])
+            .await
     };
     let mut receipt: Value =
         serde_json::from_str(&success(consortium.command(&["score", "--receipt", nobody]).await)).unwrap();

@@ -148,7 +148,8 @@ async fn is_on_the_record(consortium: &Consortium, limited: &Answer) {
     success(consortium.command(&["heads", "--out", text(&heads)]).await);
     let verify = async |receipt: &str| {
         fs::write(&file, receipt).unwrap();
-        tribunal(&["verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)]).await
+        tribunal(&["review", "verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)])
+            .await
     };
     let receipt = success(consortium.command(&["score", "--receipt", customer]).await);
     success(verify(&receipt).await);

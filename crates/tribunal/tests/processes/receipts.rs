@@ -71,7 +71,8 @@ async fn receipts_verify_offline_and_no_field_can_be_forged() {
     success(consortium.command(&["down"]).await);
     let verify = async |receipts: &str| {
         fs::write(&file, receipts).unwrap();
-        tribunal(&["verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)]).await
+        tribunal(&["review", "verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)])
+            .await
     };
     assert_eq!(success(verify(&receipts).await).matches("verified").count(), 4);
     assert_fails_naming(verify(&receipts.replace("degraded", "certified")).await, &["1 of 4"]);

@@ -19,7 +19,9 @@ pub async fn check(consortium: &Consortium, planted: &Planted) {
     let ids: Vec<_> = ids.iter().map(String::as_str).collect();
     // Version 3 is kept, but no longer served.
     success(
-        consortium.command(&["slopes", "--member", "telecom", "--version", "3", "--out", text(&file)]).await,
+        consortium
+            .command(&["export", "slopes", "--member", "telecom", "--version", "3", "--out", text(&file)])
+            .await,
     );
     let ask = async |node: &str, customers: &[&str]| {
         let config = &consortium.cluster.node(node).unwrap().config;

@@ -126,7 +126,7 @@ async fn five_organisations_follow_the_tutorial_to_a_first_answer() {
         success(operator(&[command]).await);
     }
     machines[1].nodes[0].kill().await.unwrap();
-    success(operator(&["forget", &format!("{}:7001", machines[1].host)]).await);
+    success(operator(&["repair", "forget", &format!("{}:7001", machines[1].host)]).await);
     machines[2].nodes[1].kill().await.unwrap();
     let report: Report = serde_json::from_slice(&operator(&["doctor", "--json"]).await.stdout).unwrap();
     let failed = |subject: &str, words: &str| {

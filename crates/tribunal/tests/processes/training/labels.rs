@@ -188,7 +188,7 @@ async fn a_lost_draw_is_replaced_only_when_the_operator_says_so() {
     assert_eq!((consortium.train().await.model_digest, bank.draws().await), (first, 1));
 
     empty(&draws);
-    success(consortium.command(&["redraw-labels"]).await);
+    success(consortium.command(&["repair", "redraw-labels"]).await);
     let second = consortium.train().await.model_digest;
     assert_ne!(second, first);
     assert_eq!((consortium.train().await.model_digest, bank.draws().await), (second, 2));

@@ -59,9 +59,9 @@ async fn restored_in_mid_run(old: impl AsyncFnOnce(&mut Trial) -> Option<Vec<u8>
     eventually("status, without the bank's copy, names no version", says_no_version).await;
     copies.end().unwrap();
 
-    success(trial.command(&["restore-ledger"]).await);
+    success(trial.command(&["repair", "restore-ledger"]).await);
     assert_ne!(trial.operator.status().await.unwrap().training.state, State::Halted);
-    assert_fails_naming(trial.command(&["restore-ledger"]).await, &["left alone"]);
+    assert_fails_naming(trial.command(&["repair", "restore-ledger"]).await, &["left alone"]);
     let train = trial.order();
     eventually("version 2 is served again", async || versions(&trial).await == [2; 10]).await;
     assert_eq!(trial.finish(train).await, Version(3));

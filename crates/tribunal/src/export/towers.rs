@@ -1,4 +1,4 @@
-//! `tribunal towers`.
+//! `tribunal export towers`.
 
 use std::{
     fs::{self, DirBuilder},

@@ -1,4 +1,4 @@
-//! `tribunal forget`, `tribunal restore-ledger` and `tribunal redraw-labels`.
+//! The repairs that change the ledger.
 
 use anyhow::ensure;
 

@@ -1,4 +1,4 @@
-//! `tribunal heads` and `tribunal verify`.
+//! `tribunal review verify`.
 
 use std::{
     fs,
@@ -7,35 +7,12 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use charter::{Charter, Version};
+use charter::Charter;
 use clap::Args;
 use gateway::auditor::Auditor;
 use serde_json::{Deserializer, Value};
 
 use super::strict_json::Strict;
-use crate::common::Target;
-
-#[derive(Args)]
-pub struct Heads {
-    #[command(flatten)]
-    cluster: Target,
-    /// A version that is still kept [default: the served one]
-    #[arg(long)]
-    version: Option<Version>,
-    /// The safetensors file to write
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
-}
-
-impl Heads {
-    pub async fn run(self) -> anyhow::Result<()> {
-        let heads = self.cluster.operator()?.heads(self.version).await?;
-        eprintln!(
-            "These heads were fitted to true labels. Give them to an auditor, and never to another member."
-        );
-        fs::write(&self.out, heads).with_context(|| format!("cannot write {}", self.out.display()))
-    }
-}
 
 #[derive(Args)]
 pub struct Verify {

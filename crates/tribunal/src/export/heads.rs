@@ -1,0 +1,31 @@
+//! `tribunal heads`.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::Context;
+use charter::Version;
+use clap::Args;
+
+use crate::common::Target;
+
+#[derive(Args)]
+pub struct Heads {
+    #[command(flatten)]
+    cluster: Target,
+    /// A version that is still kept [default: the served one]
+    #[arg(long)]
+    version: Option<Version>,
+    /// The safetensors file to write
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+impl Heads {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let heads = self.cluster.operator()?.heads(self.version).await?;
+        eprintln!(
+            "These heads were fitted to true labels. Give them to an auditor, and never to another member."
+        );
+        fs::write(&self.out, heads).with_context(|| format!("cannot write {}", self.out.display()))
+    }
+}

@@ -1,0 +1,32 @@
+//! `tribunal repair`: what an operator does after a loss.
+
+mod ledger;
+
+use clap::Subcommand;
+
+use crate::common::Target;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Strike a trainer or an embedder that is gone for good off the bank's list
+    Forget {
+        #[command(flatten)]
+        target: Target,
+        /// The address that it advertised
+        address: String,
+    },
+    /// Bring a lost or old ledger up to the copy in the bank's store
+    RestoreLedger(Target),
+    /// Give up noisy labels that are lost, and spend the label epsilon again on new ones
+    RedrawLabels(Target),
+}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Forget { target, address } => ledger::forget(&target, &address).await,
+            Self::RestoreLedger(target) => ledger::restore_ledger(&target).await,
+            Self::RedrawLabels(target) => ledger::redraw_labels(&target).await,
+        }
+    }
+}
