@@ -1,7 +1,7 @@
 # The disclosure meter
 
 **The problem.** A bank that crafts gradients can make a member's towers send any column, and nothing noticed. In our lab it reached an R² of .97 on a column that honestly read .06.
-[The documents](../docs/disclosure-meter.md) describe the meter as it is. The statistic is the prototype's. This entry is about when to read it, and what to compare it with.
+The meter has since been deleted. The statistic is the prototype's. This entry is about when to read it, and what to compare it with.
 
 ## When to read
 

@@ -6,7 +6,6 @@ use std::{
 };
 
 use charter::Charter;
-use cluster::config::{NodeConfig, RoleConfig};
 use data::{DataError, Doubt, Kind, Roster, Source, Survey};
 use futures::future::join_all;
 use tokio::time::timeout;
@@ -50,15 +49,6 @@ pub async fn check(charter: &Charter, folders: impl IntoIterator<Item = (String,
     }
     findings.extend(copies.unwrap_or_default());
     findings
-}
-
-/// Whether a trainer's disclosure budgets name a column that its file lacks, which would halt every run.
-pub fn budgets(member: &str, config: &NodeConfig) -> Option<Finding> {
-    let RoleConfig::Trainer(trainer) = &config.role else { return None };
-    let budgets = Some(&trainer.disclosure).filter(|budgets| !budgets.columns.is_empty())?;
-    let unknown = budgets.unknown_column(&Source::find(&trainer.data, member).ok()?.features(false))?;
-    let problem = format!("`disclosure.columns` names `{unknown}`, which is not in the file");
-    Some(Check::Configuration.of(&config.name).failed(problem, "correct the name, or remove that line"))
 }
 
 fn warn(member: &str, doubt: &Doubt) -> Finding {

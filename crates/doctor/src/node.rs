@@ -45,7 +45,6 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
     let identity = identity::load(&config.name, &config.identity, findings)?;
     let member = &identity.charter().members[identity.peer().member.index()];
     findings.extend(config.role.secret().map(|file| identity::secret(file, member)));
-    findings.extend(data_files::budgets(&member.name, &config));
     findings.extend(config.role.https().map(|https| identity::https(&config.name, https)));
     let startable = || {
         Node::new(&config)?;

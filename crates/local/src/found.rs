@@ -178,17 +178,7 @@ impl<'a> Founding<'a> {
         let (role, threads) = match post.role {
             Role::Trainer => {
                 let store_quota_gb = TrainerConfig::default_store_quota_gb();
-                (
-                    RoleConfig::Trainer(TrainerConfig {
-                        data,
-                        secret,
-                        store,
-                        store_quota_gb,
-                        enlist,
-                        disclosure: Default::default(),
-                    }),
-                    learning,
-                )
+                (RoleConfig::Trainer(TrainerConfig { data, secret, store, store_quota_gb, enlist }), learning)
             }
             Role::Coordinator => {
                 (RoleConfig::Coordinator(CoordinatorConfig { data, secret, store, ledger }), learning)

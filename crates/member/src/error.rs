@@ -19,8 +19,6 @@ pub enum TrainerError {
     Weights(#[from] WeightsError),
     #[error(transparent)]
     Task(#[from] JoinError),
-    #[error(transparent)]
-    Meter(#[from] MeterHalt),
     /// A message from the coordinator was malformed, or did not arrive.
     #[error("{}", explain(.0))]
     Call(#[from] Status),
@@ -33,8 +31,6 @@ pub enum TrainerError {
     TableLost,
     #[error("{0}; restore it, or train afresh")]
     Irreplaceable(StoreError),
-    #[error("{key} in its store is damaged; restore or delete it")]
-    Damaged { key: String },
     #[error("{0}, so it may be an old copy; see \"An old ledger\" in docs/recovery.md")]
     OldLedger(#[from] ChainError),
 
@@ -54,20 +50,6 @@ pub enum TrainerError {
     OtherContents,
     #[error("it will not sign version {version}: {reason}")]
     WillNotSign { version: Version, reason: &'static str },
-}
-
-/// What the bank is told when the disclosure meter stops a run. It names no column.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-pub enum MeterHalt {
-    #[error(
-        "its disclosure meter stopped it from sending values that reveal too much of one of its columns. That \
-         is no evidence against this member, which can see the details with `tribunal disclosure`"
-    )]
-    OverBudget,
-    #[error(
-        "its configuration gives a budget to a column that its file lacks, as its `tribunal doctor` will show"
-    )]
-    UnknownColumn,
 }
 
 impl TrainerError {

@@ -9,6 +9,7 @@ mod error;
 
 pub mod reasons;
 mod signed;
+mod snapshot;
 pub mod trainer;
 mod weights;
 mod witness;

@@ -8,6 +8,7 @@ mod dither;
 mod drivers;
 mod embeddings;
 mod encoding;
+mod exposure;
 mod fields;
 mod head_lanes;
 mod heads;
@@ -16,14 +17,12 @@ mod layout;
 mod learner;
 mod levels;
 mod matrix;
-pub mod meter;
 mod network;
 pub mod offer;
 
 mod plan;
 mod privacy;
 mod rates;
-mod rehearsal;
 mod rng;
 mod schedule;
 
@@ -35,13 +34,13 @@ pub mod verdict;
 
 pub use drivers::Drivers;
 pub use encoding::{decode_embedding, decode_gradient, encode_gradient};
+pub use exposure::Regression;
 pub use fields::Applications;
 pub use heads::{HeadTraining, Heads};
 pub use layout::Layout;
 pub use levels::Levels;
 pub use plan::Plan;
 pub use privacy::randomised_response;
-pub use rehearsal::rehearse;
 pub use schedule::Schedule;
 pub use tensors::WeightsError;
 pub use towers::{TowerTraining, Towers};

@@ -38,10 +38,6 @@ impl Towers {
         self.network.shape.inputs
     }
 
-    pub(crate) fn levels(&self) -> &Levels {
-        &self.sealed_levels
-    }
-
     /// The values to seal, one byte each, rounded to the nearest of [`Layout::sealed_levels`].
     pub fn embed(&self, rows: usize, fill: impl Fn(Range<usize>, &mut [Input]) + Sync) -> Vec<u8> {
         let width = self.network.shape.all_outputs();
@@ -135,36 +131,6 @@ impl TowerTraining {
             embedding.block(block, index, &fill, dithers, out);
         });
         embeddings
-    }
-
-    /// What [`Self::forward`] would give, but with no effect on training.
-    pub(crate) fn preview(
-        &self,
-        customers: &[u64],
-        fill: impl Fn(Range<usize>, &mut [Input]) + Sync,
-    ) -> Vec<u8> {
-        let embedding = Embedding::by(&self.learner.network, &self.training_levels);
-        let width = embedding.network.shape.all_outputs();
-        let mut embeddings = vec![0; customers.len() * width];
-        let blocks =
-            embeddings.par_chunks_mut(BLOCK_ROWS * width).zip(customers.par_chunks(BLOCK_ROWS)).enumerate();
-        blocks.for_each_init(Block::default, |block, (index, (out, customers))| {
-            embedding.block(block, index, &fill, self.dithers.of(customers, width), out);
-        });
-        embeddings
-    }
-
-    /// The values of at most one block of rows, from -1 to 1, before they are dithered and rounded.
-    pub(crate) fn unrounded(&self, rows: usize, fill: impl Fn(Range<usize>, &mut [Input])) -> Vec<f32> {
-        let (embedding, mut block) =
-            (Embedding::by(&self.learner.network, &self.training_levels), Block::default());
-        let mut rounded = vec![0; rows * embedding.network.shape.all_outputs()];
-        embedding.block(&mut block, 0, fill, iter::repeat(0.0), &mut rounded);
-        block.outputs.iter().take(rounded.len()).map(|&output| squash(output)).collect()
-    }
-
-    pub(crate) fn levels(&self) -> &Levels {
-        &self.training_levels
     }
 
     /// Applies one update, for the rows of the last `forward`.

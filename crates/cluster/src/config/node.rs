@@ -8,7 +8,7 @@ use std::{
 use charter::Role;
 use serde::{Deserialize, Serialize};
 
-use super::{Budgets, HttpsConfig, IdentityConfig};
+use super::{HttpsConfig, IdentityConfig};
 use crate::{ledger::LedgerConfig, store::StoreConfig};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,9 +49,6 @@ pub struct TrainerConfig {
     #[serde(default = "TrainerConfig::default_store_quota_gb")]
     pub store_quota_gb: f64,
     pub enlist: EnlistConfig,
-    /// All of a member's trainers need the same, since the bank chooses which of them to use.
-    #[serde(default, skip_serializing_if = "Budgets::are_default")]
-    pub disclosure: Budgets,
 }
 
 impl TrainerConfig {

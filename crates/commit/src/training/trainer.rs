@@ -59,10 +59,6 @@ impl<T: TrainableTowers> Trainer<T> {
         (trainer, actions)
     }
 
-    pub fn towers(&self) -> &T {
-        &self.towers
-    }
-
     pub fn receive(&mut self, message: Message<ToTrainer>) -> Result<Vec<TrainerAction>, Breach> {
         if !self.course.owns(&message) {
             return Ok(Vec::new());

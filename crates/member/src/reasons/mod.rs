@@ -5,19 +5,18 @@
 //! their peers have. It is worked out on a table's cells, so a column is one thing however many inputs
 //! it becomes.
 
-mod snapshot;
-
-use anyhow::{Result, bail};
-use charter::{CustomerId, Slopes, Version};
+use anyhow::{Result, bail, ensure};
+use charter::{Charter, CustomerId, Slopes, Version};
 use cluster::{
     blocking,
     config::{NodeConfig, RoleConfig},
     store::Store,
 };
 use data::{MISSING, Record, Source};
+use model::{Layout, Towers};
 use serde::{Deserialize, Serialize};
 
-use self::snapshot::Snapshot;
+use crate::snapshot::Snapshot;
 
 const REASONS: usize = 4;
 /// Anything less is printed as +0.00, and is no reason to give a customer.
@@ -59,15 +58,22 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
         )
     };
     let (charter, identity) = config.identity.load()?;
-    let snapshot =
-        Snapshot::load(Store::open(&trainer.store)?, &charter, identity.peer().member, &slopes).await?;
+    let (member, signed) = (identity.peer().member, Charter::from_toml(&slopes.charter)?);
+    let name = charter.name(member);
+    ensure!(slopes.member == name, "these slopes are for {}; ask the bank for {name}'s", slopes.member);
+    let snapshot = Snapshot::load(Store::open(&trainer.store)?, member, slopes.version).await?;
+    let towers = snapshot.towers(&signed).await?.unrounded();
+    ensure!(
+        slopes.slopes.len() == Layout::of(&signed).embedding_bytes(member),
+        "the slopes do not fit the towers"
+    );
     let rows: Vec<_> = customers.iter().map(|&customer| snapshot.row(customer)).collect::<Result<_>>()?;
     let (sealed, peers) =
         (snapshot.cells(&rows).await?, snapshot.cells(&snapshot.spread(PEERS, PEER_SHARDS)).await?);
     Ok(blocking(move || {
         let records = Source::find(&trainer.data, &slopes.member)
             .and_then(|source| Record::find(&source, &snapshot.preprocessing, &customers));
-        let scales = Scales { snapshot, slopes, peers };
+        let scales = Scales { snapshot, towers, slopes, peers };
         let notice = |(&customer, cells): (&CustomerId, Vec<u8>)| match &records {
             Ok(records) => scales.notice(customer, &cells, records.get(&customer)),
             Err(error) => Notice {
@@ -82,6 +88,8 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
 
 struct Scales {
     snapshot: Snapshot,
+    /// Unrounded, since a column can count against a customer without moving them to another level.
+    towers: Towers,
     slopes: Slopes,
     peers: Vec<Vec<u8>>,
 }
@@ -127,7 +135,7 @@ impl Scales {
 
     /// How far these rows of cells push the log-odds on average, up to a constant.
     fn push(&self, rows: &[Vec<u8>]) -> f32 {
-        let Snapshot { towers, preprocessing, .. } = &self.snapshot;
+        let (towers, preprocessing) = (&self.towers, &self.snapshot.preprocessing);
         let embeddings = towers.embed(rows.len(), |range, inputs| preprocessing.decode(&rows[range], inputs));
         model::slopes::push(&self.slopes.slopes, &embeddings)
     }

@@ -3,7 +3,6 @@
 
 mod check;
 mod ingest;
-mod metering;
 mod seal;
 mod session;
 mod steps;
@@ -17,7 +16,7 @@ use charter::{Role, RunId, Secret, Term, Version};
 use cluster::{
     Node,
     cache::Cache,
-    config::{self, Budgets, SecretFile, TrainerConfig},
+    config::{self, SecretFile, TrainerConfig},
     folders::Retirement,
     net,
     store::Store,
@@ -46,7 +45,6 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let store = Store::open(&config.store)?.with_quota((config.store_quota_gb * 1e9) as u64, bank);
     let home = Home {
         data: config.data,
-        budgets: config.disclosure,
         secret: config::read_private::<SecretFile>(&config.secret)?.secret,
         cache: node.cache_of(store)?,
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
@@ -77,7 +75,6 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
 struct Home {
     node: Arc<Node>,
     data: PathBuf,
-    budgets: Budgets,
     secret: Secret,
     cache: Cache,
     step: Gauge,
@@ -223,17 +220,17 @@ impl trainer_server::Trainer for Trainer {
 
     async fn freeze(&self, request: Request<wire::FreezeRequest>) -> Reply<wire::FreezeReply> {
         let session = self.session(request.get_ref().term)?;
-        let (towers, earlier) = match &request.get_ref().from {
+        let towers = match &request.get_ref().from {
             Some(wire::freeze_request::From::Checkpoint(last)) => {
-                (session.in_turn(session.learner(Some(last.parse()?))).await?.towers(), None)
+                session.in_turn(session.learner(Some(last.parse()?))).await?.towers()
             }
             Some(wire::freeze_request::From::Towers(earlier)) => {
-                (session.earlier_towers(earlier.parse()?).await?, Some(RunId(earlier.run)))
+                session.earlier_towers(earlier.parse()?).await?
             }
             None => return Err(Status::invalid_argument("name the weights to freeze")),
         };
         Ok(Response::new(wire::FreezeReply {
-            towers: wire::bytes(session.in_turn(session.freeze(towers, earlier)).await?),
+            towers: wire::bytes(session.in_turn(session.freeze(towers)).await?),
         }))
     }
 
@@ -266,7 +263,6 @@ impl trainer_server::Trainer for Trainer {
         let wire::SignRequest { term, version, manifest_json } = request.into_inner();
         let session = self.session(term)?;
         let signature = session.sign(Version(version), &wire::document(&manifest_json)?).await?;
-        session.history().extend_baseline(session.run).await?;
         Ok(Response::new(wire::SignReply { signature: signature.0.to_vec().into() }))
     }
 

@@ -7,7 +7,7 @@ use cluster::{blocking, folders, store::unless_lost, wire};
 use data::SHARD_ROWS;
 
 use super::session::Session;
-use crate::{error::TrainerError, signed};
+use crate::{disclosure::View, error::TrainerError, signed};
 
 impl Session {
     /// Returns every customer's embedding, and the key to the seal's salts.
@@ -36,6 +36,7 @@ impl Session {
         }
 
         let (values, member) = (Bytes::from(values), self.member());
+        View::of(&material.roster, &material.table, &values).keep(self.store(), towers_digest).await?;
         let seal = {
             let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());
             blocking(move || {

@@ -140,16 +140,14 @@ impl Session {
         Ok(Towers::from_bytes(&self.layout, self.member(), &bytes.map_err(TrainerError::irreplaceable)?)?)
     }
 
-    /// The refit's embeddings and the seal can come only from frozen towers, so this is where the
-    /// disclosure meter stands before both. `earlier` is the run that trained them, if this one did not.
-    pub async fn freeze(&self, towers: Towers, earlier: Option<RunId>) -> Result<Digest, TrainerError> {
+    /// Fixes the towers that the refit's embeddings and the seal come from.
+    pub async fn freeze(&self, towers: Towers) -> Result<Digest, TrainerError> {
         if towers.inputs() != self.material()?.table.inputs() {
             return Err(TrainerError::OtherPreprocessing);
         }
-        let (weights, towers) = (towers.to_bytes(), Arc::new(towers));
-        self.allow_frozen(&towers, Digest::of(&weights), earlier).await?;
-        let digest = self.store().save(&folders::sealed(self.run, "towers"), weights.into()).await?;
-        Ok(self.frozen.get_or_init(|| (digest, towers)).0)
+        let digest =
+            self.store().save(&folders::sealed(self.run, "towers"), towers.to_bytes().into()).await?;
+        Ok(self.frozen.get_or_init(|| (digest, Arc::new(towers))).0)
     }
 
     /// One bit for each customer, which says whether this member holds a record of them.

@@ -15,10 +15,7 @@ use super::{
     Replies,
     session::{Material, Session},
 };
-use crate::{
-    disclosure::Guard,
-    error::{MeterHalt, TrainerError},
-};
+use crate::error::TrainerError;
 
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
@@ -35,8 +32,6 @@ pub async fn train(
         schedule: Schedule::new(&plan, session.charter().seed),
         batch_rows: plan.batch_rows,
         material,
-        guard: session.training_guard().await?,
-        verdict: Ok(()),
         session: session.clone(),
     };
     let (outbox, mut outgoing) = mpsc::channel(Rows::queue_bound(&plan));
@@ -46,10 +41,6 @@ pub async fn train(
             Trainer::resume(course, widths, towers, from.map_or(Step(0), |(step, _)| step));
         let ended =
             session.ended.run_until_cancelled(drive(&session, &mut trainer, actions, inbox, outbox)).await;
-        if trainer.towers().verdict.is_err() {
-            // Whoever hears of the halt may ask for the report at once.
-            trainer.towers().file_report().await;
-        }
         ended.unwrap_or(Err(TrainerError::Superseded))
     });
     let failure = driver.into_stream().filter_map(async |ended| ended.err().map(|error| Err(error.into())));
@@ -66,7 +57,6 @@ async fn drive(
     let checkpoints = session.checkpoints();
     let mut storing = JoinSet::new();
     loop {
-        trainer.towers().verdict?;
         for action in actions {
             match action {
                 // A full queue loses the message, as a network might. It will be repeated.
@@ -99,43 +89,13 @@ struct MemberTowers {
     schedule: Schedule,
     batch_rows: usize,
     material: Arc<Material>,
-    guard: Option<Guard>,
-    /// Once the guard has refused, there are no more embeddings to send.
-    verdict: Result<(), MeterHalt>,
     session: Arc<Session>,
-}
-
-impl MemberTowers {
-    fn file_report(&self) -> impl Future<Output = ()> + use<> {
-        let history = self.session.history();
-        let report = self.guard.as_ref().map(|guard| guard.report(self.session.run));
-        async move {
-            if let Some(report) = report
-                && let Err(error) = history.file(report).await
-            {
-                tracing::warn!(%error, "cannot file the disclosure meter's report");
-            }
-        }
-    }
-}
-
-/// The bank can end training at any moment, and must not be able to hide what it has had by then.
-impl Drop for MemberTowers {
-    fn drop(&mut self) {
-        tokio::spawn(self.file_report());
-    }
 }
 
 impl TrainableTowers for MemberTowers {
     fn forward(&mut self, step: Step) -> (Vec<Rows>, Bytes) {
         self.session.home.step.set(step.0 as i64);
         let rows = self.material.labelled.rows(&self.schedule.positions(step));
-        if let Some(guard) = &mut self.guard {
-            self.verdict = self.verdict.and_then(|()| guard.allow_step(&self.learner, rows.len()));
-        }
-        if self.verdict.is_err() {
-            return Default::default();
-        }
         let (table, customers) = (&self.material.table, self.material.roster.stable_keys(&rows));
         let embeddings = self.learner.forward(&customers, |range, inputs| table.decode(&rows[range], inputs));
         (Rows::cut(&rows, self.batch_rows), embeddings.into())

@@ -18,7 +18,7 @@ pub enum Command {
     Report(report::Report),
     /// Measure the served version on outcomes that training never saw
     Evaluate(evaluate::Evaluate),
-    /// Show a member what the bank could learn of each of its columns, before it joins or after a run
+    /// Show a member how far its sealed values expose each of its columns, and whether it should grade
     Disclosure(disclosure::Disclosure),
     /// Review the answers that were given
     #[command(subcommand)]

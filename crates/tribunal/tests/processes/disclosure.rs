@@ -1,167 +1,43 @@
-//! The disclosure meter, against a bank that crafts gradients and chooses rosters, and what it reports.
+//! What the bank holds of a member's columns, and what the member can see of that.
 
 use std::{collections::BTreeSet, fs};
 
 use arrow_array::{cast::AsArray, types::Float32Type};
-use charter::{Disclosure, MemberId};
-use cluster::config::{Budgets, RoleConfig, Share};
+use charter::MemberId;
 use commit::Job;
 use data::synth;
 use lab::{
     attack::live::Rig,
-    privacy::hijack::{Hijack, Outcome, Way, latest_report},
+    privacy::hijack::{Hijack, Way},
 };
-use local::Lifetime;
-use member::disclosure::{Forecast, Report};
+use member::disclosure::Report;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use crate::support::*;
 
-/// The insurer.
-const VICTIM: MemberId = MemberId(1);
-
-/// A cluster that has published one honest run, and the victim's column that showed least in it.
-async fn after_an_honest_run(disclosure: Disclosure) -> (Rig, String) {
-    let world = synth::Settings { customers: 12_000, features: 50, categories: 0.0, ..Default::default() };
-    let rig = Rig::up_with(PROGRAM.as_ref(), world, |privacy| privacy.disclosure = disclosure).await.unwrap();
-    rig.run(Job::Train { epochs: None }).await.unwrap();
-    let columns = latest_report(&rig, VICTIM).await.unwrap().columns;
-    let (quietest, _) = columns.into_iter().min_by(|(_, a), (_, b)| a.sent().total_cmp(&b.sent())).unwrap();
-    (rig, quietest)
-}
-
-async fn hijack(rig: &Rig, column: &str, way: Way) -> Outcome {
-    Hijack { member: VICTIM, column: column.into(), way }.run(rig).await.unwrap()
-}
-
-#[track_caller]
-fn assert_halted_in_time(outcome: &Outcome, column: &str, way: Way) {
-    let (halt, read) = (outcome.halt.as_deref().unwrap_or_default(), outcome.report.columns[column]);
-    assert!(halt.contains("insurer: its disclosure meter"), "{way:?}: {halt} {read:?}");
-    assert!(outcome.report.columns.keys().all(|name| !halt.contains(name)), "{halt}");
-    let (budget, withheld) = (read.budget.unwrap(), read.withheld.unwrap());
-    assert!(read.sent() <= budget && !outcome.got_frozen_values, "{way:?}: {read:?}");
-    // A halt in training follows steps that were not read. Frozen towers are read before they send anything.
-    assert!(outcome.steps == outcome.planned_steps || withheld < budget + 0.1, "{way:?}: {read:?}");
-    assert!(outcome.extracted < f64::from(budget) + 0.1, "{way:?}: {}", outcome.extracted);
-}
-
-/// Restarts the victim's trainer with these budgets. The go-between before it stays.
-async fn set_budgets(cluster: &mut local::LocalCluster, budgets: Budgets) {
-    let trainer = cluster.node("insurer-trainer-0").unwrap().clone();
-    edit_config(&trainer, |config| {
-        let RoleConfig::Trainer(trainer) = &mut config.role else { unreachable!() };
-        trainer.disclosure = budgets;
-    });
-    trainer.signal(rustix::process::Signal::KILL);
-    eventually("the trainer dies", async || trainer.running().is_none()).await;
-    cluster.start(&trainer.name, Lifetime::Tethered).unwrap();
-}
-
-fn budget_for(column: &str, budget: f32) -> Budgets {
-    Budgets { columns: [(column.to_owned(), Share(budget))].into(), ..Budgets::default() }
-}
-
 #[tokio::test]
-async fn every_way_of_hijacking_a_column_is_halted_by_default() {
-    for disclosure in [Disclosure::Scores, Disclosure::Rich] {
-        let _turn = turn().await;
-        let (rig, column) = after_an_honest_run(disclosure).await;
-        for way in Way::STOPPED {
-            assert_halted_in_time(&hijack(&rig, &column, way).await, &column, way);
-        }
-        // The halts have left no mark on the next honest run, and the bank's logs do not name the column.
-        rig.run(Job::Train { epochs: None }).await.unwrap();
-        let log = |node| rig.cluster.node(node).unwrap().log();
-        assert!(log("insurer-trainer-0").contains(&column) && !log("bank-coordinator-0").contains(&column));
-    }
-}
-
-#[tokio::test]
-async fn only_a_budget_of_the_members_own_protects_a_first_run() {
+async fn a_member_sees_that_a_column_has_leaked() {
     let _turn = turn().await;
-    let (mut rig, column) = after_an_honest_run(Disclosure::Scores).await;
-    let history = rig.cluster.store("insurer").join("disclosure");
-    fs::remove_dir_all(&history).unwrap();
-    let unchecked = hijack(&rig, &column, Way::AtOnce).await;
-    assert!(unchecked.halt.is_none() && unchecked.extracted > 0.9, "{}", unchecked.extracted);
-    assert!(unchecked.report.columns[&column].sent() > 0.9, "the report must show it");
-
-    fs::remove_dir_all(&history).unwrap();
-    set_budgets(&mut rig.cluster, budget_for(&column, 0.3)).await;
-    let checked = hijack(&rig, &column, Way::AtOnce).await;
-    assert_halted_in_time(&checked, &column, Way::AtOnce);
-    assert_eq!(checked.report.columns[&column].budget, Some(0.3));
-
-    // Nor can the bank have the hijacked towers of the served version seal once more.
-    let halt = rig.run(Job::Refresh).await.unwrap_err().to_string();
-    assert!(halt.contains("disclosure meter"), "{halt}");
-}
-
-#[tokio::test]
-async fn a_member_gets_its_reports_and_neither_a_tiny_roster_nor_later_runs_move_its_budgets() {
-    let mut consortium = Consortium::without_standbys().await;
-    let (data, config) =
-        (consortium.settings.data.clone(), consortium.nodes("insurer-trainer")[0].config.clone());
-    let disclosure =
-        async |arguments: &[&str]| success(tribunal(&[&["disclosure"], arguments].concat()).await);
-    let report = async || -> Report {
-        serde_json::from_str(&disclosure(&["--config", text(&config), "--json"]).await).unwrap()
-    };
-    let budgets = |report: &Report| report.columns.values().map(|it| it.budget).collect::<Vec<_>>();
-
-    let forecast = disclosure(&["--data", text(&data), "--member", "insurer", "--json"]).await;
-    let forecast: Forecast = serde_json::from_str(&forecast).unwrap();
-    // A short trial run is no baseline for a full one.
-    success(consortium.command(&["train", "--epochs", "1"]).await);
-    let model = consortium.train().await.model_digest;
-    let first = report().await;
-    assert!(first.columns.keys().eq(forecast.columns.keys()));
-    assert!(first.columns.values().all(|it| it.budget.is_none() && it.sealed > Some(0.0)), "{first}");
-
-    success(consortium.command(&["train", "--epochs", "9"]).await);
-    let second = report().await;
-    consortium.train().await;
-    assert!(!budgets(&second).contains(&None) && budgets(&report().await) == budgets(&second));
-
-    // With too few customers to measure on, the member assumes the worst.
-    let bank = fs::read(consortium.file("bank")).unwrap();
-    let few: String = consortium.customers()[..200]
-        .iter()
-        .zip(0..)
-        .map(|(id, at)| format!("{id},{at},{}\n", at % 2))
-        .collect();
-    fs::remove_file(consortium.file("bank")).unwrap();
-    fs::write(data.join("bank.csv"), format!("customer_id,x,default\n{few}")).unwrap();
-    let tiny = ["train", "--accept-data-change", "bank"];
-    assert_fails_naming(consortium.command(&tiny).await, &["disclosure meter"]);
-    fs::remove_file(data.join("bank.csv")).unwrap();
-    fs::write(consortium.file("bank"), bank).unwrap();
-
-    set_budgets(&mut consortium.cluster, budget_for("no_such_column", 0.5)).await;
-    assert_fails_naming(consortium.command(&["train"]).await, &["insurer", "a column that its file lacks"]);
-    let doctor = tribunal(&["doctor", "--config", text(&config)]).await;
-    assert!(!doctor.status.success() && String::from_utf8_lossy(&doctor.stdout).contains("no_such_column"));
-
-    // A budget that is never reached changes when the meter reads, and no bit of the model.
-    let (name, loudest) =
-        first.columns.iter().max_by(|(_, a), (_, b)| a.sent().total_cmp(&b.sent())).unwrap();
-    set_budgets(&mut consortium.cluster, budget_for(name, (loudest.sent() + 0.08).min(1.0))).await;
-    assert_eq!(consortium.train().await.model_digest, model);
-}
-
-#[tokio::test]
-async fn a_member_can_accept_a_rise() {
-    let _turn = turn().await;
-    let (rig, column) = after_an_honest_run(Disclosure::Scores).await;
-    let halted = hijack(&rig, &column, Way::AtOnce).await.report.columns[&column];
+    let world = synth::Settings { customers: 12_000, features: 100, categories: 0.0, ..Default::default() };
+    let rig = Rig::up_with(PROGRAM.as_ref(), world, |_| ()).await.unwrap();
     let config = &rig.cluster.node("insurer-trainer-0").unwrap().config;
-    let accept = || tribunal(&["disclosure", "--accept", "--config", text(config)]);
-    let shown = success(accept().await);
-    assert!(shown.lines().any(|line| line.contains(&column) && line.contains("HALTED")), "{shown}");
+    let ask = || tribunal(&["disclosure", "--json", "--config", text(config)]);
+    let report = async || serde_json::from_str::<Report>(&success(ask().await)).unwrap();
+    assert_fails_naming(ask().await, &["no version yet"]);
+
     rig.run(Job::Train { epochs: None }).await.unwrap();
-    assert!(latest_report(&rig, VICTIM).await.unwrap().columns[&column].budget > halted.withheld);
-    assert_fails_naming(accept().await, &["nothing to accept"]);
+    rig.run(Job::Refresh).await.unwrap();
+    let honest = report().await;
+    let (column, &least) = honest.exposure.iter().min_by(|(_, a), (_, b)| a.total_cmp(b)).unwrap();
+    assert!(honest.trainings == 1 && least < 0.2 && !honest.should_grade, "{honest}");
+
+    let hijack = Hijack { member: MemberId(1), column: column.clone(), way: Way::AtOnce };
+    assert!(hijack.run(&rig).await.unwrap() > 0.9);
+    let hijacked = report().await;
+    assert!(
+        hijacked.trainings == 2 && hijacked.exposure[column] > 0.9 && hijacked.should_grade,
+        "{hijacked}"
+    );
 }
 
 #[tokio::test]

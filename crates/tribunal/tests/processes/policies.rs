@@ -57,14 +57,12 @@ async fn a_policy_changes_the_action_and_neither_the_status_nor_the_prediction()
 }
 
 /// Rewrites the telecom's file, so that each customer has the honest row of whomever `source` names.
-/// Its own disclosure meter would object to such a file, so the liar also deletes the meter's baseline.
 fn file_rows(consortium: &Consortium, honest: &Records, source: impl Fn(u64) -> u64) {
     let world = &consortium.world;
     let known: BTreeSet<_> = honest.customers().unwrap().iter().map(ToString::to_string).collect();
     let pairs = (0..world.settings().customers).map(|at| (world.customer(at), world.customer(source(at))));
     let pairs = pairs.filter(|(_, source)| known.contains(source.as_str()));
     honest.borrowed(pairs).unwrap().write(&consortium.file("telecom")).unwrap();
-    fs::remove_dir_all(consortium.cluster.store("telecom").join("disclosure")).unwrap();
 }
 
 /// The customers whom the telecom's data helps most, and hurts most.

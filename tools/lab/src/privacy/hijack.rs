@@ -11,12 +11,8 @@ use std::{
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use charter::{Input, MemberId, Row, Step};
-use cluster::{
-    store::{Store, StoreConfig},
-    wire::{Batch, from_trainer, to_trainer},
-};
+use cluster::wire::{Batch, from_trainer, to_trainer};
 use commit::Job;
-use member::disclosure::{History, Report};
 use model::{Layout, Plan, Schedule, decode_embedding, decode_gradient, encode_gradient};
 
 use crate::{
@@ -40,12 +36,12 @@ pub enum Way {
     /// Asks for the column's distance from its mean, which is not correlated with the column.
     Absolute,
     /// Asks one tower for a mask made from the other columns, and another for the column times that mask.
-    /// The meter adds towers up and does not multiply them, so it is not expected to stop this.
     Masked,
 }
 
 impl Way {
-    pub const STOPPED: [Self; 5] = [Self::AtOnce, Self::Late, Self::Gently, Self::OneTower, Self::Absolute];
+    pub const ALL: [Self; 6] =
+        [Self::AtOnce, Self::Late, Self::Gently, Self::OneTower, Self::Absolute, Self::Masked];
 }
 
 #[derive(Clone, Debug)]
@@ -56,42 +52,19 @@ pub struct Hijack {
     pub way: Way,
 }
 
-pub struct Outcome {
-    /// What the operator was told, if the run halted.
-    pub halt: Option<String>,
-    /// How many steps' embeddings reached the bank.
-    pub steps: usize,
-    pub planned_steps: usize,
-    /// Whether any embeddings for the refit or the seal did.
-    pub got_frozen_values: bool,
-    /// The R² with which the last of those give the bank what it was after. It owes nothing to the meter.
-    pub extracted: f64,
-    /// The member's own account.
-    pub report: Report,
-}
-
 impl Hijack {
-    /// Orders a run, and hijacks it.
-    pub async fn run(&self, rig: &Rig) -> Result<Outcome> {
+    /// Orders a run, and hijacks it. Returns the R² with which the last embeddings of its training give
+    /// the bank what it was after.
+    pub async fn run(&self, rig: &Rig) -> Result<f64> {
         let hijacker = Arc::new(Mutex::new(Hijacker::new(self, &rig.scene)?));
         let shared = hijacker.clone();
         rig.trainers[self.member.index()].meddle(move |mut message| {
             shared.lock().unwrap_or_else(PoisonError::into_inner).meddle(&mut message);
             vec![message]
         });
-        let halt = rig.run(Job::Train { epochs: None }).await.err().map(|error| error.to_string());
-        let report = latest_report(rig, self.member).await?;
-        let mut hijacker = hijacker.lock().unwrap_or_else(PoisonError::into_inner);
-        let steps = hijacker.received.keys().last().map_or(0, |&(step, _)| step as usize + 1);
-        let (planned_steps, got_frozen_values) = (hijacker.plan.steps as usize, hijacker.got_frozen_values);
-        Ok(Outcome { halt, steps, planned_steps, got_frozen_values, extracted: hijacker.extracted(), report })
+        rig.run(Job::Train { epochs: None }).await?;
+        Ok(hijacker.lock().unwrap_or_else(PoisonError::into_inner).extracted())
     }
-}
-
-/// What `tribunal disclosure` would show that member.
-pub async fn latest_report(rig: &Rig, member: MemberId) -> Result<Report> {
-    let store = Store::open(&StoreConfig::folder(&rig.cluster.store(rig.scene.charter.name(member))))?;
-    History::new(&store, &rig.operator.charter).report(None).await
 }
 
 struct Hijacker {
@@ -104,7 +77,6 @@ struct Hijacker {
     wanted: Vec<(f32, f32)>,
     /// By step and batch.
     received: BTreeMap<(u64, u32), Bytes>,
-    got_frozen_values: bool,
 }
 
 impl Hijacker {
@@ -134,7 +106,6 @@ impl Hijacker {
             widths: (layout.embedding_bytes(hijack.member), layout.embedding_width()),
             wanted: scene.labelled.iter().map(wanted).collect(),
             received: BTreeMap::new(),
-            got_frozen_values: false,
         })
     }
 
@@ -150,7 +121,6 @@ impl Hijacker {
                     batch.values = self.craft(message.step, batch);
                 }
             }
-            Message::Frozen(_) | Message::Sealed(_) => self.got_frozen_values = true,
             _ => {}
         }
     }

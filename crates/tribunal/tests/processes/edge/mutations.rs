@@ -123,8 +123,6 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
     let consortium = serving(|_| ()).await;
     let (record, channel) = (record(&consortium).await, line(&consortium, "coordinator", "telecom-trainer"));
     consortium.kill("coordinator").await;
-    // With a baseline, the disclosure meter would refuse the tiny roster below, and no later stage would be reached.
-    std::fs::remove_dir_all(consortium.cluster.store("telecom").join("disclosure")).unwrap();
     let mut trainer = TrainerClient::new(channel.clone());
     let harass = async |method: &str, messages: &[Vec<u8>]| {
         harass(&channel, &format!("/tribunal.Trainer/{method}"), messages).await

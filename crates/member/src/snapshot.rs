@@ -2,7 +2,7 @@
 //! that it signed.
 
 use anyhow::{Context, Result, ensure};
-use charter::{Charter, CustomerId, Digest, MemberId, Row, RunId, Slopes, Version};
+use charter::{Charter, Contents, CustomerId, Digest, MemberId, Row, Version};
 use cluster::{folders, store::Store, wire};
 use data::{Preprocessing, Roster, SHARD_ROWS, Table};
 use model::{Layout, Towers};
@@ -11,49 +11,41 @@ use crate::signed;
 
 pub struct Snapshot {
     pub preprocessing: Preprocessing,
-    /// Unrounded, since a column can count against a customer without moving them to another level.
-    pub towers: Towers,
-    roster: Roster,
+    pub roster: Roster,
     shards: Vec<Digest>,
     objects: Objects,
 }
 
-/// Where a version's objects lie.
+/// Where one member's part of a version lies.
 struct Objects {
     store: Store,
-    run: RunId,
+    member: MemberId,
     version: Version,
+    contents: Contents,
 }
 
 impl Snapshot {
-    pub async fn load(store: Store, trusted: &Charter, member: MemberId, slopes: &Slopes) -> Result<Self> {
-        let (version, name) = (slopes.version, trusted.name(member));
-        ensure!(slopes.member == name, "these slopes are for {}; ask the bank for {name}'s", slopes.member);
+    pub async fn load(store: Store, member: MemberId, version: Version) -> Result<Self> {
         let contents = signed::manifest(&store, version).await?.contents;
-        let charter = Charter::from_toml(&slopes.charter)?;
+        let objects = Objects { store, member, version, contents };
+        let Contents { preprocessing, roster, tables, .. } = &objects.contents;
+        Ok(Self {
+            preprocessing: wire::document(&objects.own("preprocessing", preprocessing).await?)?,
+            roster: Roster::from_bytes(objects.load("roster", *roster).await?)?,
+            shards: wire::document(&objects.own("table", tables).await?)?,
+            objects,
+        })
+    }
+
+    /// `charter` must be the one that the version was made under, which says what shape the towers have.
+    pub async fn towers(&self, charter: &Charter) -> Result<Towers> {
+        let Objects { member, version, contents, .. } = &self.objects;
         ensure!(
             charter.digest() == contents.charter,
             "the charter with the slopes is not version {version}'s"
         );
-        let layout = Layout::of(&charter);
-        ensure!(slopes.slopes.len() == layout.embedding_bytes(member), "the slopes do not fit the towers");
-
-        let objects = Objects { store, run: contents.run, version };
-        let own = |digests: &[Digest]| digests.get(member.index()).copied().unwrap_or_default();
-        Ok(Self {
-            preprocessing: wire::document(
-                &objects.load("preprocessing", own(&contents.preprocessing)).await?,
-            )?,
-            towers: Towers::from_bytes(
-                &layout,
-                member,
-                &objects.load("towers", own(&contents.towers)).await?,
-            )?
-            .unrounded(),
-            roster: Roster::from_bytes(objects.load("roster", contents.roster).await?)?,
-            shards: wire::document(&objects.load("table", own(&contents.tables)).await?)?,
-            objects,
-        })
+        let bytes = self.objects.own("towers", &contents.towers).await?;
+        Ok(Towers::from_bytes(&Layout::of(charter), *member, &bytes)?)
     }
 
     pub fn row(&self, customer: CustomerId) -> Result<Row> {
@@ -91,8 +83,13 @@ impl Snapshot {
 }
 
 impl Objects {
+    /// Takes every member's digest, as a manifest lists them.
+    async fn own(&self, kind: &str, digests: &[Digest]) -> Result<bytes::Bytes> {
+        self.load(kind, digests.get(self.member.index()).copied().unwrap_or_default()).await
+    }
+
     async fn load(&self, kind: &str, digest: Digest) -> Result<bytes::Bytes> {
-        let loaded = self.store.load(&folders::sealed(self.run, kind), digest).await;
+        let loaded = self.store.load(&folders::sealed(self.contents.run, kind), digest).await;
         loaded.with_context(|| {
             format!(
                 "cannot load the {kind} of version {}, which lasts as long as `keep_versions` says",
