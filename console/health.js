@@ -13,7 +13,7 @@ const CONDITIONS = {
   unknown: { tone: "quiet", sign: "?" },
 };
 const HUB_ROLES = { gateway: "Gateways", coordinator: "Coordinators", ledger: "Ledger" };
-const ALERTS = ["replay", "anomaly"];
+const ALERTS = ["replay", "anomaly", "no_record"];
 const MAX_NAMED = 3;
 /** A share of recent answers that is worth a colour. */
 const NOTABLE = 0.01;
@@ -38,7 +38,7 @@ export function showHealth(overview) {
     "Embedders",
     "Trainers",
     share("Silent", "that it did not contribute to"),
-    share("Alerts", "with a replay or an anomaly of this member's"),
+    share("Alerts", "with an alert that names this member"),
     share("Dissent", "that were flagged, and on which the panels without it agreed"),
   ];
   const hubRow = ([role, title]) =>

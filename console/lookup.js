@@ -15,9 +15,10 @@ const ACTIONS = {
 const ALERTS = {
   replay: "finds this customer much safer than it used to, and the other members do not",
   anomaly: "sealed something implausible for this customer",
-  no_record: "Most members hold no record of this customer, so the identity may be invented",
+  no_record: "has withdrawn its record of this customer, and most members now hold none",
 };
-const APPLICATION_ALERTS = {
+const NAMELESS_ALERTS = {
+  no_record: "Most members hold no record of this customer, so the identity may be invented",
   incomplete: "The application leaves out one of the loan's terms",
   anomaly: "One of the loan's terms is outside the range of all the loans that the model learned from",
 };
@@ -102,7 +103,7 @@ async function answerFor(customer) {
       Object.entries(answer.application ?? {}).map(([name, value]) => fact(name, termOf(answer, name, value))),
     ),
     answer.alerts.map(({ member, kind }) =>
-      notice("bad", "Alert:", `${member ? `${member} ` : ""}${(!member && APPLICATION_ALERTS[kind]) || ALERTS[kind]}.`),
+      notice("bad", "Alert:", member ? `${member} ${ALERTS[kind]}.` : `${NAMELESS_ALERTS[kind]}.`),
     ),
     status !== "refused" && explanation(answer, served, members),
   ];

@@ -129,8 +129,8 @@ impl Written<'_> {
         let of_kind = |kind| self.alerts.iter().filter(move |alert| alert.kind == kind);
         let alerted = |kind| set(of_kind(kind).map(|alert| alert.member.unwrap_or_default()));
         let (replay, anomaly, no_record) =
-            (alerted("replay")?, alerted("anomaly")?, of_kind("no_record").next().is_some());
-        if (replay.count_ones() + anomaly.count_ones() + u32::from(no_record)) as usize != self.alerts.len() {
+            (alerted("replay")?, alerted("anomaly")?, of_kind("no_record").count() as u32);
+        if (replay.count_ones() + anomaly.count_ones() + no_record) as usize != self.alerts.len() {
             return None;
         }
         Some(Answer {
@@ -144,7 +144,7 @@ impl Written<'_> {
             action: decision(self.action)?,
             could_flip: set(self.could_flip.iter().copied())?,
             missing: set(self.missing.iter().copied())?,
-            no_record: no_record.into(),
+            no_record: (no_record > 0).into(),
             replay,
             anomaly,
         })

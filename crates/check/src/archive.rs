@@ -34,15 +34,18 @@ impl Reference {
     /// The alerts that were published with the version, and those that the application draws, in the order in which an answer lists them.
     pub fn alerts(&self, customer: CustomerId, application: FieldValues) -> Vec<Alert> {
         let Some(row) = self.bundle.roster.row(customer) else { return Vec::new() };
-        let Alerts { replay, anomaly, no_record, incomplete, out_of_range } =
+        let Alerts { replay, anomaly, no_record, withdrawn, incomplete, out_of_range } =
             self.bundle.heads.alerts_with(self.bundle.alerts(row), application.of(&self.charter));
         let named = |(kind, members)| {
             self.charter.names(members).into_iter().map(move |member| Alert::at(&member, kind))
         };
-        [(AlertKind::Replay, replay), (AlertKind::Anomaly, anomaly)]
+        [(AlertKind::Replay, replay), (AlertKind::Anomaly, anomaly), (AlertKind::NoRecord, withdrawn)]
             .into_iter()
             .flat_map(named)
-            .chain(no_record.then_some(Alert { member: None, kind: AlertKind::NoRecord }))
+            .chain(
+                (no_record && withdrawn.is_empty())
+                    .then_some(Alert { member: None, kind: AlertKind::NoRecord }),
+            )
             .chain(incomplete.then_some(Alert { member: None, kind: AlertKind::Incomplete }))
             .chain(out_of_range.then_some(Alert { member: None, kind: AlertKind::Anomaly }))
             .collect()

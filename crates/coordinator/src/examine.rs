@@ -7,7 +7,7 @@ use cluster::{blocking, wire};
 use data::Roster;
 use model::{
     Heads,
-    alerts::{self, Alerts, Examined, History, Records},
+    alerts::{self, Alerts, Examined, History, Raised, Records},
 };
 use tokio::sync::Semaphore;
 
@@ -68,10 +68,14 @@ impl Attempt<'_> {
             examine.await?.into_iter().collect::<Result<_, _>>()?;
         let cutoff = self.leader.hub.charter().cutoff;
         let raise = move || {
-            let alerts = alerts::raise(&examined, cutoff, &mut history);
-            (alerts.into_iter().flat_map(Alerts::to_bytes).collect::<Bytes>(), history)
+            let Raised { alerts, warnings } = alerts::raise(&examined, cutoff, &mut history);
+            (alerts.into_iter().flat_map(Alerts::to_bytes).collect::<Bytes>(), warnings, history)
         };
-        let (alerts, history) = blocking(raise).await;
+        let (alerts, warnings, history) = blocking(raise).await;
+        for (member, warning) in warnings {
+            let name = self.leader.hub.charter().name(member).to_owned();
+            self.leader.update(move |record| record.run_mut().warn(&name, &warning.to_string())).await;
+        }
         let picked = assessment.held_out.pick(&alerts, Alerts::BYTES);
         let picked = picked.as_chunks().0.iter().copied().map(Alerts::from_bytes).collect();
         let sampled = SampledEmbeddings { held_out, alerts: picked, trained: trained.concat() };

@@ -125,6 +125,7 @@ fn decision<'a>(customer_id: &'a str, application_id: &'a str, random: u64) -> D
         replay: nobody,
         anomaly: nobody,
         no_record: false,
+        withdrawn: MemberSet::EMPTY,
         reason: None,
         offer: Some([f64::from(risk) * 1.1, if flagged { 0.25 } else { 1.0 }]),
         within_grace: false,

@@ -45,7 +45,7 @@ pub struct Decision<'a> {
     /// The members with an alert of each kind.
     pub replay: MemberSet,
     pub anomaly: MemberSet,
-    /// Whether it has the alert `no_record`, which names no member.
+    /// Whether it has the alert `no_record`, which names the members in `withdrawn`.
     pub no_record: bool,
     pub reason: Option<&'a str>,
     /// The offer's risk and its limit.
@@ -62,6 +62,8 @@ pub struct Decision<'a> {
     pub incomplete: bool,
     #[serde(default)]
     pub out_of_range: bool,
+    #[serde(default)]
+    pub withdrawn: MemberSet,
 }
 
 /// Consecutive decisions of one stream, with the time of each.
@@ -105,12 +107,12 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
     let alert = [Field::new("member", DataType::Utf8, true), Field::new("kind", DataType::Utf8, false)];
     let alerts = ListBuilder::new(StructBuilder::from_fields(alert.to_vec(), 0));
     let alerts = column(decisions, alerts, |lists, decision| {
-        let Decision { replay, anomaly, .. } = *decision;
-        for (kind, members) in [("replay", replay), ("anomaly", anomaly)] {
+        let Decision { replay, anomaly, withdrawn, .. } = *decision;
+        for (kind, members) in [("replay", replay), ("anomaly", anomaly), ("no_record", withdrawn)] {
             names(members).for_each(|member| append_words(lists.values(), [member, Some(kind)]));
         }
         let nameless = [
-            ("no_record", decision.no_record),
+            ("no_record", decision.no_record && withdrawn.is_empty()),
             ("incomplete", decision.incomplete),
             ("anomaly", decision.out_of_range),
         ];

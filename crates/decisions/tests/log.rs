@@ -123,6 +123,7 @@ fn decision(customer_id: &str) -> Decision<'_> {
         replay: nobody,
         anomaly: nobody,
         no_record: false,
+        withdrawn: MemberSet::EMPTY,
         reason: None,
         offer: Some([0.105, 1.0]),
         within_grace: false,

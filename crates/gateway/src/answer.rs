@@ -17,7 +17,6 @@ use serde::{Serialize, Serializer};
 use super::mark::Mark;
 
 /// The kinds of alert that never name a member.
-const NO_RECORD: &str = "no_record";
 const INCOMPLETE: &str = "incomplete";
 
 pub struct Answer {
@@ -158,6 +157,7 @@ impl Answer {
             (Mark::Silent, _) => self.missing,
             (Mark::Replay, _) => self.alerts.replay,
             (Mark::Anomaly, _) => self.alerts.anomaly,
+            (Mark::NoRecord, _) => self.alerts.withdrawn,
             (Mark::CouldFlip, _) => could_flip,
             (Mark::Dissent, Some(version)) if could_flip.len() + 1 == version.charter.members.len() => {
                 could_flip.iter().fold(version.charter.everyone(), MemberSet::without)
@@ -169,9 +169,12 @@ impl Answer {
     /// The kind of each alert, and the member that it names, if any.
     pub fn each_alert(&self) -> impl Iterator<Item = (&'static str, Option<MemberId>)> {
         let of_kind = |mark: Mark| self.marked(mark).iter().map(move |member| (mark.name(), Some(member)));
-        let Alerts { no_record, incomplete, out_of_range, .. } = self.alerts;
-        let nameless =
-            [(NO_RECORD, no_record), (INCOMPLETE, incomplete), (Mark::Anomaly.name(), out_of_range)];
+        let Alerts { no_record, withdrawn, incomplete, out_of_range, .. } = self.alerts;
+        let nameless = [
+            (Mark::NoRecord.name(), no_record && withdrawn.is_empty()),
+            (INCOMPLETE, incomplete),
+            (Mark::Anomaly.name(), out_of_range),
+        ];
         let nameless = nameless.into_iter().filter_map(|(kind, is_raised)| is_raised.then_some((kind, None)));
         Mark::ALERTS.into_iter().flat_map(of_kind).chain(nameless)
     }
@@ -201,6 +204,7 @@ impl Answer {
             application: std::array::from_fn(|_| fields.next()),
             incomplete: self.alerts.incomplete,
             out_of_range: self.alerts.out_of_range,
+            withdrawn: self.alerts.withdrawn,
         })
     }
 
@@ -360,14 +364,15 @@ struct OfferJson {
 #[derive(Serialize, JsonSchema)]
 #[schemars(rename = "Alert", deny_unknown_fields)]
 struct AlertJson<'a> {
-    /// Null for `no_record` and `incomplete`, and for the `anomaly` of an application field that is out of range.
+    /// Null for `incomplete`, for the `anomaly` of an application field that is out of range, and for a
+    /// `no_record` where no member has withdrawn a record.
     member: Option<&'a str>,
     #[schemars(extend("enum" = alert_kinds()))]
     kind: &'a str,
 }
 
 fn alert_kinds() -> Vec<&'static str> {
-    Mark::ALERTS.into_iter().map(Mark::name).chain([NO_RECORD, INCOMPLETE]).collect()
+    Mark::ALERTS.into_iter().map(Mark::name).chain([INCOMPLETE]).collect()
 }
 
 #[derive(Serialize, JsonSchema)]

@@ -6,6 +6,8 @@ pub enum Mark {
     Silent,
     Replay,
     Anomaly,
+    /// Too few members hold a record of the customer, and this one used to.
+    NoRecord,
     CouldFlip,
     /// The panels disagreed, and only leaving out this member makes them agree. A liar that forces
     /// a referral is the one member who could *not* flip it, so this is the mark that points at it.
@@ -13,11 +15,12 @@ pub enum Mark {
 }
 
 impl Mark {
-    pub const ALL: [Self; 5] = [Self::Silent, Self::Replay, Self::Anomaly, Self::CouldFlip, Self::Dissent];
+    pub const ALL: [Self; 6] =
+        [Self::Silent, Self::Replay, Self::Anomaly, Self::NoRecord, Self::CouldFlip, Self::Dissent];
     /// The kinds of alert.
-    pub(crate) const ALERTS: [Self; 2] = [Self::Replay, Self::Anomaly];
+    pub(crate) const ALERTS: [Self; 3] = [Self::Replay, Self::Anomaly, Self::NoRecord];
 
     pub fn name(self) -> &'static str {
-        ["silent", "replay", "anomaly", "could_flip", "dissent"][self as usize]
+        ["silent", "replay", "anomaly", "no_record", "could_flip", "dissent"][self as usize]
     }
 }

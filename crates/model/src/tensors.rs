@@ -70,6 +70,10 @@ impl Writer {
         self.0.push((name.to_owned(), Dtype::I16, vec![integers.len()], bytes));
     }
 
+    pub fn bits(&mut self, name: &str, bytes: Vec<u8>) {
+        self.0.push((name.to_owned(), Dtype::U8, vec![bytes.len()], bytes));
+    }
+
     /// There is no metadata, whose order safetensors does not keep stable.
     pub fn finish(self) -> Vec<u8> {
         let views = self.0.iter().map(|(name, dtype, dimensions, bytes)| {
@@ -133,6 +137,10 @@ impl<'a> Reader<'a> {
             .copied()
             .map(i16::from_le_bytes)
             .collect())
+    }
+
+    pub fn bits(&self, name: &str, bytes: usize) -> Result<Vec<u8>, WeightsError> {
+        self.bytes(name, Dtype::U8, &[bytes]).map(Vec::from)
     }
 
     fn bytes(&self, name: &str, dtype: Dtype, dimensions: &[usize]) -> Result<&'a [u8], WeightsError> {

@@ -92,7 +92,7 @@ impl<'a> World<'a> {
         let examine = |(member, embeddings): (u8, &Vec<u8>)| {
             Examined::new(self.heads, MemberId(member), embeddings, Records::from_fn(rows, |_| true), 1)
         };
-        raise(&(0..).zip(embeddings).map(examine).collect::<Vec<_>>(), CUTOFF, &mut self.history)
+        raise(&(0..).zip(embeddings).map(examine).collect::<Vec<_>>(), CUTOFF, &mut self.history).alerts
     }
 
     /// Each member's opinion of a tenth of the customers moves a little.

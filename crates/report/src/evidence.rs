@@ -85,7 +85,7 @@ impl Evidence<'_> {
             Standing::Flagged { could_flip } => could_flip.contains(member),
             _ => false,
         };
-        let alerted = |alerts: &Alerts| alerts.replay.contains(member) || alerts.anomaly.contains(member);
+        let alerted = |alerts: &Alerts| alerts.named().contains(member);
         MemberFigures {
             name: self.charter.name(member).to_owned(),
             auc_without: muted.as_ref().map(|muted| muted.auc),

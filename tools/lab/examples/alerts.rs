@@ -38,6 +38,7 @@ fn main() -> Result<()> {
     let same_rows: Vec<_> = (0..rows as u32).map(|row| Some(Row(row))).collect();
     let mut history = History::from_bytes(&file, examined.len(), rows)?.reordered(&same_rows);
     let alerted = raise(&examined, scene.charter.cutoff, &mut history)
+        .alerts
         .iter()
         .filter(|alerts| !alerts.is_empty())
         .count();

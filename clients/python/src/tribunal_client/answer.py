@@ -6,10 +6,11 @@ from typing import Any, Literal, Self
 
 @dataclass(frozen=True, slots=True)
 class Alert:
-    """A reason to refer. Three have no member.
+    """A reason to refer, with the member that it names, if any.
 
-    `no_record` says that most members do not know the customer, `incomplete` that an application field was
-    left out, and `anomaly` without a member that a field is outside the range that the model learned from.
+    `no_record` says that most members do not know the customer, and names each one that used to. `incomplete`
+    says that an application field was left out, and `anomaly` without a member that a field is outside the
+    range that the model learned from.
     """
 
     member: str | None

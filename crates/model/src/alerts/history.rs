@@ -1,16 +1,16 @@
-//! What the bank remembers from one version to the next, in order to find leaps.
+//! What the bank remembers from one version to the next, in order to find leaps and withdrawn records.
 
 use charter::Row;
 use rayon::prelude::*;
 
-use super::view::Steps;
+use super::{Records, view::Steps};
 use crate::tensors::{Reader, WeightsError, Writer};
 
 /// Troughs only calibrate the threshold, so they are kept for this many rows. A roster is in the order
 /// of a hash, so its first rows are a fair sample, and much the same one every night.
 const TROUGH_ROWS: usize = 1 << 18;
 
-/// It belongs to one version and that version's roster, and takes two bytes for each member and customer.
+/// It belongs to one version and that version's roster, and takes 18 bits for each member and customer.
 #[derive(Clone, Debug, PartialEq)]
 pub struct History {
     pub(super) members: Vec<MemberHistory>,
@@ -24,13 +24,18 @@ pub(super) struct MemberHistory {
     pub troughs: Vec<Steps>,
     /// How far peaks and troughs fade before the next version is compared with them.
     pub fade: Steps,
+    /// The records that the member holds in this version.
+    pub records: Records,
+    /// The records that it held in an earlier version, and not in this one.
+    pub withdrawn: Records,
 }
 
 impl History {
     /// A history in which no customer has been seen, so that nobody can leap.
     pub fn empty(members: usize, rows: usize) -> Self {
         let (peaks, troughs) = (vec![Steps::MIN; rows], vec![Steps::MAX; rows.min(TROUGH_ROWS)]);
-        Self { members: vec![MemberHistory { peaks, troughs, fade: 0 }; members] }
+        let (records, withdrawn) = (Records::none(rows), Records::none(rows));
+        Self { members: vec![MemberHistory { peaks, troughs, fade: 0, records, withdrawn }; members] }
     }
 
     /// Carries the history over to another roster. For each of its rows, `earlier` gives the same
@@ -41,10 +46,15 @@ impl History {
             let of = |row: &Option<Row>| row.and_then(|row| old.get(row.0 as usize).copied());
             earlier.par_iter().map(|row| of(row).unwrap_or(unseen)).collect()
         };
+        let pick_records = |old: &Records| {
+            Records::from_fn(earlier.len(), |row| earlier[row].is_some_and(|row| old.holds(row.0 as usize)))
+        };
         let reorder = |member: MemberHistory| MemberHistory {
             peaks: pick(&member.peaks, earlier, Steps::MIN),
             troughs: pick(&member.troughs, &earlier[..earlier.len().min(TROUGH_ROWS)], Steps::MAX),
             fade: member.fade,
+            records: pick_records(&member.records),
+            withdrawn: pick_records(&member.withdrawn),
         };
         Self { members: self.members.into_iter().map(reorder).collect() }
     }
@@ -55,17 +65,22 @@ impl History {
             writer.integers(&format!("{index}.peaks"), &member.peaks);
             writer.integers(&format!("{index}.troughs"), &member.troughs);
             writer.integers(&format!("{index}.fade"), &[member.fade]);
+            writer.bits(&format!("{index}.records"), member.records.into_bytes());
+            writer.bits(&format!("{index}.withdrawn"), member.withdrawn.into_bytes());
         }
         writer.finish()
     }
 
     pub fn from_bytes(bytes: &[u8], members: usize, rows: usize) -> Result<Self, WeightsError> {
         let reader = Reader::new(bytes)?;
+        let records = |name: String| reader.bits(&name, Records::bytes(rows)).map(Records);
         let read = |index| {
             Ok(MemberHistory {
                 peaks: reader.integers(&format!("{index}.peaks"), rows)?,
                 troughs: reader.integers(&format!("{index}.troughs"), rows.min(TROUGH_ROWS))?,
                 fade: reader.integers(&format!("{index}.fade"), 1)?[0],
+                records: records(format!("{index}.records"))?,
+                withdrawn: records(format!("{index}.withdrawn"))?,
             })
         };
         Ok(Self { members: (0..members).map(read).collect::<Result<_, WeightsError>>()? })

@@ -10,7 +10,7 @@
 //! | `replay` | a member's view of a customer has leapt towards approval, and the others' have not | `leaps` |
 //! | `anomaly` | the others find a member's safest customers risky | `favourites` |
 //! | `anomaly` | an embedding is far from all the member's others | `spread` |
-//! | `no_record` | no majority of the members knows the customer | `records` |
+//! | `no_record` | no majority of the members knows the customer; it names those that used to | `records` |
 
 mod favourites;
 mod history;
@@ -20,7 +20,6 @@ mod spread;
 mod view;
 
 use charter::{MAX_MEMBERS, MemberId, MemberSet, Row};
-use rayon::prelude::*;
 
 pub(crate) use self::view::Scale;
 use self::view::Steps;
@@ -35,6 +34,8 @@ pub struct Alerts {
     pub anomaly: MemberSet,
     /// No majority of the members holds a record of the customer, who may be an invented identity.
     pub no_record: bool,
+    /// The members that `no_record` names: those that once held a record of the customer, and now deny it.
+    pub withdrawn: MemberSet,
     /// The application leaves out a field that the charter names. This and the next come from the
     /// request, so they are no part of a bundle.
     pub incomplete: bool,
@@ -44,14 +45,24 @@ pub struct Alerts {
 
 impl Alerts {
     pub const BYTES: usize = 3;
+    /// The third byte of a `no_record` that names nobody. To name all of eight members would say no more.
+    const NAMELESS: u8 = u8::MAX;
 
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
-        [self.replay.bits(), self.anomaly.bits(), self.no_record.into()]
+        let is_nameless = self.no_record && self.withdrawn.is_empty();
+        let no_record = if is_nameless { Self::NAMELESS } else { self.withdrawn.bits() };
+        [self.replay.bits(), self.anomaly.bits(), no_record]
     }
 
     pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
         let [replay, anomaly, no_record] = bytes.map(MemberSet::from_bits);
-        Self { replay, anomaly, no_record: !no_record.is_empty(), ..Self::default() }
+        let withdrawn = if no_record.bits() == Self::NAMELESS { MemberSet::EMPTY } else { no_record };
+        Self { replay, anomaly, no_record: !no_record.is_empty(), withdrawn, ..Self::default() }
+    }
+
+    /// Every member that an alert names.
+    pub fn named(self) -> MemberSet {
+        MemberSet::from_bits(self.replay.bits() | self.anomaly.bits() | self.withdrawn.bits())
     }
 
     pub fn is_empty(self) -> bool {
@@ -83,14 +94,27 @@ impl Examined {
     }
 }
 
-/// Every row's alerts, given each member's examination in order. `history` comes in as that of the
+/// What the examination of a version found.
+pub struct Raised {
+    /// By row.
+    pub alerts: Vec<Alerts>,
+    /// What the bank's operator should know of a member, which no single alert shows.
+    pub warnings: Vec<(MemberId, Warning)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Warning {
+    #[error(
+        "it denies holding the records of {customers} customers that it once held, and {referred} of them are \
+         referred with `no_record`"
+    )]
+    Withdrawn { customers: usize, referred: usize },
+}
+
+/// Raises the alerts, given each member's examination in order. `history` comes in as that of the
 /// served version, and goes out as that of the new one.
-pub fn raise(members: &[Examined], cutoff: f64, history: &mut History) -> Vec<Alerts> {
-    let of_records = |row| {
-        let holders = members.iter().filter(|member| member.records.holds(row)).count();
-        Alerts { no_record: 2 * holders <= members.len(), ..Alerts::default() }
-    };
-    let mut alerts: Vec<_> = (0..members[0].views.len()).into_par_iter().map(of_records).collect();
+pub fn raise(members: &[Examined], cutoff: f64, history: &mut History) -> Raised {
+    let Raised { mut alerts, warnings } = records::compare(members, history);
     for (member, leaps) in (0..).map(MemberId).zip(leaps::find(members, cutoff, history)) {
         for row in leaps {
             let alerts = &mut alerts[row.0 as usize];
@@ -102,7 +126,7 @@ pub fn raise(members: &[Examined], cutoff: f64, history: &mut History) -> Vec<Al
             alerts.anomaly = alerts.anomaly.with(member);
         }
     }
-    alerts
+    Raised { alerts, warnings }
 }
 
 /// The highest view of a row that a majority of the other members reach. One liar cannot move it outside

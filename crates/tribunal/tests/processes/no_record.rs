@@ -1,8 +1,11 @@
 //! A customer whom most members have never heard of may be an invented identity.
 
-use std::{fmt::Write, fs, path::Path};
+use std::{collections::HashSet, fmt::Write, fs, path::Path};
 
+use charter::CustomerId;
+use client::AlertKind;
 use data::synth::World;
+use local::Records;
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -94,4 +97,43 @@ async fn a_customer_is_referred_unless_a_majority_of_members_hold_a_record() {
     success(verify(&receipt).await);
     receipt["alerts"] = json!([]);
     assert!(!verify(&receipt).await.status.success(), "a receipt without its alert was accepted");
+}
+
+#[tokio::test]
+async fn a_member_that_denies_a_few_more_records_each_night_is_named() {
+    const NIGHTLY: usize = 4;
+    let consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let customers = consortium.customers();
+    // Two members have never known these customers, so the telecom's records make the majority.
+    let held = |member: &str| Records::read(&consortium.file(member)).unwrap();
+    let known =
+        ["telecom", "payroll"].map(|member| HashSet::<_>::from_iter(held(member).customers().unwrap()));
+    let thin = customers.iter().copied().filter(|id| known.iter().all(|known| known.contains(id)));
+    let thin: Vec<_> = thin.take(customers.len() / 50).collect();
+    let deny = |member: &str, denied: &[CustomerId]| {
+        let kept = held(member).customers().unwrap().into_iter().filter(|id| !denied.contains(id));
+        held(member).borrowed(kept.map(|id| (id, id))).unwrap().write(&consortium.file(member)).unwrap();
+    };
+    deny("insurer", &thin);
+    deny("retailer", &thin);
+    consortium.train().await;
+
+    let mut warnings = Vec::new();
+    for denied in thin.chunks(NIGHTLY).take(4) {
+        deny("telecom", denied);
+        success(consortium.command(&["refresh"]).await);
+        warnings.push(consortium.status().await.training.warning.unwrap_or_default());
+    }
+    let expected = "telecom: it denies holding the records of 16 customers that it once held, and 16 of them";
+    assert!(!warnings[0].contains("denies") && warnings[3].contains(expected), "{warnings:?}");
+    for (customer, answer) in customers.iter().zip(consortium.answers().await) {
+        let alerts = answer.alerts.into_iter().filter(|alert| alert.kind == AlertKind::NoRecord);
+        let named: Vec<_> = alerts.filter_map(|alert| alert.member).collect();
+        assert_eq!(named, Vec::from_iter(thin[..4 * NIGHTLY].contains(customer).then_some("telecom")));
+    }
+    eventually("the log names the member too", async || {
+        let logged = consortium.command(&["decisions", "--customer", thin[0].as_str()]).await.stdout;
+        String::from_utf8_lossy(&logged).contains(r#"{"member":"telecom","kind":"no_record"}"#)
+    })
+    .await;
 }

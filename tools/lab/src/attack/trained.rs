@@ -4,7 +4,7 @@
 use charter::{MemberId, MemberSet, Row, Secret, Step};
 use model::{
     HeadTraining, Heads, Plan, Schedule, TowerTraining,
-    alerts::{self, Alerts, Examined, History, Records},
+    alerts::{self, Examined, History, Records},
     randomised_response,
 };
 
@@ -156,13 +156,10 @@ impl<'a> Trained<'a> {
         }
         let mut examined = self.examined.clone();
         forged.inspect(|forged| examined[forged.member.index()] = forged.examine(&self.heads));
-        let alerts = alerts::raise(&examined, self.scene.charter.cutoff, &mut self.history.clone());
-        let judge = |(row, risks): (&Row, _)| {
-            let Alerts { replay, anomaly, .. } = alerts[row.0 as usize];
-            Outcome {
-                ruling: self.court.rule(risks, missing),
-                accused: replay.iter().chain(anomaly.iter()).collect(),
-            }
+        let alerts = alerts::raise(&examined, self.scene.charter.cutoff, &mut self.history.clone()).alerts;
+        let judge = |(row, risks): (&Row, _)| Outcome {
+            ruling: self.court.rule(risks, missing),
+            accused: alerts[row.0 as usize].named(),
         };
         rows.iter().zip(self.risks(&said).chunks(self.court.layout.panels().len())).map(judge).collect()
     }
