@@ -15,13 +15,13 @@ pub struct Schedule {
     /// From one night to the next. Any period counts from `at_utc` on the first day of 1970.
     pub every_seconds: u32,
     /// New towers are trained on one night in this many. The nights between only refit the heads, on new
-    /// data, which is quicker and tells the bank less about the members' columns.
+    /// data, which tells the bank less about the members' columns and changes fewer decisions.
     pub towers_every_nights: u32,
 }
 
 impl Default for Schedule {
     fn default() -> Self {
-        Self { at_utc: TimeOfDay::default(), every_seconds: DAY_SECONDS, towers_every_nights: 1 }
+        Self { at_utc: TimeOfDay::default(), every_seconds: DAY_SECONDS, towers_every_nights: 30 }
     }
 }
 

@@ -61,9 +61,14 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     let from = resume_point(&commits, &held);
     let step = from.map_or(0, |commit| commit.step.0);
     tracing::info!(step, "resuming");
+    let (labelled, roster, seed) = (pinned.labelled.clone(), pinned.roster.clone(), charter.seed);
+    let schedule = {
+        let plan = plan.clone();
+        cluster::blocking(move || Schedule::new(&plan, seed, labelled.stable_keys(&roster))).await
+    };
     let heads = HubHeads {
         learner: learner(from).await?,
-        schedule: Schedule::new(plan, charter.seed),
+        schedule,
         batch_rows: plan.batch_rows,
         labelled: pinned.labelled.clone(),
         labels: pinned.labels.clone(),

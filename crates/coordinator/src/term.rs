@@ -15,7 +15,7 @@ use control::{
     reports::{self, Report},
 };
 use futures::stream;
-use model::{Applications, Heads, Layout, Plan};
+use model::{Applications, Heads, Layout, Outcomes, Plan};
 use tracing::Instrument;
 
 use super::{
@@ -259,8 +259,8 @@ impl Attempt<'_> {
     /// The towers are frozen and nothing goes back to the members, so this may use the true labels.
     async fn refit(&self, heads: Heads, pinned: &Pinned, plan: &Plan) -> Result<Heads, RunError> {
         let (positions, fields) = (plan.refit_positions(), self.leader.hub.charter().application.clone());
-        let (labels, values) =
-            (pinned.labels.truth(&positions), pinned.loan_terms.pick(&pinned.labelled.rows(&positions)));
+        let (rows, labels) = (pinned.labelled.rows(&positions), pinned.labels.truth(&positions));
+        let (customers, values) = (pinned.roster.stable_keys(&rows), pinned.loan_terms.pick(&rows));
         let embed = self.trainers.each(async |member, mut trainer| {
             let chunks = trainer.embed(wire::EmbedRequest { term: self.term.0 }).await?.into_inner();
             collect(chunks, |chunk| chunk.data, labels.len() * self.layout.embedding_bytes(member)).await
@@ -271,7 +271,9 @@ impl Attempt<'_> {
             let suspects: Vec<_> =
                 embeddings.iter().map(|sent| label_checks::gives_labels_away(sent, &labels)).collect();
             let applications = Applications { fields: &fields, values: &values };
-            (heads.refit_with(&embeddings, applications, &labels, seed), suspects)
+            let outcomes =
+                Outcomes { customers: &customers, embeddings: &embeddings, applications, defaulted: &labels };
+            (heads.refit(outcomes, seed), suspects)
         })
         .await;
         for (member, _) in self.leader.hub.charter().members.iter().zip(suspects).filter(|&(_, is)| is) {

@@ -35,6 +35,12 @@ impl Labelled {
         self.rows.len() / size_of::<Row>()
     }
 
+    /// For each position in the list, the number that stands for its customer in every roster.
+    pub fn stable_keys(&self, roster: &Roster) -> impl Iterator<Item = u64> {
+        let rows = self.rows.as_chunks().0.iter();
+        rows.map(|&row| roster.fingerprint(Row(u32::from_le_bytes(row))).stable())
+    }
+
     /// The rows at these positions in the list.
     pub fn rows(&self, positions: &[u32]) -> Vec<Row> {
         let rows = self.rows.as_chunks().0;

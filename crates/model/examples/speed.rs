@@ -5,7 +5,7 @@
 use std::{hint::black_box, ops::Range, time::Instant};
 
 use charter::{Charter, Disclosure, Epsilon, Input, Member, MemberId, PublicKey, Secret};
-use model::{Applications, HeadTraining, Layout, Plan, TowerTraining};
+use model::{Applications, HeadTraining, Layout, Outcomes, Plan, TowerTraining};
 
 const INPUTS: usize = 400;
 const ROUNDS: usize = 31;
@@ -50,12 +50,14 @@ fn main() {
     });
     let fields = ["amount", "term"].map(String::from);
     let values: Vec<_> = (0..2 * rows).map(|at| (at * 7919 % 9973) as f64).collect();
-    let heads = heads.refit_with(
-        &[&embeddings[..]; 5],
-        Applications { fields: &fields, values: &values },
-        &labels,
-        1,
-    );
+    let applications = Applications { fields: &fields, values: &values };
+    let outcomes = Outcomes {
+        customers: &customers,
+        embeddings: &[&embeddings[..]; 5],
+        applications,
+        defaulted: &labels,
+    };
+    let heads = heads.refit(outcomes, 1);
     time("the same, two fields", rows, || {
         for (embedding, terms) in embeddings.chunks(layout.embedding_bytes(MemberId(1))).zip(values.chunks(2))
         {

@@ -35,6 +35,23 @@ const FIRST_LOG_ODDS: f32 = -2.0;
 
 const BASE_LOG_ODDS: &str = "base_log_odds";
 
+/// Customers whose true outcomes the bank knows. Every part is row by row.
+#[derive(Clone, Copy)]
+pub struct Outcomes<'a> {
+    /// A number that stands for the customer in every roster.
+    pub customers: &'a [u64],
+    /// By member, from frozen towers.
+    pub embeddings: &'a [&'a [u8]],
+    pub applications: Applications<'a>,
+    pub defaulted: &'a [bool],
+}
+
+impl<'a> Outcomes<'a> {
+    pub fn without_fields(customers: &'a [u64], embeddings: &'a [&'a [u8]], defaulted: &'a [bool]) -> Self {
+        Self { customers, embeddings, applications: Applications::default(), defaulted }
+    }
+}
+
 /// One head for each of the layout's panels.
 #[derive(Clone)]
 pub struct Heads {
@@ -181,21 +198,11 @@ impl Heads {
     }
 
     /// Fits the heads to true labels, over frozen towers. Nothing of this may be sent to a member,
-    /// and the result must never start a run.
+    /// and the result must never start a run. This is where the application fields enter, so no gradient
+    /// that a member gets depends on them.
     #[must_use]
-    pub fn refit(self, tables: &[&[u8]], true_labels: &[bool], seed: u64) -> Self {
-        self.refit_with(tables, Applications::default(), true_labels, seed)
-    }
-
-    /// This is where the application fields enter, so no gradient that a member gets depends on them.
-    #[must_use]
-    pub fn refit_with(
-        self,
-        tables: &[&[u8]],
-        applications: Applications,
-        true_labels: &[bool],
-        seed: u64,
-    ) -> Self {
+    pub fn refit(self, outcomes: Outcomes, seed: u64) -> Self {
+        let Outcomes { customers, embeddings: tables, applications, defaulted: true_labels } = outcomes;
         if true_labels.is_empty() {
             return self;
         }
@@ -206,6 +213,8 @@ impl Heads {
         let embeddings = Embeddings::sealed(&self.layout, tables, true_labels.len())
             .with_fields(fields.len(), &field_inputs);
         let plan = Plan::refit(true_labels.len());
+        let mut schedule = Schedule::new(&plan, seed, customers.iter().copied());
+        let steps: Vec<_> = (0..plan.steps).map(|step| schedule.positions(Step(step))).collect();
         let defaults = true_labels.iter().filter(|&&defaulted| defaulted).count();
         let base_log_odds = log_odds((defaults + 1) as f64 / (true_labels.len() + 2) as f64);
         let refit = |(panel, head): (usize, Network)| {
@@ -217,11 +226,10 @@ impl Heads {
                 head.weights[head.shape.ranges().output_bias].fill(base_log_odds);
             }
             let mut learner = Learner::new(head, LearningRates::of_heads(&plan));
-            let mut schedule = Schedule::new(&plan, seed);
             let (mut block, mut gradient) = (Block::default(), Gradient::default());
-            for step in 0..plan.steps {
+            for step in &steps {
                 gradient.clear(learner.network.shape);
-                for positions in schedule.positions(Step(step)).chunks(BLOCK_ROWS) {
+                for positions in step.chunks(BLOCK_ROWS) {
                     let rows = positions.iter().map(|&position| position as usize);
                     let head = &learner.network;
                     head.forward(&mut block, rows.len(), |inputs| {

@@ -36,7 +36,7 @@ pub use drivers::Drivers;
 pub use encoding::{decode_embedding, decode_gradient, encode_gradient};
 pub use exposure::Regression;
 pub use fields::Applications;
-pub use heads::{HeadTraining, Heads};
+pub use heads::{HeadTraining, Heads, Outcomes};
 pub use layout::Layout;
 pub use levels::Levels;
 pub use plan::Plan;

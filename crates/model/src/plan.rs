@@ -24,9 +24,6 @@ const MAX_COMMIT_STEPS: u64 = 32;
 const MAX_REFIT_ROWS: usize = 1 << 20;
 const REFIT_STEPS: u64 = 512;
 
-/// The refit's sample is taken in runs of neighbours, which are cheap to read.
-const REFIT_RUN_ROWS: usize = 64;
-
 /// The default rate that we assume when weighing noisy labels. The true one is private.
 const TYPICAL_RISK: f64 = 0.1;
 
@@ -96,14 +93,10 @@ impl Plan {
         })
     }
 
-    /// The sorted positions, among the labelled rows, whose embeddings the refit should get.
+    /// The positions, among the labelled rows, whose embeddings the refit should get. A roster is in the order
+    /// of a hash, so its first rows are a fair sample, and nearly the same one every night.
     pub fn refit_positions(&self) -> Vec<u32> {
-        if self.rows <= MAX_REFIT_ROWS {
-            return (0..self.rows as u32).collect();
-        }
-        let runs = (MAX_REFIT_ROWS / REFIT_RUN_ROWS) as u64;
-        let starts = (0..runs).map(|run| (run * self.rows as u64 / runs) as u32);
-        starts.flat_map(|start| start..start + REFIT_RUN_ROWS as u32).collect()
+        (0..self.rows.min(MAX_REFIT_ROWS) as u32).collect()
     }
 }
 

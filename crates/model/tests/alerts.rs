@@ -42,7 +42,9 @@ static HEADS: LazyLock<[Heads; 2]> = LazyLock::new(|| {
         let untrained = Heads::seeded(&Layout::of(&charter), 0);
         let embeddings = World::new(&untrained).embeddings();
         let labels: Vec<_> = (0..ROWS).map(|row| risk(row) + noise(row, 99, 1) > 1.5).collect();
-        untrained.refit(&embeddings.iter().map(Vec::as_slice).collect::<Vec<_>>(), &labels, 0)
+        let customers: Vec<_> = (0..ROWS as u64).collect();
+        let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
+        untrained.refit(model::Outcomes::without_fields(&customers, &embeddings, &labels), 0)
     })
 });
 

@@ -145,7 +145,8 @@ fn bytes_between_the_levels_achieve_nothing_that_the_levels_would_not() {
         };
         assert!(step(arbitrary(&layout)) == step(on(layout.training_levels(TELECOM))));
         let serve = |tables: Vec<Vec<u8>>| {
-            let heads = Heads::seeded(&layout, 1).refit(&slices(&tables), &labels, 1);
+            let heads = Heads::seeded(&layout, 1)
+                .refit(model::Outcomes::without_fields(&customers, &slices(&tables), &labels), 1);
             heads.risks(&slices(&tables), customers.len())
         };
         assert!(serve(arbitrary(&layout)) == serve(on(layout.sealed_levels(TELECOM))));

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use charter::{Charter, CustomerId, Disclosure, Epsilon, Input, Member, MemberId, PublicKey, Secret, Step};
-use model::{HeadTraining, Heads, Layout, Plan, Schedule, TowerTraining, Towers, randomised_response};
+use model::{
+    HeadTraining, Heads, Layout, Outcomes, Plan, Schedule, TowerTraining, Towers, randomised_response,
+};
 
 const SEED: u64 = 11;
 const MODES: [Disclosure; 2] = [Disclosure::Scores, Disclosure::Rich];
@@ -102,7 +104,7 @@ impl<'a> Run<'a> {
     }
 
     fn train(mut self, steps: Range<u64>) -> Self {
-        let mut schedule = Schedule::new(&self.world.plan, SEED);
+        let mut schedule = Schedule::new(&self.world.plan, SEED, 0..self.world.plan.rows as u64);
         for step in steps {
             let positions = schedule.positions(Step(step));
             let noisy = |&position: &u32| {
@@ -141,7 +143,12 @@ impl<'a> Run<'a> {
     }
 
     fn refitted(&self) -> Heads {
-        let heads = self.heads.heads().refit(&slices(&self.embeddings()), &self.world.labels, SEED);
+        let (customers, embeddings): (Vec<_>, _) =
+            ((0..self.world.plan.rows as u64).collect(), self.embeddings());
+        let heads = self
+            .heads
+            .heads()
+            .refit(Outcomes::without_fields(&customers, &slices(&embeddings), &self.world.labels), SEED);
         Heads::from_bytes(&self.world.layout, &heads.to_bytes()).unwrap()
     }
 

@@ -2,7 +2,7 @@
 
 use charter::{Charter, CustomerKey, Learning, MemberId, MemberSet};
 use model::{
-    Applications, Heads, Layout,
+    Applications, Heads, Layout, Outcomes,
     alerts::Alerts,
     offer::OfferRule,
     verdict::{Rule, Standing, Verdict},
@@ -102,8 +102,10 @@ impl Evidence<'_> {
         let layout =
             Layout::new(vec![MemberSet::all(1)], &Learning { embedding_width, ..charter.learning.clone() });
         let applications = Applications { fields: &charter.application, values: &self.trained_applications };
-        let head =
-            Heads::seeded(&layout, charter.seed).refit_with(&[trained], applications, labels, charter.seed);
+        let customers: Vec<_> = (0..labels.len() as u64).collect();
+        let outcomes =
+            Outcomes { customers: &customers, embeddings: &[trained], applications, defaulted: labels };
+        let head = Heads::seeded(&layout, charter.seed).refit(outcomes, charter.seed);
         head.risks_with(&[&self.embeddings[bank.index()]], &self.applications, self.customers.len())
     }
 

@@ -9,7 +9,7 @@ use cluster::{
 };
 use commit::Ingested;
 use data::{Labelled, Preprocessing, Roster, Table};
-use model::{Layout, Plan, TowerTraining, Towers, alerts::Records};
+use model::{Layout, Plan, Schedule, TowerTraining, Towers, alerts::Records};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 use tracing::{Instrument, Span};
@@ -133,6 +133,13 @@ impl Session {
             learner.restore(&self.checkpoints().load(step, digest).await?)?;
         }
         Ok(learner)
+    }
+
+    pub async fn schedule(&self) -> Result<Schedule, TrainerError> {
+        let (material, seed) = (self.material()?, self.charter().seed);
+        let plan = material.plan(self.charter())?;
+        Ok(blocking(move || Schedule::new(&plan, seed, material.labelled.stable_keys(&material.roster)))
+            .await)
     }
 
     pub async fn earlier_towers(&self, (run, digest): (RunId, Digest)) -> Result<Towers, TrainerError> {

@@ -29,7 +29,7 @@ pub async fn train(
     let course = Course::new(session.run, session.term, &plan);
     let towers = MemberTowers {
         learner: session.learner(from).await?,
-        schedule: Schedule::new(&plan, session.charter().seed),
+        schedule: session.schedule().await?,
         batch_rows: plan.batch_rows,
         material,
         session: session.clone(),

@@ -12,6 +12,7 @@ use data::{
     CustomerList, Preprocessing, Roster, Source, Table,
     synth::{Settings, World},
 };
+use model::{Plan, Schedule};
 
 use super::Outcome;
 use crate::auc;
@@ -136,6 +137,10 @@ impl Scene {
     }
 
     /// The labelled rows at these positions.
+    pub fn schedule(&self, plan: &Plan) -> Schedule {
+        Schedule::new(plan, self.charter.seed, self.roster.stable_keys(&self.labelled))
+    }
+
     pub fn rows_at(&self, positions: &[u32]) -> Vec<Row> {
         positions.iter().map(|&at| self.labelled[at as usize]).collect()
     }

@@ -3,7 +3,7 @@
 
 use charter::{MemberId, MemberSet, Row, Secret, Step};
 use model::{
-    HeadTraining, Heads, Plan, Schedule, TowerTraining,
+    HeadTraining, Heads, Outcomes, Plan, TowerTraining,
     alerts::{self, Examined, History, Records},
     randomised_response,
 };
@@ -88,7 +88,7 @@ impl<'a> Trained<'a> {
         };
         let mut towers: Vec<_> = layout.members().iter().map(begin).collect();
         let mut heads = HeadTraining::new(layout, &plan, seed, epsilon, &scene.secret(charter.bank()));
-        let (mut schedule, coins) = (Schedule::new(&plan, seed), Secret::new([0; 32]));
+        let (mut schedule, coins) = (scene.schedule(&plan), Secret::new([0; 32]));
         let noisy =
             |&row: &Row| randomised_response(&coins, epsilon, scene.ids.key(row), scene.defaults(row));
 
@@ -121,7 +121,9 @@ impl<'a> Trained<'a> {
         meddler.send(&positions, &mut sample[meddling.index()]);
         let sample: Vec<_> = sample.iter().map(Vec::as_slice).collect();
         let labels: Vec<_> = rows.iter().map(|&row| scene.defaults(row)).collect();
-        let heads = heads.heads().refit(&sample, &labels, seed);
+        let heads = heads
+            .heads()
+            .refit(Outcomes::without_fields(&scene.roster.stable_keys(&rows), &sample, &labels), seed);
         let examined = seals.iter().map(|seal| seal.examine(&heads)).collect();
         let history = History::empty(seals.len(), scene.roster.len());
         Self { scene, court, heads, seals, examined, history: history.clone() }.published_after(history)

@@ -68,7 +68,7 @@ impl Spied<'_> {
             &plan,
             &Secret::new([0; 32]),
         );
-        let mut schedule = Schedule::new(&plan, 0);
+        let mut schedule = Schedule::new(&plan, 0, scene.roster.stable_keys(known));
         for step in (0..plan.steps).map(Step) {
             let rows: Vec<_> = schedule.positions(step).into_iter().map(|at| known[at as usize]).collect();
             let guessed = decoder.forward(&scene.roster.stable_keys(&rows), self.embeddings(&rows));

@@ -101,7 +101,7 @@ impl Hijacker {
         let plan = Plan::new(&scene.charter, scene.labelled.len(), None);
         Ok(Self {
             way: hijack.way,
-            schedule: Schedule::new(&plan, scene.charter.seed),
+            schedule: scene.schedule(&plan),
             plan,
             widths: (layout.embedding_bytes(hijack.member), layout.embedding_width()),
             wanted: scene.labelled.iter().map(wanted).collect(),

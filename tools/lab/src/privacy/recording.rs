@@ -71,7 +71,8 @@ pub async fn record(cluster: &mut LocalCluster, data: &Path, epochs: Option<u32>
     );
     let (everyone, labels) = Source::find(data, &charter.label_holder)?.labels()?;
     let labelled = (0..).map(Row).zip(labels).filter_map(|(row, label)| label.map(|_| row));
-    let customers: Vec<_> = labelled.map(|row| format!("{}\n", everyone.customer(row))).collect();
+    let (customers, keys): (Vec<_>, Vec<_>) =
+        labelled.map(|row| (format!("{}\n", everyone.customer(row)), everyone.key(row).prefix())).unzip();
     ensure!(!customers.is_empty(), "no customer in {} has a label", data.display());
     let plan = Plan::new(&charter, customers.len(), epochs);
     ensure!(plan.refit_positions().len() == plan.rows, "record a world with at most a million labels");
@@ -102,7 +103,7 @@ pub async fn record(cluster: &mut LocalCluster, data: &Path, epochs: Option<u32>
             .and_then(|()| fs::write(&file, bytes))
             .with_context(|| format!("cannot write {}", file.display()))
     };
-    let mut schedule = Schedule::new(&plan, charter.seed);
+    let mut schedule = Schedule::new(&plan, charter.seed, keys);
     let positions = (0..plan.steps).flat_map(|step| schedule.positions(Step(step)));
     write("positions", &positions.flat_map(u32::to_le_bytes).collect::<Vec<_>>())?;
     write("customers.txt", customers.concat().as_bytes())?;

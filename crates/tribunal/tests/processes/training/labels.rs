@@ -62,7 +62,9 @@ impl Bank {
     async fn train_overheard(&self) -> HashMap<CustomerId, Option<bool>> {
         let (operator, mut customers) = (self.consortium.operator(), self.consortium.customers());
         let plan = Plan::new(&operator.charter, customers.len(), None);
-        let mut schedule = Schedule::new(&plan, operator.charter.seed);
+        customers.sort_by_key(CustomerId::key);
+        let keys = customers.iter().map(|customer| customer.key().prefix());
+        let mut schedule = Schedule::new(&plan, operator.charter.seed, keys);
         let eavesdropper = Arc::new(Mutex::new(Eavesdropper::new(customers.len())));
         let mut listener = eavesdropper.clone();
         self.telecom.meddle(move |message| {
@@ -76,8 +78,6 @@ impl Bank {
         self.consortium.train().await;
         self.telecom.stop_meddling();
 
-        let roster = operator.roster().await.unwrap();
-        customers.sort_by_key(|&customer| roster.row(customer));
         let eavesdropper = eavesdropper.lock().unwrap();
         customers.into_iter().enumerate().map(|(at, customer)| (customer, eavesdropper.guess(at))).collect()
     }

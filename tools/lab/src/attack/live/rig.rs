@@ -18,7 +18,7 @@ use commit::Job;
 use control::operator::Operator;
 use data::synth;
 use local::{Lifetime, LocalCluster, Settings};
-use model::{Plan, Schedule};
+use model::Plan;
 use tempfile::TempDir;
 
 use crate::{
@@ -105,7 +105,7 @@ impl Rig {
     /// Trains, with one member's messages passing through `meddler`.
     pub async fn train(&self, member: MemberId, mut meddler: Box<dyn Meddler>) -> Result<()> {
         let plan = Plan::new(&self.scene.charter, self.scene.labelled.len(), None);
-        let mut schedule = Schedule::new(&plan, self.scene.charter.seed);
+        let mut schedule = self.scene.schedule(&plan);
         // Either side may repeat a message, and a repeat that differed would halt the run.
         let (mut sent, mut received) = (Vec::<Bytes>::new(), 0);
         let mut meddle = move |message: &mut Message| match message {
