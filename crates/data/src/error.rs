@@ -22,7 +22,7 @@ pub enum DataError {
     Settings(String),
     #[error("cannot write to {}: {cause}; check the disk's free space and permissions", path.display())]
     Disk { path: PathBuf, cause: io::Error },
-    #[error("cannot keep a shard: {0}")]
+    #[error("cannot keep what was read: {0}")]
     Emit(io::Error),
     #[error("the ingest was cancelled")]
     Cancelled,

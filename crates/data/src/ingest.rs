@@ -61,7 +61,7 @@ pub fn ingest(
     Ok(doubts)
 }
 
-fn transpose(columns: &[Vec<u8>], rows: usize) -> Vec<u8> {
+pub(crate) fn transpose(columns: &[Vec<u8>], rows: usize) -> Vec<u8> {
     let width = columns.len();
     let mut cells = vec![0; rows * width];
     cells.par_chunks_mut(TILE_ROWS * width.max(1)).enumerate().for_each(|(tile, cells)| {

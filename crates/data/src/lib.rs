@@ -6,6 +6,7 @@
 //! Everything here blocks, and runs on rayon's ambient pool. The bytes that come out depend on the data
 //! alone: not on threads, the processor, or the order of the file's rows and columns.
 
+mod binned;
 mod customer_list;
 mod error;
 mod ingest;
@@ -21,6 +22,7 @@ pub mod synth;
 mod table;
 mod tensor;
 
+pub use binned::Binned;
 pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use error::{DataError, Problem};
 pub use ingest::ingest;
@@ -34,5 +36,5 @@ pub use source::{Doubt, Kind, MAX_COLUMNS, Source, Survey, members_in};
 pub use table::{SHARD_ROWS, Table};
 pub use tensor::Tensor;
 
-const ID_COLUMN: &str = "customer_id";
+pub const ID_COLUMN: &str = "customer_id";
 const LABEL_COLUMN: &str = "default";

@@ -78,6 +78,11 @@ impl Plan {
         Self { rows, epochs, steps, step_rows, batch_rows: step_rows, commit_steps: steps, information: 1.0 }
     }
 
+    /// The plan for a tower that learns alone, from labels with this much noise.
+    pub(crate) fn alone(rows: usize, noise: Noise) -> Self {
+        Self { information: noise.information(TYPICAL_RISK), ..Self::refit(rows) }
+    }
+
     /// Says so if there are too few rows to learn through this much label noise.
     pub fn warning(&self, epsilon: Epsilon) -> Option<String> {
         let information = Noise::of(epsilon).information(TYPICAL_RISK);

@@ -9,6 +9,32 @@ pub fn randomised_response(coins: &Secret, epsilon: Epsilon, customer: CustomerK
     label ^ (u64::from_le_bytes(toss) < (Noise::of(epsilon).flip * u64::MAX as f64) as u64)
 }
 
+/// Whether these labels could carry the noise of `epsilon`, which leaves neither outcome rarer than a flip.
+pub fn is_plausible(labels: &[bool], epsilon: Epsilon) -> bool {
+    let (seen, chance) = (share_of_defaults(labels), 2.0 / (labels.len() as f64).sqrt());
+    seen.min(1.0 - seen) + chance >= Noise::of(epsilon).flip
+}
+
+/// Estimates the true default rate from noisy labels. Chance can put that anywhere, so it is held a little
+/// way from 0 and 1.
+pub fn rate_behind(labels: &[bool], epsilon: Epsilon) -> f64 {
+    let flip = Noise::of(epsilon).flip;
+    ((share_of_defaults(labels) - flip) / (1.0 - 2.0 * flip)).clamp(0.005, 0.995)
+}
+
+/// Estimates a score's AUC on the true labels, from its AUC on these noisy ones. Each noisy outcome is a
+/// mixture of the two true ones, which draws the AUC towards a half.
+pub fn auc_behind(noisy_auc: f64, labels: &[bool], epsilon: Epsilon) -> f64 {
+    let (flip, rate) = (Noise::of(epsilon).flip, rate_behind(labels, epsilon));
+    let seen = flip + (1.0 - 2.0 * flip) * rate;
+    let difference_of_mixtures = rate * (1.0 - flip) / seen - rate * flip / (1.0 - seen);
+    (0.5 + (noisy_auc - 0.5) / difference_of_mixtures).clamp(0.0, 1.0)
+}
+
+fn share_of_defaults(labels: &[bool]) -> f64 {
+    labels.iter().filter(|&&label| label).count() as f64 / labels.len() as f64
+}
+
 /// The chance that a label was flipped.
 #[derive(Clone, Copy)]
 pub struct Noise {

@@ -2,7 +2,7 @@
 
 use clap::{Command, Subcommand, builder::Styles};
 
-use crate::{answers, export, repair, review, runs, stress, trial, upkeep};
+use crate::{answers, export, grading, repair, review, runs, stress, trial, upkeep};
 
 /// What a lender uses most, in the order in which a newcomer meets them. The others are only named.
 const EVERYDAY: [&str; 10] =
@@ -14,6 +14,7 @@ pub fn template() -> String {
         ("versions", [commands::<runs::Command>(), commands::<export::Command>()].concat()),
         ("members", [commands::<answers::Command>(), commands::<review::Command>()].concat()),
         ("production", commands::<upkeep::Command>()),
+        ("graders", vec![grading::Command::augment_subcommands(Command::new("grade"))]),
         ("repairs", vec![repair::Command::augment_subcommands(Command::new("repair"))]),
     ];
     let styles = Styles::default();

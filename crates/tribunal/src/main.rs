@@ -3,6 +3,7 @@
 mod answers;
 mod common;
 mod export;
+mod grading;
 mod help;
 mod repair;
 mod review;
@@ -40,6 +41,9 @@ enum Command {
     Export(export::Command),
     #[command(flatten)]
     Upkeep(upkeep::Command),
+    /// At a member: turn its table into one coarse column, which bounds what the bank can learn
+    #[command(subcommand)]
+    Grade(grading::Command),
     /// Mend a consortium after a loss
     #[command(subcommand)]
     Repair(repair::Command),
@@ -56,6 +60,7 @@ impl Command {
             Self::Review(command) => command.run().await,
             Self::Export(command) => command.run().await,
             Self::Upkeep(command) => command.run().await,
+            Self::Grade(command) => command.run().await,
             Self::Repair(command) => command.run().await,
             Self::Stress(command) => command.run().await,
         }

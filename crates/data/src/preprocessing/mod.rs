@@ -2,6 +2,7 @@
 
 mod binner;
 mod categories;
+mod exposure;
 mod layout;
 mod numbers;
 mod sample;
@@ -96,6 +97,12 @@ impl Preprocessing {
         out.chunks_exact_mut(layout.inputs().max(1))
             .zip(rows)
             .for_each(|(inputs, row)| layout.decode(row, inputs));
+    }
+
+    /// Gives a function that writes the inputs of one row of cells.
+    pub fn decoder(&self) -> impl Fn(&[u8], &mut [Input]) + Sync + use<> {
+        let layout = Layout::of(self);
+        move |cells, inputs| layout.decode(cells, inputs)
     }
 
     /// All that a cell tells of the value that it was made from.

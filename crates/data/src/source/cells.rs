@@ -94,7 +94,7 @@ impl Cells {
         }
     }
 
-    pub(super) fn labels(&self) -> Result<Vec<Option<bool>>, Misfit> {
+    pub fn labels(&self) -> Result<Vec<Option<bool>>, Misfit> {
         let numbers = self.text().map_or_else(|| self.numbers(), |text| parse_numbers(&text))?;
         let label = |(position, number): (usize, f64)| match number {
             0.0 => Ok(Some(false)),

@@ -1,6 +1,8 @@
 //! The column of IDs: reading it, and putting a whole file's IDs in a roster's order.
 
-use arrow_array::{Array, BinaryArray, StringArray, cast::AsArray};
+use std::sync::Arc;
+
+use arrow_array::{Array, ArrayRef, BinaryArray, StringArray, cast::AsArray};
 use arrow_cast::cast;
 use arrow_schema::DataType;
 use charter::{CustomerId, CustomerKey, InvalidId};
@@ -15,6 +17,8 @@ pub(super) const ROWS_PER_TASK: usize = 1_024;
 /// A batch's IDs. Each is taken exactly as it is written, with any spaces or leading zeros.
 pub(crate) struct Ids {
     text: StringArray,
+    /// The column itself, if the file holds integers there.
+    integers: Option<ArrayRef>,
     pub keys: Vec<CustomerKey>,
 }
 
@@ -30,7 +34,16 @@ impl Ids {
             CustomerId::check(cell.unwrap_or_default()).map_err(|cause| bad(at, cause))?;
         }
         let positions = (0..text.len()).into_par_iter().with_min_len(ROWS_PER_TASK);
-        Ok(Self { keys: positions.map(|at| CustomerKey::of(text.value(at))).collect(), text })
+        let integers = match cells {
+            Cells::Typed(typed) if typed.data_type().is_integer() => Some(typed.clone()),
+            _ => None,
+        };
+        Ok(Self { keys: positions.map(|at| CustomerKey::of(text.value(at))).collect(), text, integers })
+    }
+
+    /// For another file about the same customers.
+    pub fn column(&self) -> ArrayRef {
+        self.integers.clone().unwrap_or_else(|| Arc::new(self.text.clone()))
     }
 
     pub fn customer(&self, position: usize) -> CustomerId {

@@ -118,10 +118,12 @@ impl Source {
         }
     }
 
-    /// Opens a Parquet or CSV file that is no member's.
+    /// Opens a file by its path. It is read as CSV unless its extension says otherwise.
     pub fn at(path: &Path) -> Result<Self, DataError> {
-        let extension = if path.extension().is_some_and(|it| it == "parquet") { "parquet" } else { "csv" };
-        Self::open(path, "", extension).map_err(|problem| DataError::File { path: path.into(), problem })
+        let known = EXTENSIONS.into_iter().find(|&known| path.extension().is_some_and(|it| it == known));
+        let member = path.file_stem().unwrap_or_default().to_string_lossy();
+        Self::open(path, &member, known.unwrap_or("csv"))
+            .map_err(|problem| DataError::File { path: path.into(), problem })
     }
 
     fn open(path: &Path, member: &str, extension: &str) -> Result<Self, Problem> {

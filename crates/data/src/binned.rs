@@ -1,0 +1,87 @@
+//! A file as it streams past, for tools that work on a member's own machine and need no roster.
+
+use arrow_array::ArrayRef;
+use charter::CustomerKey;
+
+use crate::{
+    DataError, Doubt, LABEL_COLUMN, Preprocessing, Problem, Source,
+    ingest::transpose,
+    preprocessing::Binner,
+    source::{Batch, Misfit},
+};
+
+/// Consecutive rows of a file.
+pub struct Binned {
+    batch: Batch,
+    /// Row after row, with a byte for each of [`Preprocessing::columns`].
+    pub cells: Vec<u8>,
+}
+
+impl Binned {
+    pub fn keys(&self) -> &[CustomerKey] {
+        &self.batch.ids.keys
+    }
+
+    /// Integers if the file has them so, and otherwise strings.
+    pub fn ids(&self) -> ArrayRef {
+        self.batch.ids.column()
+    }
+}
+
+impl Source {
+    /// Gives `visit` every row, in the file's order. It does not look for duplicate IDs, and so needs no
+    /// more memory for a longer file. Nothing seen may be relied on until this returns `Ok`.
+    pub fn for_each_binned(
+        &self,
+        preprocessing: &Preprocessing,
+        mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
+    ) -> Result<Vec<Doubt>, DataError> {
+        let mut binner = Binner::new(preprocessing);
+        self.scan(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
+            let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
+            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), batch })
+        })?;
+        binner.finish().map_err(|problem| self.error(problem))
+    }
+
+    /// A random sample of the file's customers, in the order of their keys: those whose keys are lowest.
+    pub fn sample(&self, most: usize) -> Result<Vec<CustomerKey>, DataError> {
+        let sample = self.lowest(&[], most, |batch| Ok(vec![Some(()); batch.ids.keys.len()]))?;
+        Ok(sample.into_iter().map(|(key, ())| key).collect())
+    }
+
+    /// The same for the customers who have a label, with their labels.
+    pub fn sample_labels(&self, most: usize) -> Result<Vec<(CustomerKey, bool)>, DataError> {
+        if !self.has_labels() {
+            return Err(self.error(Problem::NoLabels));
+        }
+        self.lowest(&[LABEL_COLUMN], most, |batch| {
+            batch.columns[0].labels().map_err(|Misfit(at)| Problem::BadLabel { row: batch.row_number(at) })
+        })
+    }
+
+    fn lowest<T: Send>(
+        &self,
+        names: &[&str],
+        most: usize,
+        values: impl Fn(&Batch) -> Result<Vec<Option<T>>, Problem> + Sync,
+    ) -> Result<Vec<(CustomerKey, T)>, DataError> {
+        let mut kept = Vec::new();
+        self.scan(names, |batch| {
+            let values = values(&batch).map_err(|problem| self.error(problem))?;
+            let rows = batch.ids.keys.iter().zip(values).enumerate();
+            kept.extend(rows.filter_map(|(at, (&key, value))| Some((key, batch.row_number(at), value?))));
+            if kept.len() > most + most / 2 {
+                kept.select_nth_unstable_by_key(most, |&(key, row, _)| (key, row));
+                kept.truncate(most);
+            }
+            Ok(())
+        })?;
+        kept.sort_unstable_by_key(|&(key, row, _)| (key, row));
+        kept.truncate(most);
+        match kept.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            Some(pair) => Err(self.error(Problem::DuplicateStranger { row: pair[1].1, first: pair[0].1 })),
+            None => Ok(kept.into_iter().map(|(key, _, value)| (key, value)).collect()),
+        }
+    }
+}

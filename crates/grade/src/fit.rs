@@ -1,0 +1,185 @@
+//! Fitting a grader, and finding what it tells of the risk and what it gives away.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result, bail, ensure};
+use charter::{Charter, CustomerKey, Epsilon};
+use data::{Preprocessing, Source};
+use model::{LoneTower, auc_behind, is_plausible};
+use serde::Serialize;
+
+use crate::{
+    Grader,
+    grader::{Bands, has_record},
+    sample,
+};
+
+/// In standard deviations of the score. Fifteen such bands cover nearly everyone.
+const BAND_WIDTH: f32 = 0.375;
+/// The factor by which the bands are widened, again and again, until the exposures are within their limit.
+const WIDENING: f32 = 1.08;
+const FOLDS: usize = 5;
+const MIN_PER_OUTCOME: usize = 20;
+
+pub struct Settings<'a> {
+    /// The noise that the labels already carry.
+    pub label_epsilon: Epsilon,
+    /// The most that any column may be exposed.
+    pub max_exposure: Option<f64>,
+    /// Graders whose grades the bank has had already.
+    pub earlier: &'a [Grader],
+    /// The grader reads no column that this bans.
+    pub charter: Option<&'a Charter>,
+}
+
+/// What a member should see before it adopts a grader.
+#[derive(Debug, Serialize)]
+pub struct Findings {
+    /// Of the grades alone, by cross-validation. From noisy labels, it is an estimate for the true ones.
+    pub auc: f64,
+    /// The same if there had been no limit on exposure.
+    pub auc_without_limit: f64,
+    /// By column, for this grader together with the earlier ones. See [`Preprocessing::exposure`].
+    pub exposure: BTreeMap<String, f64>,
+    /// In standard deviations of the score.
+    pub band_width: f32,
+    pub labelled_rows: usize,
+    pub warnings: Vec<String>,
+}
+
+/// The same rows and labels give the same grader, in whatever order their files hold them.
+pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grader, Findings)> {
+    // The exposures are measured on rows that whoever made the labels has no say in.
+    let customers = table.sample(sample::most_rows(table.features(true).len()))?;
+    let known = known_groups(&table, settings.earlier, &customers)?;
+    let table = table.without(|column| settings.charter.is_some_and(|charter| charter.bans(column)));
+    let preprocessing = Preprocessing::fit(&table, &table.roster(usize::MAX)?, true)?;
+    ensure!(preprocessing.inputs() > 0, "the table has no column that varies and that a grader may read");
+
+    let mut lesson = learn(&table, &preprocessing, labels, settings.label_epsilon)?;
+    let (cells, doubts) = sample::cells(&table, &preprocessing, &customers)?;
+    let mut warnings = std::mem::take(&mut lesson.warnings);
+    warnings.extend(doubts.iter().map(|doubt| format!("{doubt}; {}", doubt.advice())));
+
+    let unplaced = Bands::around([].into_iter(), BAND_WIDTH);
+    let mut grader = Grader { preprocessing, tower: lesson.tower.clone(), bands: unplaced };
+    let scores = grader.scores(&cells);
+    grader.bands = Bands::around(scores.iter().flatten().copied(), BAND_WIDTH);
+    let limit = settings.max_exposure.unwrap_or(1.0);
+    let exposure = loop {
+        let grades: Vec<_> = scores.iter().map(|&score| Some(grader.bands.grade(score?))).collect();
+        let exposure = grader.preprocessing.exposure(&cells, &Vec::from_iter(known.iter().zip(&grades)));
+        let exposure: BTreeMap<_, _> =
+            grader.preprocessing.columns().map(String::from).zip(exposure).collect();
+        let is_silent = grades.iter().flatten().all(|&grade| grade == 0);
+        match exposure.iter().find(|&(_, &exposure)| exposure > limit) {
+            Some((column, exposure)) if is_silent => bail!(
+                "the earlier graders alone expose `{column}` at {exposure:.2}, and no new one can take that back; raise the limit"
+            ),
+            Some(_) => grader.bands.width *= WIDENING,
+            None => {
+                warnings.extend(is_silent.then(|| ONE_GRADE.into()));
+                break exposure;
+            }
+        }
+    };
+    let findings = Findings {
+        auc: lesson.auc(grader.bands.width),
+        auc_without_limit: lesson.auc(BAND_WIDTH),
+        exposure,
+        band_width: grader.bands.width,
+        labelled_rows: lesson.labels.len(),
+        warnings,
+    };
+    Ok((grader, findings))
+}
+
+const ONE_GRADE: &str = "every row gets the same grade, so this grader adds nothing to the model; \
+    give it more labels, or a higher limit on exposure";
+
+/// A number for each customer, which is the same for those whom the earlier graders cannot tell apart.
+fn known_groups(table: &Source, earlier: &[Grader], customers: &[CustomerKey]) -> Result<Vec<usize>> {
+    let mut groups = vec![0; customers.len()];
+    for grader in earlier {
+        let (cells, _) = sample::cells(table, &grader.preprocessing, customers)
+            .context("an earlier grader cannot read the table")?;
+        let mut numbers = HashMap::new();
+        for (group, grade) in groups.iter_mut().zip(grader.grades(&cells)) {
+            let next = numbers.len();
+            *group = *numbers.entry((*group, grade)).or_insert(next);
+        }
+    }
+    Ok(groups)
+}
+
+/// What the labelled rows taught.
+struct Lesson {
+    tower: LoneTower,
+    labels: Vec<bool>,
+    epsilon: Epsilon,
+    /// Each fold's scores, from a tower that had not met its labels. Row `n` is in fold `n % FOLDS`.
+    folds: Vec<Vec<f32>>,
+    warnings: Vec<String>,
+}
+
+fn learn(
+    table: &Source,
+    preprocessing: &Preprocessing,
+    labels: &Source,
+    mut epsilon: Epsilon,
+) -> Result<Lesson> {
+    let width = preprocessing.columns().len();
+    let (customers, labels): (Vec<_>, Vec<_>) =
+        labels.sample_labels(sample::most_rows(width))?.into_iter().unzip();
+    let (cells, _) = sample::cells(table, preprocessing, &customers)?;
+    let all = cells.chunks(width).zip(customers).zip(labels);
+    let held =
+        all.filter(|((row, _), _)| has_record(row)).map(|((row, key), label)| (row, key.prefix(), label));
+    let (rows, customers, labels): (Vec<_>, Vec<_>, Vec<_>) = held.collect();
+    let defaults = labels.iter().filter(|&&label| label).count();
+    ensure!(
+        defaults.min(labels.len() - defaults) >= MIN_PER_OUTCOME,
+        "{} of the table's rows have a label, and {defaults} of those defaulted, but a grader needs \
+         {MIN_PER_OUTCOME} of each outcome; check that both files write their IDs alike",
+        labels.len()
+    );
+    let mut warnings = Vec::new();
+    if !is_plausible(&labels, epsilon) {
+        warnings.push(format!(
+            "one outcome is rarer than noise of ε = {epsilon} would leave it, so the labels were taken as true ones"
+        ));
+        epsilon = Epsilon::Off;
+    }
+
+    let decode = preprocessing.decoder();
+    let tower_without = |fold: Option<usize>| {
+        let kept: Vec<_> = (0..rows.len()).filter(|row| Some(row % FOLDS) != fold).collect();
+        let (customers, labels): (Vec<_>, Vec<_>) =
+            kept.iter().map(|&row| (customers[row], labels[row])).unzip();
+        LoneTower::fit(preprocessing.inputs(), &customers, &labels, epsilon, |at, out| {
+            decode(rows[kept[at]], out)
+        })
+    };
+    let scores_of = |fold: usize| {
+        let count = (rows.len() - fold).div_ceil(FOLDS);
+        tower_without(Some(fold)).scores(count, |at, out| decode(rows[at * FOLDS + fold], out))
+    };
+    Ok(Lesson {
+        tower: tower_without(None),
+        folds: (0..FOLDS).map(scores_of).collect(),
+        labels,
+        epsilon,
+        warnings,
+    })
+}
+
+impl Lesson {
+    fn auc(&self, band_width: f32) -> f64 {
+        let graded = self.folds.iter().enumerate().flat_map(|(fold, scores)| {
+            let bands = Bands::around(scores.iter().copied(), band_width);
+            let grades = scores.iter().map(move |&score| f64::from(bands.grade(score)));
+            grades.zip(self.labels[fold..].iter().copied().step_by(FOLDS))
+        });
+        auc_behind(report::auc(&graded.collect::<Vec<_>>()), &self.labels, self.epsilon)
+    }
+}

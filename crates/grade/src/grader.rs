@@ -1,0 +1,105 @@
+use std::{io::Write, sync::Arc};
+
+use anyhow::{Context, Result};
+use arrow_array::{ArrayRef, Int8Array, RecordBatch};
+use data::{Binned, DataError, ID_COLUMN, MISSING, Preprocessing, Source};
+use model::LoneTower;
+use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
+use serde::{Deserialize, Serialize};
+
+const HIGHEST_GRADE: f32 = 7.0;
+
+/// A higher grade is a higher risk. A row that is all null has none.
+pub(crate) type Grade = Option<i8>;
+
+/// It holds quantiles of raw values, so it belongs beside the raw table.
+pub struct Grader {
+    pub(crate) preprocessing: Preprocessing,
+    pub(crate) tower: LoneTower,
+    pub(crate) bands: Bands,
+}
+
+/// A grade counts bands from the mean score.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Bands {
+    mean: f32,
+    deviation: f32,
+    /// In standard deviations.
+    pub width: f32,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Stored {
+    bands: Bands,
+    preprocessing: Preprocessing,
+    tower: Vec<f32>,
+}
+
+impl Bands {
+    pub fn around(scores: impl Iterator<Item = f32> + Clone, width: f32) -> Self {
+        let (scores, count) = (scores.clone().map(f64::from), scores.count().max(1) as f64);
+        let mean = scores.clone().sum::<f64>() / count;
+        let variance = scores.map(|score| (score - mean).powi(2)).sum::<f64>() / count;
+        // Scores that are all but equal get one grade, and not a grade for each rounding error.
+        Self { mean: mean as f32, deviation: (variance.sqrt() as f32).max(1e-4), width }
+    }
+
+    pub fn grade(self, score: f32) -> i8 {
+        ((score - self.mean) / self.deviation / self.width).round().clamp(-HIGHEST_GRADE, HIGHEST_GRADE) as i8
+    }
+}
+
+impl Grader {
+    pub fn to_json(&self) -> Result<Vec<u8>> {
+        let (preprocessing, tower) = (self.preprocessing.clone(), self.tower.weights().to_vec());
+        Ok(serde_json::to_vec(&Stored { bands: self.bands, preprocessing, tower })?)
+    }
+
+    pub fn from_json(json: &[u8]) -> Result<Self> {
+        let Stored { bands, preprocessing, tower } = serde_json::from_slice(json)?;
+        let tower = LoneTower::from_weights(preprocessing.inputs(), &tower);
+        Ok(Self { tower: tower.context("its tower does not fit its columns")?, preprocessing, bands })
+    }
+
+    /// Writes `customer_id` and `grade` for each of the table's rows, as Parquet. Returns how many there were.
+    pub fn apply(&self, table: &Source, out: impl Write + Send) -> Result<usize> {
+        let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
+        let (mut out, mut writer, mut rows) = (Some(out), None, 0);
+        let mut write = |binned: Binned| -> Result<()> {
+            let grades: ArrayRef = Arc::new(Int8Array::from(self.grades(&binned.cells)));
+            let columns = [(ID_COLUMN, binned.ids(), false), ("grade", grades, true)];
+            let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
+            // Only the first batch shows whether the IDs are integers.
+            if let Some(out) = out.take() {
+                writer = Some(ArrowWriter::try_new(out, batch.schema(), Some(properties.clone()))?);
+            }
+            rows += batch.num_rows();
+            Ok(writer.iter_mut().try_for_each(|writer| writer.write(&batch))?)
+        };
+        let emit = |binned| write(binned).map_err(|error| DataError::Emit(std::io::Error::other(error)));
+        table.for_each_binned(&self.preprocessing, emit)?;
+        writer.map(ArrowWriter::close).transpose()?;
+        Ok(rows)
+    }
+
+    pub(crate) fn width(&self) -> usize {
+        self.preprocessing.columns().len()
+    }
+
+    /// The score of each row of cells.
+    pub(crate) fn scores(&self, cells: &[u8]) -> Vec<Option<f32>> {
+        let (decode, width) = (self.preprocessing.decoder(), self.width());
+        let scores =
+            self.tower.scores(cells.len() / width, |row, out| decode(&cells[row * width..][..width], out));
+        cells.chunks(width).zip(scores).map(|(row, score)| has_record(row).then_some(score)).collect()
+    }
+
+    pub(crate) fn grades(&self, cells: &[u8]) -> Vec<Grade> {
+        self.scores(cells).into_iter().map(|score| Some(self.bands.grade(score?))).collect()
+    }
+}
+
+pub(crate) fn has_record(row: &[u8]) -> bool {
+    row.iter().any(|&cell| cell != MISSING)
+}

@@ -1,0 +1,32 @@
+//! The rows that are held in memory.
+
+use charter::CustomerKey;
+use data::{DataError, Doubt, Preprocessing, Source};
+
+const MAX_ROWS: usize = 1 << 22;
+const MAX_CELLS: usize = 1 << 30;
+
+/// The most rows to sample from a table with this many columns.
+pub fn most_rows(columns: usize) -> usize {
+    MAX_ROWS.min(MAX_CELLS / columns.max(1))
+}
+
+/// A row of cells for each of these customers, whose keys must rise. One that the table lacks is all null.
+pub fn cells(
+    table: &Source,
+    preprocessing: &Preprocessing,
+    customers: &[CustomerKey],
+) -> Result<(Vec<u8>, Vec<Doubt>), DataError> {
+    let width = preprocessing.columns().len();
+    let mut cells = vec![data::MISSING; customers.len() * width];
+    let doubts = table.for_each_binned(preprocessing, |binned| {
+        let rows = binned.keys().iter().zip(binned.cells.chunks(width));
+        for (key, row) in rows.filter(|&(key, _)| Some(key) <= customers.last()) {
+            if let Ok(at) = customers.binary_search(key) {
+                cells[at * width..][..width].copy_from_slice(row);
+            }
+        }
+        Ok(())
+    })?;
+    Ok((cells, doubts))
+}

@@ -1,0 +1,210 @@
+//! Graders on a small table whose truth is known.
+
+use std::{collections::BTreeMap, fs, path::PathBuf};
+
+use charter::{Charter, CustomerId, Epsilon};
+use data::Source;
+use grade::{Findings, Grader, Settings};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+
+const ROWS: usize = 30_000;
+const PLAIN: Settings =
+    Settings { label_epsilon: Epsilon::Off, max_exposure: None, earlier: &[], charter: None };
+
+/// `late` drives the risk, `income` a little, and the others not at all.
+struct Person {
+    late: f64,
+    income: f64,
+    height: f64,
+    region: &'static str,
+    defaults: bool,
+    is_flipped: bool,
+}
+
+struct Member {
+    people: Vec<Person>,
+    folder: TempDir,
+}
+
+impl Member {
+    fn new() -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let person = |_| {
+            let [late, income, height] =
+                [(); 3].map(|()| (0..12).map(|_| rng.random::<f64>()).sum::<f64>() - 6.0);
+            Person {
+                late,
+                income,
+                height,
+                region: ["north", "south", "west"][rng.random_range(0..3)],
+                defaults: rng.random_bool(1.0 / (1.0 + (2.0 - 1.2 * late + 0.5 * income).exp())),
+                is_flipped: rng.random_bool(1.0 / (1.0 + 1f64.exp())),
+            }
+        };
+        Self { people: (0..ROWS).map(person).collect(), folder: tempfile::tempdir().unwrap() }
+    }
+
+    fn file(&self, name: &str, header: &str, lines: impl Iterator<Item = String>) -> Source {
+        let path = self.folder.path().join(name);
+        fs::write(&path, format!("customer_id,{header}\n{}", lines.collect::<String>())).unwrap();
+        Source::at(&path).unwrap()
+    }
+
+    /// One more customer than there are people, whose row is all null.
+    fn lines(&self) -> impl DoubleEndedIterator<Item = String> {
+        let line = |(id, it): (usize, &Person)| {
+            format!("{id},{},{},{},{}\n", it.late, it.income, it.height, it.region)
+        };
+        self.people.iter().enumerate().map(line).chain([format!("{ROWS},,,,\n")])
+    }
+
+    fn table(&self) -> Source {
+        self.file("table.csv", "late,income,height,region", self.lines())
+    }
+
+    fn labels(&self, label: impl Fn(&Person) -> bool) -> Source {
+        let line = |(id, person)| format!("{id},{}\n", u8::from(label(person)));
+        self.file("labels.csv", "default", self.people.iter().enumerate().map(line))
+    }
+
+    fn fit(&self, label: impl Fn(&Person) -> bool, settings: Settings) -> (Grader, Findings) {
+        grade::fit(self.table(), &self.labels(label), &settings).unwrap()
+    }
+
+    /// As the graded file has them.
+    fn grades(&self, grader: &Grader) -> Vec<String> {
+        let (path, mut grades): (PathBuf, _) = (self.folder.path().join("graded.parquet"), Vec::new());
+        let stored = Grader::from_json(&grader.to_json().unwrap()).unwrap();
+        stored.apply(&self.table(), fs::File::create(&path).unwrap()).unwrap();
+        let graded = Source::at(&path).unwrap();
+        assert_eq!(graded.features(false), ["grade"]);
+        graded.for_each_row(&["grade"], |_, cell| grades.push(cell(0))).unwrap();
+        grades
+    }
+
+    fn true_auc(&self, grades: &[String]) -> f64 {
+        let scored = grades.iter().zip(&self.people).map(|(grade, it)| (grade.parse().unwrap(), it.defaults));
+        report::auc(&scored.collect::<Vec<_>>())
+    }
+
+    /// The R² of guessing each group's mean, worked out from the raw values.
+    fn recovered(&self, groups: &[impl Ord], value: impl Fn(&Person) -> f64) -> f64 {
+        let mut by_group = BTreeMap::<_, Vec<f64>>::new();
+        groups
+            .iter()
+            .zip(&self.people)
+            .for_each(|(group, it)| by_group.entry(group).or_default().push(value(it)));
+        let spread = |values: &Vec<f64>| {
+            let mean = values.iter().sum::<f64>() / values.len() as f64;
+            values.iter().map(|value| (value - mean).powi(2)).sum::<f64>()
+        };
+        1.0 - by_group.values().map(spread).sum::<f64>() / spread(&self.people.iter().map(value).collect())
+    }
+}
+
+#[track_caller]
+fn assert_near(found: f64, expected: f64, within: f64) {
+    assert!((found - expected).abs() <= within, "{found} is not within {within} of {expected}");
+}
+
+#[test]
+fn the_findings_are_true_of_the_graded_file() {
+    let member = Member::new();
+    let (grader, findings) = member.fit(|it| it.defaults, PLAIN);
+    let grades = member.grades(&grader);
+    assert!(grades[..ROWS].iter().all(|grade| (-7..=7).contains(&grade.parse::<i8>().unwrap())));
+    assert_eq!(grades[ROWS], "", "a row that is all null has no grade");
+    assert!(findings.auc > 0.78, "{findings:?}");
+    assert_near(findings.auc, member.true_auc(&grades), 0.005);
+    assert_near(findings.exposure["late"], member.recovered(&grades, |it| it.late), 0.005);
+    assert_near(findings.exposure["income"], member.recovered(&grades, |it| it.income), 0.005);
+    assert!(findings.exposure["height"] < 0.01 && findings.exposure["region"] < 0.01);
+}
+
+#[test]
+fn noisy_labels_teach_the_true_risk_and_give_its_auc() {
+    let (member, noisy) = (Member::new(), || Settings { label_epsilon: Epsilon::Of(1.0), ..PLAIN });
+    let (grader, findings) = member.fit(|it| it.defaults ^ it.is_flipped, noisy());
+    let auc = member.true_auc(&member.grades(&grader));
+    assert!(auc > 0.78 && findings.warnings.is_empty(), "{auc}");
+    assert_near(findings.auc, auc, 0.03);
+
+    let (_, mistaken) = member.fit(|it| it.defaults, noisy());
+    assert!(mistaken.auc > 0.78 && mistaken.warnings[0].contains("taken as true"), "{mistaken:?}");
+}
+
+#[test]
+fn labels_that_were_faked_to_aim_at_a_column_show_in_its_exposure() {
+    let member = Member::new();
+    let (_, at_a_number) = member.fit(|it| it.height > 0.0, PLAIN);
+    let (_, at_a_category) = member.fit(|it| it.region == "west", PLAIN);
+    assert!(at_a_number.exposure["height"] > 0.8 && at_a_category.exposure["region"] > 0.95);
+}
+
+#[test]
+fn a_limit_holds_over_all_graders_together_and_its_cost_is_shown() {
+    let member = Member::new();
+    let (first, findings) = member.fit(|it| it.defaults, Settings { max_exposure: Some(0.4), ..PLAIN });
+    let old = member.grades(&first);
+    assert!((0.3..0.41).contains(&member.recovered(&old, |it| it.late)), "{findings:?}");
+    assert!(findings.auc + 0.05 < findings.auc_without_limit);
+    assert_near(findings.auc, member.true_auc(&old), 0.01);
+
+    let (earlier, aimed) = ([first], |it: &Person| it.late + it.height > 0.0);
+    let (second, findings) =
+        member.fit(aimed, Settings { max_exposure: Some(0.5), earlier: &earlier, ..PLAIN });
+    let both: Vec<_> = old.into_iter().zip(member.grades(&second)).collect();
+    assert!(findings.exposure.values().all(|&exposure| exposure <= 0.5));
+    assert_near(findings.exposure["late"], member.recovered(&both, |it| it.late), 0.01);
+
+    let too_late = Settings { max_exposure: Some(0.2), earlier: &earlier, ..PLAIN };
+    let error = grade::fit(member.table(), &member.labels(aimed), &too_late).err().unwrap();
+    assert!(error.to_string().contains("earlier graders alone expose `late`"), "{error}");
+}
+
+#[test]
+fn neither_a_banned_column_nor_the_order_of_rows_changes_a_grader() {
+    let (member, mut charter) = (Member::new(), Charter::new(Vec::new(), "bank", 0));
+    charter.banned_columns = vec!["LATE".into()];
+    let (banning, _) = member.fit(|it| it.defaults, Settings { charter: Some(&charter), ..PLAIN });
+    let backwards = member.file("backwards.csv", "late,income,height,region", member.lines().rev());
+    let (lacking, _) =
+        grade::fit(backwards.without(|column| column == "late"), &member.labels(|it| it.defaults), &PLAIN)
+            .unwrap();
+    assert!(banning.to_json().unwrap() == lacking.to_json().unwrap());
+}
+
+#[test]
+fn reasons_name_the_raw_column_that_made_a_grade_high() {
+    let member = Member::new();
+    let (grader, _) = member.fit(|it| it.defaults, PLAIN);
+    let find = |is: fn(&Person) -> bool| member.people.iter().position(is).unwrap();
+    let (late, poor) =
+        (find(|it| it.late > 2.0 && it.income > 0.0), find(|it| it.late < 0.0 && it.income < -2.0));
+    let customers = [late, poor, ROWS].map(|id| CustomerId::from(id as u64));
+    let notices = grader.notices(&member.table(), &customers).unwrap();
+    let first = |nth: usize| (notices[nth].reasons[0].column.as_str(), notices[nth].reasons[0].value.parse());
+    assert_eq!(
+        [first(0), first(1)],
+        [("late", Ok(member.people[late].late)), ("income", Ok(member.people[poor].income))]
+    );
+    assert_eq!(notices[0].grade.unwrap().to_string(), member.grades(&grader)[late]);
+    assert!(notices[2].grade.is_none() && notices[2].reasons.is_empty());
+}
+
+#[test]
+fn bad_input_is_refused_with_its_cause() {
+    let member = Member::new();
+    let refusal = |table, labels| format!("{:#}", grade::fit(table, &labels, &PLAIN).err().unwrap());
+    let strangers = member.file("strangers.csv", "default", (0..100).map(|id| format!("x{id},{}\n", id % 2)));
+    assert!(refusal(member.table(), strangers).contains("write their IDs alike"));
+    let twice =
+        member.file("twice.csv", "late,income,height,region", member.lines().chain(member.lines().take(1)));
+    assert!(refusal(twice, member.labels(|it| it.defaults)).contains("duplicate"));
+
+    let (grader, _) = member.fit(|it| it.defaults, PLAIN);
+    let error = grader.apply(&member.table().without(|column| column == "late"), Vec::new()).unwrap_err();
+    assert!(error.to_string().contains("`late` is gone"));
+}

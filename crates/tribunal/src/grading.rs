@@ -1,0 +1,190 @@
+//! `tribunal grade`, which a member runs where its raw table is. It reads and writes files, and nothing else.
+
+use std::{
+    fmt::Write as _,
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use charter::{Charter, CustomerId, Epsilon};
+use clap::{Args, Subcommand};
+use data::Source;
+use grade::{Findings, Grader, Notice, Reason, Settings};
+
+use crate::common::{print, write_whole};
+
+/// Without `--json`, only so many of the most exposed columns are listed.
+const LISTED_COLUMNS: usize = 20;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Fit a grader to labels, and show how much of each column its grades would expose
+    Fit(Fit),
+    /// Write the graded file, which is all that the member's trainer should be given
+    Apply(Apply),
+    /// Name the raw columns that counted most towards a customer's grade
+    Reasons(Reasons),
+}
+
+#[derive(Args)]
+pub struct Table {
+    /// The member's raw table, as Parquet or CSV
+    #[arg(long, value_name = "FILE")]
+    table: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Fit {
+    #[command(flatten)]
+    raw: Table,
+    /// A table of `customer_id` and `default`: the member's own outcomes, or the bank's `export labels`
+    #[arg(long, value_name = "FILE")]
+    labels: PathBuf,
+    /// Where to write the grader. Keep it as private as the table
+    #[arg(long, value_name = "GRADER")]
+    out: PathBuf,
+    /// The noise that the labels already carry: the charter's ε for the bank's, and off for true ones
+    #[arg(long, value_name = "E|off", default_value = "off")]
+    label_epsilon: Epsilon,
+    /// Widen the bands until no column's exposure is above this share, from 0 to 1
+    #[arg(long, value_name = "R2", value_parser = share)]
+    max_exposure: Option<f64>,
+    /// A grader whose grades the bank has had already, to count in the exposures. May be repeated
+    #[arg(long, value_name = "GRADER")]
+    earlier: Vec<PathBuf>,
+    /// Leave out the columns that this charter bans
+    #[arg(long, value_name = "FILE")]
+    charter: Option<PathBuf>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+pub struct Apply {
+    #[command(flatten)]
+    raw: Table,
+    /// What `grade fit` wrote
+    #[arg(long)]
+    grader: PathBuf,
+    /// The Parquet file to write, with `customer_id` and `grade`
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Reasons {
+    #[command(flatten)]
+    raw: Table,
+    /// The one that was in use when the decision was made
+    #[arg(long)]
+    grader: PathBuf,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[arg(required = true, value_name = "CUSTOMER", allow_negative_numbers = true)]
+    customers: Vec<CustomerId>,
+}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Fit(fit) => fit.run().await,
+            Self::Apply(apply) => apply.run().await,
+            Self::Reasons(reasons) => reasons.run(),
+        }
+    }
+}
+
+impl Fit {
+    async fn run(self) -> anyhow::Result<()> {
+        keep_inputs(
+            &self.out,
+            self.earlier.iter().chain([&self.raw.table, &self.labels]).chain(&self.charter),
+        )?;
+        let earlier: Vec<_> = self.earlier.iter().map(|file| read_grader(file)).collect::<Result<_, _>>()?;
+        let charter = self.charter.as_deref().map(cluster::config::read::<Charter>).transpose()?;
+        let settings = Settings {
+            label_epsilon: self.label_epsilon,
+            max_exposure: self.max_exposure,
+            earlier: &earlier,
+            charter: charter.as_ref(),
+        };
+        let (grader, findings) =
+            grade::fit(Source::at(&self.raw.table)?, &Source::at(&self.labels)?, &settings)?;
+        write_whole(&self.out, async |mut file| Ok(file.write_all(&grader.to_json()?)?)).await?;
+        findings.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+        print(self.json, &findings, self.describe(&findings)?)
+    }
+
+    fn describe(&self, findings: &Findings) -> anyhow::Result<String> {
+        let Findings { auc, auc_without_limit, exposure, band_width, labelled_rows, .. } = findings;
+        let mut text =
+            format!("From {labelled_rows} labelled rows, the grades have an AUC of about {auc:.3}.\n");
+        if self.max_exposure.is_some() {
+            writeln!(
+                text,
+                "Their bands are {band_width:.2} standard deviations wide. With no limit on exposure, the AUC would be {auc_without_limit:.3}."
+            )?;
+        }
+        let mut columns = Vec::from_iter(exposure);
+        columns.sort_by(|a, b| b.1.total_cmp(a.1));
+        let with = if self.earlier.is_empty() { "" } else { " and the earlier ones" };
+        writeln!(text, "The share of each column's variance that they{with} expose:")?;
+        for (column, exposure) in columns.iter().take(LISTED_COLUMNS) {
+            writeln!(text, "  {exposure:.2}  {column}")?;
+        }
+        if columns.len() > LISTED_COLUMNS {
+            writeln!(text, "  and {} less exposed, which --json lists", columns.len() - LISTED_COLUMNS)?;
+        }
+        Ok(text)
+    }
+}
+
+impl Apply {
+    async fn run(self) -> anyhow::Result<()> {
+        keep_inputs(&self.out, [&self.raw.table, &self.grader])?;
+        let (grader, table) = (read_grader(&self.grader)?, Source::at(&self.raw.table)?);
+        let rows = write_whole(&self.out, async |file| grader.apply(&table, file)).await?;
+        eprintln!("wrote the grades of {rows} customers to {}", self.out.display());
+        Ok(())
+    }
+}
+
+impl Reasons {
+    fn run(self) -> anyhow::Result<()> {
+        let notices = read_grader(&self.grader)?.notices(&Source::at(&self.raw.table)?, &self.customers)?;
+        let mut text = String::new();
+        for Notice { customer_id, grade, reasons } in &notices {
+            let grade = grade.map_or("no record, and so no grade".into(), |grade| format!("grade {grade}"));
+            writeln!(text, "Customer {customer_id} has {grade}.")?;
+            for Reason { column, value, log_odds } in reasons {
+                writeln!(text, "  {log_odds:+.2}  {column} = {value}")?;
+            }
+        }
+        print(self.json, &serde_json::json!({ "notices": notices }), text)
+    }
+}
+
+fn read_grader(file: &Path) -> anyhow::Result<Grader> {
+    let json = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    Grader::from_json(&json)
+        .with_context(|| format!("{} is not what `tribunal grade fit` writes", file.display()))
+}
+
+/// A raw table and its graded file tend to have the same name, so one slip could replace the first.
+fn keep_inputs<'a>(out: &Path, inputs: impl IntoIterator<Item = &'a PathBuf>) -> anyhow::Result<()> {
+    let Ok(real) = out.canonicalize() else { return Ok(()) };
+    let is_read = inputs.into_iter().any(|input| input.canonicalize().is_ok_and(|input| input == real));
+    ensure!(!is_read, "{} is one of this command's inputs; give --out another file", out.display());
+    Ok(())
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|share| (0.0..=1.0).contains(share))
+        .ok_or("give a share from 0 to 1, such as 0.5")
+}
