@@ -66,7 +66,7 @@ if __name__ == "__main__":
         count(folder, received)
     else:
         Path(received).mkdir(exist_ok=True)
-        customers = tribunal(folder, "customers", "--count", "5000")
+        customers = tribunal(folder, "export", "customers", "--count", "5000")
         with ProcessPoolExecutor(CLIENTS) as pool:
             # Half send single requests, and half send batches of 20.
             clients = [pool.submit(ask, folder, received, customers, at % 2 * 20) for at in range(CLIENTS)]
