@@ -72,6 +72,21 @@ synced. The commit "Try handing a group to the writer as soon as it has 32 decis
 76, 103 and 111 thousand against 70, 109 and 87, and at 1,024 connections 87, 74 and 86 against 71, 95 and 96. That is no gain that we could
 see, for up to twelve times the syncs, so it was reverted. On a quiet machine, handing over at 128 decisions [did gain](gateway-efficiency.md), and that is in use.
 
+## Who remembers a stream
+
+A stream that is deleted whole leaves no file to say so. At first each stream's opening record named the stream before it, and the ledger forgot a stream
+once that record was stored. A reviewer deleted one gateway's stream for a day. The check of that day passed, because the witness lay in the next day's folder,
+which it did not read. With that record deleted too, the full check passed. So did deleting the oldest day, which we had taken for retention.
+
+| option | why not |
+|---|---|
+| Have the daily check read the next day's opening records. | A gateway that was down for a week names its stream a week later, and one deletion still hides it. |
+| Keep every stream in the ledger. | The ledger must stay bounded, and it can be restored from a backup. |
+| **An index in the store, outside the log's folder, and the newest 4,096 streams in the ledger.** | Chosen. Hiding a stream now takes the ledger as well as the store. It is less code, since opening records are gone. |
+
+Nothing is now taken to have been deleted on purpose: the operator says so, with `--since`. Each gateway repeats its announcement every minute. Otherwise a ledger
+from a backup would go on calling an old stream open, and an open stream is allowed to have no files.
+
 ## The first design
 
 Each thread copied its answers to a buffer, which was written as Parquet every 2 s. No answer waited. We had rejected a write-ahead file as

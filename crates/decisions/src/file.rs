@@ -1,7 +1,6 @@
 //! The log's files in the bank's store. A stream's folder is `decisions/day=<date>/<stream>/`, and holds:
 //!
 //! - `<first sequence number>-<rows>-<digest>.parquet`: decisions, and the digest of the file before;
-//! - `_opened-<digest>.json`: an [`Opening`];
 //! - `_closed-<digest>.json`: a [`Closing`], once the stream is known to be whole;
 //! - `_damaged-<digest>.msgpack`: a segment that could be read only in part, in case more can be saved.
 //!
@@ -12,10 +11,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use charter::Digest;
 use chrono::NaiveDate;
-use cluster::{
-    store::{Store, StoreError},
-    wire,
-};
+use cluster::wire;
 use parquet::{
     arrow::{ArrowWriter, arrow_reader::ParquetRecordBatchReaderBuilder},
     file::metadata::KeyValue,
@@ -34,13 +30,6 @@ pub const FOLDER: &str = "decisions";
 const PREVIOUS: &str = "tribunal.previous";
 /// Rows are turned into columns this many at a time, which stay in the processor's cache.
 const TABLE_ROWS: usize = 2048;
-
-/// Shows that a stream exists even if all its decisions are lost.
-#[derive(Serialize, Deserialize)]
-pub struct Opening {
-    /// The gateway's streams just before this one, so that a folder which vanishes whole is missed.
-    pub earlier: Vec<Stream>,
-}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Closing {
@@ -67,15 +56,8 @@ pub struct Name {
 #[derive(Clone, Copy)]
 pub enum Kind {
     Decisions { first: u64, rows: u32 },
-    Opening,
     Closing,
     DamagedSegment,
-}
-
-/// Stores a stream's opening record.
-pub async fn announce(store: &Store, stream: &Stream, earlier: Vec<Stream>) -> Result<(), StoreError> {
-    let file = File::new(stream, "_opened", "json", wire::json(&Opening { earlier }));
-    store.put(&file.name, file.bytes).await
 }
 
 impl File {
@@ -145,7 +127,6 @@ impl Name {
         let mut path = name.rsplit('/');
         let (title, digest) = path.next()?.split_once('.')?.0.rsplit_once('-')?;
         let kind = match title {
-            "_opened" => Kind::Opening,
             "_closed" => Kind::Closing,
             "_damaged" => Kind::DamagedSegment,
             numbers => {

@@ -119,7 +119,8 @@ impl fmt::Display for Gap {
             Loss::Unclosed => write!(
                 f,
                 "it has no closing record, so any decisions from number {from} on are missing; if the \
-                 gateway's disk has survived, starting the gateway on it recovers them"
+                 gateway's disk has survived, starting the gateway on it recovers them, and if the day was \
+                 deleted on purpose, `--since` leaves it out"
             ),
         }
     }

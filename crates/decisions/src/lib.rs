@@ -8,12 +8,14 @@
 //! 3. `converter`: each finished segment becomes a Parquet `file`, which names the digest of the one before.
 //! 4. `outbox`: the file waits on the disk until the bank's store takes it.
 //!
-//! Decisions are numbered within a [`Stream`]. A [`Search`] reads them back, and states every [`Gap`].
+//! Decisions are numbered within a [`Stream`], and the [`index`] names every stream. A [`Search`] reads them back,
+//! and states every [`Gap`].
 
 mod columns;
 mod converter;
 mod file;
 mod gaps;
+pub mod index;
 mod log;
 mod outbox;
 mod search;
@@ -24,7 +26,6 @@ mod writer;
 
 pub use chrono::NaiveDate as Day;
 pub use columns::Decision;
-pub use file::announce;
 pub use gaps::{Coverage, Gap, Loss};
 pub use log::Log;
 pub use outbox::Counts;

@@ -15,12 +15,12 @@ use chrono::NaiveDate;
 use cluster::{blocking, store::Store};
 use futures::{StreamExt, TryStreamExt, stream};
 use parquet::{arrow::ArrowWriter, file::metadata::KeyValue};
-use serde::de::DeserializeOwned;
 
 use crate::{
     columns::{self, APPLICATION_ID, CUSTOMER_ID, Rows},
-    file::{self, Closing, FOLDER, File, Kind, Name, Opening},
+    file::{self, Closing, FOLDER, File, Kind, Name},
     gaps::{Chain, Coverage},
+    index,
     stream::{Origin, Stream},
 };
 
@@ -33,6 +33,8 @@ const COVERAGE: &str = "tribunal.coverage";
 pub struct Search {
     /// In UTC.
     pub day: Option<NaiveDate>,
+    /// Days before this one are neither read nor missed.
+    pub since: Option<NaiveDate>,
     pub customer: Option<CustomerId>,
     pub application_id: Option<String>,
     pub witnessed: Witnessed,
@@ -132,7 +134,8 @@ impl Search {
     /// Every stream that has left any trace.
     async fn inventories(&self, store: &Store) -> Result<BTreeMap<Stream, Inventory>> {
         let folder = self.day.map_or(FOLDER.into(), file::folder);
-        let (mut streams, mut named) = (BTreeMap::<_, Inventory>::new(), Vec::new());
+        let known = index::list(store).await?.into_iter().chain(self.witnessed.begun.iter().cloned());
+        let mut streams: BTreeMap<_, _> = known.map(|stream| (stream, Inventory::default())).collect();
         for name in store.list(&folder).await? {
             let Some(Name { stream, kind, digest }) = Name::parse(&name) else {
                 tracing::warn!("{name} is not a file of the decision log, and is left out");
@@ -144,21 +147,14 @@ impl Search {
                     let rows = first..first + u64::from(rows);
                     inventory.parts.entry(first).or_default().push(Part { name, rows, digest });
                 }
-                Kind::Opening => named.extend(record::<Opening>(store, &name).await?.map(|it| it.earlier)),
                 Kind::Closing => {
-                    let both = inventory.closing.into_iter().chain(record(store, &name).await?);
+                    let both = inventory.closing.into_iter().chain(closing(store, &name).await?);
                     inventory.closing = both.max_by_key(|closing| (closing.decisions, !closing.recovered));
                 }
                 Kind::DamagedSegment => {}
             }
         }
-        // Days before the oldest in the store are taken to have been deleted on purpose.
-        let oldest = streams.keys().next().map(|stream| stream.day);
-        for stream in named.into_iter().flatten().chain(self.witnessed.begun.iter().cloned()) {
-            if self.day.map_or(Some(stream.day) >= oldest, |day| day == stream.day) {
-                streams.entry(stream).or_default();
-            }
-        }
+        streams.retain(|it, _| self.day.is_none_or(|day| it.day == day) && Some(it.day) >= self.since);
         ensure!(!streams.is_empty(), "the bank's store has no decisions under {folder}/");
         Ok(streams)
     }
@@ -206,7 +202,7 @@ fn keep_equal(table: RecordBatch, (column, text): &(&str, Option<String>)) -> Re
 }
 
 /// A damaged record counts as absent.
-async fn record<T: DeserializeOwned>(store: &Store, name: &str) -> Result<Option<T>> {
+async fn closing(store: &Store, name: &str) -> Result<Option<Closing>> {
     let file = store.get(name).await?.and_then(|bytes| File::checked(name, bytes));
     Ok(file.and_then(|file| serde_json::from_slice(&file.bytes).ok()))
 }

@@ -190,9 +190,11 @@ async fn decisions_are_found_by_day_customer_and_application_with_every_alert() 
     assert_eq!(theirs.iter().map(|row| &row["sequence"]).collect::<Vec<_>>(), [4999, 1]);
     assert_eq!(gaps, []);
     fs::remove_dir_all(site.path("store/decisions/day=2027-01-01")).unwrap();
-    assert_eq!(site.logged().await, (vec![7, 4999], vec![]), "a day can be deleted by itself");
     let witnessed = Witnessed { begun: [yesterday].into(), ..Witnessed::default() };
-    assert_eq!(site.search(Search { witnessed, ..Search::default() }).await.1, []);
+    let search = Search { witnessed, ..Search::default() };
+    assert_eq!(site.search(search.clone()).await.1, [(0, None, Loss::Unclosed)], "the oldest day is missed");
+    let (rest, gaps) = site.search(Search { since: day, ..search }).await;
+    assert_eq!((rest.len(), gaps), (2, vec![]), "a day can be deleted by itself");
 
     let (found, _) =
         site.search(Search { day, application_id: Some("A-1".into()), ..Search::default() }).await;
@@ -269,7 +271,7 @@ async fn any_file_that_is_deleted_or_changed_in_the_store_is_a_gap() {
 }
 
 #[tokio::test]
-async fn a_stream_that_left_no_file_is_missed_by_the_next_one_or_by_a_witness() {
+async fn a_stream_that_left_no_file_is_missed_by_the_index_or_by_a_witness() {
     let site = Site::with_one_segment();
     let lost = site.start(&[0..1, 1..2]).await;
     let (stream, mut search) = (stream_of(&lost), Search::default());
@@ -281,7 +283,7 @@ async fn a_stream_that_left_no_file_is_missed_by_the_next_one_or_by_a_witness() 
     assert_eq!(site.search(search).await.1, []);
 
     let next = site.start(&[2..3, 3..4]).await;
-    decisions::announce(&site.store, &stream_of(&next), vec![stream]).await.unwrap();
+    decisions::index::add(&site.store, &[stream].into()).await.unwrap();
     stop(next).await;
     assert_eq!(site.logged().await, (vec![2, 3], vec![(0, None, Loss::Unclosed)]));
 }

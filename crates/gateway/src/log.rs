@@ -5,16 +5,14 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use cluster::{Node, config::Limits, ledger::Ledger, store::Store};
 use control::ledger::streams;
 use decisions::{Counts, Origin, Settings, Stream};
-use tokio::{
-    task::JoinHandle,
-    time::{sleep, timeout},
-};
+use tokio::{task::JoinHandle, time::timeout};
 
 use super::answer::{Answer, Refusal};
 
 /// How long a gateway that is stopping tries to store its last decisions.
 const LAST_CALL: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_secs(1);
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Log {
     log: Arc<decisions::Log>,
@@ -67,33 +65,29 @@ impl Log {
         }
     }
 
-    /// Makes each new stream known outside this disk, so that losing the disk shows as a gap.
+    /// Makes each new stream known outside this disk, so that losing it shows as a gap. That is repeated
+    /// now and then, since a ledger or a store that was restored from a backup has forgotten it.
     pub async fn keep_announcing(&self, ledger: &Ledger) -> Infallible {
         let mut streams = self.log.stream();
         loop {
-            let stream = streams.borrow_and_update().clone();
-            let announce = async {
-                while let Some(stream) = &stream
-                    && let Err(error) = self.announce(ledger, stream).await
-                {
-                    tracing::warn!(%stream, "cannot announce the decision log's stream yet: {error:#}");
-                    sleep(RETRY).await;
-                }
-                std::future::pending::<Infallible>().await
-            };
-            tokio::select! {
-                _ = streams.changed() => {}
-                never = announce => match never {},
+            let (stream, mut pause) = (streams.borrow_and_update().clone(), ANNOUNCE_EVERY);
+            if let Some(stream) = stream
+                && let Err(error) = self.announce(ledger, &stream).await
+            {
+                tracing::warn!(%stream, "cannot announce the decision log's stream yet: {error:#}");
+                pause = RETRY;
             }
+            timeout(pause, streams.changed()).await.ok();
         }
     }
 
-    /// The ledger hears of a stream first, and forgets it once the next stream's opening record names it.
+    /// Either the ledger or the store is told even if the other is away. The store's index also gains the
+    /// streams that it missed in such an outage.
     async fn announce(&self, ledger: &Ledger, stream: &Stream) -> anyhow::Result<()> {
         let entered = streams::enter(ledger, &self.gateway, &stream.to_string()).await;
-        let earlier = entered.iter().flatten().filter_map(|name| name.parse().ok()).collect();
-        decisions::announce(&self.store, stream, earlier).await?;
-        Ok(streams::remove(ledger, &entered?).await?)
+        let known = entered.iter().flatten().filter_map(|name| name.parse().ok());
+        decisions::index::add(&self.store, &known.chain([stream.clone()]).collect()).await?;
+        Ok(entered.map(drop)?)
     }
 
     pub async fn close(&self, shipping: JoinHandle<()>) {

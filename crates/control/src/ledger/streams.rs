@@ -1,7 +1,7 @@
-//! The latest streams of each gateway's decision log.
+//! The latest streams of the decision log.
 //!
-//! A gateway may start, answer and lose its disk while the bank's store is away. The store then holds
-//! no trace of that stream, and only its entry here shows the gap.
+//! A gateway may start, answer and lose its disk while the bank's store is away, or someone may delete a
+//! stream from the store together with its place in the index. Only its entry here then shows the gap.
 
 use std::time::Duration;
 
@@ -14,8 +14,7 @@ use super::{
     keys::{HEARTBEATS, LOG_STREAMS},
 };
 
-/// A gateway's entries are removed once its next stream's opening record is in the store. Beyond this many,
-/// the oldest go regardless: those of retired gateways, and those from a very long outage of the store.
+/// Beyond this many, the oldest go. That is more than a year of streams for ten gateways.
 const MAX_ENTRIES: usize = 4096;
 /// A gateway whose heartbeat does not change for this long is taken to have stopped.
 const SILENCE: Duration = Duration::from_secs(3);
@@ -27,20 +26,14 @@ pub struct Listed {
     pub open: bool,
 }
 
-/// Enters a stream, and returns the gateway's earlier ones.
+/// Enters a stream as its gateway's latest, and returns every stream that the ledger knows.
 pub async fn enter(ledger: &Ledger, gateway: &str, stream: &str) -> Result<Vec<String>, LedgerError> {
     ledger.put(&format!("{LOG_STREAMS}{stream}"), gateway.to_owned().into(), &[]).await?;
     let entries = newest_first(ledger).await?;
-    remove(ledger, &Vec::from_iter(entries.iter().skip(MAX_ENTRIES).map(name))).await?;
-    let own = entries.iter().filter(|entry| entry.value == gateway).map(name);
-    Ok(own.filter(|name| name != stream).collect())
-}
-
-pub async fn remove(ledger: &Ledger, streams: &[String]) -> Result<(), LedgerError> {
-    for stream in streams {
-        ledger.delete(&format!("{LOG_STREAMS}{stream}"), &[]).await?;
+    for entry in entries.iter().skip(MAX_ENTRIES) {
+        ledger.delete(&entry.key, &[]).await?;
     }
-    Ok(())
+    Ok(entries.iter().map(name).collect())
 }
 
 /// Takes a second or so, to see which gateways are running.

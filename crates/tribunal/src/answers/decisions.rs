@@ -24,6 +24,9 @@ pub struct Decisions {
     /// Only this day's, in UTC
     #[arg(long, value_name = "YYYY-MM-DD")]
     day: Option<Day>,
+    /// Only those from this day on. Use it once earlier days have been deleted on purpose
+    #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "day")]
+    since: Option<Day>,
     /// Only this customer's
     #[arg(long, value_name = "ID", allow_negative_numbers = true)]
     customer: Option<CustomerId>,
@@ -42,8 +45,8 @@ impl Decisions {
     pub async fn run(self) -> anyhow::Result<()> {
         let store = Store::open(&self.cluster.config()?.store)?;
         let witnessed = witnessed(&self.cluster).await;
-        let Self { day, customer, application_id, check, out, .. } = self;
-        let search = Search { day, customer, application_id, witnessed };
+        let Self { day, since, customer, application_id, check, out, .. } = self;
+        let search = Search { day, since, customer, application_id, witnessed };
         let coverage = match out {
             Some(out) => export(&search, &store, &out).await?,
             None if check => search.check(&store).await?,

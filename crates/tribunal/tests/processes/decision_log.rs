@@ -105,6 +105,50 @@ async fn no_answer_is_lost_to_a_stop_or_a_crash_and_a_destroyed_disk_is_a_gap() 
     success(exported);
 }
 
+#[tokio::test]
+async fn a_stream_that_is_deleted_after_midnight_is_missed_whatever_goes_with_it() {
+    let mut consortium = serving(60_000).await;
+    consortium.restart_with_a_movable_clock(GATEWAY).await;
+    consortium.ready(GATEWAY).await;
+    let mut streams: Vec<String> = Vec::new();
+    for day in 1..=3 {
+        consortium.go_to_day(day);
+        let id = format!("A-{day}");
+        let (path, body) = &requests(&consortium.customers()[0].to_string(), &id)[0];
+        assert_eq!(consortium.client().post(0, path, body.clone()).await.unwrap().0, 200);
+        eventually("the day's stream is stored and known to be open", async || {
+            let found = consortium.command(&["decisions", "--application-id", &id]).await.stdout;
+            let Ok(row) = serde_json::from_slice::<Value>(&found) else { return false };
+            let coverage = coverage(&consortium).await;
+            coverage["open"] == json!([row["stream"]]) && coverage["gaps"] == json!([])
+        })
+        .await;
+        streams.push(coverage(&consortium).await["open"][0].as_str().unwrap().into());
+    }
+    let (store, lost) = (consortium.cluster.store("bank"), &streams[0]);
+    let folder = |stream: &str| store.join(format!("decisions/day={}/{stream}", &stream[..10]));
+    let is_missed = async || {
+        for day in [&["--day", &lost[..10]][..], &[]] {
+            let checked = consortium.command(&[&["decisions", "--check"], day].concat()).await;
+            assert!(String::from_utf8_lossy(&checked.stderr).contains(&format!("gap in the stream {lost}")));
+            assert_fails_naming(checked, &["not complete"]);
+        }
+    };
+    fs::remove_dir_all(folder(lost)).unwrap();
+    is_missed().await;
+
+    // Now nothing in the store names it, and no older day is left.
+    consortium.signal(GATEWAY, Signal::TERM);
+    eventually("it stops", async || consortium.nodes(GATEWAY)[0].running().is_none()).await;
+    fs::remove_dir_all(store.join("decision-streams")).unwrap();
+    let later = |day: &fs::DirEntry| day.file_name().to_str().unwrap()[4..] >= streams[1][..10];
+    for day in fs::read_dir(store.join("decisions")).unwrap().map(Result::unwrap).filter(|day| !later(day)) {
+        fs::remove_dir_all(day.path()).unwrap();
+    }
+    is_missed().await;
+    success(consortium.command(&["decisions", "--check", "--since", &streams[1][..10]]).await);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gateway_that_cannot_write_refuses_by_every_protocol_until_it_can() {
     let mut consortium = serving(2000).await;

@@ -15,6 +15,7 @@ mod edge;
 mod explanations;
 mod fair_lending;
 mod interfaces;
+mod movable_clock;
 mod no_record;
 mod observability;
 mod onboarding;

@@ -1,9 +1,6 @@
 //! The schedule fires once a night, whatever happens to the coordinators, the ledger or the date.
 
-use std::{
-    fs,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
 use charter::{RunId, Version};
 use commit::{Job, Outcome, Record};
@@ -16,21 +13,6 @@ use tokio::time::sleep;
 use super::damage::empty;
 use crate::support::*;
 
-/// The date is ahead by as many days as the link that `DAYS` names says.
-const MOVABLE_CLOCK: &str = r#"
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-
-int clock_gettime(clockid_t clock, struct timespec *now) {
-    char days[16] = {0};
-    int failed = syscall(SYS_clock_gettime, clock, now);
-    if (clock == CLOCK_REALTIME && readlink(getenv("DAYS"), days, 15) > 0) now->tv_sec += atol(days) * 86400;
-    return failed;
-}
-"#;
-
 /// Longer than the scheduler takes to start a run that is due.
 const REST: Duration = Duration::from_millis(1500);
 
@@ -40,7 +22,7 @@ struct Calendar {
 }
 
 impl Calendar {
-    /// The real time of day is far from the schedule's, so only [`Self::go_to_day`] begins a night.
+    /// The real time of day is far from the schedule's, so only [`Consortium::go_to_day`] begins a night.
     async fn up(towers_every_nights: u32) -> Self {
         let hour = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 + 12) % 24;
         let world = synth::Settings { customers: 1000, features: 6, members: 3, ..Default::default() };
@@ -49,20 +31,8 @@ impl Calendar {
         );
         let mut consortium = Consortium::up_with(world, |settings| settings.amendments.push(schedule)).await;
 
-        let preload = consortium.preload("clock", MOVABLE_CLOCK);
-        let days = format!("DAYS={}", text(&consortium.cluster.dir.join("days")));
-        consortium.kill("coordinator").await;
-        for node in consortium.cluster.nodes.iter_mut().filter(|node| node.name.contains("coordinator")) {
-            node.command.splice(..0, ["env".into(), preload.clone(), days.clone()]);
-        }
-        consortium.start("coordinator");
+        consortium.restart_with_a_movable_clock("coordinator").await;
         Self { operator: consortium.operator(), consortium }
-    }
-
-    fn go_to_day(&self, day: i64) {
-        let [next, days] = ["next", "days"].map(|name| self.consortium.cluster.dir.join(name));
-        std::os::unix::fs::symlink(day.to_string(), &next).unwrap();
-        fs::rename(next, days).unwrap();
     }
 
     async fn until(&self, what: &str, holds: impl Fn(&Record) -> bool) -> Record {
@@ -98,7 +68,7 @@ async fn each_night_has_one_run_through_failovers_outages_and_jumps_of_the_clock
 
     // The leader dies, with its disk, just after it has begun the night's run.
     calendar.consortium.signal("bank-trainer", Signal::STOP);
-    calendar.go_to_day(1);
+    calendar.consortium.go_to_day(1);
     calendar.until("the first night's run begins", |record| record.last_run() == RunId(1)).await;
     let leader = calendar.leader().await;
     calendar.consortium.kill(&leader.name).await;
@@ -112,7 +82,7 @@ async fn each_night_has_one_run_through_failovers_outages_and_jumps_of_the_clock
     calendar.consortium.signal("bank-trainer", Signal::STOP);
     let refresh = tokio::spawn(calendar.consortium.command(&["refresh"]));
     calendar.until("the refresh begins", |record| record.active_run().is_some()).await;
-    calendar.go_to_day(2);
+    calendar.consortium.go_to_day(2);
     sleep(REST).await;
     calendar.consortium.signal("bank-trainer", Signal::CONT);
     success(refresh.await.unwrap());
@@ -120,22 +90,22 @@ async fn each_night_has_one_run_through_failovers_outages_and_jumps_of_the_clock
 
     // The ledger is down for one night, and into a later one.
     calendar.consortium.kill("ledger").await;
-    calendar.go_to_day(3);
+    calendar.consortium.go_to_day(3);
     sleep(REST).await;
-    calendar.go_to_day(5);
+    calendar.consortium.go_to_day(5);
     calendar.consortium.start("ledger");
     calendar.has_trained(4).await;
 
     // The clock leaps ahead, and comes back to a night that is done.
-    calendar.go_to_day(300);
+    calendar.consortium.go_to_day(300);
     calendar.has_trained(5).await;
-    calendar.go_to_day(5);
+    calendar.consortium.go_to_day(5);
     sleep(REST).await;
 
     // The leader freezes as a night begins, and wakes to find it still due in its own memory.
     let leader = calendar.leader().await;
     leader.signal(Signal::STOP);
-    calendar.go_to_day(6);
+    calendar.consortium.go_to_day(6);
     calendar.has_trained(6).await;
     leader.signal(Signal::CONT);
     sleep(REST).await;
@@ -154,7 +124,7 @@ async fn towers_are_trained_every_third_night_and_the_heads_follow_the_labels_in
     let calendar = Calendar::up(3).await;
     calendar.until("the schedule begins", |record| !record.nights.done().is_empty()).await;
     let night = async |day: u64| {
-        calendar.go_to_day(day as i64);
+        calendar.consortium.go_to_day(day as i64);
         let served = |record: &Record| record.serving.version() == Some(Version(day));
         let mut record = calendar.until("the night's version is served", served).await;
         (record.runs.pop().unwrap(), record.serving.active.unwrap().manifest.contents, record.draw)
