@@ -1,6 +1,6 @@
 //! Scoring needs only gateways and embedders, for as long as a lease lasts.
 
-use std::time::Duration;
+use std::{collections::HashMap, fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
 
 use client::Status;
 use lab::{
@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use servers::{Etcd, S3};
 
 use super::scene::{BOTH, Scene};
-use crate::support::{Consortium, assert_fails_naming, eventually, outlast_presence, success};
+use crate::support::{Consortium, assert_fails_naming, eventually, outlast_presence, success, text};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn scoring_rides_out_the_loss_of_coordinators_trainers_and_stores() {
@@ -152,4 +152,62 @@ async fn scoring_rides_out_etcd_elections() {
     heard.assert_full();
     assert_eq!(heard.versions(), [1, 2, 3]);
     scene.check().await;
+}
+
+/// Adds a line to `NOTES` for each sync: the file's inode, and how many of its bytes are now safe.
+const NOTED_SYNCS: &str = r#"
+#include <fcntl.h>
+#include <stdio.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int noted(long call, int file) {
+    struct stat synced;
+    int notes = open(NOTES, O_WRONLY | O_APPEND | O_CREAT, 0600);
+    if (!fstat(file, &synced)) dprintf(notes, "%lu %ld\n", synced.st_ino, synced.st_size);
+    close(notes);
+    return syscall(call, file);
+}
+int fdatasync(int file) { return noted(SYS_fdatasync, file); }
+int fsync(int file) { return noted(SYS_fsync, file); }"#;
+
+#[tokio::test]
+async fn a_gateway_that_loses_power_serves_again_from_its_own_disk_alone() {
+    let mut consortium = Consortium::without_standbys().await;
+    let notes = consortium.cluster.dir.join("syncs");
+    let preload =
+        consortium.preload("noted-syncs", &format!("#define NOTES {:?}{NOTED_SYNCS}", text(&notes)));
+    consortium.signal("gateway", Signal::TERM);
+    eventually("it stops", async || consortium.nodes("gateway")[0].running().is_none()).await;
+    let gateway = consortium.cluster.nodes.iter_mut().find(|node| node.name.contains("gateway")).unwrap();
+    gateway.command.splice(..0, ["env".into(), preload]);
+    consortium.start("gateway");
+    consortium.train().await;
+    consortium.ready("gateway").await;
+    let customers = consortium.customers();
+    let before = consortium.client().score_all(&customers, false).await.unwrap();
+
+    consortium.kill("gateway").await;
+    let note = |line: &str| line.split_once(' ').map(|(inode, bytes)| (inode.parse(), bytes.parse()));
+    let notes = fs::read_to_string(notes).unwrap();
+    let synced = notes.lines().filter_map(note).map(|(inode, bytes)| (inode.unwrap(), bytes.unwrap()));
+    let lost = drop_unsynced(&consortium.nodes("gateway")[0].data_dir.join("cache"), &synced.collect());
+    assert_eq!(lost, 0, "bytes of the bundle were never synced");
+    fs::remove_dir_all(consortium.cluster.store("bank").join("sealed")).unwrap();
+    consortium.start("gateway");
+    consortium.ready("gateway").await;
+    let client = consortium.client();
+    eventually("it answers as before", async || client.score_all(&customers, false).await.unwrap() == before)
+        .await;
+}
+
+/// Cuts each file below `path` to what was synced of it, and returns how many bytes that took.
+fn drop_unsynced(path: &Path, synced: &HashMap<u64, u64>) -> u64 {
+    let metadata = fs::metadata(path).unwrap();
+    if metadata.is_dir() {
+        return fs::read_dir(path).unwrap().map(|entry| drop_unsynced(&entry.unwrap().path(), synced)).sum();
+    }
+    let safe = synced.get(&metadata.ino()).map_or(0, |&bytes| bytes.min(metadata.len()));
+    fs::File::options().write(true).open(path).unwrap().set_len(safe).unwrap();
+    metadata.len() - safe
 }
