@@ -4,6 +4,7 @@
 mod chain;
 mod draws;
 mod nights;
+pub mod presence;
 mod record;
 mod reports;
 pub mod rollout;

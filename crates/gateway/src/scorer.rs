@@ -6,11 +6,10 @@ use std::sync::Arc;
 
 use bundle::Bundle;
 use charter::{Charter, CustomerId, FieldValues, MAX_MEMBERS, MemberSet};
-use control::clock;
 
 use crate::{
     answer::{Answer, Explanation, Refusal},
-    versions::Versions,
+    versions::{Served, Versions},
 };
 
 /// There is a panel for each pair of members, and the bench.
@@ -27,11 +26,10 @@ pub struct Scorer {
 impl Scorer {
     /// For a request that has already arrived.
     pub async fn pin(versions: &Versions) -> Result<Self, Refusal> {
-        let served = versions.pin().await?;
-        let (now, grace) = (clock::now(), served.bundle.charter.policy.absence_grace());
-        let missing = served.presence.missing(now);
-        let recently_present = served.presence.were_present_within(missing, grace, now);
-        Ok(Self { bundle: served.bundle, missing, recently_present })
+        let Served { bundle, presence } = versions.pin().await?;
+        let absence = presence.roll_call(versions.patience).await?;
+        let recently_present = absence.longest < bundle.charter.policy.absence_grace();
+        Ok(Self { bundle, missing: absence.missing, recently_present })
     }
 
     pub fn charter(&self) -> &Charter {

@@ -48,8 +48,8 @@ pub struct Versions {
     cache: Cache,
     members: Arc<Members>,
     metrics: Arc<Metrics>,
-    /// How long a request waits for a read of the ledger, if the lease does not cover it.
-    patience: Duration,
+    /// How long a request waits for a read of the ledger, if the lease does not cover it, or for replies.
+    pub patience: Duration,
     known: watch::Sender<Known>,
     /// A request is waiting for a fresh read of the ledger.
     wanted_now: Notify,
@@ -141,14 +141,6 @@ impl Versions {
     /// had seen, at any gateway, before they did.
     pub async fn pin(&self) -> Result<Served, Refusal> {
         let arrived = clock::now();
-        let served = self.under_lease(arrived).await?;
-        if !served.presence.missing(arrived).is_empty() {
-            timeout(self.patience, self.members.catch_up(&served.presence)).await.ok();
-        }
-        Ok(served)
-    }
-
-    async fn under_lease(&self, arrived: Moment) -> Result<Served, Refusal> {
         let patience = match &*self.known.borrow() {
             known if known.lease.covers(arrived) => return known.pin(arrived),
             // A ledger that answered lately is only slow, and is as slow for every other gateway.

@@ -47,6 +47,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         node: node.clone(),
     };
 
+    net::mark_low_delay(&listener);
     let gateway = node.bank(Role::Gateway);
     let routes = Routes::new(embedder_server::EmbedderServer::new(embedder));
     let serve =

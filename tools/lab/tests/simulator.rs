@@ -38,8 +38,18 @@ fn rollout_keeps_its_promises() -> Result<(), Failure> {
 }
 
 #[test]
+fn presence_keeps_its_promises() -> Result<(), Failure> {
+    let tally = run(simulation(Protocol::Presence, None), 0..SCHEDULES)?;
+    assert_reached(
+        &tally,
+        &["degraded answers", "pings lost", "refusals for too few members", "refusals in doubt"],
+    );
+    Ok(())
+}
+
+#[test]
 fn a_seed_replays_exactly() {
-    for protocol in [Protocol::Training, Protocol::Rollout] {
+    for protocol in [Protocol::Training, Protocol::Rollout, Protocol::Presence] {
         let once = |seeds| run(simulation(protocol, None), seeds);
         assert_eq!(once(0..50), once(0..50));
         assert_ne!(once(0..50), once(50..100));
@@ -78,4 +88,19 @@ fn each_flaw_in_rollout_is_caught() {
     ] {
         assert!(matches!(catch(Protocol::Rollout, flaw), Broken::WentBackwards { .. }), "{flaw:?}");
     }
+}
+
+#[test]
+fn each_flaw_in_presence_is_caught() {
+    let catch = |flaw| catch(Protocol::Presence, flaw);
+    assert!(matches!(
+        catch(Flaw::PresenceFromReply),
+        Broken::WronglyPresent { .. } | Broken::GraceRenewed { .. }
+    ));
+    assert!(matches!(catch(Flaw::LateReplyRenewsGrace), Broken::GraceRenewed { .. }));
+    assert!(matches!(catch(Flaw::NoSelfDoubt), Broken::WronglyMissing { .. }));
+    assert!(matches!(catch(Flaw::DoubtEndsWithTheQueue), Broken::WronglyMissing { .. }));
+    assert!(matches!(catch(Flaw::DoubtForgives), Broken::WronglyPresent { .. }));
+    assert_eq!(catch(Flaw::DoubtOnOneAbsence), Broken::NeedlessDoubt);
+    assert_eq!(catch(Flaw::SilenceIsCongestion), Broken::NeedlessDoubt);
 }

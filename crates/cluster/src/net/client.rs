@@ -1,10 +1,13 @@
-use std::{io, sync::Arc};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use charter::Role;
 use http::uri::Authority;
 use hyper_util::rt::TokioIo;
 use rustls::{ClientConfig, pki_types::ServerName};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    time::timeout,
+};
 use tokio_rustls::TlsConnector;
 use tonic::transport::{Channel, Endpoint};
 
@@ -48,6 +51,7 @@ pub(crate) fn over_tls(
     name: &str,
     account: Option<Arc<Account>>,
 ) -> Result<Channel, NetError> {
+    let is_for_pings = name == role_name(Role::Embedder);
     let name = ServerName::try_from(name.to_owned()).map_err(|_| NetError::Address(name.to_owned()))?;
     let connector = TlsConnector::from(Arc::new(tls));
     let connect = tower::service_fn(move |uri: http::Uri| {
@@ -56,6 +60,9 @@ pub(crate) fn over_tls(
             let address = uri.authority().map_or("", Authority::as_str);
             let connected = timeout(CONNECT_TIMEOUT, async {
                 let socket = match &account {
+                    Some(account) if is_for_pings => {
+                        connect_low_delay(account.resolve(address).await?).await?
+                    }
                     Some(account) => TcpStream::connect(&account.resolve(address).await?[..]).await?,
                     None => TcpStream::connect(address).await?,
                 };
@@ -75,4 +82,21 @@ pub(crate) fn over_tls(
         }
     });
     Ok(endpoint.connect_with_connector_lazy(connect))
+}
+
+/// The socket is marked before it connects, so that its first packet does not queue either.
+async fn connect_low_delay(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let mut failure = io::Error::other("the name has no address");
+    for address in addresses {
+        let connect = async {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            mark_low_delay(&socket);
+            socket.connect(address).await
+        };
+        match connect.await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
 }

@@ -8,7 +8,7 @@ mod public;
 
 mod server;
 
-use std::{net::IpAddr, time::Duration};
+use std::{net::IpAddr, os::fd::AsFd, time::Duration};
 
 pub use client::channel;
 pub use connection_table::Caller;
@@ -43,6 +43,17 @@ pub enum NetError {
     Address(String),
     #[error(transparent)]
     Identity(#[from] IdentityError),
+}
+
+/// Asks the queues on the way to let this socket's packets go first. A listener passes that on to its
+/// connections. It is only a hint, so a system that refuses it is no error.
+pub fn mark_low_delay(socket: &impl AsFd) {
+    /// The code point AF22, which is for "low-latency data" in RFC 4594. It also has the older low-delay bit,
+    /// by which Linux chooses a packet's priority.
+    const TRAFFIC_CLASS: u32 = 0x50;
+    let socket = socket2::SockRef::from(socket);
+    socket.set_tos_v4(TRAFFIC_CLASS).ok();
+    socket.set_tclass_v6(TRAFFIC_CLASS).ok();
 }
 
 /// Whether a URL's host is this machine, the only place that plain text may go.

@@ -1,4 +1,4 @@
-//! A bad network, without root: a TCP relay that delays bytes, or holds them back as a cut line would.
+//! A bad network, without root: a TCP relay that delays bytes, queues them, or holds them back as a cut line would.
 //!
 //! A cut closes nothing and reports nothing. What was sent during it arrives once it heals, as it
 //! would by TCP's retransmission, unless the sender has hung up and the receiver no longer listens.
@@ -8,6 +8,7 @@ mod wiring;
 use std::{
     io,
     net::SocketAddr,
+    sync::{Arc, Mutex, PoisonError},
     thread::{self, JoinHandle},
     time::Duration,
 };
@@ -39,10 +40,37 @@ pub enum Flow {
     Cut,
 }
 
-#[derive(Clone, Copy, Default)]
+/// A link that sends so many bytes a second, in the order in which they came. It drops nothing.
+#[derive(Clone)]
+pub struct Bottleneck {
+    bytes_per_second: u32,
+    busy_until: Arc<Mutex<Instant>>,
+}
+
+impl Bottleneck {
+    pub fn new(bytes_per_second: u32) -> Self {
+        Self { bytes_per_second, busy_until: Arc::new(Instant::now().into()) }
+    }
+
+    /// Queues these bytes, and returns when they will have left.
+    fn enqueue(&self, bytes: usize) -> Instant {
+        let mut busy_until = self.busy_until.lock().unwrap_or_else(PoisonError::into_inner);
+        *busy_until =
+            Instant::now().max(*busy_until) + Duration::from_secs(bytes as u64) / self.bytes_per_second;
+        *busy_until
+    }
+}
+
+#[derive(Default)]
+struct Way {
+    flow: Flow,
+    bottleneck: Option<Bottleneck>,
+}
+
+#[derive(Default)]
 struct Flows {
-    to_server: Flow,
-    to_client: Flow,
+    to_server: Way,
+    to_client: Way,
 }
 
 /// Relays on a thread of its own, so that a busy test is not a slow network. Stops when dropped.
@@ -79,7 +107,15 @@ impl Relay {
 
     /// Applies to connections old and new.
     pub fn set(&self, to_server: Flow, to_client: Flow) {
-        self.flows.send_replace(Flows { to_server, to_client });
+        self.flows.send_modify(|flows| (flows.to_server.flow, flows.to_client.flow) = (to_server, to_client));
+    }
+
+    /// Has the bytes going each way share a queue with all else that goes through the same bottleneck.
+    pub fn squeeze(&self, to_server: Option<&Bottleneck>, to_client: Option<&Bottleneck>) {
+        self.flows.send_modify(|flows| {
+            (flows.to_server.bottleneck, flows.to_client.bottleneck) =
+                (to_server.cloned(), to_client.cloned());
+        });
     }
 }
 
@@ -110,14 +146,14 @@ async fn relay(
     mut flows: watch::Receiver<Flows>,
 ) -> io::Result<()> {
     // Across a cut, a client cannot even learn that nobody is listening.
-    flows.wait_for(|flows| flows.to_server != Flow::Cut && flows.to_client != Flow::Cut).await.ok();
+    flows.wait_for(|flows| flows.to_server.flow != Flow::Cut && flows.to_client.flow != Flow::Cut).await.ok();
     let mut server = TcpStream::connect(server).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
     let ((from_client, to_client), (from_server, to_server)) = (client.split(), server.split());
     tokio::try_join!(
-        carry(from_client, to_server, flows.clone(), |flows| flows.to_server),
-        carry(from_server, to_client, flows, |flows| flows.to_client),
+        carry(from_client, to_server, flows.clone(), |flows| &flows.to_server),
+        carry(from_server, to_client, flows, |flows| &flows.to_client),
     )?;
     Ok(())
 }
@@ -127,9 +163,10 @@ async fn carry(
     mut from: ReadHalf<'_>,
     mut to: WriteHalf<'_>,
     mut flows: watch::Receiver<Flows>,
-    direction: fn(&Flows) -> Flow,
+    direction: fn(&Flows) -> &Way,
 ) -> io::Result<()> {
     let (line, mut arriving) = mpsc::channel(MAX_CHUNKS);
+    let at_entry = flows.clone();
     let read = async move {
         let mut buffer = BytesMut::new();
         loop {
@@ -137,17 +174,21 @@ async fn carry(
                 buffer.reserve(CHUNK_BYTES);
             }
             let ended = from.read_buf(&mut buffer).await.unwrap_or(0) == 0;
-            if line.send((Instant::now(), buffer.split())).await.is_err() || ended {
+            let queued = direction(&at_entry.borrow()).bottleneck.as_ref().map(|it| it.enqueue(buffer.len()));
+            if line.send((queued.unwrap_or_else(Instant::now), buffer.split())).await.is_err() || ended {
                 return Ok(());
             }
         }
     };
     let write = async move {
         while let Some((sent, chunk)) = arriving.recv().await {
-            let flow =
-                flows.wait_for(|flows| direction(flows) != Flow::Cut).await.map(|flows| direction(&flows));
-            if let Ok(Flow::Delayed(delay)) = flow {
-                sleep_until(sent + delay).await;
+            let uncut = flows.wait_for(|flows| direction(flows).flow != Flow::Cut);
+            let due = match uncut.await.map(|flows| direction(&flows).flow) {
+                Ok(Flow::Delayed(delay)) => sent + delay,
+                _ => sent,
+            };
+            if due > Instant::now() {
+                sleep_until(due).await;
             }
             to.write_all(&chunk).await?;
         }

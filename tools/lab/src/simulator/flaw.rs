@@ -22,4 +22,18 @@ pub enum Flaw {
     StaleListing,
     /// A gateway's yield in a switch that was postponed counts for the next try too.
     StaleYield,
+    /// A member is present for the limit after its reply comes, however long that took.
+    PresenceFromReply,
+    /// A reply that comes too late to make its member present still starts the grace afresh.
+    LateReplyRenewsGrace,
+    /// A gateway never doubts itself.
+    NoSelfDoubt,
+    /// A gateway stops doubting itself as soon as most replies are prompt again.
+    DoubtEndsWithTheQueue,
+    /// A gateway in doubt takes every member for present.
+    DoubtForgives,
+    /// A gateway doubts itself whenever anybody is absent.
+    DoubtOnOneAbsence,
+    /// A gateway that hears nothing goes on thinking that it is congested.
+    SilenceIsCongestion,
 }

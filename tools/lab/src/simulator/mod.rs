@@ -10,6 +10,7 @@ mod agenda;
 mod exhaustive;
 mod flaw;
 mod ledger;
+mod presence;
 mod promise;
 mod rollout;
 mod training;
@@ -25,6 +26,7 @@ pub use promise::Broken;
 pub enum Protocol {
     Training,
     Rollout,
+    Presence,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +64,7 @@ pub fn run(simulation: Simulation, seeds: Range<u64>) -> Result<Tally, Failure> 
 fn run_one(simulation: Simulation, seed: u64) -> Result<Tally, Failure> {
     let schedule = || match simulation.protocol {
         Protocol::Training => training::simulate(simulation, seed),
+        Protocol::Presence => presence::simulate(simulation, seed),
         Protocol::Rollout => rollout::simulate(simulation, seed),
     };
     panic::catch_unwind(schedule).unwrap_or(Err(Broken::Assertion)).map_err(|broken| Failure { seed, broken })

@@ -23,6 +23,14 @@ pub enum Broken {
     WentBackwards { answered: Option<Version>, active: Option<Version> },
     #[error("a request had to wait for the ledger during an outage outside a switch")]
     ScoringStopped,
+    #[error("an answer took {member:?} for present, though it had answered no recent ping")]
+    WronglyPresent { member: MemberId },
+    #[error("an answer blamed {member:?}, which was well")]
+    WronglyMissing { member: MemberId },
+    #[error("the grace of {member:?} began later than it was last present")]
+    GraceRenewed { member: MemberId },
+    #[error("a gateway doubted itself when it was well, or was plainly cut off")]
+    NeedlessDoubt,
     #[error("the work did not finish after the faults had stopped")]
     Stuck,
     #[error("an assertion failed")]

@@ -5,6 +5,7 @@ mod checker;
 mod heard;
 mod members;
 mod outages;
+mod presence;
 mod replicas;
 mod rollouts;
 pub mod scene;

@@ -157,7 +157,7 @@ impl Scene {
         assert!(report.is_clean(), "{report}");
     }
 
-    fn only(&self, gateways: &[usize]) -> Gateways {
+    pub fn only(&self, gateways: &[usize]) -> Gateways {
         Gateways {
             urls: gateways.iter().map(|&at| self.cluster.gateways[at].clone()).collect(),
             ..self.gateways()

@@ -12,7 +12,7 @@ pub struct Simulate {
     /// Replays this seed alone, and prints every event.
     #[arg(long)]
     seed: Option<u64>,
-    /// Both, if left out.
+    /// All, if left out.
     #[arg(long)]
     protocol: Option<Protocol>,
     /// Plants a mistake in the simulated nodes.

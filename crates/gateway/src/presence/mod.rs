@@ -1,0 +1,216 @@
+//! Which members are present. [`commit::presence`] decides that, and this drives it: it finds the members'
+//! embedders, has [`pings`] keep a connection to each, and lets requests read the result.
+
+mod pings;
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use charter::{MemberId, MemberSet, Publication, Role, SignedVersion, Version};
+use cluster::Node;
+use commit::{
+    Moment, Record,
+    presence::{self, Absence, Reply, Timers},
+};
+use control::{clock, ledger::directory::Directory};
+use tokio::{sync::watch, time::timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::pings::{Allowance, ticks};
+use crate::{answer::Refusal, metrics::Metrics};
+
+const DISCOVER_EVERY: Duration = Duration::from_millis(250);
+/// An embedder that has left the directory may come back while there is no coordinator to tell.
+const REMEMBERED: Duration = Duration::from_hours(2);
+/// If more of a member's embedders than this have answered, those that have left the directory are
+/// forgotten at once.
+const MAX_EMBEDDERS: usize = 16;
+
+/// Who is present for one version.
+pub struct Presence {
+    version: Version,
+    /// By member.
+    signed: Vec<SignedVersion>,
+    /// In nanoseconds of this machine's monotonic clock. While nobody is missing, a request reads only this.
+    all_present_until: AtomicU64,
+    machine: watch::Receiver<presence::Presence>,
+}
+
+impl Presence {
+    pub fn missing(&self, now: Moment) -> MemberSet {
+        self.absence(now).missing
+    }
+
+    /// Who is missing from an answer given now. While the gateway doubts itself, this waits for replies,
+    /// and refuses if they do not come in time.
+    pub async fn roll_call(&self, patience: Duration) -> Result<Absence, Refusal> {
+        let sure = || Some(self.absence(clock::now())).filter(|absence| !absence.in_doubt);
+        if let Some(absence) = sure() {
+            return Ok(absence);
+        }
+        let mut machine = self.machine.clone();
+        let resolved = async {
+            loop {
+                machine.changed().await.ok()?;
+                if let Some(absence) = sure() {
+                    return Some(absence);
+                }
+            }
+        };
+        timeout(patience, resolved).await.ok().flatten().ok_or(Refusal::Overload)
+    }
+
+    fn absence(&self, now: Moment) -> Absence {
+        if now.0 < Duration::from_nanos(self.all_present_until.load(Relaxed)) {
+            return Absence::default();
+        }
+        self.machine.borrow().absence(self.version, now)
+    }
+}
+
+/// The members' embedders, as one gateway sees them.
+pub struct Members {
+    node: Arc<Node>,
+    metrics: Arc<Metrics>,
+    timers: Timers,
+    /// Requests that wait in doubt are woken at each tick, and as soon as everyone is present.
+    machine: watch::Sender<presence::Presence>,
+    /// The versions that pings ask about.
+    versions: Mutex<BTreeMap<Version, Arc<Presence>>>,
+    /// By member.
+    pools: Vec<Pool>,
+}
+
+/// One member's embedders.
+struct Pool {
+    /// The task that pings each address.
+    pinging: Mutex<BTreeMap<String, AbortOnDropHandle<()>>>,
+    allowance: Allowance,
+}
+
+impl Members {
+    pub fn new(node: Arc<Node>, metrics: Arc<Metrics>) -> Self {
+        let timers = Timers::new(&node.charter.serving);
+        let pool = |_| Pool { pinging: Mutex::default(), allowance: Allowance::new(timers) };
+        Self {
+            machine: watch::Sender::new(presence::Presence::new(node.charter.members.len(), timers)),
+            versions: Mutex::default(),
+            pools: node.charter.members.iter().map(pool).collect(),
+            node,
+            metrics,
+            timers,
+        }
+    }
+
+    /// From now on, asks the members about the versions that this record names, and returns their presences.
+    pub fn follow(&self, record: &Record, read_at: Moment) -> BTreeMap<Version, Arc<Presence>> {
+        let new = |publication: &Publication| Presence {
+            version: publication.version,
+            signed: publication.signed_versions().collect(),
+            all_present_until: AtomicU64::default(),
+            machine: self.machine.subscribe(),
+        };
+        let mut versions = lock(&self.versions);
+        let wanted: Vec<_> = record.serving.wanted().map(|publication| publication.version).collect();
+        versions.retain(|version, _| wanted.contains(version));
+        for publication in record.serving.wanted() {
+            versions.entry(publication.version).or_insert_with(|| Arc::new(new(publication)));
+        }
+        self.machine.send_modify(|machine| machine.on_ledger(&wanted, record.chain.clone(), read_at));
+        versions.clone()
+    }
+
+    /// The members that answer, and remember more of the ledger than this gateway has read.
+    pub fn disputing(&self) -> MemberSet {
+        self.machine.borrow().ahead_of_ledger(clock::now())
+    }
+
+    /// Whether this embedder is answering, or `None` if the gateway has yet to hear of it.
+    pub fn is_up(&self, member: MemberId, address: &str) -> Option<bool> {
+        let is_known = lock(&self.pools[member.index()].pinging).contains_key(address);
+        is_known.then(|| self.replied_within(member, address, self.timers.silence))
+    }
+
+    /// Pings every embedder in the directory. While the ledger is away, those last seen there are kept.
+    pub async fn keep_pinging(self: &Arc<Self>, directory: Directory) -> Infallible {
+        let mut listed = vec![Vec::new(); self.pools.len()];
+        let (mut listing, mut ticks) = (Box::pin(directory.addresses(Role::Embedder)), ticks(DISCOVER_EVERY));
+        loop {
+            ticks.tick().await;
+            // The gauges must go on moving while a listing hangs.
+            if let Ok(found) = timeout(DISCOVER_EVERY, &mut listing).await {
+                listed = found.unwrap_or(listed);
+                listing = Box::pin(directory.addresses(Role::Embedder));
+            }
+            for (member, addresses) in (0..).map(MemberId).zip(&listed) {
+                self.discover(member, addresses);
+            }
+        }
+    }
+
+    pub async fn watch_for_pauses(&self) -> Infallible {
+        let mut ticks = ticks(self.timers.ping);
+        loop {
+            ticks.tick().await;
+            self.machine.send_modify(|machine| machine.tick(clock::now()));
+        }
+    }
+
+    fn discover(self: &Arc<Self>, member: MemberId, listed: &[String]) {
+        let mut pinging = lock(&self.pools[member.index()].pinging);
+        let count =
+            |span| pinging.keys().filter(|address| self.replied_within(member, address, span)).count();
+        self.metrics.of(member).embedders_up.set(count(self.timers.silence) as i64);
+        // Addresses that never answered do not count, or listing made-up ones would displace the real ones.
+        let has_room = count(REMEMBERED) <= MAX_EMBEDDERS;
+        let is_kept = |address: &String| {
+            listed.contains(address) || has_room && self.replied_within(member, address, REMEMBERED)
+        };
+        pinging.retain(|address, _| is_kept(address));
+        self.machine.send_modify(|machine| machine.retain(member, |address| pinging.contains_key(address)));
+        for address in listed {
+            pinging.entry(address.clone()).or_insert_with(|| {
+                AbortOnDropHandle::new(tokio::spawn(pings::keep_pinging(
+                    self.clone(),
+                    member,
+                    address.clone(),
+                )))
+            });
+        }
+    }
+
+    /// The member's own signatures on the versions that it is to be asked about. A publication that lacks
+    /// its signature is never loaded, so nothing is lost by skipping it.
+    fn questions(&self, member: MemberId) -> Vec<SignedVersion> {
+        lock(&self.versions).values().filter_map(|it| it.signed.get(member.index()).cloned()).collect()
+    }
+
+    fn hear(&self, member: MemberId, address: &str, reply: &Reply) {
+        let versions = lock(&self.versions);
+        self.machine.send_if_modified(|machine| {
+            let (now, mut is_whole_again) = (clock::now(), false);
+            machine.on_reply(member, address, reply, now);
+            for presence in versions.values() {
+                let until = machine.all_present_until(presence.version);
+                let before = presence.all_present_until.swap(until.0.as_nanos() as u64, Relaxed);
+                is_whole_again |= Duration::from_nanos(before) <= now.0 && now < until;
+            }
+            is_whole_again
+        });
+    }
+
+    fn replied_within(&self, member: MemberId, address: &str, span: Duration) -> bool {
+        self.machine.borrow().replied_within(member, address, span, clock::now())
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

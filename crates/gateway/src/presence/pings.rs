@@ -1,0 +1,123 @@
+//! The pings to one embedder, and the connection that carries them.
+//!
+//! Pings do not wait for each other, so that TCP notices a lost packet from the next one, and sends it again
+//! long before its own timer would. On a line that was cut it backs off for seconds, so a silent connection
+//! is replaced. But it is kept until its replacement has answered: on a congested link a handshake takes
+//! several slow round trips, and the old connection's late replies are what shows the congestion.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use charter::{MemberId, Role};
+use cluster::{
+    identity::Peer,
+    net,
+    wire::{self, embedder_client::EmbedderClient},
+};
+use commit::presence::{Reply, Timers};
+use control::clock;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, Interval, MissedTickBehavior, interval, sleep_until, timeout},
+};
+use tonic::transport::Channel;
+
+use super::Members;
+
+const MAX_PINGS_IN_FLIGHT: usize = 16;
+const MAX_DIALS_IN_FLIGHT: usize = 4;
+/// A member may be hostile, so no longer reply is read.
+const MAX_REPLY_BYTES: usize = 1024;
+/// Between dials of an address that refuses them.
+const REDIAL_AFTER: Duration = Duration::from_millis(200);
+
+/// However many embedders a member lists, together they get the pings of this many, and one dial in
+/// each [`DIAL_SPACING`]. That is the most that a member can make a gateway spend.
+const FULLY_PINGED_EMBEDDERS: u32 = 4;
+const DIAL_SPACING: Duration = Duration::from_millis(40);
+
+type Connection = EmbedderClient<Channel>;
+
+/// The turns that one member's embedders share.
+pub struct Allowance {
+    pings: Mutex<Interval>,
+    dials: Mutex<Interval>,
+}
+
+impl Allowance {
+    pub fn new(timers: Timers) -> Self {
+        Self { pings: ticks(timers.ping / FULLY_PINGED_EMBEDDERS).into(), dials: ticks(DIAL_SPACING).into() }
+    }
+}
+
+pub async fn keep_pinging(members: Arc<Members>, member: MemberId, address: String) {
+    let (timers, allowance) = (members.timers, &members.pools[member.index()].allowance);
+    let ping = |connection| ping(&members, member, &address, connection);
+    // The first ping has to connect, and takes no turn from the embedders that are answering.
+    let dial = async || {
+        allowance.dials.lock().await.tick().await;
+        let channel = net::channel(&members.node.identity, &address, Peer { member, role: Role::Embedder });
+        let connection = EmbedderClient::new(channel.ok()?).max_decoding_message_size(MAX_REPLY_BYTES);
+        timeout(timers.recovery, ping(connection.clone())).await.ok()?.map(|()| connection)
+    };
+    let mut turns = pin!(futures::stream::unfold(ticks(timers.ping), async |mut ticks| {
+        ticks.tick().await;
+        allowance.pings.lock().await.tick().await;
+        Some(((), ticks))
+    }));
+
+    let (mut connection, mut pings, mut dials) = (None, FuturesUnordered::new(), FuturesUnordered::new());
+    let (mut dialled, mut quiet_since) = (Instant::now(), Instant::now());
+    dials.push(dial());
+    loop {
+        let is_waiting = !pings.is_empty() || !dials.is_empty();
+        let next_dial =
+            if is_waiting { dialled.max(quiet_since) + timers.silence } else { dialled + REDIAL_AFTER };
+        let may_dial = (is_waiting || connection.is_none()) && dials.len() < MAX_DIALS_IN_FLIGHT;
+        tokio::select! {
+            biased;
+            Some(answered) = pings.next() => match answered {
+                Some(()) => {
+                    quiet_since = Instant::now();
+                    dials.clear();
+                }
+                None => {
+                    connection = None;
+                    pings.clear();
+                }
+            },
+            Some(opened) = dials.next() => if opened.is_some() {
+                connection = opened;
+                pings.clear();
+                dials.clear();
+            },
+            _ = turns.next(), if connection.is_some() && pings.len() < MAX_PINGS_IN_FLIGHT => {
+                if pings.is_empty() {
+                    quiet_since = Instant::now();
+                }
+                pings.extend(connection.clone().map(ping));
+            }
+            () = sleep_until(next_dial), if may_dial => {
+                dialled = Instant::now();
+                dials.push(dial());
+            }
+        }
+    }
+}
+
+/// Returns `None` if the connection has failed, or the reply makes no sense.
+async fn ping(members: &Members, member: MemberId, address: &str, mut connection: Connection) -> Option<()> {
+    let (asked, sent) = (members.questions(member), clock::now());
+    let request = wire::PresenceRequest { versions: asked.iter().map(Into::into).collect() };
+    let reply = connection.ping(request).await.ok()?.into_inner();
+    let head = wire::document(&reply.head_json).ok()?;
+    let stands_by = asked.iter().zip(reply.stands_by).filter_map(|(it, yes)| yes.then_some(it.version));
+    members.hear(member, address, &Reply { sent, stands_by: stands_by.collect(), head });
+    Some(())
+}
+
+pub fn ticks(period: Duration) -> Interval {
+    let mut ticks = interval(period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
+}
