@@ -34,3 +34,24 @@ In the audit on separate machines, two restarted gateways took 39 s to serve, an
 Both were reading the bank's copy of the ledger. Copies were named `ledger/<sequence>/<digest>`, and training adds five a second. S3 has no folders, but
 SeaweedFS does: it keeps an emptied one for about two minutes, and a listing walks them all. Ten objects among 243 entries took 1.4 s on an idle store.
 The same slow listing made `status` give up on the copy, and believe an old ledger. Whatever comes and goes quickly is now a `Series`, flat in one folder.
+
+## An object that was listed after its deletion
+
+The conformance test once failed on a very busy machine, because objects were listed after they had been deleted. Twelve more runs passed.
+
+We first suspected the server's folders: from its source, it can list an emptied folder as a key, and it removes empty folders in the background. Twelve writers
+then put, listed and deleted four objects in a loop for 400 s, some resting long enough for that clean-up to run. In 800 rounds every listing was right.
+With one server frozen for 12 s in every 20, four deleted objects came back in about 160 rounds, and those that we read had their bytes. So the listing was true.
+Our client gives up on a silent server after 10 s and repeats the put on another. The first server still holds the request, and stores it when it wakes, after our delete.
+We cannot prove that the one failure was this, but it is the only way that we found to get that result. No S3 client can call a request back, so we checked what it could harm.
+
+| what is listed | if an old object comes back | if the listing is out of date |
+|---|---|---|
+| a member's signatures | It is below the highest, so it changes nothing, and the next pruning takes it. | **Mended.** Each version had a folder, and a walk could miss a pruned version and its successor both. They are now one flat series. |
+| the bank's copies of the ledger, and members' notes of label draws | The newest wins. | **Mended.** If all that was listed was swept before it was read, there seemed to be no copy. A loss now leads to a new listing. |
+| heads of the hash chain | The highest wins. | Only names are read, from one flat listing. |
+| checkpoints, tables and sealed files | It takes space until the next sweep, which covers every ended run. | They are loaded by digest, and never found by listing. |
+| the decision log | Nothing is deleted from it. | A file that is missed shows as a gap, never as a whole log. |
+
+One demand on the store remains: it must list an object once it has acknowledged it, as Amazon's does. `doctor` now tests that. The conformance test no longer
+forbids a late put, but demands that whatever is listed can be read, and that whatever is deleted cannot.

@@ -68,7 +68,7 @@ pub async fn works(member: &str, config: &StoreConfig, need: Need) -> Finding {
     examine.await.unwrap_or_else(|error| subject.failed(error, fix))
 }
 
-/// Writes an object of its own, reads it back, and deletes it.
+/// Writes an object of its own, sees it listed, reads it back, and deletes it.
 async fn probe(store: &Store) -> anyhow::Result<()> {
     // Some servers compress what they store, so it must look random.
     let seed = local::random::<16>()?;
@@ -76,11 +76,13 @@ async fn probe(store: &Store) -> anyhow::Result<()> {
     let object: Vec<u8> = blocks.flat_map(|block| block.0).take(PROBE_BYTES).collect();
     let probe = async {
         let digest = store.save(PROBES, object.into()).await?;
-        let loaded = store.load(PROBES, digest).await;
-        store.delete(&format!("{PROBES}/{digest}")).await.and(loaded)
+        let name = format!("{PROBES}/{digest}");
+        let (listed, loaded) = (store.list(PROBES).await, store.load(PROBES, digest).await);
+        store.delete(&name).await.and(loaded)?;
+        ensure!(listed?.contains(&name), "a new object was not listed, and stores must list one at once");
+        Ok(())
     };
-    timeout(PATIENCE, probe).await.with_context(|| format!("a server did not answer in {PATIENCE:?}"))??;
-    Ok(())
+    timeout(PATIENCE, probe).await.with_context(|| format!("a server did not answer in {PATIENCE:?}"))?
 }
 
 /// Opening such a store would make the folder, and perhaps as the wrong user.

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use cluster::{
-    store::{Store, StoreError, unless_lost},
+    store::{Store, StoreError},
     wire,
 };
 
@@ -17,7 +17,5 @@ pub async fn keep(store: &Store, note: wire::DrawNote) -> Result<(), StoreError>
 
 /// Empty if there is none.
 pub async fn newest(store: &Store) -> Result<Bytes, StoreError> {
-    let notes = store.series(FOLDER);
-    let Some((serial, digest)) = notes.list().await?.pop() else { return Ok(Bytes::new()) };
-    Ok(unless_lost(notes.load(serial, digest).await)?.unwrap_or_default())
+    Ok(store.series(FOLDER).newest().await?.unwrap_or_default())
 }

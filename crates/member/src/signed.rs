@@ -1,29 +1,27 @@
 //! A member's own record of the manifests that it has signed. It covers the versions that are kept and
 //! the highest that was ever signed, below which the member signs nothing more.
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use charter::{Digest, Manifest, Version};
 use cluster::{
-    folders::{delete_where, number_at},
     store::{Store, StoreError},
     wire,
 };
 
-/// Holds `<version>/<the manifest's digest>` for each signature.
+/// A series of manifests, numbered by version.
 const SIGNED: &str = "signed";
-
-fn folder(version: Version) -> String {
-    format!("{SIGNED}/{version}")
-}
 
 /// 0 if there is none.
 pub async fn highest(store: &Store) -> Result<Version, StoreError> {
-    Ok(Version(store.list(SIGNED).await?.iter().filter_map(|name| number_at(name, 1)).max().unwrap_or(0)))
+    Ok(Version(store.series(SIGNED).list().await?.last().map_or(0, |&(version, _)| version)))
 }
 
 pub async fn manifest(store: &Store, version: Version) -> anyhow::Result<Manifest> {
-    match &store.list(&folder(version)).await?[..] {
-        [name] => Ok(wire::document(&store.get(name).await?.context("the store has lost the manifest")?)?),
+    let series = store.series(SIGNED);
+    let mut signed = series.list().await?;
+    signed.retain(|&(number, _)| number == version.0);
+    match signed[..] {
+        [(number, digest)] => Ok(wire::document(&series.load(number, digest).await?)?),
         [] => bail!(
             "this member has not signed version {version}, or it is not kept; `tribunal status` shows the served one"
         ),
@@ -34,24 +32,27 @@ pub async fn manifest(store: &Store, version: Version) -> anyhow::Result<Manifes
 /// Records that this member signs `manifest` as `version`, unless it has a rival. The bank could ask
 /// two of the member's trainers at once, so each writes before it looks, and one at least sees the other.
 pub async fn claim(store: &Store, version: Version, manifest: &Manifest) -> Result<bool, StoreError> {
-    let (folder, statement) = (folder(version), wire::json(manifest));
-    let own = format!("{folder}/{}", Digest::of(&statement));
-    // A rival may have been pruned, but only after a higher version was signed. So that is checked last.
-    let unrivalled = async || {
-        Ok(store.list(&folder).await?.iter().all(|name| *name == own) && highest(store).await? <= version)
-    };
+    let (series, statement) = (store.series(SIGNED), wire::json(manifest));
+    let own = (version.0, Digest::of(&statement));
+    // A rival may have been pruned, but only after a higher version was signed.
+    let unrivalled = async || Ok(series.list().await?.iter().all(|&other| other == own || other.0 < own.0));
     if !unrivalled().await? {
         return Ok(false);
     }
-    store.put(&own, statement).await?;
+    series.save(version.0, statement).await?;
     unrivalled().await
 }
 
 /// Forgets the versions up to `through`, except for the kept ones and the highest.
 pub async fn prune(store: &Store, through: Version, kept: &[Version]) -> Result<(), StoreError> {
-    let highest = highest(store).await?;
-    let is_old = |version| version <= through && version < highest && !kept.contains(&version);
-    delete_where(store, SIGNED, |name| number_at(name, 1).map(Version).is_some_and(is_old)).await
+    let (series, highest) = (store.series(SIGNED), highest(store).await?);
+    for (number, digest) in series.list().await? {
+        let version = Version(number);
+        if version <= through && version < highest && !kept.contains(&version) {
+            series.delete(number, digest).await?;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -1,12 +1,13 @@
 //! Numbered objects that come and go by the second: checkpoints, copies of the ledger, heads of the chain.
 //!
 //! All lie in one folder, as `<number>-<digest>`. With a folder for each number, some S3 servers keep
-//! the empty ones for minutes and walk them all, and a listing then takes tens of seconds.
+//! the empty ones for minutes and walk them all, and a listing then takes tens of seconds. A walk can also
+//! miss both an object that is deleted meanwhile and the newer one that replaced it.
 
 use bytes::Bytes;
 use charter::Digest;
 
-use super::{Store, StoreError, digest};
+use super::{Store, StoreError, digest, unless_lost};
 
 #[derive(Clone)]
 pub struct Series {
@@ -46,6 +47,24 @@ impl Series {
         Ok(all)
     }
 
+    /// The intact object with the highest number. A listing is stale as soon as it is made: what it names
+    /// may be deleted, because newer objects have come. So each loss is followed by a new listing.
+    pub async fn newest(&self) -> Result<Option<Bytes>, StoreError> {
+        self.newest_of(self.list().await?).await
+    }
+
+    async fn newest_of(&self, mut listed: Vec<(u64, Digest)>) -> Result<Option<Bytes>, StoreError> {
+        let mut lost = Vec::new();
+        while let Some(&(number, digest)) = listed.iter().rfind(|object| !lost.contains(*object)) {
+            if let Some(bytes) = unless_lost(self.load(number, digest).await)? {
+                return Ok(Some(bytes));
+            }
+            lost.push((number, digest));
+            listed = self.list().await?;
+        }
+        Ok(None)
+    }
+
     pub async fn delete(&self, number: u64, digest: Digest) -> Result<(), StoreError> {
         self.store.delete(&self.name(number, digest)).await
     }
@@ -59,5 +78,22 @@ impl Series {
 
     fn name(&self, number: u64, digest: Digest) -> String {
         format!("{}/{number}-{digest}", self.folder)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::StoreConfig, *};
+
+    #[tokio::test]
+    async fn the_newest_is_found_although_all_that_was_listed_has_been_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let series = Store::open(&StoreConfig::folder(folder.path())).unwrap().series("ledger");
+        series.save(1, "old".into()).await.unwrap();
+        let stale = series.list().await.unwrap();
+        series.save(2, "new".into()).await.unwrap();
+        series.note(3, Digest::of(b"damaged")).await.unwrap();
+        series.delete_below(2).await.unwrap();
+        assert_eq!(series.newest_of(stale).await.unwrap().unwrap(), "new");
     }
 }

@@ -17,12 +17,16 @@ async fn conforms(store: &Store) {
     for name in ["", "/a", "a/", "a//b", "../a", "a/../b", ".drafts/a", "a b", "a#1"] {
         assert!(matches!(store.put(name, Bytes::new()).await, Err(StoreError::Name(_))), "{name}");
     }
-    let listed = store.list("").await.unwrap();
-    for name in &listed {
-        store.delete(name).await.unwrap();
+    // A put that was given up on one server, and repeated on another, may still land after the delete.
+    // The object is then really back. A listing must never name one that is not there.
+    for _ in 0..2 {
+        for name in store.list("").await.unwrap() {
+            assert!(store.get(&name).await.unwrap().is_some(), "{name} is listed, but absent");
+            store.delete(&name).await.unwrap();
+            assert_eq!(store.get(&name).await.unwrap(), None, "{name} is still there");
+        }
     }
-    let left = store.list("").await.unwrap();
-    assert!(left.is_empty(), "{left:?} are left after deleting {listed:?}");
+    assert_eq!(store.list("").await.unwrap(), [""; 0]);
 }
 
 async fn an_object_is_put_replaced_and_deleted(store: &Store) {

@@ -2,7 +2,7 @@
 //! backup, and is what such a ledger is repaired from.
 
 use cluster::{
-    store::{Store, StoreError, unless_lost},
+    store::{Store, StoreError},
     wire,
 };
 use commit::Record;
@@ -25,15 +25,8 @@ pub async fn write(store: &Store, record: &Record) -> Result<(), StoreError> {
 
 /// The newest copy that is intact.
 pub async fn newest(store: &Store) -> Result<Record, StoreError> {
-    let copies = store.series(FOLDER);
-    for (sequence, digest) in copies.list().await?.into_iter().rev() {
-        if let Some(json) = unless_lost(copies.load(sequence, digest).await)?
-            && let Ok(record) = serde_json::from_slice(&json)
-        {
-            return Ok(record);
-        }
-    }
-    Ok(Record::default())
+    let json = store.series(FOLDER).newest().await?;
+    Ok(json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
 }
 
 pub fn is_stale(ledger: &Record, mirror: &Record) -> bool {

@@ -31,8 +31,10 @@ async fn members_keep_signatures_only_for_the_versions_that_are_kept() {
         eventually("the last run's scratch is deleted", async || files(&store.join("scratch")).is_empty())
             .await;
         eventually("the old signatures are pruned", async || files(&store.join("signed")).len() <= 3).await;
-        let kept = ["5", "6", "7"].map(|version| files(&store.join("signed").join(version)).len());
-        assert_eq!((kept, files(&store.join("signed")).len()), ([1; 3], 3));
+        let signed = fs::read_dir(store.join("signed")).unwrap().map(|file| file.unwrap().file_name());
+        let mut kept: Vec<_> = signed.map(|name| name.to_str().unwrap()[..2].to_owned()).collect();
+        kept.sort();
+        assert_eq!(kept, ["5-", "6-", "7-"]);
     }
 }
 
