@@ -25,6 +25,11 @@ pub fn sealed(run: RunId, kind: &str) -> String {
     format!("sealed/{run}/{kind}")
 }
 
+/// The copy of the noisy labels that a run made for the operator.
+pub fn exported_labels(run: RunId) -> String {
+    format!("draws/{run}/export")
+}
+
 /// One party's checkpoints of a run.
 #[derive(Clone)]
 pub struct Checkpoints {

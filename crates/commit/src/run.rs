@@ -35,6 +35,8 @@ pub enum Job {
     Rollback {
         to: Version,
     },
+    /// Draws the noisy labels that training would, and files a copy for the operator. No member takes part.
+    ExportLabels,
 }
 
 /// One job's progress. Each field is pinned once, and every later term must agree with it.
@@ -110,6 +112,8 @@ pub struct Commit {
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Served,
+    /// The digest of the copy of the noisy labels.
+    Exported(Digest),
     Cancelled,
     Halted {
         reason: String,

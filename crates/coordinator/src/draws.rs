@@ -9,7 +9,7 @@ use bytes::Bytes;
 use charter::{CustomerKey, Digest, Epsilon, LabelPrivacy, RunId, Secret};
 use cluster::{
     blocking,
-    folders::{delete_where, number_at},
+    folders::{delete_where, exported_labels, number_at},
     store::{Store, StoreError, unless_lost},
     wire,
 };
@@ -128,11 +128,16 @@ fn extend(
     (drawn, labels)
 }
 
-/// Deletes the draws of the runs up to the record's last, but for the one in force.
+/// Deletes the draws of the runs up to the record's last, but for the one in force, and any copy that an
+/// operator may still be fetching.
 pub async fn prune(store: &Store, record: &Record) -> Result<(), StoreError> {
     let in_force = record.draw.as_ref().map(|draw| format!("{}/{}", folder(draw.run), draw.digest));
+    let is_kept = |name: &str| {
+        Some(name) == in_force.as_deref()
+            || record.runs.iter().any(|run| name.starts_with(&exported_labels(run.id)))
+    };
     let has_ended = |name: &str| number_at(name, 1).is_some_and(|run| run <= record.last_run().0);
-    delete_where(store, FOLDER, |name| has_ended(name) && Some(name) != in_force.as_deref()).await
+    delete_where(store, FOLDER, |name| has_ended(name) && !is_kept(name)).await
 }
 
 fn folder(run: RunId) -> String {

@@ -48,6 +48,8 @@ pub enum RunError {
         "the bank's store has lost the labels of run {0}, and its file has changed since; start a new run"
     )]
     LabelsLost(RunId),
+    #[error("{}", control::operator::LABELS_NOT_NOISY)]
+    LabelsNotNoisy,
     #[error("the bank's store lost the labels at once")]
     LabelsNotKept,
     #[error(

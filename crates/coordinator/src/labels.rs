@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::Row;
+use charter::{Digest, Epsilon, Row};
 use cluster::{blocking, folders, store::unless_lost};
 use commit::{Draw, Inputs, Job, Record, Run};
 use data::{CustomerList, Labelled, LoanTerms, Roster, Source, Tensor};
@@ -71,6 +71,20 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
     };
     leader.update(pin).await;
     pinned.ok_or(RunError::LabelsNotKept)
+}
+
+/// Files a copy of the noisy labels that training would use. They are pinned first, as for training, so the
+/// copy tells a member nothing that its gradients would not.
+pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError> {
+    if leader.hub.charter().privacy.label_epsilon == Epsilon::Off {
+        return Err(RunError::LabelsNotNoisy);
+    }
+    let Pinned { customers, labelled, labels, .. } = pin(leader, run).await?;
+    let file = blocking(move || {
+        let positions = Vec::from_iter(0..labelled.count() as u32);
+        customers.to_labels_file(&labelled.rows(&positions), &labels.noisy(&positions))
+    });
+    Ok(leader.hub.store().save(&folders::exported_labels(run.id), file.await).await?)
 }
 
 async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Option<Pinned>, RunError> {
@@ -146,7 +160,7 @@ async fn read(
     let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, customers.clone());
     let split = blocking(move || hash.split(share, &everyone, outcomes)).await;
     let (mut rows, mut labels, mut plan) = (Vec::new(), Vec::new(), None);
-    if let Job::Train { .. } | Job::Refit = run.job {
+    if let Job::Train { .. } | Job::Refit | Job::ExportLabels = run.job {
         let (everyone, training) = (customers.clone(), split.training);
         rows = (0..).map(Row).zip(&training).filter_map(|(row, label)| label.map(|_| row)).collect();
         let keyed = move |(row, label): (usize, Option<bool>)| {
@@ -163,11 +177,13 @@ async fn read(
         }
         if let Job::Train { epochs } = run.job {
             plan = Some(Plan::new(charter, known.len(), epochs));
-            let (extended, both) = add_noise(leader, run, draw, known).await?;
-            (draw, labels) = (Some(extended), both);
-        } else {
+        }
+        if run.job == Job::Refit {
             // A refit sends no gradient, so nobody needs a noisy label.
             labels = known.iter().flat_map(|&(_, label)| [label.into(), 0]).collect();
+        } else {
+            let (extended, both) = add_noise(leader, run, draw, known).await?;
+            (draw, labels) = (Some(extended), both);
         }
     }
 

@@ -121,6 +121,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         let error = match worked {
             Ok(Ending::Announced) => return Ok(()),
             Ok(Ending::Rejected(reason)) => return Err(Outcome::Rejected { reason }),
+            Ok(Ending::Exported(labels)) => return Err(Outcome::Exported(labels)),
             Err(error) => error,
         };
         leader.progress.set_working(MemberSet::EMPTY);

@@ -33,6 +33,7 @@ use super::{
 pub enum Ending {
     Announced,
     Rejected(String),
+    Exported(Digest),
 }
 
 pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<Ending, RunError> {
@@ -46,6 +47,7 @@ pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<En
         Job::Refit | Job::Refresh => {
             Task::Refresh(labels::pin(leader, run).await?, earlier(&record, None)?.contents)
         }
+        Job::ExportLabels => return labels::export(leader, run).await.map(Ending::Exported),
         Job::Rollback { to } => Task::Rollback(to, earlier(&record, Some(to))?),
     };
     let trainers = queues.choose(leader).await;

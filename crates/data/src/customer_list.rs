@@ -1,11 +1,13 @@
-use std::{fmt, ops::Range};
+use std::{fmt, ops::Range, sync::Arc};
 
+use arrow_array::{ArrayRef, Int8Array, RecordBatch, StringArray};
 use bytes::Bytes;
 use charter::{CustomerId, CustomerKey, Row};
+use parquet::arrow::ArrowWriter;
 use rayon::prelude::*;
 use safetensors::Dtype;
 
-use crate::{DataError, Tensor};
+use crate::{DataError, ID_COLUMN, LABEL_COLUMN, SHARD_ROWS, Tensor};
 
 /// Where each ID ends in the text.
 const ENDS: Tensor = Tensor { name: "customer list's ends", dtype: Dtype::U64 };
@@ -69,6 +71,24 @@ impl CustomerList {
     fn text(&self, row: Row) -> &str {
         let place = place(self.ends.as_chunks().0, row.0 as usize);
         str::from_utf8(&self.text[place]).expect("a list holds only IDs")
+    }
+
+    /// A Parquet file with `customer_id` and `default`, for these rows.
+    pub fn to_labels_file(&self, rows: &[Row], labels: &[bool]) -> Bytes {
+        let batch = |rows: &[Row], labels: &[bool]| {
+            let ids: ArrayRef =
+                Arc::new(StringArray::from_iter_values(rows.iter().map(|&row| self.text(row))));
+            let labels: ArrayRef = Arc::new(Int8Array::from_iter_values(labels.iter().map(|&it| it.into())));
+            RecordBatch::try_from_iter([(ID_COLUMN, ids), (LABEL_COLUMN, labels)])
+        };
+        let write = || {
+            let mut writer = ArrowWriter::try_new(Vec::new(), batch(&[], &[])?.schema(), None)?;
+            for (rows, labels) in rows.chunks(SHARD_ROWS).zip(labels.chunks(SHARD_ROWS)) {
+                writer.write(&batch(rows, labels)?)?;
+            }
+            writer.into_inner()
+        };
+        write().expect("there is a label for each row").into()
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = CustomerId> {

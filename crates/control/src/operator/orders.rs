@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, bail, ensure};
-use charter::{Digest, MemberSet, RunId, Version};
-use cluster::wire;
-use commit::{Job, Order, Outcome, Record, Stage};
+use anyhow::{Context, anyhow, bail, ensure};
+use bytes::Bytes;
+use charter::{Digest, Epsilon, MemberSet, RunId, Version};
+use cluster::{folders, wire};
+use commit::{Job, Order, Outcome, Run, Stage};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -15,6 +16,9 @@ use crate::ledger::keys::{GATEWAYS, GatewayStatus, ORDER, ReadError};
 const POLL: Duration = Duration::from_millis(100);
 /// A gateway that has not taken up a new version by then has died or frozen since the switch.
 const UPTAKE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub const LABELS_NOT_NOISY: &str = "label privacy is off, so there are only true labels, and those never leave the \
+    bank; amend the charter's `privacy.label_epsilon`, or let members grade on outcomes of their own";
 
 /// A run that ended with its version served.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +54,29 @@ impl Operator {
         accepted_changes: MemberSet,
         report: impl Fn(Result<&Training, &ReadError>),
     ) -> anyhow::Result<Published> {
+        let published = published(&self.follow(job, accepted_changes, report).await?)?;
+        timeout(UPTAKE_PATIENCE, self.taken_up(published.version)).await.ok();
+        Ok(published)
+    }
+
+    /// The noisy labels that training uses, as a Parquet file. Customers who have none yet get theirs now.
+    pub async fn noisy_labels(
+        &self,
+        report: impl Fn(Result<&Training, &ReadError>),
+    ) -> anyhow::Result<Bytes> {
+        ensure!(self.charter.privacy.label_epsilon != Epsilon::Off, LABELS_NOT_NOISY);
+        let run = self.follow(Job::ExportLabels, MemberSet::EMPTY, report).await?;
+        let Some(Outcome::Exported(digest)) = run.outcome else { return Err(failure(&run)) };
+        Ok(self.store.load(&folders::exported_labels(run.id), digest).await?)
+    }
+
+    /// Returns the run as it ended.
+    async fn follow(
+        &self,
+        job: Job,
+        accepted_changes: MemberSet,
+        report: impl Fn(Result<&Training, &ReadError>),
+    ) -> anyhow::Result<Run> {
         let (mut ordered, mut following) = (None, None);
         loop {
             match self.look().await {
@@ -57,14 +84,15 @@ impl Operator {
                 Ok((_, Seen { refusal: Some(refusal), .. })) => bail!(refusal),
                 Ok((status, seen)) => {
                     let ours = |&(run, its): &(RunId, Job)| Some(run) == ordered && its == job;
-                    let attaches = seen.active().filter(|_| matches!(job, Job::Train { .. }));
+                    let attaches = seen
+                        .active()
+                        .filter(|&(_, its)| matches!(job, Job::Train { .. }) && its != Job::ExportLabels);
                     let mut known = seen.record.runs.iter().map(|run| (run.id, run.job)).chain(seen.active());
                     following = following.or(known.find(ours).or(attaches).map(|(run, _)| run));
                     match following {
                         Some(run) if seen.active().is_none_or(|(active, _)| active != run) => {
-                            let published = published(&seen.record, run)?;
-                            timeout(UPTAKE_PATIENCE, self.taken_up(published.version)).await.ok();
-                            return Ok(published);
+                            let ended = seen.record.runs.into_iter().find(|ended| ended.id == run);
+                            return ended.with_context(|| format!("the ledger no longer lists run {run}"));
                         }
                         None if seen.active().is_none() => {
                             ordered = Some(self.order(job, accepted_changes, &seen).await?)
@@ -89,7 +117,7 @@ impl Operator {
     async fn order(&self, job: Job, accepted_changes: MemberSet, seen: &Seen) -> anyhow::Result<RunId> {
         let serving = &seen.record.serving;
         match job {
-            Job::Train { .. } => {}
+            Job::Train { .. } | Job::ExportLabels => {}
             Job::Refit | Job::Refresh => {
                 ensure!(serving.active.is_some(), "there are no weights to refresh yet; run `tribunal train`")
             }
@@ -123,19 +151,21 @@ impl Operator {
     }
 }
 
-fn published(record: &Record, id: RunId) -> anyhow::Result<Published> {
-    let run = record
-        .runs
-        .iter()
-        .find(|run| run.id == id)
-        .with_context(|| format!("the ledger no longer lists run {id}"))?;
-    let (version, manifest) = match (&run.outcome, &run.sealed) {
-        (Some(Outcome::Served), Some(sealed)) => sealed,
-        (Some(Outcome::Halted { reason }), _) => bail!("run {id} halted: {reason}"),
-        (Some(Outcome::Rejected { reason }), _) => {
-            bail!("the candidate of run {id} was rejected: {reason}; see `tribunal report --run {id}`")
+/// Why a run did not do its job.
+fn failure(run: &Run) -> anyhow::Error {
+    let id = run.id;
+    match &run.outcome {
+        Some(Outcome::Halted { reason }) => anyhow!("run {id} halted: {reason}"),
+        Some(Outcome::Rejected { reason }) => {
+            anyhow!("the candidate of run {id} was rejected: {reason}; see `tribunal report --run {id}`")
         }
-        _ => bail!("run {id} was cancelled"),
+        _ => anyhow!("run {id} was cancelled"),
+    }
+}
+
+fn published(run: &Run) -> anyhow::Result<Published> {
+    let (Some(Outcome::Served), Some((version, manifest))) = (&run.outcome, &run.sealed) else {
+        return Err(failure(run));
     };
     let reached = &run.reached_unix_ms;
     let spans = reached.iter().zip(reached.values().skip(1));

@@ -79,7 +79,7 @@ impl Report {
                 @match self.job {
                     Job::Train { .. } => " trained model ",
                     Job::Refit => " refitted the heads over the served towers, giving model ",
-                    Job::Refresh => " sealed new data under model ",
+                    Job::Refresh | Job::ExportLabels => " sealed new data under model ",
                     Job::Rollback { to } => { " returned to version " (to) ", whose figures these are. It has model " },
                 }
                 code { (format!("{:.12}", self.model_digest)) }

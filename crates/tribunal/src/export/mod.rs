@@ -3,6 +3,7 @@
 mod contributions;
 mod customers;
 mod heads;
+mod labels;
 mod towers;
 
 use clap::Subcommand;
@@ -24,6 +25,8 @@ pub enum Command {
 pub enum Export {
     /// Print the first few IDs on the served roster, one a line
     Customers(customers::Customers),
+    /// At the bank: write the noisy labels that training uses, for a member to fit a grader to
+    Labels(labels::Labels),
     /// At the bank: write what a member needs for `reasons`, once for each version
     Slopes(reasons::Slopes),
     /// At a member: write its towers and preprocessing to a folder, from its own store
@@ -36,6 +39,7 @@ impl Command {
             Self::Heads(heads) => heads.run().await,
             Self::Contributions(contributions) => contributions.run().await,
             Self::Export(Export::Customers(customers)) => customers.run().await,
+            Self::Export(Export::Labels(labels)) => labels.run().await,
             Self::Export(Export::Slopes(slopes)) => slopes.run().await,
             Self::Export(Export::Towers(towers)) => towers.run().await,
         }

@@ -8,7 +8,10 @@ use std::{
 
 use charter::MemberSet;
 use commit::{Job, Stage};
-use control::operator::{Operator, Published, State, Training};
+use control::{
+    ledger::keys::ReadError,
+    operator::{Operator, Published, State, Training},
+};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 /// A pause that outlasts this is more than a standby taking over.
@@ -16,18 +19,30 @@ const ADVISE_AFTER: Duration = Duration::from_secs(5);
 const ADVICE: &str = "This waits until the fault is mended. `tribunal doctor`, with the same --dir, says what is \
     down and how to fix it. Ctrl-C stops the waiting, but not a run that has been ordered.";
 
-/// Carries `job` through, with a progress bar on a terminal and a line for each change elsewhere.
+/// Carries `job` through, and shows its progress.
 pub async fn follow(operator: &Operator, job: Job, accepted_changes: MemberSet) -> anyhow::Result<Published> {
-    let (bar, said, warned) = (progress_bar(), RefCell::new(String::new()), RefCell::new(BTreeSet::new()));
-    let warn = |warning: &Option<String>| {
-        for line in warning.iter().flat_map(|warning| warning.lines()) {
-            if warned.borrow_mut().insert(line.to_owned()) {
-                bar.suspend(|| eprintln!("warning: {line}"));
-            }
-        }
-    };
-    let advise_at = Cell::new(Some(Instant::now() + ADVISE_AFTER));
-    let published = operator.run_accepting(job, accepted_changes, |training| {
+    let progress = Progress::new();
+    let published = operator.run_accepting(job, accepted_changes, |training| progress.show(training)).await?;
+    progress.warn(&published.warning);
+    Ok(published)
+}
+
+/// A progress bar on a terminal, and a line for each change elsewhere.
+pub struct Progress {
+    bar: ProgressBar,
+    said: RefCell<String>,
+    warned: RefCell<BTreeSet<String>>,
+    advise_at: Cell<Option<Instant>>,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        let advise_at = Cell::new(Some(Instant::now() + ADVISE_AFTER));
+        Self { bar: progress_bar(), said: RefCell::default(), warned: RefCell::default(), advise_at }
+    }
+
+    pub fn show(&self, training: Result<&Training, &ReadError>) {
+        let Self { bar, said, advise_at, .. } = self;
         if training.is_ok_and(|training| training.state != State::Paused) {
             advise_at.set(Some(Instant::now() + ADVISE_AFTER));
         } else if advise_at.get().is_some_and(|at| at < Instant::now()) {
@@ -35,7 +50,7 @@ pub async fn follow(operator: &Operator, job: Job, accepted_changes: MemberSet) 
             bar.suspend(|| eprintln!("{ADVICE}"));
         }
         if let Ok(training) = training {
-            warn(&training.warning);
+            self.warn(&training.warning);
             bar.set_length(training.steps.max(1));
             bar.set_position(training.step.0);
         }
@@ -44,10 +59,15 @@ pub async fn follow(operator: &Operator, job: Job, accepted_changes: MemberSet) 
             eprintln!("{message}");
         }
         bar.set_message(message);
-    });
-    let published = published.await?;
-    warn(&published.warning);
-    Ok(published)
+    }
+
+    fn warn(&self, warning: &Option<String>) {
+        for line in warning.iter().flat_map(|warning| warning.lines()) {
+            if self.warned.borrow_mut().insert(line.to_owned()) {
+                self.bar.suspend(|| eprintln!("warning: {line}"));
+            }
+        }
+    }
 }
 
 pub fn summary(published: &Published) -> String {

@@ -1,20 +1,26 @@
 //! `tribunal demo`: the whole story in about a minute.
 
-use std::{path::Path, pin::pin};
+use std::{fs, path::Path, pin::pin};
 
 use anyhow::anyhow;
-use charter::CustomerId;
+use charter::{CustomerId, Epsilon};
 use clap::Args;
 use client::{Answer, Client, Prediction, Status};
 use cluster::blocking;
 use commit::Job;
-use data::synth::{self, World};
+use data::{
+    Source,
+    synth::{self, World},
+};
+use grade::Findings;
 use load::{Keys, Load, Report, Traffic};
 use local::{Lifetime, LocalCluster, Settings};
 
 use super::{policies, replay};
 use crate::{common::Target, review::evaluate::Quality, runs::progress};
 
+/// The member that uses a grader.
+const GRADING: &str = "payroll";
 const LOAD_SECONDS: f64 = 5.0;
 const STAY_PER_SECOND: f64 = 400.0;
 
@@ -78,7 +84,19 @@ impl Demo {
         let target = Target { dir: dir.into() };
         let operator = target.operator()?;
         println!(
-            "3. Training ten panels, with label privacy at epsilon {}.",
+            "3. The {GRADING} does not trust the bank, so it grades its table, and its nodes get only the grades."
+        );
+        let (labels, data_folder) = (operator.noisy_labels(|_| ()).await?, data.to_owned());
+        let epsilon = operator.charter.privacy.label_epsilon;
+        let exposure = blocking(move || grade(&data_folder, &labels, epsilon)).await?.exposure;
+        println!(
+            "   Whatever the bank does, they show it {:.0}% of the variance of the average column, and {:.0}% of the most exposed.",
+            100.0 * exposure.values().sum::<f64>() / exposure.len() as f64,
+            100.0 * exposure.values().copied().fold(0.0, f64::max),
+        );
+
+        println!(
+            "4. Training ten panels, with label privacy at epsilon {}.",
             operator.charter.privacy.label_epsilon
         );
         println!(
@@ -90,7 +108,7 @@ impl Demo {
 
         let unseen: Vec<_> = (0..self.customers).filter(|&index| !world.is_labelled(index)).collect();
         let applicants: Vec<CustomerId> = unseen.iter().map(|&index| world.customer(index)).collect();
-        println!("4. Scoring the {} applicants whose outcomes training never saw.", applicants.len());
+        println!("5. Scoring the {} applicants whose outcomes training never saw.", applicants.len());
         let client = Client::new(target.gateways()?)?;
         let answers = client.score_all(&applicants, false).await?;
         show_examples(&answers);
@@ -100,16 +118,16 @@ impl Demo {
 
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let per_second = (1000 * cores).min(30_000) as f64;
-        println!("5. Sending {per_second} single applications a second, for {LOAD_SECONDS} s.");
+        println!("6. Sending {per_second} single applications a second, for {LOAD_SECONDS} s.");
         let report = send(&target, per_second, &applicants, 1).await?;
         let (on_time, sent, p50, p99) = (report.on_time, report.sent, report.p50_ms, report.p99_ms);
         println!(
             "   {on_time} of {sent} got a full answer within 150 ms. Latency: p50 {p50:.1} ms, p99 {p99:.1} ms."
         );
 
-        println!("6. One member files its best customer's row for applicants whom the model declines.");
+        println!("7. One member files its best customer's row for applicants whom the model declines.");
         let attack = replay::show(data, &operator, &client, &applicants).await?;
-        println!("7. What each of the charter's policies would do with {} applicants.", attack.after.len());
+        println!("8. What each of the charter's policies would do with {} applicants.", attack.after.len());
         policies::show(&operator.charter, &attack);
         Ok(Shown { cluster, applicants, example })
     }
@@ -124,7 +142,7 @@ struct Shown {
 
 impl Shown {
     async fn stay(self) -> anyhow::Result<()> {
-        println!("8. Sending {STAY_PER_SECOND} applications a second.");
+        println!("9. Sending {STAY_PER_SECOND} applications a second.");
         let cluster = &self.cluster;
         println!("   Open {}#token={}&customer={}", cluster.console(), cluster.token, self.example);
         println!("   Try: tribunal train --dir {}", cluster.dir.display());
@@ -135,6 +153,18 @@ impl Shown {
         }
         Ok(())
     }
+}
+
+/// Replaces the member's file with its grades. A real member would do this on a machine that runs no node.
+fn grade(data: &Path, noisy_labels: &[u8], label_epsilon: Epsilon) -> anyhow::Result<Findings> {
+    let file = data.join(format!("{GRADING}.parquet"));
+    let (raw, labels) = (data.with_file_name("raw.parquet"), data.with_file_name("labels.parquet"));
+    fs::rename(&file, &raw)?;
+    fs::write(&labels, noisy_labels)?;
+    let settings = grade::Settings { label_epsilon, max_exposure: None, earlier: &[], charter: None };
+    let (grader, findings) = grade::fit(Source::at(&raw)?, &Source::at(&labels)?, &settings)?;
+    grader.apply(&Source::at(&raw)?, fs::File::create(file)?)?;
+    Ok(findings)
 }
 
 async fn send(

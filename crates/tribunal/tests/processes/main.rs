@@ -14,6 +14,7 @@ mod disclosure;
 mod edge;
 mod explanations;
 mod fair_lending;
+mod grading;
 mod interfaces;
 mod movable_clock;
 mod no_record;

@@ -2,6 +2,7 @@
 
 mod eavesdropper;
 mod features;
+mod graded;
 pub mod hijack;
 mod labels;
 mod nights;
@@ -9,6 +10,7 @@ mod recording;
 
 pub use eavesdropper::Eavesdropper;
 pub use features::FeatureLeak;
+pub use graded::Graded;
 pub use labels::{Guesses, LabelLeak, bound};
 pub use nights::{Night, listen_nightly};
 pub use recording::record;

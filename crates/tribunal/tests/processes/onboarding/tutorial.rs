@@ -33,7 +33,8 @@ impl Machine {
             fs::create_dir_all(machine.root.join(made)).unwrap();
         }
         let file = format!("{member}.parquet");
-        fs::rename(folder.join(&file), machine.root.join("srv/tribunal").join(&file)).unwrap();
+        let place = if member == "payroll" { "raw.parquet".into() } else { format!("srv/tribunal/{file}") };
+        fs::rename(folder.join(&file), machine.root.join(place)).unwrap();
         for sample in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy")).unwrap().flatten() {
             if let Ok(text) = fs::read_to_string(sample.path()) {
                 fs::write(machine.root.join("deploy").join(sample.file_name()), machine.localise(&text))
@@ -59,6 +60,7 @@ impl Machine {
         let mut shell = Command::new("bash");
         shell.args(["-euc", &self.localise(script)]).current_dir(&self.root);
         shell.envs([("HOME", text(&self.root)), ("PATH", &path), ("POST", text(post))]);
+        shell.env("PRIVATE", post.parent().unwrap());
         shell.envs([("ME", self.member), ("HOST", &self.host), ("BANK", bank)]).kill_on_drop(true);
         let output = tokio::time::timeout(PATIENCE, shell.output()).await.expect("a step hangs").unwrap();
         assert!(output.status.success(), "{} cannot take this step:\n{block}\n{output:?}", self.member);
@@ -102,6 +104,7 @@ async fn five_organisations_follow_the_tutorial_to_a_first_answer() {
     for block in TUTORIAL.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0) {
         let takers = match block.lines().next().unwrap() {
             "# The bank" => &mut machines[..1],
+            "# Payroll" => &mut machines[2..3],
             "# Every member" => &mut machines[..],
             other => panic!("{other:?} does not say who takes the step"),
         };

@@ -115,6 +115,50 @@ impl Bank {
 }
 
 #[tokio::test]
+async fn the_exported_labels_are_those_that_a_later_training_discloses() {
+    let mut bank = Bank::up().await;
+    let file = bank.consortium.cluster.dir.join("labels.parquet");
+    let export = async |bank: &Bank| -> HashMap<_, _> {
+        success(bank.consortium.command(&["export", "labels", "--out", text(&file)]).await);
+        let (customers, labels) = data::Source::at(&file).unwrap().labels().unwrap();
+        customers.iter().zip(labels).collect()
+    };
+    // No member takes part, since one that grades has no file yet.
+    bank.consortium.kill("insurer-trainer").await;
+    let first = export(&bank).await;
+    let flipped = first.iter().filter(|&(id, &label)| label != Some(bank.regulars[id])).count();
+    assert_eq!(first.len(), bank.regulars.len());
+    assert!((0.22..0.32).contains(&(flipped as f64 / first.len() as f64)), "{flipped} were flipped");
+
+    // A new coordinator has new coins.
+    bank.consortium.kill("coordinator").await;
+    ["coordinator", "insurer-trainer"].iter().for_each(|part| bank.consortium.start(part));
+    bank.label_newcomers(|_| Some(false));
+    let (overheard, second) = (bank.train_overheard().await, export(&bank).await);
+    let agreeing = second.iter().filter(|&(id, label)| overheard[id] == *label).count();
+    assert!(agreeing as f64 > 0.97 * overheard.len() as f64, "only {agreeing} agree");
+    assert!(first.iter().all(|(id, label)| second[id] == *label));
+    assert_eq!((bank.draws().await, bank.consortium.status().await.version), (1, Some(charter::Version(1))));
+}
+
+#[tokio::test]
+async fn true_labels_are_never_exported() {
+    let consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
+        settings.replicas = 1;
+        settings.amendments.push("privacy.label_epsilon = 'off'".into());
+    })
+    .await;
+    let file = consortium.cluster.dir.join("labels.parquet");
+    assert_fails_naming(
+        consortium.command(&["export", "labels", "--out", text(&file)]).await,
+        &["privacy is off"],
+    );
+    // The coordinator refuses too, in case the operator's copy of the charter is out of date.
+    let refusal = consortium.operator().run(commit::Job::ExportLabels, |_| ()).await.unwrap_err();
+    assert!(refusal.to_string().contains("privacy is off") && !file.exists());
+}
+
+#[tokio::test]
 async fn restoring_old_backups_does_not_show_who_has_defaulted_since() {
     let mut bank = Bank::up().await;
     bank.consortium.train().await;

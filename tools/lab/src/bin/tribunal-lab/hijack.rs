@@ -1,11 +1,15 @@
 //! `tribunal-lab hijack`.
 
+use anyhow::ensure;
 use charter::Disclosure;
 use clap::Args;
 use data::synth;
 use lab::{
     attack::live::Rig,
-    privacy::hijack::{self, Way},
+    privacy::{
+        Graded,
+        hijack::{self, Way},
+    },
 };
 
 #[derive(Args)]
@@ -31,13 +35,34 @@ impl Hijack {
         let rig =
             Rig::up_with(&self.program.find()?, world, |privacy| privacy.disclosure = disclosure).await?;
         let member = rig.scene.outsider();
-        println!("| column | way | R² |\n|---|---|---|");
-        for column in rig.scene.columns[member.index()].iter().take(2) {
-            for way in Way::ALL {
-                let extracted = hijack::Hijack { member, column: column.clone(), way }.run(&rig).await?;
-                println!("| {column} | {way:?} | {extracted:.2} |");
-            }
+        let mut graded = Graded::fit(&rig, member).await?;
+        let mut columns = Vec::from_iter(graded.exposure.clone());
+        columns.sort_by(|a, b| a.1.total_cmp(&b.1));
+        let targets = [0, columns.len() / 2, columns.len() - 1].map(|rank| &columns[rank]);
+        let hijacks = targets
+            .map(|(column, _)| Way::ALL.map(|way| hijack::Hijack { member, column: column.clone(), way }));
+
+        let mut ungraded = Vec::new();
+        for hijack in hijacks.as_flattened() {
+            ungraded.push(hijack.run(&rig).await?);
         }
+        graded.adopt(&rig).await?;
+        println!(
+            "| column | its exposure | way | R² with no grader | R² when graded |\n|---|---|---|---|---|"
+        );
+        for (hijack, ungraded) in hijacks.as_flattened().iter().zip(ungraded) {
+            let (column, way, extracted) =
+                (&hijack.column, hijack.way, graded.withstand(hijack, &rig).await?);
+            println!(
+                "| {column} | {:.2} | {way:?} | {ungraded:.2} | {extracted:.2} |",
+                graded.exposure[column]
+            );
+        }
+        let excess = graded.greatest_excess(&rig);
+        println!(
+            "\nAll the graded runs' seals together give no column more than {excess:+.4} beyond its exposure."
+        );
+        ensure!(excess <= Graded::TOLERANCE, "the bound does not hold");
         Ok(())
     }
 }

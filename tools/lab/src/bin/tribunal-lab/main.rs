@@ -28,7 +28,7 @@ enum Command {
     Flood(flood::Flood),
     /// Train a running trial cluster once, and write down every embedding and gradient that crosses the wire
     Record(record::Record),
-    /// Be a bank that crafts gradients to extract a member's column, and see how much of it comes out
+    /// Be a bank that crafts gradients to extract a member's column, with a grader and without
     Hijack(hijack::Hijack),
     /// Drive the training and roll-out protocols through seeded schedules of faults, with no processes
     Simulate(simulate::Simulate),

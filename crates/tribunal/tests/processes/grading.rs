@@ -1,0 +1,85 @@
+//! A member that gives its trainer only grades.
+
+use std::fs;
+
+use data::synth;
+use lab::{
+    attack::live::Rig,
+    privacy::{
+        Graded,
+        hijack::{Hijack, Way},
+    },
+};
+use serde_json::Value;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn crafted_gradients_get_no_more_of_a_column_than_its_exposure() {
+    let _turn = turn().await;
+    let world = synth::Settings { customers: 12_000, features: 40, categories: 0.0, ..Default::default() };
+    let rig = Rig::up_with(PROGRAM.as_ref(), world, |_| ()).await.unwrap();
+    let member = rig.scene.outsider();
+    let mut graded = Graded::fit(&rig, member).await.unwrap();
+    let (column, least) = graded.exposure.clone().into_iter().min_by(|a, b| a.1.total_cmp(&b.1)).unwrap();
+    let hijack = |way| Hijack { member, column: column.clone(), way };
+    assert!(hijack(Way::AtOnce).run(&rig).await.unwrap() > 0.9, "the attack is too blunt to prove anything");
+
+    graded.adopt(&rig).await.unwrap();
+    for way in Way::ALL {
+        let extracted = graded.withstand(&hijack(way), &rig).await.unwrap();
+        assert!(extracted < least + 0.02, "{way:?} got {extracted} of a column exposed at {least}");
+    }
+    let excess = graded.greatest_excess(&rig);
+    assert!(excess <= Graded::TOLERANCE, "{excess}");
+}
+
+/// Follows "Changing a grader" in `docs/disclosure.md`.
+#[tokio::test]
+async fn a_member_adopts_a_grader_and_then_another_with_no_flood_of_alerts() {
+    let world = synth::Settings { customers: 30_000, features: 100, ..small_world() };
+    let consortium = Consortium::up_with(world, |settings| settings.replicas = 1).await;
+    let [raw, noisy, first, second] = ["raw.parquet", "noisy.parquet", "first", "second"]
+        .map(|name| text(&consortium.cluster.dir.join(name)).to_owned());
+    let (graded, outcomes) = (consortium.file("telecom"), consortium.file("bank"));
+    let grade =
+        async |arguments: &[&str]| tribunal(&[&["grade"], arguments, &["--table", &raw]].concat()).await;
+    let json = |output| serde_json::from_str::<Value>(&success(output)).unwrap();
+    let assert_no_flood = async |night: &str| {
+        let answers = consortium.answers().await;
+        let names_telecom = |alert: &client::Alert| alert.member.as_deref() == Some("telecom");
+        let alerted = answers.iter().filter(|answer| answer.alerts.iter().any(names_telecom)).count();
+        println!("{alerted} of {} have an alert on the telecom, {night}", answers.len());
+        assert!(alerted * 100 < answers.len());
+    };
+    consortium.train().await;
+
+    fs::rename(&graded, &raw).unwrap();
+    success(consortium.command(&["export", "labels", "--out", &noisy]).await);
+    let alone =
+        json(grade(&["fit", "--labels", &noisy, "--label-epsilon", "1", "--out", &first, "--json"]).await);
+    assert_fails_naming(grade(&["apply", "--grader", &first, "--out", &raw]).await, &["another file"]);
+    success(grade(&["apply", "--grader", &first, "--out", text(&graded)]).await);
+    consortium.train_accepting(&["telecom"]).await;
+    assert_no_flood("with its first grader").await;
+
+    let both = json(
+        grade(&["fit", "--labels", text(&outcomes), "--earlier", &first, "--out", &second, "--json"]).await,
+    );
+    let total = |findings: &Value| {
+        findings["exposure"].as_object().unwrap().values().flat_map(Value::as_f64).sum::<f64>()
+    };
+    assert!(total(&both) > total(&alone) && both["auc"].as_f64() > Some(0.55), "{alone} {both}");
+    success(grade(&["apply", "--grader", &second, "--out", text(&graded)]).await);
+    consortium.train().await;
+    assert_no_flood("with its second").await;
+    success(consortium.command(&["refresh", "--refit"]).await);
+    assert_no_flood("on the night after").await;
+
+    let customers: Vec<_> = consortium.customers().iter().take(20).map(ToString::to_string).collect();
+    let ask =
+        ["reasons", "--grader", &second, "--json"].into_iter().chain(customers.iter().map(String::as_str));
+    let notices = json(grade(&ask.collect::<Vec<_>>()).await);
+    let worst = notices["notices"].as_array().unwrap().iter().max_by_key(|it| it["grade"].as_i64()).unwrap();
+    assert!(both["exposure"][worst["reasons"][0]["column"].as_str().unwrap()].is_number(), "{worst}");
+}
