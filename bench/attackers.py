@@ -4,18 +4,18 @@ Each has the truth about the first `known` customers, fits models to those, and 
 Both are granted whichever of their models turns out best, which a real attacker could only estimate.
 """
 
+import jax
+import jax.numpy as jnp
 import lightgbm
 import numpy as np
+import optax
 import pandas as pd
-import torch
 from scipy.special import ndtri
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import roc_auc_score
 
-torch.set_num_threads(1)
-torch.set_flush_denormal(True)
-
 NETWORK_STEPS, NETWORK_ROWS, NETWORK_UNITS, CHECK_EVERY = 2000, 256, 128, 50
+OPTIMISER = optax.adamw(optax.linear_schedule(0.006, 0, NETWORK_STEPS), weight_decay=0.05)
 PRINCIPAL_AXES = 64
 # Trees are fitted one column at a time, so they get only the columns that the network did best on.
 TREE_COLUMNS = 6
@@ -56,33 +56,40 @@ def whitened(view):
     return np.hstack([view, components / 2]).astype("float32")
 
 
+@jax.jit
+def guess(layers, x):
+    for weight, bias in layers[:-1]:
+        x = jax.nn.silu(x @ weight + bias)
+    return x @ layers[-1][0] + layers[-1][1]
+
+
+@jax.jit
+def errors(layers, x, y):
+    """The mean squared error of each column. A null cell has none."""
+    return jnp.where(jnp.isnan(y), 0, (guess(layers, x) - jnp.nan_to_num(y)) ** 2).mean(0)
+
+
+@jax.jit
+def descend(layers, state, x, y):
+    updates, state = OPTIMISER.update(jax.grad(lambda it: errors(it, x, y).mean())(layers), state, layers)
+    return optax.apply_updates(layers, updates), state
+
+
 def by_network(x, y, known):
     """One perceptron for all columns. Each column keeps its guesses from the step that suited it best."""
-    x, is_present, y = torch.tensor(x), torch.tensor(~np.isnan(y)), torch.tensor(np.nan_to_num(y))
-    torch.manual_seed(0)
-    units, linear = NETWORK_UNITS, torch.nn.Linear
-    network = torch.nn.Sequential(
-        linear(x.shape[1], units), torch.nn.SiLU(), linear(units, units), torch.nn.SiLU(), linear(units, y.shape[1])
-    )
-    optimiser = torch.optim.AdamW(network.parameters(), lr=0.006, weight_decay=0.05, fused=True)
-    schedule = torch.optim.lr_scheduler.LinearLR(optimiser, 1, 0, NETWORK_STEPS)
-
-    def errors(rows):
-        return ((network(x[rows]) - y[rows]).square() * is_present[rows]).mean(0)
-
-    fitted = known * 9 // 10
-    best_errors, guesses = torch.full(y.shape[1:], torch.inf), torch.zeros_like(y[known:])
+    random, sizes = np.random.default_rng(0), [x.shape[1], NETWORK_UNITS, NETWORK_UNITS, y.shape[1]]
+    draw = lambda fan_in, *shape: (random.uniform(-1, 1, shape) / fan_in**0.5).astype("float32")
+    layers = [(draw(a, a, b), draw(a, b)) for a, b in zip(sizes, sizes[1:])]
+    state, fitted = OPTIMISER.init(layers), known * 9 // 10
+    best_errors, guesses = np.full(y.shape[1], np.inf), np.zeros_like(y[known:])
     for step in range(1, NETWORK_STEPS + 1):
-        optimiser.zero_grad()
-        errors(torch.randint(fitted, (NETWORK_ROWS,))).mean().backward()
-        optimiser.step()
-        schedule.step()
+        rows = random.integers(fitted, size=NETWORK_ROWS)
+        layers, state = descend(layers, state, x[rows], y[rows])
         if step % CHECK_EVERY == 0:
-            with torch.no_grad():
-                checked = errors(slice(fitted, known))
-                is_better, best_errors = checked < best_errors, checked.minimum(best_errors)
-                guesses[:, is_better] = network(x[known:])[:, is_better]
-    return guesses.numpy()
+            checked = np.asarray(errors(layers, x[fitted:known], y[fitted:known]))
+            is_better, best_errors = checked < best_errors, np.minimum(checked, best_errors)
+            guesses[:, is_better] = np.asarray(guess(layers, x[known:]))[:, is_better]
+    return guesses
 
 
 def by_trees(x, y, known, objective="regression"):

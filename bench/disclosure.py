@@ -1,18 +1,20 @@
-"""What a disclosure mode costs and what it leaks, measured on a real cluster.
+"""What each position on disclosure earns and what it leaks, measured on a real cluster.
 
-    pip install lightgbm numpy pandas pyarrow scikit-learn scipy torch
+    pip install jax lightgbm numpy optax pandas pyarrow scikit-learn scipy
     cargo build --release
-    python bench/disclosure.py DATA [--seed 1] [--measure quality columns labels] [-- ARGUMENTS FOR `tribunal up`]
+    python bench/disclosure.py DATA POSITION [--seeds 1 2 3] [--trainings 1 12] [--measure quality columns]
 
-DATA has one Parquet file for each member. A quarter of the labels is hidden from the bank, and the served
-answers are judged on those customers. `tribunal-lab record` taps the wire of the run, and `attackers.py`
-then plays a bank that reads columns from embeddings, and a member that reads labels from gradients.
-Each night that is measured prints one line of JSON.
+DATA has one Parquet file for each member. POSITION is `rich`, `scores`, `graded` (every member but the bank
+fits a grader to the noisy labels), or `alone` (the bank learns from its own columns and its true labels).
+
+A quarter of the labels is hidden from the bank, and the served answers are judged on those customers.
+`tribunal-lab record` taps the wire of each training, and `attackers.py` then plays a bank that has kept all
+of it and reads columns from embeddings, and a member that reads labels from gradients. Each measurement
+prints one line of JSON, and so does their mean over the seeds.
 """
 
 import argparse
 import json
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -23,13 +25,23 @@ import numpy as np
 import pandas as pd
 from sklearn.metrics import roc_auc_score
 
+import attackers
+
 BANK, FOLDS, APPROVALS = "bank", 4, 0.8
+# A default loses this share of a loan. The margin is the one at which a loan breaks even at the cut-off.
+LOSS = 0.6
 CALL_CUSTOMERS, CALL_ATTEMPTS = 1000, 50
-# Each night, this share of the customers gets a label. That changes the order of all rows in training.
-NIGHTLY_LABELS = 0.002
+# Between two trainings, this share of the customers gets a label: a tenth in a year of monthly towers.
+NEW_LABELS = 0.1 / 12
 # The attackers are judged on this many customers, besides those whom they know.
 JUDGED_CUSTOMERS = 10_000
 MEASURES = ["quality", "columns", "columns-with-context", "labels"]
+SETTINGS = {
+    "rich": ["--set", 'privacy.disclosure="rich"'],
+    "scores": [],
+    "graded": [],
+    "alone": ["--label-epsilon", "off"],
+}
 
 
 def run(*command):
@@ -75,76 +87,89 @@ def ask(cluster, customers):
     sys.exit("the cluster keeps giving degraded answers or refusals")
 
 
-def quality(cluster, outcomes):
-    """The served AUC, and the share that all panels agree on at 80% approvals, before alerts."""
+def quality(cluster, outcomes, cutoff, is_alone):
+    """Profit is for each 100 that is asked for: when lending on the prediction, and when lending the offer."""
     starts = range(0, len(outcomes), CALL_CUSTOMERS)
-    answers = [a for start in starts for a in ask(cluster, outcomes.index[start : start + CALL_CUSTOMERS])]
-    risks = np.array([answer["risk"] for answer in answers])
-    panels = np.array([[panel["risk"] for panel in answer["panels"][:-1]] for answer in answers])
-    declines = panels > np.quantile(risks, APPROVALS, method="lower")
-    return {
-        "auc": roc_auc_score(outcomes, risks),
-        "certified": np.mean(declines.all(axis=1) | ~declines.any(axis=1)),
-    }
+    answers = (a for start in starts for a in ask(cluster, outcomes.index[start : start + CALL_CUSTOMERS]))
+    rows = [[a["risk"], 0 if a["alerts"] else a["offer"]["limit"], *(p["risk"] for p in a["panels"])] for a in answers]
+    served, limits, *panels, bench = np.array(rows).T
+    # Alone, the bank has no partner to bound, and the bench is its whole model.
+    risks, earnings = bench if is_alone else served, np.where(outcomes, -LOSS, LOSS * cutoff / (1 - cutoff))
+    figures = {"auc": roc_auc_score(outcomes, risks), "profit": 100 * np.mean(earnings * (risks <= cutoff))}
+    if not is_alone:
+        declines = np.array(panels) > np.quantile(risks, APPROVALS, method="lower")
+        figures["certified"] = np.mean(declines.all(axis=0) | ~declines.any(axis=0))
+        figures["profit_of_offers"] = 100 * np.mean(earnings * limits)
+    return figures
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("data", type=Path)
-    parser.add_argument("--tribunal", type=Path, default="target/release/tribunal")
-    parser.add_argument("--seed", type=int, default=1, help="of the cluster; it also picks the hidden quarter")
-    parser.add_argument("--measure", nargs="+", choices=MEASURES, default=["quality", "columns", "labels"])
-    parser.add_argument("--known", type=float, default=0.1, help="the share of customers that an attacker knows")
-    parser.add_argument("--nights", type=int, nargs="+", default=[1], help="after which nights to measure")
-    parser.add_argument("--epochs", type=int)
-    own, *for_up = np.split(sys.argv[1:], [sys.argv.index("--") - 1] if "--" in sys.argv else [])
-    args, for_up = parser.parse_args(list(own)), for_up[0][1:] if for_up else []
+def grade(args, members, folder, data):
+    """Writes each member's graded file into `data`, and returns the exposures that it was shown."""
+    labels, grader, exposures = folder / "labels.parquet", folder / "grader.json", []
+    run(args.tribunal, "export", "labels", "--dir", folder, "--out", labels)
+    for member in members:
+        table = ["--table", args.data / f"{member}.parquet"]
+        (data / f"{member}.parquet").unlink()
+        fit = run(args.tribunal, "grade", "fit", *table, "--labels", labels, "--label-epsilon", 1, "--out", grader, "--json")
+        exposures += json.loads(fit)["exposure"].values()
+        run(args.tribunal, "grade", "apply", *table, "--grader", grader, "--out", data / f"{member}.parquet")
+    return {"mean_exposure": np.mean(exposures), "highest_exposure": max(exposures)}
 
-    tables = {file.stem: pd.read_parquet(file) for file in sorted(args.data.glob("*.parquet"))}
-    bank_file = tables[BANK].astype({"default": "Int8"})
-    tables = {name: t.drop(columns="customer_id").set_index(t["customer_id"].astype(str)) for name, t in tables.items()}
-    labels = tables[BANK].pop("default").dropna().astype(int)
-    outcomes = labels.iloc[args.seed % FOLDS :: FOLDS]
-    trained = labels.drop(outcomes.index).sample(frac=1, random_state=args.seed)
+
+def read(file):
+    table = pd.read_parquet(file)
+    return table.set_index(table.pop("customer_id").astype(str))
+
+
+def measure(args, seed, scratch):
+    """Yields the figures after each number of trainings that was asked for."""
+    members = [file.stem for file in sorted(args.data.glob("*.parquet"))]
+    others, bank_file = [member for member in members if member != BANK], read(args.data / f"{BANK}.parquet")
+    labels = bank_file["default"].dropna().astype(int)
+    outcomes = labels.iloc[seed % FOLDS :: FOLDS]
+    trained = labels.drop(outcomes.index).sample(frac=1, random_state=seed)
+    data, folder, tape = (scratch / name for name in ("data", "cluster", "tape"))
+
+    def write_labels(training):
+        to_come = int((max(args.trainings) - training) * NEW_LABELS * len(trained))
+        given = trained.iloc[: len(trained) - to_come]
+        bank_file.assign(default=given.astype("Int8")).reset_index().to_parquet(data / f"{BANK}.parquet")
+        return given
+
+    data.mkdir()
     known = int(args.known * len(trained))
+    watched = write_labels(1).iloc[: known + JUDGED_CUSTOMERS]
+    for member in others:
+        if args.position == "alone":
+            pd.DataFrame({"customer_id": bank_file.index, "nothing": 0}).to_parquet(data / f"{member}.parquet")
+        else:
+            (data / f"{member}.parquet").symlink_to((args.data / f"{member}.parquet").resolve())
 
-    def unlabelled_on(night):
-        to_come = int((max(args.nights) - night) * NIGHTLY_LABELS * len(trained))
-        return outcomes.index.append(trained.index[len(trained) - to_come :])
-
-    watched = trained.drop(unlabelled_on(1), errors="ignore").iloc[: known + JUDGED_CUSTOMERS]
-    columns = {name: table.reindex(watched.index) for name, table in tables.items()}
-
-    with tempfile.TemporaryDirectory() as scratch:
-        data, folder, tape = (Path(scratch, name) for name in ("data", "cluster", "tape"))
-        shutil.copytree(args.data, data, copy_function=shutil.copyfile)
-        run(args.tribunal, "up", "--dir", folder, "--data", data, "--replicas", 1, "--seed", args.seed,
-            "--set", "held_out=0", "--detach", *for_up)  # fmt: skip
-        try:
-            recordings, order = [], ["--dir", folder, *(["--epochs", args.epochs] if args.epochs else [])]
-            for night in range(1, max(args.nights) + 1):
-                hidden = tables[BANK].index.isin(unlabelled_on(night))
-                bank_file.assign(default=bank_file["default"].mask(hidden)).to_parquet(data / f"{BANK}.parquet")
-                if args.measure == ["quality"]:
-                    run(args.tribunal, "train", *order)
-                else:
-                    run(args.tribunal.with_name("tribunal-lab"), "record", *order, "--data", data, "--out", tape)
-                    recordings.append(Recording(tape, watched.index, tables))
-                if night in args.nights:
-                    figures = {"night": night}
-                    if "quality" in args.measure:
-                        figures |= quality(json.loads((folder / "cluster.json").read_text()), outcomes)
-                    if recordings:
-                        figures |= attack(args.measure, recordings, columns, watched, known)
-                    print(json.dumps({k: round(v, 4) for k, v in figures.items()}), flush=True)
-        finally:
-            run(args.tribunal, "down", "--dir", folder)
+    run(args.tribunal, "up", "--dir", folder, "--data", data, "--replicas", 1, "--seed", seed, "--cutoff", args.cutoff,
+        "--set", "held_out=0", "--set", "keep_versions=1", "--detach", *SETTINGS[args.position])  # fmt: skip
+    try:
+        shown, recordings = grade(args, others, folder, data) if args.position == "graded" else {}, []
+        for training in range(1, max(args.trainings) + 1):
+            write_labels(training)
+            if args.measure == ["quality"]:
+                run(args.tribunal, "train", "--dir", folder)
+            else:
+                run(args.tribunal.with_name("tribunal-lab"), "record", "--dir", folder, "--data", data, "--out", tape)
+                recordings.append(Recording(tape, watched.index, others))
+            if training in args.trainings:
+                figures = {"trainings": training, **shown}
+                if "quality" in args.measure:
+                    cluster = json.loads((folder / "cluster.json").read_text())
+                    figures |= quality(cluster, outcomes, args.cutoff, args.position == "alone")
+                if recordings:
+                    figures |= attack(args, recordings, others, watched, known)
+                yield figures
+    finally:
+        run(args.tribunal, "down", "--dir", folder)
 
 
-def attack(measures, recordings, columns, labels, known):
-    import attackers  # It needs PyTorch, which measuring quality does not.
-
-    others, figures = [member for member in columns if member != BANK], {}
+def attack(args, recordings, others, labels, known):
+    columns, figures = {m: read(args.data / f"{m}.parquet").reindex(labels.index) for m in [BANK, *others]}, {}
 
     def read_columns(name, views_of, at_least=0):
         r2 = np.hstack([attackers.recover(views_of(member), columns[member], known) for member in others])
@@ -152,18 +177,44 @@ def attack(measures, recordings, columns, labels, known):
         figures.update({f"{name}_mean_r2": r2.mean(), f"{name}_highest_r2": r2.max()})
         return r2
 
-    if "columns" in measures:
+    if "columns" in args.measure:
         sealed = read_columns("sealed", lambda member: attackers.views(recordings, member)[:1])
-        read_columns("run", lambda member: attackers.views(recordings, member)[1:], sealed)
-    if "columns-with-context" in measures:
-        own = attackers.normal_scores(columns[BANK]).fillna(0).to_numpy()
+        read_columns("wire", lambda member: attackers.views(recordings, member)[1:], sealed)
+    if "columns-with-context" in args.measure:
+        own = attackers.normal_scores(columns[BANK].drop(columns="default")).fillna(0).to_numpy()
         context = np.hstack([own, *(recordings[-1].sealed[member] for member in others)])
         read_columns("bank_columns_alone", lambda _: [own])
-        read_columns("with_context", lambda m: [np.hstack([v, context]) for v in attackers.views(recordings, m)[1:]])
-    if "labels" in measures:
+        read_columns("with_context", lambda m: [np.hstack([v, context]) for v in attackers.views(recordings, m)[:2]])
+    if "labels" in args.measure:
         guesses = [attackers.rank_labels(recordings, member, labels.to_numpy(), known) for member in others]
         figures["label_auc"], figures["label_auc_floor"] = max(guesses)
     return figures
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("data", type=Path)
+    parser.add_argument("position", choices=SETTINGS)
+    parser.add_argument("--tribunal", type=Path, default="target/release/tribunal")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="each also picks the hidden quarter")
+    parser.add_argument("--measure", nargs="+", choices=MEASURES, default=["quality", "columns"])
+    parser.add_argument("--trainings", type=int, nargs="+", default=[1], help="after how many to measure")
+    parser.add_argument("--known", type=float, default=0.1, help="the share of customers that an attacker knows")
+    parser.add_argument("--cutoff", type=float, default=0.12)
+    args, lines = parser.parse_args(), []
+
+    def show(seed, figures):
+        rounded = {name: round(float(figure), 4) for name, figure in figures.items()}
+        print(json.dumps({"data": args.data.name, "position": args.position, "seed": seed, **rounded}), flush=True)
+
+    for seed in args.seeds:
+        with tempfile.TemporaryDirectory() as scratch:
+            for figures in measure(args, seed, Path(scratch)):
+                lines.append(figures)
+                show(seed, figures)
+    if len(args.seeds) > 1:
+        for _, figures in pd.DataFrame(lines).groupby("trainings"):
+            show("mean", figures.mean())
 
 
 if __name__ == "__main__":

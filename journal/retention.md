@@ -29,7 +29,7 @@ A rollback's entry points to the report of the version that it returns to, so a 
 
 ## Measurement
 
-    python3 bench/nights.py target/release/tribunal 200
+    python3 bench/nights.py target/release/tribunal 200    # at commit 74d337d
 
 Five members, stores in folders, and two versions a night, the second of them a rollback. The machine was very busy, and only the earlier code was a release build.
 
