@@ -23,6 +23,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Label privacy](label-privacy.md): how to measure what gradients give away.
 - [Label coins](label-coins.md): why they are random, and how a bank that has lost its history still counts them.
 - [The disclosure meter](disclosure-meter.md): why it was built, how a bank beat it, and the report that is left.
+- [Retries](retries.md): true labels read from a digest, and the space and time that a member could waste.
 - [The attack lab](attacks.md): one catalogue, run in one process and on a cluster.
 - [An authority for each member](an-authority-for-each-member.md), so that none can speak as another.
 - [The signed charter](signed-charter.md): what is signed, and who vouches for the signers.

@@ -28,7 +28,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         chain.extends(chain.head()).ok();
         chain.extends(Link { height: u64::MAX, ..Link::default() }).ok();
     }
-    document::<Contents>(bytes).map(|contents| (contents.digest(), contents.model_digest())).ok();
+    document::<Contents>(bytes).map(|contents| contents.digest()).ok();
     document::<Manifest>(bytes).map(|manifest| json(&manifest)).ok();
     document::<Record>(bytes).ok();
     if let Ok(publication) = document::<Publication>(bytes) {

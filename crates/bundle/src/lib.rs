@@ -78,7 +78,7 @@ impl Bundle {
             return Err(BundleError::OtherMembers(publication.version));
         }
         let layout = Layout::of(&charter);
-        let heads = Heads::from_bytes(&layout, &load(contents.heads).await?)?;
+        let heads = Heads::from_bytes(&layout, &load(publication.heads.digest).await?)?;
 
         let (roster, alerts) = tokio::try_join!(load(contents.roster), load(manifest.alerts))?;
         let roster = cluster::blocking(|| Roster::from_bytes(roster)).await?;

@@ -13,7 +13,7 @@ use crate::{Bundle, Subject, seal::Opening};
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
-    /// The version's manifest, and every member's signature.
+    /// The version's manifest, every member's signature, and the opening of its commitment to the heads.
     #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
     pub publication: Publication,
     /// The customer's place on the roster. Every member's seal binds the one to the other.

@@ -25,7 +25,7 @@ pub use digest::{Digest, Secret};
 pub use ids::{Role, Row, RunId, Step, Term, Version};
 pub use input::Input;
 pub use label_privacy::LabelPrivacy;
-pub use manifest::{Contents, Manifest, Publication, Seal, SignedVersion, Unsigned};
+pub use manifest::{Blinded, Candidate, Contents, Manifest, Publication, Seal, SignedVersion, Unsigned};
 pub use members::{MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Panel};
 pub use nightly::{Gates, Night, Schedule, TimeOfDay};
 pub use policy::{FlaggedPolicy, Policy};

@@ -12,7 +12,8 @@ pub struct Contents {
     pub roster: Digest,
     /// The roster's own, repeated so that an auditor can work out a customer's fingerprint without it.
     pub salt: RosterSalt,
-    pub heads: Digest,
+    /// Members see these contents, so they hold only the [`Blinded::commitment`] to the heads' digest.
+    pub heads_commitment: Digest,
     /// Each member's weights, in the charter's order, as are the lists below.
     pub towers: Vec<Digest>,
     pub preprocessing: Vec<Digest>,
@@ -23,13 +24,25 @@ impl Contents {
     pub fn digest(&self) -> Digest {
         Digest::of_json(self)
     }
+}
 
-    /// The digest of all weights, and of nothing else.
-    pub fn model_digest(&self) -> Digest {
-        self.towers.iter().copied().fold(self.heads, Digest::then)
+/// The digest of a version's heads, with the random nonce that hides it from the members. The heads are
+/// fitted to true labels, so a member that could see whether their digest had moved could read those.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Blinded {
+    pub digest: Digest,
+    pub nonce: Digest,
+}
+
+impl Blinded {
+    /// It binds the bank to the digest, and says nothing of it to anyone who lacks the nonce.
+    pub fn commitment(&self) -> Digest {
+        self.nonce.then(self.digest)
     }
 }
 
+/// All that members are shown of a version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Manifest {
@@ -86,12 +99,28 @@ impl SignedVersion {
     }
 }
 
-/// A manifest under a version number, with every member's signature on both.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// What a run has made, before it has a number or any signature.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Candidate {
+    pub manifest: Manifest,
+    pub heads: Blinded,
+}
+
+impl Candidate {
+    /// The digest of all weights, and of nothing else. No member may see it.
+    pub fn model_digest(&self) -> Digest {
+        self.manifest.contents.towers.iter().copied().fold(self.heads.digest, Digest::then)
+    }
+}
+
+/// A candidate under a version number, with every member's signature on the number and the manifest.
+/// It opens the commitment to the heads, so it is for gateways and auditors, and not for members.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Publication {
     pub version: Version,
     pub manifest: Manifest,
+    pub heads: Blinded,
     pub signatures: Vec<Signature>,
 }
 
@@ -101,9 +130,15 @@ pub enum Unsigned {
     By { version: Version, member: String },
     #[error("version {version} has more signatures than the charter has members")]
     Extra { version: Version },
+    #[error("version {version} names other heads than its members signed for")]
+    Heads { version: Version },
 }
 
 impl Publication {
+    pub fn candidate(&self) -> Candidate {
+        Candidate { manifest: self.manifest.clone(), heads: self.heads }
+    }
+
     /// Each member's signature, in the charter's order.
     pub fn signed_versions(&self) -> impl Iterator<Item = SignedVersion> {
         let (version, manifest) = (self.version, self.manifest.digest());
@@ -111,6 +146,9 @@ impl Publication {
     }
 
     pub fn verify(&self, charter: &Charter) -> Result<(), Unsigned> {
+        if self.heads.commitment() != self.manifest.contents.heads_commitment {
+            return Err(Unsigned::Heads { version: self.version });
+        }
         for (index, member) in charter.members.iter().enumerate() {
             let valid = |signature| self.manifest.is_signed(self.version, &member.public_key, signature);
             if !self.signatures.get(index).is_some_and(valid) {

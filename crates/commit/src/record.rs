@@ -1,4 +1,4 @@
-use charter::{Digest, Manifest, Night, Publication, RunId, Schedule, Term, Version};
+use charter::{Digest, Night, Publication, RunId, Schedule, Term, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Chain, Commit, Draw, DrawNote, Job, Nights, Order, Outcome, ReportEntry, Run};
@@ -123,10 +123,10 @@ impl Record {
         self.chain.push(event);
     }
 
-    /// Gives the run's manifest the next version number.
-    pub fn number(&mut self, manifest: Manifest) {
+    /// Gives the run's candidate the next version number.
+    pub fn number(&mut self) {
         self.numbered = self.numbered.next();
-        self.run_mut().sealed = Some((self.numbered, manifest));
+        self.run_mut().version = Some(self.numbered);
     }
 
     pub fn announce(&mut self, publication: Publication) {
@@ -170,6 +170,7 @@ impl Record {
         }
         let run = self.run_mut();
         run.commits.drain(..run.commits.len().saturating_sub(1));
+        run.replies.clear();
         run.outcome = Some(outcome);
         self.index_report();
     }

@@ -66,11 +66,7 @@ mod tests {
     fn the_index_holds_the_latest_reports_that_stand_and_those_of_kept_versions() {
         let mut record = Record::default();
         assessed(&mut record);
-        record.announce(Publication {
-            version: Version(1),
-            manifest: Default::default(),
-            signatures: Vec::new(),
-        });
+        record.announce(Publication { version: Version(1), ..Publication::default() });
         record.activate(1);
         for _ in 0..300 {
             for outcome in [Outcome::Cancelled, Outcome::Rejected { reason: String::new() }] {

@@ -1,6 +1,6 @@
 use std::{collections::BTreeMap, fmt};
 
-use charter::{Digest, Manifest, MemberSet, RunId, Step, Version};
+use charter::{Candidate, Digest, MemberSet, RunId, Step, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::StoredReport;
@@ -47,12 +47,21 @@ pub struct Run {
     #[serde(default)]
     pub accepted_changes: MemberSet,
     pub charter: Digest,
+    /// Random, and kept from the members. It blinds the digest of the run's heads.
+    #[serde(default)]
+    pub nonce: Digest,
     pub inputs: Option<Inputs>,
     /// By member.
     pub ingested: Vec<Option<Ingested>>,
     /// The last few commits, oldest first.
     pub commits: Vec<Commit>,
-    pub sealed: Option<(Version, Manifest)>,
+    /// By member: the digest of each reply, as it was first received.
+    #[serde(default)]
+    pub replies: Vec<BTreeMap<Reply, Digest>>,
+    /// It is here once it has passed the gates.
+    pub candidate: Option<Candidate>,
+    /// The number under which the members are asked to sign it.
+    pub version: Option<Version>,
     /// The report on its candidate.
     pub report: Option<StoredReport>,
     pub outcome: Option<Outcome>,
@@ -94,6 +103,17 @@ pub struct Inputs {
 pub struct Ingested {
     pub preprocessing: Digest,
     pub table: Digest,
+}
+
+/// What a member sends after training. The bank then works with true labels, so a member that could send
+/// something else in a later term could put any number of questions to them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    Towers,
+    RefitEmbeddings,
+    /// The embeddings, the key to their salts, and the list of records.
+    Seal,
 }
 
 /// A step whose checkpoints are all durable.
@@ -142,10 +162,13 @@ impl Run {
             job: order.job,
             accepted_changes: order.accepted_changes,
             charter,
+            nonce: Digest::default(),
             inputs: None,
             ingested: vec![None; members],
             commits: Vec::new(),
-            sealed: None,
+            replies: vec![BTreeMap::new(); members],
+            candidate: None,
+            version: None,
             report: None,
             outcome: None,
             warnings: Vec::new(),
@@ -159,6 +182,13 @@ impl Run {
 
     pub fn reach(&mut self, stage: Stage, now_unix_ms: u64) {
         self.reached_unix_ms.entry(stage).or_insert(now_unix_ms);
+    }
+
+    /// Only the bank's own losses can make a later term's candidate differ. That one needs a new number.
+    pub fn nominate(&mut self, candidate: Candidate, report: Option<StoredReport>) {
+        if self.candidate.as_ref() != Some(&candidate) {
+            (self.candidate, self.report, self.version) = (Some(candidate), report, None);
+        }
     }
 
     /// Notes a warning about a member's data, unless it is empty or an earlier term has noted it.
@@ -178,6 +208,16 @@ impl Run {
 
     pub fn stage(&self) -> Stage {
         self.reached_unix_ms.keys().last().copied().unwrap_or(Stage::Ingest)
+    }
+}
+
+impl fmt::Display for Reply {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Towers => "towers",
+            Self::RefitEmbeddings => "embeddings for the refit",
+            Self::Seal => "sealed embeddings, salts or records",
+        })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Measuring a candidate on the held-out customers, beside the served version and against the gates.
 
 use bytes::Bytes;
-use charter::{CustomerKey, Manifest, Version};
+use charter::{Candidate, CustomerKey, Manifest, Version};
 use cluster::{blocking, store::Store};
 use commit::Job;
 use control::clock;
@@ -64,12 +64,11 @@ impl Attempt<'_> {
     /// Also stores the candidate's answers, for its successors to be compared with.
     pub async fn assess(
         &self,
-        (manifest, heads): (&Manifest, Heads),
+        (candidate, heads): (&Candidate, Heads),
         assessment: Assessment,
         sampled: SampledEmbeddings,
     ) -> Result<Report, RunError> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
-        self.allow_one_try(manifest)?;
         let (answers, figures, comparison) = blocking(move || {
             let Assessment { held_out, trained, customers, loan_terms, served } = assessment;
             let evidence = Evidence {
@@ -91,31 +90,20 @@ impl Attempt<'_> {
             (answers, figures, comparison)
         })
         .await;
-        attachments::save(hub.store(), ANSWERS.name, manifest, write(&answers)?).await?;
+        attachments::save(hub.store(), ANSWERS.name, &candidate.manifest, write(&answers)?).await?;
         let gates = hub.charter().gates.clone().unwrap_or_default();
         Ok(Report {
             run: self.run,
             version: None,
             job: self.pinned(|run| run.job),
             assessed_unix_ms: clock::unix_ms(),
-            model_digest: manifest.contents.model_digest(),
+            model_digest: candidate.model_digest(),
             label_privacy: self.leader.record().label_privacy(),
             columns: self.columns.lock().await.clone(),
             checks: report::check(&gates, figures.as_ref(), comparison.as_ref()),
             figures,
             comparison,
         })
-    }
-
-    /// A member that is asked to sign learns that the gates were passed. If it could then seal something
-    /// else, it could put any number of questions to the held-out labels.
-    fn allow_one_try(&self, manifest: &Manifest) -> Result<(), RunError> {
-        let changed =
-            self.pinned(|run| run.sealed.as_ref().is_some_and(|(_, numbered)| numbered != manifest));
-        if changed && self.leader.hub.charter().gates.is_some() {
-            return Err(RunError::CandidateChanged);
-        }
-        Ok(())
     }
 }
 

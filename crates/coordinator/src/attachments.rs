@@ -23,7 +23,7 @@ pub async fn load(store: &Store, kind: &str, manifest: &Manifest) -> Result<Opti
     Ok(None)
 }
 
-/// A member may seal differently in another term, and that is then another candidate.
+/// A bank that loses its alert history during a run makes another candidate in the next term.
 fn folder(kind: &str, manifest: &Manifest) -> String {
     format!("{}/{}", folders::sealed(manifest.contents.run, kind), Digest::of_json(manifest))
 }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use charter::{RunId, Term};
-use commit::{Run, Stage};
+use charter::{Digest, MemberId, RunId, Term};
+use commit::{Record, Reply, Run, Stage};
 use control::clock;
 use futures::{Stream, StreamExt};
 use model::Layout;
@@ -36,6 +36,20 @@ impl Attempt<'_> {
         let shorten = |name: &String| cluster::quote(name.chars().take(MAX_COLUMN_NAME_CHARS).collect());
         let columns = columns.iter().take(data::MAX_COLUMNS).map(shorten).collect();
         self.columns.lock().await.insert(member.to_owned(), columns);
+    }
+
+    /// Holds a member to what it first sent in this run. Until this has returned, nothing that depends
+    /// on the reply may be stored or sent.
+    pub async fn pin(&self, member: MemberId, reply: Reply, digest: Digest) -> Result<(), RunError> {
+        self.trainers.has_answered(member);
+        let first = || self.pinned(|run| run.replies[member.index()].get(&reply).copied());
+        if first().is_none() {
+            let pin = move |record: &mut Record| {
+                record.run_mut().replies[member.index()].entry(reply).or_insert(digest);
+            };
+            self.leader.update(pin).await;
+        }
+        if first() == Some(digest) { Ok(()) } else { Err(RunError::ReplyChanged(reply)) }
     }
 
     /// Some part of what the ledger holds of this run.

@@ -2,7 +2,7 @@
 
 use charter::{Digest, MemberId, RunId, Step, Version};
 use cluster::{explain, ledger::LedgerError, store::StoreError, wire};
-use commit::training::Breach;
+use commit::{Reply, training::Breach};
 use control::ledger::keys::ReadError;
 use data::DataError;
 use model::WeightsError;
@@ -57,15 +57,15 @@ pub enum RunError {
          more label privacy on a new draw with `tribunal repair redraw-labels`"
     )]
     DrawLost { folder: String, digest: Digest },
-    #[error("{}: recomputing step {step} gave other results than were committed", suspects.join(" or "))]
+    #[error("{}: recomputing step {step} gave other results than before", suspects.join(" or "))]
     Diverged { step: Step, suspects: Vec<String> },
-    #[error("a member has sealed something else since the candidate passed the gates; start a new run")]
-    CandidateChanged,
 
     #[error("at step {step} it {breach}")]
     Breach { step: Step, breach: Breach },
     #[error("it now names other data than this run has pinned")]
     DataChanged,
+    #[error("it has sent other {0} than earlier in this run, which no honest trainer does")]
+    ReplyChanged(Reply),
     #[error("its store does not hold the checkpoints that it acknowledged, even after recomputing them")]
     CheckpointsNotKept,
     #[error("it sent {sent} bytes where {due} were due")]

@@ -4,6 +4,7 @@ use bundle::{SealedRows, Subject};
 use bytes::Bytes;
 use charter::{Contents, Digest, Manifest, MemberId, Seal, Secret};
 use cluster::{blocking, wire};
+use commit::Reply;
 use data::Roster;
 use model::{
     Heads,
@@ -43,6 +44,7 @@ impl Attempt<'_> {
                 reply.embeddings
             };
             let embeddings = collect(replies, piece, rows * self.layout.embedding_bytes(member)).await?;
+            let records_digest = Digest::of(&records);
             let records = Records::from_bytes(records, rows).ok_or(RunError::MalformedRecords)?;
             let (salt_key, contents) = (Secret::new(wire::digest(&salt_key)?.0), contents.clone());
 
@@ -61,6 +63,7 @@ impl Attempt<'_> {
                 (sealed.to_bytes(), (sealed.seal(), examined, held_out, trained))
             });
             let (file, examined) = examined.await;
+            self.pin(member, Reply::Seal, examined.0.embeddings.then(records_digest)).await?;
             // The bank's own trouble must not be put down to the member.
             Ok(self.leader.hub.store().save(&bundle::folder(self.run), file).await.map(|_| examined))
         });
@@ -80,6 +83,7 @@ impl Attempt<'_> {
         let picked = picked.as_chunks().0.iter().copied().map(Alerts::from_bytes).collect();
         let sampled = SampledEmbeddings { held_out, alerts: picked, trained: trained.concat() };
 
+        // The alerts pass through the heads. These salts hide them from members, and are new in every run.
         let salt_key =
             self.leader.hub.secret.derive(&format!("salts of the alerts on {}", contents.digest()));
         let (contents, roster) = (contents.clone(), roster.clone());

@@ -28,6 +28,7 @@ pub const BEAT: Duration = Duration::from_millis(200);
 pub struct Leader {
     pub hub: Arc<Hub>,
     pub progress: Progress,
+    /// Random. The coins of noisy labels and the nonces of runs derive from it.
     pub coin_key: Secret,
     seat: Revision,
     /// The record as the ledger has it. The lock is held across each write.

@@ -14,6 +14,7 @@ mod label_checks;
 mod labels;
 mod leader;
 mod metrics;
+mod pace;
 mod progress;
 mod reach;
 mod registry;

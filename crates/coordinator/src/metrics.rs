@@ -1,3 +1,5 @@
+use std::sync::atomic::AtomicU64;
+
 use charter::MemberId;
 use cluster::Node;
 use commit::{Outcome, Record};
@@ -10,6 +12,8 @@ pub struct Metrics {
     pub step: Gauge,
     pub committed_step: Gauge,
     pub batches_in_flight: Gauge,
+    /// By member.
+    pub waited_seconds: Vec<Counter<f64, AtomicU64>>,
     run: Gauge,
     steps: Gauge,
     running: Gauge,
@@ -31,7 +35,14 @@ impl Metrics {
             Family::<[(&str, String); 1], Gauge>::default(),
         );
         let of = |name: &str| waiting_for.get_or_create_owned(&[("member", name.to_owned())]);
+        let waited = node.register(
+            "coordinator_waited_seconds",
+            "How long training has waited for this member alone",
+            Family::<[(&str, String); 1], Counter<f64, AtomicU64>>::default(),
+        );
+        let waited_for = |name: &str| waited.get_or_create_owned(&[("member", name.to_owned())]);
         Self {
+            waited_seconds: node.charter.members.iter().map(|member| waited_for(&member.name)).collect(),
             leading: gauge("leading", "1 while this coordinator leads"),
             terms: node.register("coordinator_terms", "Terms begun", Counter::default()),
             step: gauge("step", "The step of the heads in memory"),

@@ -34,6 +34,8 @@ struct State {
     /// When each member's last answer stops showing that it is there. A leader that is new, between
     /// terms or just woken has noticed no silence, so having no hold does not make a run `running`.
     lapses: BTreeMap<MemberId, Lapse>,
+    /// About the longest that each member's last ten pings have taken.
+    round_trips: BTreeMap<MemberId, Duration>,
     refusal: Option<String>,
 }
 
@@ -75,10 +77,17 @@ impl Progress {
         member: MemberId,
         call: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        let lapse = Lapse::after(HEARD_LATELY);
+        let (lapse, began) = (Lapse::after(HEARD_LATELY), clock::now());
         let answer = call.await?;
-        self.state().lapses.insert(member, lapse);
+        let mut state = self.state();
+        state.lapses.insert(member, lapse);
+        let round_trip = state.round_trips.entry(member).or_default();
+        *round_trip = clock::now().since(began).max(round_trip.mul_f32(0.9));
         Ok(answer)
+    }
+
+    pub fn round_trip(&self, member: MemberId) -> Duration {
+        self.state().round_trips.get(&member).copied().unwrap_or_default()
     }
 
     pub fn has_heard_everyone(&self) -> bool {

@@ -2,11 +2,11 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use charter::{MemberSet, Night, RunId};
+use charter::{Digest, MemberSet, Night, RunId};
 use cluster::{folders::Retirement, wire};
 use commit::{Order, Outcome, Record, Run, Stage};
 use control::{clock, ledger::keys, reports};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::Instrument;
 
 use super::{
@@ -24,6 +24,9 @@ const POLL: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(500);
 /// A term that lasts this long is at work, though it may have nothing new for the ledger yet.
 const RELAPSE: Duration = Duration::from_secs(10);
+/// After this many terms in a row that members have ended for nothing, the next one waits.
+const FREE_RETRIES: u32 = 4;
+const LONGEST_BACKOFF: Duration = Duration::from_mins(5);
 
 pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallible {
     let (mut retired, mut scheduler) = (RunId(0), Scheduler::default());
@@ -60,6 +63,7 @@ async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
     let charter = leader.hub.charter();
     let mut run = Run::new(order, charter.digest(), charter.members.len());
     run.reach(Stage::Ingest, clock::unix_ms());
+    run.nonce = Digest(*leader.coin_key.derive(&format!("nonce of run {}", run.id)).expose());
     leader.progress.begin_run();
     let start = move |record: &mut Record| match night {
         Some(night) => record.start_night(run, night),
@@ -108,9 +112,9 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
 async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
     let charter = leader.hub.charter();
     let mut queues = TrainerQueues::new(charter.members.len());
-    let mut pause = None;
+    let (mut pause, mut fruitless) = (None, 0);
     loop {
-        let before = leader.settled().await;
+        let (before, began) = (leader.settled().await, Instant::now());
         if before.serving.next.is_some() {
             return Ok(());
         }
@@ -138,8 +142,16 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         error.member().inspect(|&member| queues.pass_over(member));
         let late = MemberSet::only(member);
         pause.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);
-        sleep(RETRY).await;
+        let is_fruitless = error.member().is_some() && leader.settled().await.runs == before.runs;
+        fruitless = if is_fruitless { fruitless + 1 } else { 0 };
+        sleep(backoff(fruitless, began.elapsed())).await;
     }
+}
+
+/// A member that fails every term at its very end would have everyone refit and seal for ever. So the
+/// wait grows with the time that was `wasted`, until nine tenths of it are rest.
+fn backoff(fruitless_terms: u32, wasted: Duration) -> Duration {
+    (fruitless_terms.saturating_sub(FREE_RETRIES).min(9) * wasted).clamp(RETRY, LONGEST_BACKOFF)
 }
 
 /// A new term is no proof that the trouble is over. One that fails like the last is the same pause.
@@ -173,5 +185,22 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
     );
     if let Err(error) = members.and(own.and(draws).and(reports).map_err(RunError::from)) {
         tracing::warn!(%error, "cannot retire old runs yet");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_that_fails_every_term_keeps_the_others_busy_for_a_fraction_of_the_night() {
+        let (term, night) = (Duration::from_secs(20), Duration::from_hours(8));
+        let mut spent = Duration::ZERO;
+        let terms = (1..).take_while(|&terms| {
+            spent += term + backoff(terms, term);
+            spent < night
+        });
+        assert!(terms.count() as u32 * term < night / 9);
+        assert_eq!(backoff(FREE_RETRIES, night), RETRY);
     }
 }

@@ -1,18 +1,18 @@
 //! Drives the coordinator's state machine with real sockets, the store and the ledger.
 
 use std::{
-    slice,
+    mem, slice,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use charter::{Digest, MemberId, MemberSet, RunId, Step};
+use charter::{Digest, MemberId, MemberSet, Step};
 use cluster::{
     folders::{self, Checkpoints},
     on_own_thread,
     quota::Resource,
-    store::{Store, StoreError},
+    store::{Series, StoreError, unless_lost},
     wire,
 };
 use commit::{
@@ -37,6 +37,7 @@ use super::{
     error::RunError,
     labels::{Labels, Pinned},
     leader::Leader,
+    pace::StepWaits,
 };
 
 /// A run that makes no step in this long is reported as paused.
@@ -80,7 +81,10 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     let widths = charter.everyone().iter().map(|member| Widths::of(layout, member)).collect();
     let (outboxes, inboxes) = open_streams(attempt, course, plan, from).await?.into_iter().unzip();
     let machine = Coordinator::resume(course, widths, heads, commits.clone(), from);
+    let transcripts = hub.store().series(&folders::scratch(attempt.run, "transcripts"));
     let driver = Driver {
+        earlier: attempt.leader.promptly(transcripts.list()).await?,
+        transcripts,
         leader: attempt.leader.clone(),
         course,
         checkpoints: checkpoints.clone(),
@@ -147,6 +151,9 @@ struct Driver {
     leader: Arc<Leader>,
     course: Course,
     checkpoints: Checkpoints,
+    transcripts: Series,
+    /// The transcripts that earlier terms have stored, by step.
+    earlier: Vec<(u64, Digest)>,
     outboxes: Vec<mpsc::Sender<wire::ToTrainer>>,
     writes: JoinSet<Result<Written, StoreError>>,
     allowance: MessageAllowance,
@@ -193,22 +200,28 @@ impl Driver {
         let (leader, mut stall, mut last_seen) = (self.leader.clone(), None, None);
         let mut checks = interval(STALL);
         checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let (mut waits, mut step_began) = (StepWaits::new(self.outboxes.len()), Instant::now());
         while !machine.is_finished() {
+            let (step, waiting_for, idle_since) = (machine.step(), machine.waiting_for(), Instant::now());
+            let mut stop_waiting = || waits.add(waiting_for, idle_since.elapsed());
             let actions = tokio::select! {
                 Some((member, message)) = inbox.next() => {
+                    stop_waiting();
                     let account = leader.hub.node.identity.accounts().of(member);
                     account
-                        .require(self.allowance.admits(member, machine.step()), Resource::TrainingMessages)
+                        .require(self.allowance.admits(member, step), Resource::TrainingMessages)
                         .map_err(|exceeded| RunError::of(member, Status::from(exceeded)))?;
                     machine.receive(member, message.map_err(|status| RunError::of(member, status))?)
                 }
                 Some(written) = self.writes.join_next() => {
+                    stop_waiting();
                     match written?? {
                         Written::Checkpoint(step, digest) => machine.stored(step, digest),
                         Written::Commit(commits) => machine.committed(commits),
                     }
                 }
                 _ = checks.tick() => {
+                    stop_waiting();
                     if last_seen.replace(machine.step()) == Some(machine.step()) {
                         let late = Some(machine.waiting_for()).filter(|late| !late.is_empty());
                         let late = late.unwrap_or(MemberSet::only(leader.hub.charter().bank()));
@@ -218,9 +231,12 @@ impl Driver {
                     continue;
                 }
             };
-            match actions {
-                Ok(actions) => actions.into_iter().for_each(|action| self.perform(action)),
-                Err(halt) => return Err(blame(&leader, self.course.run, halt).await),
+            for action in actions.map_err(|halt| blame(&leader, halt))? {
+                self.perform(action).await?;
+            }
+            if machine.step() != step {
+                let took = mem::replace(&mut step_began, Instant::now()).elapsed();
+                self.charge(&mem::replace(&mut waits, StepWaits::new(self.outboxes.len())), took);
             }
             stall.take_if(|_| last_seen != Some(machine.step()));
             leader.progress.reach(machine.step());
@@ -230,7 +246,31 @@ impl Driver {
         Ok(())
     }
 
-    fn perform(&mut self, action: CoordinatorAction) {
+    /// Puts a step that `took` this long to the accounts of the members that it waited for.
+    fn charge(&self, waits: &StepWaits, took: Duration) {
+        let Leader { hub, progress, .. } = &*self.leader;
+        for member in hub.charter().everyone().iter() {
+            let overrun = waits.overrun(member, took, progress.round_trip(member));
+            hub.node.identity.accounts().of(member).charge_overrun(overrun);
+            hub.metrics.waited_seconds[member.index()].inc_by(waits.alone(member).as_secs_f64());
+        }
+    }
+
+    /// Holds the members to the embeddings that they first sent, whether or not those were committed. A
+    /// member could otherwise leave another checkpoint of the heads in the bank's store in every term.
+    async fn compare(&self, step: Step, transcript: &Transcript) -> Result<(), RunError> {
+        let own = Digest::of_json(transcript);
+        for &(_, digest) in self.earlier.iter().filter(|&&(at, digest)| at == step.0 && digest != own) {
+            let earlier = unless_lost(self.transcripts.load(step.0, digest).await)?;
+            let earlier = earlier.and_then(|json| wire::document::<Transcript>(&json).ok());
+            if let Some(suspects) = earlier.and_then(|earlier| earlier.first_to_differ(transcript)) {
+                return Err(blame(&self.leader, Halt::Diverged { step, suspects }));
+            }
+        }
+        Ok(())
+    }
+
+    async fn perform(&mut self, action: CoordinatorAction) -> Result<(), RunError> {
         let (leader, course) = (&self.leader, self.course);
         match action {
             // A full queue loses the message, as a network might. The trainer will ask again.
@@ -238,9 +278,9 @@ impl Driver {
                 drop(self.outboxes[member.index()].try_send(message.into()))
             }
             CoordinatorAction::Store { step, checkpoint, transcript } => {
-                let (checkpoints, store) = (self.checkpoints.clone(), leader.hub.store().clone());
+                self.compare(step, &transcript).await?;
+                let (checkpoints, transcripts) = (self.checkpoints.clone(), self.transcripts.clone());
                 self.writes.spawn(async move {
-                    let transcripts = store.series(&folders::scratch(course.run, "transcripts"));
                     let saves = (
                         checkpoints.save(step, checkpoint),
                         transcripts.save(step.0, wire::json(&transcript)),
@@ -253,6 +293,7 @@ impl Driver {
             }
             CoordinatorAction::Discard { below } => self.checkpoints.discard(below),
         }
+        Ok(())
     }
 }
 
@@ -283,26 +324,15 @@ async fn write_commit(leader: Arc<Leader>, course: Course, commit: Commit) -> Re
     }
 }
 
-async fn blame(leader: &Leader, run: RunId, halt: Halt) -> RunError {
+fn blame(leader: &Leader, halt: Halt) -> RunError {
     match halt {
         Halt::Breach { member, step, breach } => RunError::of(member, RunError::Breach { step, breach }),
         Halt::Diverged { step, suspects } => {
             let charter = leader.hub.charter();
-            let suspects = first_to_differ(leader.hub.store(), run).await.unwrap_or(suspects);
             let suspects = if suspects.is_empty() { MemberSet::only(charter.bank()) } else { suspects };
             RunError::Diverged { step, suspects: charter.names(suspects) }
         }
     }
-}
-
-/// Compares the transcripts of the first commit group that has two.
-async fn first_to_differ(store: &Store, run: RunId) -> Option<MemberSet> {
-    let transcripts = store.series(&folders::scratch(run, "transcripts"));
-    let all = transcripts.list().await.ok()?;
-    let &[first, second] = all.array_windows().find(|[(one, _), (next, _)]| one == next)?;
-    let load =
-        async |(step, digest)| wire::document::<Transcript>(&transcripts.load(step, digest).await.ok()?).ok();
-    load(first).await?.first_to_differ(&load(second).await?)
 }
 
 struct HubHeads {

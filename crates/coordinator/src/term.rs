@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{Contents, Digest, Manifest, MemberId, Publication, Signature, Version};
+use charter::{Blinded, Candidate, Contents, Digest, MemberId, Publication, Signature, Version};
 use cluster::{
     blocking,
     wire::{self, freeze_request},
 };
-use commit::{DrawNote, Ingested, Job, Record, Stage};
+use commit::{DrawNote, Ingested, Job, Record, Reply, Stage};
 use control::{
     clock,
     reports::{self, Report},
@@ -45,7 +45,7 @@ pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<En
     let task = match run.job {
         Job::Train { epochs } => Task::Train(labels::pin(leader, run).await?, epochs),
         Job::Refit | Job::Refresh => {
-            Task::Refresh(labels::pin(leader, run).await?, earlier(&record, None)?.contents)
+            Task::Refresh(labels::pin(leader, run).await?, earlier(&record, None)?.into())
         }
         Job::ExportLabels => return labels::export(leader, run).await.map(Ending::Exported),
         Job::Rollback { to } => Task::Rollback(to, earlier(&record, Some(to))?),
@@ -73,47 +73,46 @@ pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<En
 
 enum Task {
     Train(Pinned, Option<u32>),
-    Refresh(Pinned, Contents),
-    Rollback(Version, Manifest),
+    Refresh(Pinned, Box<Candidate>),
+    Rollback(Version, Candidate),
 }
 
-struct Candidate {
-    manifest: Manifest,
-    report: Option<Report>,
-}
-
-/// The manifest of a kept version, or of the served one.
-fn earlier(record: &Record, version: Option<Version>) -> Result<Manifest, RunError> {
+/// What a kept version was made of, or the served one.
+fn earlier(record: &Record, version: Option<Version>) -> Result<Candidate, RunError> {
     let version = version.or(record.serving.version());
     let found = record.serving.kept().find(|kept| Some(kept.version) == version);
-    found.map(|kept| kept.manifest.clone()).ok_or(RunError::NoSuchVersion)
+    found.map(Publication::candidate).ok_or(RunError::NoSuchVersion)
 }
 
 impl Attempt<'_> {
     async fn publish(&self, task: Task) -> Result<Ending, RunError> {
-        let (candidate, earlier_report) = match task {
-            Task::Train(pinned, epochs) => (self.train(&pinned, epochs).await?, None),
-            Task::Refresh(pinned, served) => (self.refresh(&pinned, &served).await?, None),
+        let (candidate, report) = match task {
+            Task::Train(pinned, epochs) => self.train(&pinned, epochs).await?,
+            Task::Refresh(pinned, served) => self.refresh(&pinned, &served).await?,
             // It is the operator's way out of trouble, so no gate stands in its way.
-            Task::Rollback(to, manifest) => {
+            Task::Rollback(to, candidate) => {
                 self.begin(&[]).await?;
-                (Candidate { manifest, report: None }, self.leader.record().report_on(to).map(|it| it.stored))
+                let report = self.leader.record().report_on(to).map(|it| it.stored);
+                self.leader.update(move |record| record.run_mut().nominate(candidate, report)).await;
+                return self.announce().await;
             }
         };
-        let report = match &candidate.report {
-            Some(report) => {
-                Some(self.leader.with_store(|| reports::save(self.leader.hub.store(), report)).await)
+        if self.pinned(|run| run.candidate.as_ref() != Some(&candidate)) {
+            let stored =
+                Some(self.leader.with_store(|| reports::save(self.leader.hub.store(), &report)).await);
+            // A rejected candidate spends no number, and no member signs it.
+            if let Some(reason) = report.rejection() {
+                self.leader.update(move |record| record.run_mut().report = stored).await;
+                return Ok(Ending::Rejected(reason));
             }
-            None => earlier_report,
-        };
-        // A rejected candidate spends no number, and no member signs it.
-        if let Some(reason) = candidate.report.as_ref().and_then(Report::rejection) {
-            self.leader.update(move |record| record.run_mut().report = report).await;
-            return Ok(Ending::Rejected(reason));
+            self.leader.update(move |record| record.run_mut().nominate(candidate, stored)).await;
         }
-        let publication = self.sign(candidate.manifest).await?;
+        self.announce().await
+    }
+
+    async fn announce(&self) -> Result<Ending, RunError> {
+        let publication = self.sign().await?;
         let announce = move |record: &mut Record| {
-            record.run_mut().report = report;
             record.run_mut().reach(Stage::Rollout, clock::unix_ms());
             record.announce(publication);
         };
@@ -121,7 +120,7 @@ impl Attempt<'_> {
         Ok(Ending::Announced)
     }
 
-    async fn train(&self, pinned: &Pinned, epochs: Option<u32>) -> Result<Candidate, RunError> {
+    async fn train(&self, pinned: &Pinned, epochs: Option<u32>) -> Result<(Candidate, Report), RunError> {
         let plan = Plan::new(self.leader.hub.charter(), pinned.labelled.count(), epochs);
         let ingested = self.ingest(pinned, epochs, None).await?;
         self.reach(Stage::Training).await;
@@ -134,8 +133,9 @@ impl Attempt<'_> {
     }
 
     /// Seals new data under the served towers, and under the served heads unless the job is to refit them.
-    async fn refresh(&self, pinned: &Pinned, served: &Contents) -> Result<Candidate, RunError> {
-        let heads = self.leader.hub.store().load(&bundle::folder(served.run), served.heads).await;
+    async fn refresh(&self, pinned: &Pinned, served: &Candidate) -> Result<(Candidate, Report), RunError> {
+        let (served, heads) = (&served.manifest.contents, served.heads.digest);
+        let heads = self.leader.hub.store().load(&bundle::folder(served.run), heads).await;
         let mut heads = heads.map_err(RunError::irreplaceable)?;
         let served_heads = Heads::from_bytes(&self.layout, &heads)?;
         let ingested = self.ingest(pinned, None, Some(served)).await?;
@@ -253,7 +253,8 @@ impl Attempt<'_> {
         let freeze = self.trainers.each(async |member, mut trainer| {
             let reply =
                 trainer.freeze(wire::FreezeRequest { term: self.term.0, from: Some(from(member)) }).await?;
-            Ok(wire::digest(&reply.get_ref().towers)?)
+            let towers = wire::digest(&reply.get_ref().towers)?;
+            self.pin(member, Reply::Towers, towers).await.map(|()| towers)
         });
         freeze.await
     }
@@ -265,7 +266,11 @@ impl Attempt<'_> {
         let (customers, values) = (pinned.roster.stable_keys(&rows), pinned.loan_terms.pick(&rows));
         let embed = self.trainers.each(async |member, mut trainer| {
             let chunks = trainer.embed(wire::EmbedRequest { term: self.term.0 }).await?.into_inner();
-            collect(chunks, |chunk| chunk.data, labels.len() * self.layout.embedding_bytes(member)).await
+            let sent =
+                collect(chunks, |chunk| chunk.data, labels.len() * self.layout.embedding_bytes(member))
+                    .await?;
+            let (digest, sent) = blocking(|| (Digest::of(&sent), sent)).await;
+            self.pin(member, Reply::RefitEmbeddings, digest).await.map(|()| sent)
         });
         let (embeddings, seed) = (embed.await?, self.leader.hub.charter().seed);
         let (heads, suspects) = blocking(move || {
@@ -293,16 +298,20 @@ impl Attempt<'_> {
         ingested: &[Ingested],
         towers: Vec<Digest>,
         heads: Bytes,
-    ) -> Result<Candidate, RunError> {
+    ) -> Result<(Candidate, Report), RunError> {
         self.reach(Stage::Sealing).await;
         let (store, folder) = (self.leader.hub.store(), bundle::folder(self.run));
         store.save(&folder, pinned.customers.to_bytes()).await?;
+        let blinded = Blinded {
+            digest: store.save(&folder, heads.clone()).await?,
+            nonce: self.pinned(|run| run.nonce),
+        };
         let contents = Contents {
             run: self.run,
             charter: store.save(&folder, self.leader.hub.charter().to_toml().into()).await?,
             roster: store.save(&folder, pinned.roster.to_bytes()).await?,
             salt: pinned.roster.salt(),
-            heads: store.save(&folder, heads.clone()).await?,
+            heads_commitment: blinded.commitment(),
             towers,
             preprocessing: ingested.iter().map(|member| member.preprocessing).collect(),
             tables: ingested.iter().map(|member| member.table).collect(),
@@ -313,22 +322,22 @@ impl Attempt<'_> {
         let (manifest, history, sampled) =
             self.examine(&contents, (&pinned.roster, &heads), &assessment, history).await?;
         self.keep_alert_history(&manifest, history).await?;
-        let report = self.assess((&manifest, heads), assessment, sampled).await?;
+        let candidate = Candidate { manifest, heads: blinded };
+        let report = self.assess((&candidate, heads), assessment, sampled).await?;
         if let Some(warning) = report.warning() {
             let bank = self.leader.hub.charter().label_holder.clone();
             self.leader.update(move |record| record.run_mut().warn(&bank, &warning)).await;
         }
-        Ok(Candidate { manifest, report: Some(report) })
+        Ok((candidate, report))
     }
 
-    async fn sign(&self, manifest: Manifest) -> Result<Publication, RunError> {
-        let version = match self.pinned(|run| run.sealed.clone()) {
-            Some((version, numbered)) if numbered == manifest => version,
-            _ => {
-                let manifest = manifest.clone();
-                self.leader.update(|record| record.number(manifest)).await.numbered
-            }
+    async fn sign(&self) -> Result<Publication, RunError> {
+        let version = match self.pinned(|run| run.version) {
+            Some(version) => version,
+            None => self.leader.update(Record::number).await.numbered,
         };
+        let Candidate { manifest, heads } =
+            self.pinned(|run| run.candidate.clone()).expect("a candidate is nominated before it is signed");
         let request =
             wire::SignRequest { term: self.term.0, version: version.0, manifest_json: wire::json(&manifest) };
         let sign = self.trainers.each(async |member, mut trainer| {
@@ -338,6 +347,6 @@ impl Attempt<'_> {
             let valid = signature.ok().filter(|signature| manifest.is_signed(version, key, signature));
             valid.ok_or(RunError::BadSignature(version))
         });
-        Ok(Publication { version, signatures: sign.await?, manifest })
+        Ok(Publication { version, signatures: sign.await?, manifest, heads })
     }
 }

@@ -1,11 +1,12 @@
 //! Choosing one trainer of each member for a term, and noticing when it falls silent.
 
-use std::{convert::Infallible, pin::pin, time::Duration};
+use std::{convert::Infallible, mem, pin::pin, time::Duration};
 
 use charter::{MemberId, MemberSet, Role};
 use cluster::{
     identity::Peer,
     net,
+    quota::Resource,
     wire::{self, trainer_client::TrainerClient},
 };
 use commit::Chain;
@@ -17,7 +18,7 @@ use tokio::{
 use tonic::{Status, transport::Channel};
 use tracing::Instrument;
 
-use super::{Hub, error::RunError, leader::Leader, progress::SLOW};
+use super::{Hub, error::RunError, leader::Leader, pace, progress::SLOW};
 
 const PING_EVERY: Duration = Duration::from_millis(200);
 /// After this long without an answer, the run is reported as paused.
@@ -73,7 +74,8 @@ impl TrainerQueues {
                 sleep(PING_EVERY).await;
             }
         };
-        Trainers { leader, clients: join_all((0..).map(MemberId).zip(&mut self.0).map(seat)).await }
+        let clients = join_all((0..).map(MemberId).zip(&mut self.0).map(seat)).await;
+        Trainers { leader, clients, working: watch::Sender::default() }
     }
 }
 
@@ -81,6 +83,8 @@ impl TrainerQueues {
 pub struct Trainers<'a> {
     leader: &'a Leader,
     clients: Vec<Client>,
+    /// The members that have yet to answer what they were last asked.
+    working: watch::Sender<MemberSet>,
 }
 
 impl Trainers<'_> {
@@ -91,20 +95,38 @@ impl Trainers<'_> {
     ) -> Result<Vec<T>, RunError> {
         let (progress, began) = (&self.leader.progress, Instant::now());
         let everyone = MemberSet::all(self.clients.len());
-        let working = watch::Sender::new(everyone);
+        self.working.send_replace(everyone);
         progress.set_working(everyone);
         let answers = try_join_all(self.iter().map(async |(member, client)| {
             let span = tracing::info_span!("call", to = self.leader.hub.charter().name(member));
             let answer =
                 ask(member, client).instrument(span).await.map_err(|error| RunError::of(member, error));
-            working.send_modify(|working| *working = working.without(member));
-            progress.set_working(*working.borrow());
+            self.has_answered(member);
             answer
         }));
         tokio::select! {
             answers = answers => answers,
-            never = self.name_stragglers(began, working.subscribe()) => match never {},
+            never = self.name_stragglers(began, self.working.subscribe()) => match never {},
+            never = self.time_the_last(began) => match never {},
         }
+    }
+
+    /// Whatever else is done with the member's answer is the bank's work, and takes the bank's time.
+    pub fn has_answered(&self, member: MemberId) {
+        self.working.send_if_modified(|working| mem::replace(working, working.without(member)) != *working);
+        self.leader.progress.set_working(*self.working.borrow());
+    }
+
+    async fn time_the_last(&self, began: Instant) -> Infallible {
+        let mut working = self.working.subscribe();
+        let last = working.wait_for(|working| working.len() <= 1).await.ok().and_then(|it| pace::sole(*it));
+        let allowance = pace::call_allowance(began.elapsed());
+        while let Some(member) = last
+            && timeout(allowance, working.changed()).await.is_err()
+        {
+            self.leader.hub.node.identity.accounts().of(member).breach(Resource::Time);
+        }
+        std::future::pending().await
     }
 
     /// Nobody knows how long a call should take, so a member is late only beside those that have answered.

@@ -114,7 +114,7 @@ pub async fn holds(
         if member == charter.bank() {
             let embeddings = manifest.seals.iter().map(|seal| seal.embeddings);
             let parts =
-                embeddings.chain([contents.charter, contents.heads, contents.roster, manifest.alerts]);
+                embeddings.chain([contents.charter, served.heads.digest, contents.roster, manifest.alerts]);
             all_there(&store, &bundle::folder(contents.run), parts.collect(), began).await?;
         }
         let towers =

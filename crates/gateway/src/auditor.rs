@@ -86,7 +86,7 @@ impl Auditor {
         if manifest.contents.charter != self.charter.digest() {
             return Err(Forgery::OtherCharter(manifest.contents.charter));
         }
-        if manifest.contents.heads != self.heads_digest {
+        if publication.heads.digest != self.heads_digest {
             return Err(Forgery::OtherHeads(publication.version));
         }
 

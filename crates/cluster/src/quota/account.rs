@@ -16,7 +16,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{ADDRESS_CHANGES, DIALS, NAME_LOOKUPS, Quota, Resource, TokenBucket};
+use super::{ADDRESS_CHANGES, DIALS, NAME_LOOKUPS, OVERRUN_MS, Quota, Resource, TokenBucket};
 
 /// A member that keeps exceeding one limit gets a line in the log this often.
 const LOG_EVERY: Duration = Duration::from_secs(10);
@@ -90,6 +90,7 @@ pub struct Account {
     reply_bytes: Mutex<TokenBucket>,
     dials: Mutex<TokenBucket>,
     address_changes: Mutex<TokenBucket>,
+    overrun_ms: Mutex<TokenBucket>,
     history: Mutex<BTreeMap<Resource, History>>,
 }
 
@@ -126,6 +127,7 @@ impl Account {
             reply_bytes: bucket(quota.reply_bytes),
             dials: bucket(DIALS),
             address_changes: bucket(ADDRESS_CHANGES),
+            overrun_ms: bucket(OVERRUN_MS),
             history: Mutex::new(Resource::ALL.map(history).into()),
         }
     }
@@ -178,6 +180,13 @@ impl Account {
 
     pub fn charge_address_changes(&self, changes: usize) {
         lock(&self.address_changes).charge(changes);
+    }
+
+    /// A slow member cannot be refused anything, so it is only named.
+    pub fn charge_overrun(&self, overrun: Duration) {
+        if !overrun.is_zero() && lock(&self.overrun_ms).charge(overrun.as_millis() as usize).is_some() {
+            self.breach(Resource::Time);
+        }
     }
 
     /// Records a breach unless the member is `within` its quota.

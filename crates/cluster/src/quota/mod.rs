@@ -107,6 +107,9 @@ pub const MAX_ADDRESSES: usize = 16;
 /// Additions to the directory and removals from it. The burst lets every node restart twice in a row.
 const ADDRESS_CHANGES: Rate = Rate::per_second(4).with_burst(8 * MAX_ADDRESSES as u64);
 
+/// The milliseconds for which training may wait for one member alone, beyond what each step allows it.
+const OVERRUN_MS: Rate = Rate::per_second(100).with_burst(8000);
+
 /// The TLS handshakes that this node begins with one member's addresses, whatever those turn out to be.
 /// Exceeding it is no breach, because a proxy in front of an honest member's dead nodes has the same effect.
 const DIALS: Rate = Rate::per_second(100).with_burst(256);
@@ -132,10 +135,12 @@ pub enum Resource {
     TrainingMessages,
     /// What the bank's calls make a trainer keep in its member's store.
     StoreSpace,
+    /// How long a run waits for one member after all the others have answered.
+    Time,
 }
 
 impl Resource {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 12] = [
         Self::Handshakes,
         Self::Connections,
         Self::CallsInFlight,
@@ -147,6 +152,7 @@ impl Resource {
         Self::AddressChanges,
         Self::TrainingMessages,
         Self::StoreSpace,
+        Self::Time,
     ];
 
     /// The name that it has in JSON, in metrics and in the log.

@@ -30,6 +30,9 @@ use crate::{
     quota::{Account, Exceeded},
 };
 
+/// The words by which [`StoreError::Full`] is known once it has crossed the network as text.
+pub const STORE_IS_FULL: &str = "has no room left";
+
 /// The folders below which runs keep their objects.
 pub(crate) const RUN_FOLDERS: [&str; 2] = ["scratch", "sealed"];
 
@@ -65,6 +68,8 @@ pub enum StoreError {
     Name(String),
     #[error("cannot {verb} {name:?} in the store {store}: {reason}")]
     Unreachable { store: String, verb: &'static str, name: String, reason: String },
+    #[error("{store} {STORE_IS_FULL}, so make room in it: cannot write {name:?}: {reason}")]
+    Full { store: String, name: String, reason: String },
     #[error("the store {store} has lost {name}")]
     Absent { store: String, name: String },
     #[error("{name} in the store {store} does not match its digest")]
@@ -149,7 +154,12 @@ impl Store {
             }
             Place::Bucket(bucket) => bucket.put(name, bytes).await,
         };
-        done.map_err(|reason| self.unreachable("write", name, &reason))
+        done.map_err(|failure| match self.unreachable("write", name, &failure) {
+            StoreError::Unreachable { store, name, reason, .. } if lacks_room(&failure) => {
+                StoreError::Full { store, name, reason }
+            }
+            error => error,
+        })
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
@@ -254,6 +264,17 @@ fn check(name: &str) -> Result<(), StoreError> {
     let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.=".contains(&byte);
     let valid = |part: &str| !part.is_empty() && !part.starts_with('.') && part.bytes().all(plain);
     if name.split('/').all(valid) { Ok(()) } else { Err(StoreError::Name(name.to_owned())) }
+}
+
+/// S3 has no one way to say so. These are HTTP's status, MinIO's codes and Ceph's.
+fn lacks_room(failure: &Failure) -> bool {
+    use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    match failure.downcast_ref::<std::io::Error>() {
+        Some(error) => matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge),
+        None => ["Insufficient Storage", "StorageFull", "QuotaExceeded"]
+            .iter()
+            .any(|code| failure.to_string().contains(code)),
+    }
 }
 
 async fn digest(bytes: Bytes) -> Digest {

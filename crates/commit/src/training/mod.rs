@@ -187,8 +187,8 @@ pub enum Halt {
         breach: Breach,
     },
     /// Recomputing a committed step gave other digests than the ledger's, for these members or, if
-    /// there are none, for the heads. A liar's embeddings soon change everyone's, so look
-    /// first at the earliest group that has two different [`Transcript`]s. It may be long before `step`.
+    /// there are none, for the heads. A liar's embeddings soon change everyone's, so compare
+    /// each group's [`Transcript`] with earlier terms' too. The first to differ may be long before `step`.
     Diverged {
         step: Step,
         suspects: MemberSet,

@@ -35,7 +35,7 @@ fn announced() -> Record {
         let contents = Contents { run, ..Contents::default() };
         let manifest = Manifest { contents, ..Manifest::default() };
         record.start(Run::new(&Order::new(run, Job::Refresh), none, 0));
-        record.announce(Publication { version: Version(number), manifest, signatures: Vec::new() });
+        record.announce(Publication { version: Version(number), manifest, ..Publication::default() });
         if number == 1 {
             record.activate(1);
         }

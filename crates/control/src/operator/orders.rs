@@ -164,7 +164,8 @@ fn failure(run: &Run) -> anyhow::Error {
 }
 
 fn published(run: &Run) -> anyhow::Result<Published> {
-    let (Some(Outcome::Served), Some((version, manifest))) = (&run.outcome, &run.sealed) else {
+    let (Some(Outcome::Served), Some(version), Some(candidate)) = (&run.outcome, run.version, &run.candidate)
+    else {
         return Err(failure(run));
     };
     let reached = &run.reached_unix_ms;
@@ -173,13 +174,13 @@ fn published(run: &Run) -> anyhow::Result<Published> {
         spans.map(|((&stage, &began), ended)| (stage, ended.saturating_sub(began) as f64 / 1000.0)).collect();
     let inputs = run.inputs.as_ref();
     Ok(Published {
-        version: *version,
+        version,
         steps: run.committed_step().0,
         rows: inputs
             .map_or(0, |inputs| if inputs.steps > 0 { inputs.labelled_rows } else { inputs.customers }),
         held_out: inputs.map_or(0, |inputs| inputs.held_out_rows),
         seconds: (stage_seconds.values().sum::<f64>() * 1000.0).round() / 1000.0,
-        model_digest: manifest.contents.model_digest(),
+        model_digest: candidate.model_digest(),
         stage_seconds,
         warning: run.warning(),
     })

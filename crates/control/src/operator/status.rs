@@ -112,7 +112,7 @@ impl Operator {
         let serving = if is_unknown { &Serving::default() } else { &seen.record.serving };
         let status = Status {
             version: serving.version(),
-            model_digest: serving.active.as_ref().map(|active| active.manifest.contents.model_digest()),
+            model_digest: serving.active.as_ref().map(|active| active.candidate().model_digest()),
             past_versions: serving.past.iter().map(|past| past.version).collect(),
             label_privacy: seen.record.label_privacy(),
             rejected: seen.record.rejected.clone(),

@@ -62,8 +62,8 @@ impl Operator {
 
     /// The heads of a kept version, or of the served one, for an auditor.
     pub async fn heads(&self, version: Option<Version>) -> anyhow::Result<bytes::Bytes> {
-        let contents = self.kept(version).await?.manifest.contents;
-        Ok(self.store.load(&bundle::folder(contents.run), contents.heads).await?)
+        let Publication { manifest, heads, .. } = self.kept(version).await?;
+        Ok(self.store.load(&bundle::folder(manifest.contents.run), heads.digest).await?)
     }
 
     /// What a member needs to name its reasons under a kept version, or the served one.

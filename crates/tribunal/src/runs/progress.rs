@@ -7,6 +7,7 @@ use std::{
 };
 
 use charter::MemberSet;
+use cluster::store::STORE_IS_FULL;
 use commit::{Job, Stage};
 use control::{
     ledger::keys::ReadError,
@@ -98,10 +99,12 @@ pub fn describe(training: &Training) -> String {
         (State::Paused, _) => {
             let seconds = training.paused_since_unix_ms.unwrap_or_default() / 1000 % 86_400;
             let (hours, minutes, seconds) = (seconds / 3600, seconds / 60 % 60, seconds % 60);
-            format!(
-                "paused for {} since {hours:02}:{minutes:02}:{seconds:02} UTC: {reason}",
-                training.waiting_for.join(", ")
-            )
+            let (since, members) =
+                (format!("since {hours:02}:{minutes:02}:{seconds:02} UTC"), training.waiting_for.join(", "));
+            match reason.contains(STORE_IS_FULL) {
+                true => format!("paused {since}, because the {members}'s store is full: {reason}"),
+                false => format!("paused for {members} {since}: {reason}"),
+            }
         }
         (_, None) => training.reason.clone().unwrap_or("finished".into()),
         (_, Some(stage)) if stage == Stage::Training || training.working.is_empty() => stage.to_string(),

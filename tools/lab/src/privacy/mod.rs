@@ -1,5 +1,6 @@
 //! What crosses the network, turned against its sender: labels from gradients, features from embeddings.
 
+pub mod digests;
 mod eavesdropper;
 mod features;
 mod graded;

@@ -33,6 +33,9 @@ pub enum Message {
     Call(Call),
     /// A call that the trainer has carried out. Its reply is held in the same way.
     Reply(Call),
+    /// The contents that the trainer is asked to seal, or the manifest that it is asked to sign. Unless
+    /// this is passed on, the call fails, and so ends the term.
+    Proposed(Call, serde_json::Value),
     ToTrainer(wire::ToTrainer),
     FromTrainer(wire::FromTrainer),
     /// A piece of the frozen embeddings that the heads are refitted on.

@@ -26,6 +26,12 @@ impl Service {
         Ok(Response::new(reply))
     }
 
+    fn consider(&self, call: Call, json: &[u8]) -> Result<(), Status> {
+        let proposed = Message::Proposed(call, wire::document(json)?);
+        let passed = self.meddler.offer(proposed.clone()).contains(&proposed);
+        if passed { Ok(()) } else { Err(Status::unavailable("please ask again")) }
+    }
+
     /// For a reply that comes in pieces, each of which the meddler is offered.
     async fn pass_pieces<T: Piece>(
         &self,
@@ -125,10 +131,12 @@ impl Trainer for Service {
     }
 
     async fn seal(&self, request: Request<wire::SealRequest>) -> Reply<Self::SealStream> {
+        self.consider(Call::Seal, &request.get_ref().contents_json)?;
         self.pass_pieces(Call::Seal, self.trainer.clone().seal(request.into_inner()), Message::Sealed).await
     }
 
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {
+        self.consider(Call::Sign, &request.get_ref().manifest_json)?;
         if let Some(secret) = &*self.signer.borrow() {
             let manifest: Manifest = wire::document(&request.get_ref().manifest_json)?;
             let signature = manifest.sign(Version(request.get_ref().version), secret).0.to_vec().into();

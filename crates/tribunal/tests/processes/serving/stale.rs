@@ -1,5 +1,6 @@
 //! A node that missed a roll-out catches up before it answers or reports ready.
 
+use charter::Publication;
 use client::Status;
 use std::{
     fs::{self, File},
@@ -96,7 +97,7 @@ async fn a_gateway_that_starts_without_the_banks_copy_of_the_ledger_refuses_unti
 async fn no_part_of_a_corrupt_bundle_is_served_and_damage_to_a_disk_cannot_reach_one_that_is_loaded() {
     let mut scene = Scene::up().await;
     let [fresh, running] = ["gateway-0", "gateway-1"].map(|name| scene.nodes(name).remove(0));
-    let manifest = scene.operator.record().await.unwrap().serving.active.unwrap().manifest;
+    let Publication { manifest, heads, .. } = scene.operator.record().await.unwrap().serving.active.unwrap();
     let (contents, folder) = (&manifest.contents, bundle::folder(manifest.contents.run));
 
     // In place, so that a gateway that had only mapped these files would now read zeros.
@@ -107,7 +108,7 @@ async fn no_part_of_a_corrupt_bundle_is_served_and_damage_to_a_disk_cannot_reach
     let watch = scene.watch(&[1]);
 
     for part in
-        [contents.charter, contents.roster, contents.heads, manifest.alerts, manifest.seals[3].embeddings]
+        [contents.charter, contents.roster, heads.digest, manifest.alerts, manifest.seals[3].embeddings]
     {
         let file = scene.cluster.store("bank").join(&folder).join(part.to_string());
         let intact = fs::read(&file).unwrap();

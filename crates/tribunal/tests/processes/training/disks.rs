@@ -7,6 +7,7 @@ use lab::proxy::Call;
 use tokio::time::sleep;
 
 use super::{damage::*, trap::Trap, trial::*};
+use crate::support::success;
 
 #[tokio::test]
 async fn disks_and_stores_come_back_empty_old_or_corrupt() {
@@ -73,6 +74,14 @@ async fn a_full_store_is_one_steady_pause_until_there_is_room() {
         sleep(Duration::from_millis(20)).await;
     }
     trial.nodes("insurer-trainer").iter().for_each(|node| limit_files(node, None));
+
+    trial.committed(100).await;
+    trial.restart_under("coordinator", SURVIVING_FULL_DISKS).await;
+    trial.nodes("coordinator").iter().for_each(|node| limit_files(node, Some(4096)));
+    trial.set(Trap::Embeddings(120));
+    let says_so = async || success(trial.command(&["status"]).await).contains("the bank's store is full");
+    trial.until("status says that the bank's store is full", says_so).await;
+    trial.nodes("coordinator").iter().for_each(|node| limit_files(node, None));
     trial.finish(train).await;
 }
 

@@ -43,7 +43,7 @@ async fn crash_at_signing(
     telecom.meddle(|message| if message == Message::Call(Call::Sign) { Vec::new() } else { vec![message] });
     let (train, operator) = (tokio::spawn(consortium.command(&["train"])), consortium.operator());
     let numbered =
-        async || operator.record().await.unwrap().active_run().is_some_and(|run| run.sealed.is_some());
+        async || operator.record().await.unwrap().active_run().is_some_and(|run| run.version.is_some());
     eventually("the candidate passes", numbered).await;
     consortium.kill("coordinator").await;
     telecom.meddle(then);
@@ -138,7 +138,10 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
         }
         vec![message]
     };
-    assert_fails_naming(crash_at_signing(&mut consortium, &telecom, another_try).await, &["something else"]);
+    assert_fails_naming(
+        crash_at_signing(&mut consortium, &telecom, another_try).await,
+        &["telecom: ", "other embeddings"],
+    );
 }
 
 #[tokio::test]

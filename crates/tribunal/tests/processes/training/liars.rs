@@ -4,7 +4,7 @@ use std::{
     fs,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -85,6 +85,40 @@ async fn changed_embeddings_are_blamed_on_the_liar_and_not_on_whoever_lost_a_sto
     lie_at(&trial, 5, |batch| vec![reversed(&batch)]);
     trial.revive(TRAINING_NODES).await;
     halts_under_its_name(&trial, train, "recomputing").await;
+}
+
+/// Otherwise it could leave another checkpoint of the heads in the bank's store in every term.
+#[tokio::test]
+async fn embeddings_cannot_be_changed_in_a_later_term_even_if_they_were_never_committed() {
+    let mut trial = Trial::up().await;
+    trial.set(Trap::Stored(10));
+    let train = trial.order();
+    trial.until("the bank has stored", async || trial.checkpoints("bank", "transcripts") == [10]).await;
+    trial.crash(&["coordinator"]).await;
+    lie_at(&trial, 5, |batch| vec![reversed(&batch)]);
+    trial.revive(&["coordinator"]).await;
+    halts_under_its_name(&trial, train, "recomputing").await;
+}
+
+#[tokio::test]
+async fn a_trainer_that_dawdles_over_every_step_is_named() {
+    let mut trial = Trial::up().await;
+    trial.flooder = Some("telecom");
+    // Each step's embeddings get through only when the trainer repeats them, half a second later.
+    let withheld = Arc::new(AtomicU64::new(0));
+    lie(&trial, move |step, body| match body {
+        Body::Embeddings(_) if withheld.fetch_max(step, Relaxed) < step => Vec::new(),
+        body => vec![(step, body)],
+    });
+    let train = trial.order();
+    let is_named = async || {
+        let breaches = trial.status().await.quota_breaches;
+        breaches.iter().any(|it| it.breach.member == "telecom" && it.breach.resource.label() == "time")
+    };
+    trial.until("status names it", is_named).await;
+    let counter = r#"tribunal_quota_breaches_total{member="telecom",resource="time"}"#;
+    assert!(trial.leader().await.metric(counter).await > Some(0.0));
+    trial.finish(train).await;
 }
 
 #[tokio::test]

@@ -15,6 +15,7 @@ mod orders;
 mod pauses;
 mod real_servers;
 mod retention;
+mod retries;
 mod takeovers;
 mod trap;
 mod trial;

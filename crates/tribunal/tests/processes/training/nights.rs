@@ -127,7 +127,7 @@ async fn towers_are_trained_every_third_night_and_the_heads_follow_the_labels_in
         calendar.consortium.go_to_day(day as i64);
         let served = |record: &Record| record.serving.version() == Some(Version(day));
         let mut record = calendar.until("the night's version is served", served).await;
-        (record.runs.pop().unwrap(), record.serving.active.unwrap().manifest.contents, record.draw)
+        (record.runs.pop().unwrap(), record.serving.active.unwrap().candidate(), record.draw)
     };
     let ((first, trained, draw), (second, unchanged, _)) = (night(1).await, night(2).await);
     assert_eq!((first.job, second.job), (Job::Train { epochs: None }, Job::Refit));
@@ -138,7 +138,8 @@ async fn towers_are_trained_every_third_night_and_the_heads_follow_the_labels_in
     relabelled.unwrap().write(&bank).unwrap();
     let (third, refitted, same_draw) = night(3).await;
     assert_eq!((third.job, third.committed_step().0, same_draw), (Job::Refit, 0, draw));
-    assert!(refitted.towers == trained.towers && refitted.heads != trained.heads);
+    assert_eq!(refitted.manifest.contents.towers, trained.manifest.contents.towers);
+    assert_ne!(refitted.heads.digest, trained.heads.digest);
 
     assert_eq!([night(4).await.0.job, night(5).await.0.job], [Job::Train { epochs: None }, Job::Refit]);
 }

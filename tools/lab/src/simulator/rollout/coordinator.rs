@@ -90,6 +90,6 @@ pub fn announce(record: &mut Record, order: &Order) {
     let contents = Contents { run: order.run, ..Contents::default() };
     let manifest = earlier.map_or(Manifest { contents, ..Manifest::default() }, |past| past.manifest.clone());
     record.start(Run::new(order, none, 0));
-    record.number(manifest.clone());
-    record.announce(Publication { version: record.numbered, manifest, signatures: Vec::new() });
+    record.number();
+    record.announce(Publication { version: record.numbered, manifest, ..Publication::default() });
 }

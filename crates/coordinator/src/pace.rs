@@ -1,0 +1,90 @@
+//! Noticing a member that holds a run up without ever stopping it.
+//!
+//! Nobody knows how long a step or a call should take, so a member is slow only beside the others. Only
+//! time in which the run waits for that member alone counts against it. A machine or a line that slows
+//! everyone therefore counts against nobody.
+
+use std::time::Duration;
+
+use charter::{MemberId, MemberSet};
+
+/// A member's machine may be slower than all the others, and its table wider. So a step may wait for it
+/// this many times as long as the rest of the step took.
+const SLOWER_STEP: u32 = 2;
+/// And a little longer, since the shortest steps are at the mercy of the scheduler.
+const STEP_SLACK: Duration = Duration::from_millis(25);
+/// A step needs one round trip. A longer one than this is reported as a pause in any case.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// One long stall is an accident, and is reported as a pause. It is many late steps that exceed the quota.
+const LONGEST_OVERRUN: Duration = Duration::from_secs(1);
+
+/// Reading and sealing take as long as the member's table is large, and those differ a good deal.
+const SLOWER_CALL: u32 = 10;
+const CALL_SLACK: Duration = Duration::from_secs(60);
+
+/// How much longer the last member may take over a call that took the others this long.
+pub fn call_allowance(others: Duration) -> Duration {
+    CALL_SLACK + SLOWER_CALL * others
+}
+
+/// The waiting in one step of training.
+pub struct StepWaits {
+    /// By member, how long the step has waited for it alone.
+    alone: Vec<Duration>,
+}
+
+impl StepWaits {
+    pub fn new(members: usize) -> Self {
+        Self { alone: vec![Duration::ZERO; members] }
+    }
+
+    pub fn add(&mut self, waiting_for: MemberSet, waited: Duration) {
+        if let Some(member) = sole(waiting_for) {
+            self.alone[member.index()] += waited;
+        }
+    }
+
+    pub fn alone(&self, member: MemberId) -> Duration {
+        self.alone[member.index()]
+    }
+
+    /// How much of a step that `took` this long counts against a member whose pings take `round_trip`.
+    pub fn overrun(&self, member: MemberId, took: Duration, round_trip: Duration) -> Duration {
+        let (alone, line) = (self.alone(member), round_trip.mul_f32(1.5).min(LONGEST_ROUND_TRIP));
+        let allowance = SLOWER_STEP * took.saturating_sub(alone) + STEP_SLACK + line;
+        alone.saturating_sub(allowance).min(LONGEST_OVERRUN)
+    }
+}
+
+pub fn sole(members: MemberSet) -> Option<MemberId> {
+    members.iter().next().filter(|_| members.len() == 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What counts against the last of five members, if the others answer after `others` milliseconds.
+    fn overrun_ms(others: u64, own: u64, round_trip: u64) -> u128 {
+        let (mut waits, last) = (StepWaits::new(5), MemberId(4));
+        let [others, own, round_trip] = [others, own, round_trip].map(Duration::from_millis);
+        waits.add(MemberSet::all(5), others);
+        waits.add(MemberSet::only(last), own - others);
+        assert_eq!(waits.overrun(MemberId(0), own, Duration::ZERO), Duration::ZERO);
+        waits.overrun(last, own, round_trip).as_millis()
+    }
+
+    #[test]
+    fn dawdling_counts_even_behind_slow_pings() {
+        assert_eq!(overrun_ms(5, 900, 0), 860);
+        assert_eq!(overrun_ms(5, 900, 900), 460);
+        assert_eq!(overrun_ms(5, 60_000, 0), 1000);
+    }
+
+    #[test]
+    fn a_long_line_a_slower_machine_or_a_load_on_everyone_does_not() {
+        assert_eq!(overrun_ms(5, 305, 300), 0);
+        assert_eq!(overrun_ms(40, 120, 0), 0);
+        assert_eq!(overrun_ms(900, 1500, 0), 0);
+    }
+}
