@@ -26,3 +26,21 @@ neighbours' labels differ, which is the Wald-Wolfowitz runs test. Only the bank 
 
 **A full disk.** `doctor` used to write 16 bytes through whichever S3 server answered, and retried. With one of three SeaweedFS servers limited to files of 256 kB, that passed.
 It now writes eight objects of 1 MiB through each server, without retries.
+
+## The roster must not steer the checks
+
+At first, bins and counts covered the roster's customers. A bank that fitted the bins on a roster of two, and then asked about a small roster with a victim on it, read cells to within a cent or two
+from the warning that a column "now has one value". Leaving counts out of the warnings had not been enough, because any bit that depends on a chosen roster can be asked for again.
+
+| option | verdict |
+|---|---|
+| Refuse small rosters | The bank can pad one with invented customers, or with real ones whose values it knows. |
+| Keep the warnings in the member's log | A halt is still a bit, and the operator could no longer say what to mend. |
+| Fit and count over the whole file, and compare with the last file that the member signed for | Chosen. The reply is then the same for any roster. |
+
+That cost three things. A file whose IDs change their form keeps its counts, so the bank now checks each member's coverage, from a count of bits that it gets anyway. A member's error about a duplicate
+gives two row numbers and no ID, since it used to quote only IDs on the roster. And every member but the bank has an input for an absent customer, even if it lacked nobody in training.
+
+**Digests were replies too.** A checkpoint's digest stayed the same when the bank swapped two customers with equal rows. A fixed salt would not mend that, and nor would hashing in the list of customers,
+since the bank can swap their gradients instead. So the salt is a keyed hash of both, step by step. Looking for siblings, we found that a table's digest had no secret in it:
+with a roster of one, the bank could have tried every possible row against it. `edge/prying.rs` has a test for each.

@@ -16,6 +16,7 @@ use super::{
     assess::{Assessment, SampledEmbeddings},
     attempt::{Attempt, collect},
     error::RunError,
+    member_checks,
 };
 
 impl Attempt<'_> {
@@ -46,6 +47,10 @@ impl Attempt<'_> {
             let embeddings = collect(replies, piece, rows * self.layout.embedding_bytes(member)).await?;
             let records_digest = Digest::of(&records);
             let records = Records::from_bytes(records, rows).ok_or(RunError::MalformedRecords)?;
+            if let Some(warning) = member_checks::sameness(&embeddings, embeddings.len() / rows, &records) {
+                let name = self.leader.hub.charter().name(member).to_owned();
+                self.leader.update(move |record| record.run_mut().warn(&name, warning)).await;
+            }
             let (salt_key, contents) = (Secret::new(wire::digest(&salt_key)?.0), contents.clone());
 
             let (roster, heads, secret) = (roster.clone(), heads.clone(), self.leader.hub.secret.clone());

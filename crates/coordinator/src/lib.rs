@@ -13,6 +13,7 @@ mod held_out;
 mod label_checks;
 mod labels;
 mod leader;
+mod member_checks;
 mod metrics;
 mod pace;
 mod progress;

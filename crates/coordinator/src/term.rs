@@ -212,7 +212,6 @@ impl Attempt<'_> {
         ])
         .await?;
         let (known, accepted) = self.pinned(|run| (run.ingested.clone(), run.accepted_changes));
-        let active = self.leader.record().serving.active.clone().map(|active| active.manifest.contents);
         let charter = self.leader.hub.charter();
         let draw_note =
             self.leader.record().draw_note.as_ref().map(|it| draws::tag_note(&self.leader.hub.secret, it));
@@ -226,18 +225,22 @@ impl Attempt<'_> {
                 preprocessing: served.map(|served| wire::Earlier::new(served.run, served.preprocessing[at])),
                 pinned: known[at].map(Into::into),
                 draw_note: draw_note.clone(),
-                served: (active.as_ref())
-                    .and_then(|it| Some(wire::Earlier::new(it.run, *it.tables.get(at)?))),
                 accept_change: accepted.contains(member),
             };
-            let wire::IngestReply { ingested, warning, columns } =
+            let wire::IngestReply { ingested, warning, columns, records } =
                 trainer.ingest(request).await?.into_inner();
             let ingested = Ingested::try_from(ingested.unwrap_or_default())?;
             let name = charter.name(member).to_owned();
             self.declare(&name, &columns).await;
+            // A member with no columns takes part without data.
+            let coverage = match known[at].is_none() && !columns.is_empty() {
+                true => self.check_coverage(member, records, pinned.roster.len() as u64).await?,
+                false => None,
+            };
             let pin = move |record: &mut Record| {
                 record.run_mut().ingested[at] = Some(ingested);
                 record.run_mut().warn(&name, &cluster::quote(warning));
+                record.run_mut().warn(&name, &coverage.unwrap_or_default());
             };
             match known[at] {
                 None => drop(self.leader.update(pin).await),

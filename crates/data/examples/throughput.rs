@@ -29,7 +29,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let rows = source.labels()?.0.len();
     let (list, _) = timed("labels", rows, || source.labels())?;
     let roster = timed("roster", rows, || Roster::for_inspection(&list))?;
-    let preprocessing = timed("fit", rows, || Preprocessing::fit(&source, &roster, true))?;
+    let preprocessing = timed("fit", rows, || Preprocessing::fit(&source, true))?;
     println!("{} columns, {} inputs", preprocessing.columns().len(), preprocessing.inputs());
     let mut shards = Vec::new();
     timed("ingest", rows, || {

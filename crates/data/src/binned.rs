@@ -80,7 +80,7 @@ impl Source {
         kept.sort_unstable_by_key(|&(key, row, _)| (key, row));
         kept.truncate(most);
         match kept.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            Some(pair) => Err(self.error(Problem::DuplicateStranger { row: pair[1].1, first: pair[0].1 })),
+            Some(pair) => Err(self.error(Problem::DuplicateRow { row: pair[1].1, first: pair[0].1 })),
             None => Ok(kept.into_iter().map(|(key, _, value)| (key, value)).collect()),
         }
     }

@@ -1,6 +1,6 @@
-//! Errors cross the network to the operator, so they may hold names, row numbers and the IDs of the
-//! roster's customers. They never hold a cell, or an ID that the bank does not have already. That is why no
-//! parser's message is passed on: parsers quote what they choke on.
+//! Errors cross the network to the bank, so they may hold names and row numbers. They never hold a cell, or
+//! the ID of one of a member's customers. That is why no parser's message is passed on: parsers quote what
+//! they choke on.
 
 use std::{io, path::PathBuf};
 
@@ -14,7 +14,7 @@ pub enum DataError {
     Damaged { what: &'static str, reason: String },
     /// The advice comes first, since the list of changes may be cut short on its way to the operator.
     #[error(
-        "its data looks broken beside the served version's. Mend the file or, if the change is meant, \
+        "its data looks broken beside the last version's. Mend the file or, if the change is meant, \
          run the command once with `--accept-data-change {member}`. What changed: {changes}"
     )]
     Collapsed { member: String, changes: String },
@@ -80,18 +80,15 @@ pub enum Problem {
     Unsupported { column: String, found: String, wanted: &'static str },
     #[error("column `customer_id`, row {row}: {cause}; correct it")]
     BadId { row: u64, cause: InvalidId },
+    /// Only for a file that is read on behalf of its owner.
     #[error("column `customer_id`, row {row}: duplicate ID {customer:?}; keep one row for each customer")]
     DuplicateId { row: u64, customer: String },
     #[error(
         "column `customer_id`, row {row}: duplicate of the ID in row {first}; keep one row for each customer"
     )]
-    DuplicateStranger { row: u64, first: u64 },
+    DuplicateRow { row: u64, first: u64 },
     #[error("column `default`, row {row}: the label is not 0 or 1; correct it, or make it null")]
     BadLabel { row: u64 },
-    #[error(
-        "column `customer_id` holds none of the roster's customers; use the label holder's IDs, with the same case, spaces and leading zeros"
-    )]
-    Strangers,
     #[error("column `{0}` is gone, but the model was trained on it; restore it, or train afresh")]
     ColumnGone(String),
     #[error(

@@ -5,24 +5,21 @@ use std::{
 };
 
 use bytes::Bytes;
-use charter::Row;
 use rayon::prelude::*;
 
 use crate::{
-    DataError, Doubt, Preprocessing, Problem, Roster, Source,
-    preprocessing::Binner,
-    source::{Batch, FileIds},
-    spill::Spill,
-    table::SHARD,
+    DataError, Doubt, Preprocessing, Problem, Profile, Roster, Source, preprocessing::Binner,
+    profile::Counts, source::FileIds, spill::Spill, table::SHARD,
 };
 
-/// IDs outside the roster cannot affect the model, so only this many are checked for duplicates.
-const MAX_STRANGERS: usize = 8 << 20;
 /// Rows transposed at a time: a few cache lines of each column.
 const TILE_ROWS: usize = 256;
 
 /// Bins a member's file and emits it as shards in roster order. Nothing is emitted unless the whole file
 /// is good. `scratch` needs as much room as the shards, and gives it back as they are emitted.
+///
+/// The bank chooses the roster, so it decides only which rows go into the shards. What is returned, and any
+/// error, is about the whole file.
 pub fn ingest(
     source: &Source,
     roster: &Roster,
@@ -30,35 +27,44 @@ pub fn ingest(
     scratch: &Path,
     cancelled: &AtomicBool,
     mut emit: impl FnMut(Bytes) -> io::Result<()>,
-) -> Result<Vec<Doubt>, DataError> {
+) -> Result<(Profile, Vec<Doubt>), DataError> {
     let carry_on = || if cancelled.load(Ordering::Relaxed) { Err(DataError::Cancelled) } else { Ok(()) };
     let names: Vec<&str> = preprocessing.columns().collect();
     let width = names.len();
     let mut spill = Spill::new(scratch, roster.len(), width).map_err(DataError::disk(scratch))?;
     let mut binner = Binner::new(preprocessing);
-    let mut seen =
-        Seen { rows: vec![false; roster.len()], strangers: FileIds::default(), stranger_rows: Vec::new() };
+    let (mut ids, mut counts, mut is_filled) =
+        (FileIds::default(), Counts::new(width), vec![false; roster.len()]);
 
     source.scan(&names, |batch| {
         carry_on()?;
         let (rows, columns) = rayon::join(|| batch.rows_in(roster), || binner.bin(&batch));
         let cells = transpose(&columns.map_err(|problem| source.error(problem))?, rows.len());
-        for (at, row) in rows.into_iter().enumerate() {
-            seen.note(&batch, at, row).map_err(|problem| source.error(problem))?;
-            if let Some(row) = row {
-                spill.put(row, &cells[at * width..][..width]).map_err(DataError::disk(scratch))?;
+        let place = || {
+            ids.extend(&batch.ids).map_err(|problem| source.error(problem))?;
+            for (at, row) in rows.into_iter().enumerate() {
+                // A duplicate is refused below.
+                if let Some(row) = row.filter(|row| !std::mem::replace(&mut is_filled[row.0 as usize], true))
+                {
+                    spill.put(row, &cells[at * width..][..width]).map_err(DataError::disk(scratch))?;
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        rayon::join(place, || counts.add(&batch.ids.keys, &cells)).0
     })?;
-    let doubts = seen.finish().and(binner.finish()).map_err(|problem| source.error(problem))?;
+    let unique = ids
+        .sort()
+        .map_err(|[first, row]| Problem::DuplicateRow { row: row as u64 + 1, first: first as u64 + 1 });
+    let doubts = unique.and(binner.finish()).map_err(|problem| source.error(problem))?;
+    drop(ids);
 
     for shard in spill.into_shards() {
         carry_on()?;
         let (rows, cells) = shard.map_err(DataError::disk(scratch))?;
         emit(SHARD.write(&[rows, width], &cells)?).map_err(DataError::Emit)?;
     }
-    Ok(doubts)
+    Ok((Profile::of(preprocessing, &counts), doubts))
 }
 
 pub(crate) fn transpose(columns: &[Vec<u8>], rows: usize) -> Vec<u8> {
@@ -72,39 +78,4 @@ pub(crate) fn transpose(columns: &[Vec<u8>], rows: usize) -> Vec<u8> {
         }
     });
     cells
-}
-
-/// The IDs met so far.
-struct Seen {
-    rows: Vec<bool>,
-    /// IDs outside the roster, and their row numbers in the file.
-    strangers: FileIds,
-    stranger_rows: Vec<u64>,
-}
-
-impl Seen {
-    fn note(&mut self, batch: &Batch, at: usize, row: Option<Row>) -> Result<(), Problem> {
-        match row {
-            Some(row) if std::mem::replace(&mut self.rows[row.0 as usize], true) => {
-                return Err(Problem::DuplicateId {
-                    row: batch.row_number(at),
-                    customer: batch.ids.customer(at).to_string(),
-                });
-            }
-            None if self.stranger_rows.len() < MAX_STRANGERS => {
-                self.strangers.push(&batch.ids, at);
-                self.stranger_rows.push(batch.row_number(at));
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn finish(mut self) -> Result<(), Problem> {
-        if let Err(positions) = self.strangers.sort() {
-            let [first, row] = positions.map(|position| self.stranger_rows[position]);
-            return Err(Problem::DuplicateStranger { row, first });
-        }
-        if self.rows.contains(&true) { Ok(()) } else { Err(Problem::Strangers) }
-    }
 }

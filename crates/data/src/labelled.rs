@@ -21,8 +21,13 @@ impl Labelled {
 
     pub fn from_bytes(file: Bytes, roster: &Roster) -> Result<Self, DataError> {
         let ([_], rows) = LABELLED.read(&file)?;
-        if rows.as_chunks().0.iter().any(|&row| u32::from_le_bytes(row) as usize >= roster.len()) {
-            return Err(LABELLED.damaged("it names a row beyond the roster"));
+        let mut is_listed = vec![false; roster.len()];
+        for &row in rows.as_chunks().0 {
+            match is_listed.get_mut(u32::from_le_bytes(row) as usize) {
+                None => return Err(LABELLED.damaged("it names a row beyond the roster")),
+                Some(true) => return Err(LABELLED.damaged("it names a row twice")),
+                Some(is_listed) => *is_listed = true,
+            }
         }
         Ok(Self { file, rows })
     }

@@ -1,20 +1,21 @@
-//! Noticing a file that can be read but is broken, by comparing it with the served version's.
+//! Noticing a file that can be read but is broken, by comparing it with an earlier one.
 //!
-//! A [`Change`] is told to the bank, so it names a column but gives no value of it, and no count either:
-//! the bank chooses the roster, and could learn from counts whose cells are null.
+//! A [`Change`] is told to the bank, so it names a column but gives no value of it, and no count either. A
+//! profile covers the whole file: if it covered the roster, the bank could ask about one customer's cells.
 
-use charter::Row;
-use rayon::prelude::*;
+use charter::CustomerKey;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Kind, MISSING, Preprocessing, SHARD_ROWS, Table, preprocessing::OTHER};
+use crate::{Kind, MISSING, Preprocessing, preprocessing::OTHER};
 
-/// Counts of what a member's table holds. They stay in the member's store, beside each version.
+/// Counts of what a member's file holds. They stay in the member's store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Profile {
-    roster: u64,
     /// The customers for whom any column has a value.
     customers: u64,
+    /// It changes when any cell does, and not with the order of the rows.
+    checksum: u64,
     columns: Vec<ColumnProfile>,
 }
 
@@ -28,11 +29,11 @@ struct ColumnProfile {
     varies: bool,
 }
 
-/// How a table differs from the served version's.
+/// How a file differs from an earlier one.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Change {
-    #[error("it has data on {now} of the roster's customers, down from {before}")]
-    FewerCustomers { before: u64, now: u64, fall: Fall },
+    #[error("its file has lost {0} of its customers")]
+    FewerCustomers(Fall),
     #[error("column `{0}` is gone")]
     ColumnGone(String),
     #[error("column `{0}` has lost {1} of its values")]
@@ -76,7 +77,7 @@ impl Change {
     /// Whether the run must stop unless the change is accepted. The others only draw a warning.
     pub fn is_breaking(&self) -> bool {
         match self {
-            Self::FewerCustomers { fall, .. } | Self::FewerValues(_, fall) | Self::NewCategories(_, fall) => {
+            Self::FewerCustomers(fall) | Self::FewerValues(_, fall) | Self::NewCategories(_, fall) => {
                 *fall == Fall::Collapse
             }
             Self::ColumnGone(_) | Self::OtherKind { .. } => true,
@@ -86,13 +87,7 @@ impl Change {
 }
 
 impl Profile {
-    pub fn of(preprocessing: &Preprocessing, table: &Table) -> Self {
-        let width = preprocessing.columns().len();
-        let counts = (0..table.rows())
-            .into_par_iter()
-            .step_by(SHARD_ROWS)
-            .map(|first| Counts::of(table, first..table.rows().min(first + SHARD_ROWS), width))
-            .reduce(|| Counts::new(width), Counts::merge);
+    pub(crate) fn of(preprocessing: &Preprocessing, counts: &Counts) -> Self {
         let column = |(at, (name, kind)): (usize, (&str, Kind))| {
             let unrecognised = if kind == Kind::Categories { counts.other[at] } else { 0 };
             ColumnProfile {
@@ -104,15 +99,14 @@ impl Profile {
             }
         };
         let columns = preprocessing.columns().zip(preprocessing.kinds()).enumerate().map(column).collect();
-        Self { roster: table.rows() as u64, customers: counts.customers, columns }
+        Self { customers: counts.customers, checksum: counts.checksum, columns }
     }
 
     /// What has changed for the worse, with the breaking changes first. `same_preprocessing` is for a
     /// refresh, which cannot learn new categories.
-    pub fn changes_since(&self, served: &Self, same_preprocessing: bool) -> Vec<Change> {
-        let (before, now) = (served.customers, self.customers);
-        let fewer_customers = Fall::of_part((before, served.roster), (now, self.roster))
-            .map(|fall| Change::FewerCustomers { before, now, fall });
+    pub fn changes_since(&self, earlier: &Self, same_preprocessing: bool) -> Vec<Change> {
+        let (before, now) = (earlier.customers, self.customers);
+        let fewer_customers = Fall::of(before, now).map(Change::FewerCustomers);
         let of_column = |old: &ColumnProfile| {
             let column = old.name.clone();
             let Some(new) = self.columns.iter().find(|new| new.name == old.name) else {
@@ -130,15 +124,16 @@ impl Profile {
             }
         };
         let mut changes: Vec<_> =
-            fewer_customers.into_iter().chain(served.columns.iter().filter_map(of_column)).collect();
+            fewer_customers.into_iter().chain(earlier.columns.iter().filter_map(of_column)).collect();
         changes.sort_by_key(|change| !change.is_breaking());
         changes
     }
 }
 
 /// The counts for some rows, with one entry for each column so that the loops over a row vectorise.
-struct Counts {
+pub(crate) struct Counts {
     customers: u64,
+    checksum: u64,
     present: Vec<u32>,
     other: Vec<u32>,
     /// One less than the lowest byte. That wraps [`MISSING`] round, so that it is never the lowest.
@@ -147,35 +142,33 @@ struct Counts {
 }
 
 impl Counts {
-    fn new(width: usize) -> Self {
+    pub fn new(width: usize) -> Self {
         let (present, other) = (vec![0; width], vec![0; width]);
-        Self { customers: 0, present, other, lowest: vec![u8::MAX; width], highest: vec![0; width] }
-    }
-
-    fn of(table: &Table, rows: std::ops::Range<usize>, width: usize) -> Self {
-        let mut counts = Self::new(width);
-        for cells in rows.map(|row| table.cells(Row(row as u32))) {
-            counts.customers += u64::from(cells.iter().any(|&cell| cell != MISSING));
-            update(&mut counts.present, cells, |count, cell| count + u32::from(cell != MISSING));
-            update(&mut counts.other, cells, |count, cell| count + u32::from(cell == OTHER));
-            update(&mut counts.lowest, cells, |lowest, cell| lowest.min(cell.wrapping_sub(1)));
-            update(&mut counts.highest, cells, u8::max);
+        Self {
+            customers: 0,
+            checksum: 0,
+            present,
+            other,
+            lowest: vec![u8::MAX; width],
+            highest: vec![0; width],
         }
-        counts
     }
 
-    fn merge(mut self, more: Self) -> Self {
-        self.customers += more.customers;
-        update(&mut self.present, &more.present, |a, b| a + b);
-        update(&mut self.other, &more.other, |a, b| a + b);
-        update(&mut self.lowest, &more.lowest, u8::min);
-        update(&mut self.highest, &more.highest, u8::max);
-        self
+    /// Takes a row of cells for each customer.
+    pub fn add(&mut self, customers: &[CustomerKey], cells: &[u8]) {
+        for (customer, cells) in customers.iter().zip(cells.chunks_exact(self.present.len().max(1))) {
+            self.customers += u64::from(cells.iter().any(|&cell| cell != MISSING));
+            self.checksum = self.checksum.wrapping_add(xxh3_64_with_seed(cells, customer.prefix()));
+            update(&mut self.present, cells, |count, cell| count + u32::from(cell != MISSING));
+            update(&mut self.other, cells, |count, cell| count + u32::from(cell == OTHER));
+            update(&mut self.lowest, cells, |lowest, cell| lowest.min(cell.wrapping_sub(1)));
+            update(&mut self.highest, cells, u8::max);
+        }
     }
 }
 
-fn update<T: Copy, U: Copy>(totals: &mut [T], with: &[U], combine: impl Fn(T, U) -> T) {
-    totals.iter_mut().zip(with).for_each(|(total, &more)| *total = combine(*total, more));
+fn update<T: Copy>(totals: &mut [T], cells: &[u8], combine: impl Fn(T, u8) -> T) {
+    totals.iter_mut().zip(cells).for_each(|(total, &cell)| *total = combine(*total, cell));
 }
 
 #[cfg(test)]

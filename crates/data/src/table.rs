@@ -1,5 +1,6 @@
 use bytes::Bytes;
 use charter::{Input, Row};
+use rayon::prelude::*;
 use safetensors::Dtype;
 
 use crate::{
@@ -74,6 +75,11 @@ impl Table {
     /// Whether the member's file had a row for this customer, with at least one value that is not null.
     pub fn has_record(&self, row: Row) -> bool {
         self.cells(row).iter().any(|&cell| cell != MISSING)
+    }
+
+    /// How many rows [have a record](Self::has_record).
+    pub fn records(&self) -> usize {
+        (0..self.rows as u32).into_par_iter().filter(|&row| self.has_record(Row(row))).count()
     }
 
     /// One byte for each of [`Preprocessing::columns`].

@@ -53,7 +53,7 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
     let customers = table.sample(sample::most_rows(table.features(true).len()))?;
     let known = known_groups(&table, settings.earlier, &customers)?;
     let table = table.without(|column| settings.charter.is_some_and(|charter| charter.bans(column)));
-    let preprocessing = Preprocessing::fit(&table, &table.roster(usize::MAX)?, true)?;
+    let preprocessing = Preprocessing::fit(&table, true)?;
     ensure!(preprocessing.inputs() > 0, "the table has no column that varies and that a grader may read");
 
     let mut lesson = learn(&table, &preprocessing, labels, settings.label_epsilon)?;

@@ -38,6 +38,8 @@ pub enum TrainerError {
     Breach(#[from] Breach),
     #[error("an input may have at most {max_bytes} bytes")]
     InputTooLarge { max_bytes: usize },
+    #[error("that table was made for another roster, or with other preprocessing")]
+    OtherRoster,
     #[error("no customer has a label")]
     NoLabels,
     #[error("nothing has been ingested in this term")]

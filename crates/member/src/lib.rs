@@ -6,7 +6,7 @@ mod draw_notes;
 pub mod embedder;
 mod enlist;
 mod error;
-
+mod listing;
 pub mod reasons;
 mod signed;
 mod snapshot;

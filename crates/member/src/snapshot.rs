@@ -7,7 +7,7 @@ use cluster::{folders, store::Store, wire};
 use data::{Preprocessing, Roster, SHARD_ROWS, Table};
 use model::{Layout, Towers};
 
-use crate::signed;
+use crate::{listing::Listing, signed};
 
 pub struct Snapshot {
     pub preprocessing: Preprocessing,
@@ -32,7 +32,7 @@ impl Snapshot {
         Ok(Self {
             preprocessing: wire::document(&objects.own("preprocessing", preprocessing).await?)?,
             roster: Roster::from_bytes(objects.load("roster", *roster).await?)?,
-            shards: wire::document(&objects.own("table", tables).await?)?,
+            shards: wire::document::<Listing>(&objects.own("listing", tables).await?)?.shards,
             objects,
         })
     }

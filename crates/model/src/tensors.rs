@@ -19,7 +19,7 @@
 //!
 //! With `n` sealed levels on each side of zero, a tower's value is `round(n * z / sqrt(1 + z * z)) / n`,
 //! and is sent as the nearest number of 127ths. A head's `x` is its members' values side by side, and its
-//! `z` is log-odds. A checkpoint adds the optimiser's tensors.
+//! `z` is log-odds. A checkpoint adds the optimiser's tensors. Towers also have a `salt`, which is no weight.
 //!
 //! With application fields, a head's `x` ends with each field's rank among the `application.*.quantiles`.
 
@@ -72,6 +72,10 @@ impl Writer {
 
     pub fn bits(&mut self, name: &str, bytes: Vec<u8>) {
         self.0.push((name.to_owned(), Dtype::U8, vec![bytes.len()], bytes));
+    }
+
+    pub fn salt(&mut self, salt: [u8; 32]) {
+        self.0.push(("salt".to_owned(), Dtype::U8, vec![salt.len()], salt.into()));
     }
 
     /// There is no metadata, whose order safetensors does not keep stable.
@@ -141,6 +145,10 @@ impl<'a> Reader<'a> {
 
     pub fn bits(&self, name: &str, bytes: usize) -> Result<Vec<u8>, WeightsError> {
         self.bytes(name, Dtype::U8, &[bytes]).map(Vec::from)
+    }
+
+    pub fn salt(&self) -> Result<[u8; 32], WeightsError> {
+        Ok(bytemuck::pod_read_unaligned(self.bytes("salt", Dtype::U8, &[32])?))
     }
 
     fn bytes(&self, name: &str, dtype: Dtype, dimensions: &[usize]) -> Result<&'a [u8], WeightsError> {

@@ -23,6 +23,12 @@ const PREFIX: &str = "towers";
 /// Each shard clears, fills and hands over a whole gradient, which fewer rows would not repay.
 const MIN_SHARD_ROWS: usize = 2 * BLOCK_ROWS;
 
+/// A keyed hash of everything that the bank has had these towers learn from, which is stored beside them.
+///
+/// The bank sees the digests of weights. Without this it could swap two customers, or their gradients, and
+/// tell from an unchanged digest that their rows are equal. With it, any two trainings differ.
+type Salt = [u8; 32];
+
 /// One member's towers.
 ///
 /// Their inputs come from a closure, `fill(range, out)`, that writes those rows of the call into
@@ -31,6 +37,7 @@ const MIN_SHARD_ROWS: usize = 2 * BLOCK_ROWS;
 pub struct Towers {
     network: Network,
     sealed_levels: Levels,
+    salt: Salt,
 }
 
 impl Towers {
@@ -59,6 +66,7 @@ impl Towers {
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut writer = Writer::default();
         writer.weights(PREFIX, self.network.shape, &self.network.weights);
+        writer.salt(self.salt);
         writer.finish()
     }
 
@@ -66,7 +74,7 @@ impl Towers {
         let reader = Reader::new(bytes)?;
         let shape = layout.towers_shape(member, reader.inputs(PREFIX)?);
         let network = Network { shape, weights: reader.weights(PREFIX, shape)? };
-        Ok(Self { network, sealed_levels: layout.sealed_levels(member).clone() })
+        Ok(Self { network, sealed_levels: layout.sealed_levels(member).clone(), salt: reader.salt()? })
     }
 }
 
@@ -76,8 +84,10 @@ pub struct TowerTraining {
     training_levels: Levels,
     sealed_levels: Levels,
     dithers: Dithers,
-    /// The rows of the last `forward`, until their gradients come.
-    pending_rows: Option<usize>,
+    salt: Salt,
+    salt_key: Secret,
+    /// The customers of the last `forward`, until their gradients come.
+    pending: Option<Vec<u64>>,
     blocks: Vec<Block<Vec<Input>>>,
     shards: Vec<Gradient>,
 }
@@ -101,12 +111,17 @@ impl TowerTraining {
                 Network::seeded(shape, layout.panels_of(member).map(rng))
             }
         };
+        let Plan { rows, steps, step_rows, .. } = plan;
+        let salt_key =
+            secret.derive(&format!("towers' salt, in {steps} steps of {step_rows} among {rows} rows"));
         Self {
             learner: Learner::new(network, LearningRates::of_towers(plan, inputs)),
             training_levels: layout.training_levels(member).clone(),
             sealed_levels: layout.sealed_levels(member).clone(),
             dithers: Dithers::new(secret, "embedding dithers"),
-            pending_rows: None,
+            salt: *salt_key.derive("untrained").expose(),
+            salt_key,
+            pending: None,
             blocks: Vec::new(),
             shards: Vec::new(),
         }
@@ -123,7 +138,7 @@ impl TowerTraining {
             (Embedding::by(&self.learner.network, &self.training_levels), customers.len());
         let width = embedding.network.shape.all_outputs();
         let mut embeddings = vec![0; rows * width];
-        self.pending_rows = Some(rows);
+        self.pending = Some(customers.to_vec());
         self.blocks.resize_with(rows.div_ceil(BLOCK_ROWS), Block::default);
         let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).zip(&mut self.blocks).enumerate();
         blocks.for_each(|(index, (out, block))| {
@@ -138,7 +153,13 @@ impl TowerTraining {
     /// # Panics
     /// Unless it follows a `forward`, with [`Layout::gradient_bytes`] for each of its rows.
     pub fn backward(&mut self, gradients: &[u8]) {
-        let rows = self.pending_rows.take().expect("every backward follows a forward of its own");
+        let customers = self.pending.take().expect("every backward follows a forward of its own");
+        let rows = customers.len();
+        let mut salt = blake3::Hasher::new_keyed(self.salt_key.expose());
+        let customers: Vec<_> = customers.into_iter().map(u64::to_le_bytes).collect();
+        self.salt =
+            salt.update(&self.salt).update(customers.as_flattened()).update(gradients).finalize().into();
+
         let network = &self.learner.network;
         let width = network.shape.all_outputs();
         assert_eq!(gradients.len(), rows * width * GRADIENT_BYTES);
@@ -167,18 +188,24 @@ impl TowerTraining {
     pub fn checkpoint(&self) -> Vec<u8> {
         let mut writer = Writer::default();
         self.learner.write(PREFIX, &mut writer);
+        writer.salt(self.salt);
         writer.finish()
     }
 
     /// Changes nothing if it fails.
     pub fn restore(&mut self, checkpoint: &[u8]) -> Result<(), WeightsError> {
-        self.learner = self.learner.read(PREFIX, &Reader::new(checkpoint)?)?;
-        self.pending_rows = None;
+        let reader = Reader::new(checkpoint)?;
+        (self.learner, self.salt) = (self.learner.read(PREFIX, &reader)?, reader.salt()?);
+        self.pending = None;
         Ok(())
     }
 
     pub fn towers(&self) -> Towers {
-        Towers { network: self.learner.network.clone(), sealed_levels: self.sealed_levels.clone() }
+        Towers {
+            network: self.learner.network.clone(),
+            sealed_levels: self.sealed_levels.clone(),
+            salt: self.salt,
+        }
     }
 }
 

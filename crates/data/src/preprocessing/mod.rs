@@ -9,7 +9,7 @@ mod sample;
 
 use std::cmp::Reverse;
 
-use charter::Input;
+use charter::{Digest, Input, Secret};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ use self::{
     numbers::NumberBins,
     sample::{ColumnSample, Sample},
 };
-use crate::{DataError, Kind, Roster, Source};
+use crate::{DataError, Kind, Source};
 
 /// The byte of a null in any column, and so of every column of a customer that the member lacks.
 pub const MISSING: u8 = 0;
@@ -35,6 +35,8 @@ pub struct Preprocessing {
     columns: Vec<Column>,
     /// Whether one input says that the whole row is missing.
     marks_absent: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    salt: Option<Digest>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,10 +58,10 @@ enum Bins {
 }
 
 impl Preprocessing {
-    /// Fits on a bounded sample of the roster's customers. The label holder's labels are never read.
-    pub fn fit(source: &Source, roster: &Roster, is_label_holder: bool) -> Result<Self, DataError> {
+    /// Fits on a bounded sample of the file's rows. The label holder's labels are never read.
+    pub fn fit(source: &Source, is_label_holder: bool) -> Result<Self, DataError> {
         let names = source.features(is_label_holder);
-        let sample = Sample::draw(source, roster, &names)?;
+        let sample = Sample::draw(source, &names)?;
         let marked = worth_marking_missing(&sample);
         let mut columns: Vec<Column> = (sample.columns.into_par_iter().zip(names).enumerate())
             .map(|(index, (values, name))| Column {
@@ -69,10 +71,18 @@ impl Preprocessing {
             })
             .collect();
         columns.sort_by_key(|column| !column.is_scored());
-        Ok(Self { marks_absent: !columns.is_empty() && sample.absent >= COMMON_SHARE, columns })
+        // The roster is the label holder's own file. Any other member may lack some of its customers.
+        let marks_absent = !is_label_holder && !columns.is_empty();
+        Ok(Self { columns, marks_absent, salt: None })
     }
 
-    /// The width of a decoded row. It is 0 if no column varies.
+    /// The same, with a digest that cannot be found by guessing at the bins.
+    #[must_use]
+    pub fn salted(self, secret: &Secret) -> Self {
+        Self { salt: Some(Digest(*secret.derive("preprocessing's salt").expose())), ..self }
+    }
+
+    /// The width of a decoded row. It can be 0 if no column varies.
     pub fn inputs(&self) -> usize {
         Layout::of(self).inputs()
     }

@@ -1,12 +1,10 @@
-//! The rows that preprocessing is fitted on: the roster's customers whose IDs hash lowest. So the sample
-//! does not depend on the order of the file, nor on any label.
-
-use std::collections::BinaryHeap;
+//! The rows that preprocessing is fitted on: those of the file whose IDs hash lowest. So the sample does
+//! not depend on the order of the file, on any label, or on the roster, which the bank chooses.
 
 use rayon::prelude::*;
 
 use crate::{
-    DataError, Problem, Roster, Source,
+    DataError, Source,
     source::{Category, Cells},
 };
 
@@ -14,8 +12,6 @@ const SAMPLE_ROWS: usize = 32_768;
 
 pub(super) struct Sample {
     pub rows: usize,
-    /// The share of the roster that the file lacks.
-    pub absent: f64,
     pub columns: Vec<ColumnSample>,
 }
 
@@ -44,16 +40,14 @@ struct Pick {
 }
 
 impl Sample {
-    pub fn draw(source: &Source, roster: &Roster, names: &[&str]) -> Result<Self, DataError> {
-        let (highest_hash, held) = survey(source, roster)?;
+    pub fn draw(source: &Source, names: &[&str]) -> Result<Self, DataError> {
+        let highest_hash = source.sample(SAMPLE_ROWS)?.last().map_or(0, |key| key.prefix());
         let mut columns = vec![ColumnSample::new(); names.len()];
         let mut rows = 0;
         source.scan(names, |batch| {
             let picks: Vec<Pick> = (batch.ids.keys.iter().enumerate())
                 .map(|(position, key)| Pick { position, hash: key.prefix() })
-                .filter(|pick| {
-                    pick.hash <= highest_hash && roster.row_of_key(&batch.ids.keys[pick.position]).is_some()
-                })
+                .filter(|pick| pick.hash <= highest_hash)
                 // Only duplicate IDs, which ingest will refuse, could overfill the sample.
                 .take(SAMPLE_ROWS - rows)
                 .collect();
@@ -61,26 +55,8 @@ impl Sample {
             columns.par_iter_mut().zip(&batch.columns).for_each(|(column, cells)| column.add(cells, &picks));
             Ok(())
         })?;
-        Ok(Self { rows, absent: 1.0 - held as f64 / roster.len() as f64, columns })
+        Ok(Self { rows, columns })
     }
-}
-
-/// The highest hash in the sample, and how many of the roster's customers the file holds.
-fn survey(source: &Source, roster: &Roster) -> Result<(u64, usize), DataError> {
-    let mut lowest = BinaryHeap::with_capacity(SAMPLE_ROWS);
-    let mut held = 0;
-    source.scan(&[], |batch| {
-        for (key, _) in batch.ids.keys.iter().zip(batch.rows_in(roster)).filter(|(_, row)| row.is_some()) {
-            held += 1;
-            if lowest.len() < SAMPLE_ROWS {
-                lowest.push(key.prefix());
-            } else if let Some(mut highest) = lowest.peek_mut().filter(|highest| key.prefix() < **highest) {
-                *highest = key.prefix();
-            }
-        }
-        Ok(())
-    })?;
-    Ok((lowest.pop().ok_or_else(|| source.error(Problem::Strangers))?, held))
 }
 
 impl ColumnSample {

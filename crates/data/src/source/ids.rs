@@ -82,7 +82,7 @@ pub(crate) struct FileIds {
 }
 
 impl FileIds {
-    pub fn push(&mut self, ids: &Ids, at: usize) {
+    fn push(&mut self, ids: &Ids, at: usize) {
         self.customers.push_text(ids.text.value(at));
         self.order.push((ids.keys[at].prefix(), self.order.len() as u32));
     }

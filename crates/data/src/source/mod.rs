@@ -181,15 +181,6 @@ impl Source {
         Ok((customers, positions.par_iter().map(|&position| labels[position as usize]).collect()))
     }
 
-    /// A roster of the file's own customers, or of a random part of them, for trials with no label holder.
-    pub fn roster(&self, most: usize) -> Result<Roster, DataError> {
-        let mut ids = FileIds::default();
-        self.scan(&[], |batch| ids.extend(&batch.ids).map_err(|problem| self.error(problem)))?;
-        // They are sorted by their hashes.
-        let (customers, _) = ids.into_sorted().map_err(|problem| self.error(problem))?;
-        Roster::for_inspection(&CustomerList::sorted(customers.iter().take(most)))
-    }
-
     /// Gives `visit` each row's customer, and a way to read the named columns' cells as text, by their
     /// position in `names`. Nothing seen may be relied on until this returns `Ok`.
     pub fn for_each_row(

@@ -10,7 +10,7 @@ use crate::support::{
 /// All that the label holder does with its file.
 fn read(export: &Export) -> Result<Vec<Vec<f32>>, DataError> {
     let roster = roster_of(&export.source()?.labels()?.0);
-    let fitted = export.fit(&roster)?;
+    let fitted = export.fit()?;
     Ok(decode(&Table::new(fitted.clone(), export.shards(&roster, &fitted)?)?))
 }
 
@@ -64,11 +64,10 @@ fn a_bad_parquet_file_is_refused_by_row_and_column() {
 }
 
 #[test]
-fn a_member_may_not_repeat_an_id_or_hold_only_strangers() {
+fn a_member_may_not_repeat_an_id_whether_or_not_it_is_on_the_roster() {
     let inputs = |customers: [u64; 3]| Export::parquet(vec![ids(customers)]).inputs(&roster(10));
-    assert_refused(inputs([4, 5, 4]), &["row 3: duplicate ID \"4\""]);
+    assert_refused(inputs([4, 5, 4]), &["row 3: duplicate of the ID in row 1"]);
     assert_refused(inputs([31337, 4, 31337]), &["row 3: duplicate of the ID in row 1"]);
-    assert_refused(inputs([97, 98, 99]), &["none of the roster's customers"]);
 }
 
 #[test]
@@ -106,7 +105,7 @@ fn a_replaced_file_is_read_as_it_was_and_a_rewritten_one_is_refused() {
     let (old, new) = ("customer_id,x\n0,1\n1,2", "customer_id,x\n0,20\n1,10");
     let (export, roster) = (Export::csv(old), roster(2));
     let (path, replacement) = (export.0.path().join("bank.csv"), export.0.path().join("next"));
-    let fitted = export.fit(&roster).unwrap();
+    let fitted = export.fit().unwrap();
     let expected = export.shards(&roster, &fitted).unwrap();
 
     let source = export.source().unwrap();
@@ -124,7 +123,7 @@ fn a_replaced_file_is_read_as_it_was_and_a_rewritten_one_is_refused() {
 #[test]
 fn cancellation_and_disk_trouble_are_not_blamed_on_the_input() {
     let (export, roster) = (Export::csv("customer_id,x\n0,1\n1,2"), roster(2));
-    let (source, fitted) = (export.source().unwrap(), export.fit(&roster).unwrap());
+    let (source, fitted) = (export.source().unwrap(), export.fit().unwrap());
     let fail = |scratch: &Path, cancelled| {
         let full = |_| Err(io::ErrorKind::StorageFull.into());
         let error =

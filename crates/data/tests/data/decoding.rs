@@ -60,7 +60,7 @@ proptest! {
         cells.sort_by(f64::total_cmp);
         let roster = roster(cells.len() as u64);
         let export = Export::parquet(vec![ids(0..cells.len() as u64), column("x", Float64Array::from(cells))]);
-        let fitted = export.fit(&roster).unwrap();
+        let fitted = export.fit().unwrap();
         let stored: Preprocessing = serde_json::from_slice(&serde_json::to_vec(&fitted).unwrap()).unwrap();
         prop_assert_eq!(&stored, &fitted);
         let rows = export.refresh(&roster, &stored).unwrap();
@@ -98,10 +98,11 @@ fn customers_that_a_member_lacks_share_one_mark_and_strangers_are_ignored() {
         let cells = || Int32Array::from_iter_values(0..rows as i32);
         Export::parquet(vec![ids(100..100 + rows), column("a", cells()), column("b", cells())])
     };
-    let rows = export(900).inputs(&roster(1_000)).unwrap();
+    let fitted = Preprocessing::fit(&export(900).source().unwrap(), false).unwrap();
+    let rows = export(900).refresh(&roster(1_000), &fitted).unwrap();
     assert!(rows[..100].iter().all(|row| *row == [0.0, 0.0, 1.0]));
     assert!(rows[100..].iter().all(|row| row[0] != 0.0 && row[2] == 0.0));
-    assert_eq!(export(5_000).inputs(&roster(1_000)).unwrap(), rows);
+    assert_eq!(export(5_000).refresh(&roster(1_000), &fitted).unwrap(), rows);
 }
 
 #[test]
@@ -118,7 +119,7 @@ fn frequent_categories_are_one_hot_and_the_rare_and_unseen_are_other() {
     assert_eq!([8, 0, 5, 9].map(|row| rows[row].clone()), [0, 1, 2, 3].map(one_hot));
 
     let renamed = export(vec![strings("plan", |_| Some("platinum".into()))]);
-    assert_eq!(renamed.refresh(&roster, &trained.fit(&roster).unwrap()).unwrap()[0], rows[8]);
+    assert_eq!(renamed.refresh(&roster, &trained.fit().unwrap()).unwrap()[0], rows[8]);
 }
 
 #[test]
@@ -127,8 +128,8 @@ fn labels_have_no_influence_on_the_label_holder() {
         export(vec![numbers("x", |row| Some(row as f64)), numbers("default", label)])
     };
     let (one, other, roster) = (labelled(|row| Some((row % 2) as f64)), labelled(|_| None), roster(ROWS));
-    assert!(one.fit(&roster).unwrap().columns().eq(["x"]));
-    assert_eq!(one.fit(&roster).unwrap(), other.fit(&roster).unwrap());
+    assert!(one.fit().unwrap().columns().eq(["x"]));
+    assert_eq!(one.fit().unwrap(), other.fit().unwrap());
     assert_eq!(one.inputs(&roster).unwrap(), other.inputs(&roster).unwrap());
 }
 
@@ -137,7 +138,7 @@ fn a_refresh_matches_columns_by_name_and_kind() {
     let age = || numbers("age", |row| Some(row as f64));
     let plan = || strings("plan", |row| Some((row % 3).to_string()));
     let (trained, roster) = (export(vec![age(), plan()]), roster(ROWS));
-    let fitted = trained.fit(&roster).unwrap();
+    let fitted = trained.fit().unwrap();
     let refresh = |columns| export(columns).refresh(&roster, &fitted);
 
     let rearranged = refresh(vec![plan(), numbers("new", |_| Some(1.0)), age()]);
@@ -159,9 +160,9 @@ fn a_refresh_matches_columns_by_name_and_kind() {
 #[test]
 fn a_table_refuses_shards_that_do_not_fit() {
     let (narrow, roster) = (export(vec![numbers("a", |row| Some(row as f64))]), roster(ROWS));
-    let fitted = narrow.fit(&roster).unwrap();
+    let fitted = narrow.fit().unwrap();
     let shard = narrow.shards(&roster, &fitted).unwrap().remove(0);
-    assert_refused(Table::new(export(Vec::new()).fit(&roster).unwrap(), vec![shard.clone()]), &["columns"]);
+    assert_refused(Table::new(export(Vec::new()).fit().unwrap(), vec![shard.clone()]), &["columns"]);
     assert_refused(Table::new(fitted.clone(), vec![shard.clone(), shard.clone()]), &["follows"]);
     assert_refused(Table::new(fitted.clone(), vec![shard.slice(..shard.len() - 1)]), &["damaged"]);
     assert_refused(Table::new(fitted, vec![roster.to_bytes()]), &["damaged"]);

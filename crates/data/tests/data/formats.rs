@@ -8,7 +8,7 @@ use arrow_array::{
 use arrow_cast::cast;
 use arrow_schema::{DataType, TimeUnit};
 use charter::CustomerId;
-use data::{SHARD_ROWS, Table, members_in};
+use data::{Preprocessing, SHARD_ROWS, Table, members_in};
 
 use crate::support::{
     Column, Export, by_id, column, decode, ids, on_threads, parquet_bytes, roster, roster_of,
@@ -35,7 +35,7 @@ fn the_bytes_do_not_depend_on_format_order_row_groups_or_threads() {
     let roster = roster(rows);
     let bytes = |threads, export: Export| {
         on_threads(threads, || {
-            let fitted = export.fit(&roster).unwrap();
+            let fitted = export.fit().unwrap();
             (serde_json::to_vec(&fitted).unwrap(), export.shards(&roster, &fitted).unwrap())
         })
     };
@@ -56,7 +56,7 @@ fn rows_that_were_spilled_to_disk_come_back_in_roster_order() {
         (0..width).for_each(|column| write!(csv, ",{}", bit(id, column)).unwrap());
     }
     let (export, roster) = (Export::csv(csv), roster(rows as u64));
-    let fitted = export.fit(&roster).unwrap();
+    let fitted = export.fit().unwrap();
     let table = Table::new(fitted.clone(), export.shards(&roster, &fitted).unwrap()).unwrap();
     assert_eq!((table.rows(), table.inputs()), (rows, width));
     for (id, inputs) in by_id(&roster, &decode(&table)).iter().enumerate() {
@@ -114,7 +114,7 @@ fn a_quirky_csv_file_refreshes_a_model_trained_on_parquet() {
     let roster = roster(4);
     let expected = parquet.inputs(&roster).unwrap();
     assert_eq!(csv.inputs(&roster).unwrap(), expected);
-    assert_eq!(csv.refresh(&roster, &parquet.fit(&roster).unwrap()).unwrap(), expected);
+    assert_eq!(csv.refresh(&roster, &parquet.fit().unwrap()).unwrap(), expected);
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn an_id_is_the_same_customer_only_if_it_is_written_the_same() {
     let held = |ids: Column| {
         let numbers = column("x", Int64Array::from_iter_values(0..ids.1.len() as i64));
         let member = Export::parquet(vec![ids, numbers]);
-        let fitted = member.fit(&roster).unwrap();
+        let fitted = Preprocessing::fit(&member.source().unwrap(), false).unwrap();
         let inputs = decode(&Table::new(fitted.clone(), member.shards(&roster, &fitted).unwrap()).unwrap());
         // The last input marks a customer whom the member lacks.
         let held = customers.iter().zip(inputs).filter(|(_, inputs)| inputs.last() == Some(&0.0));

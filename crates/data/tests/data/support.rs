@@ -65,8 +65,8 @@ impl Export {
         Source::find(self.0.path(), "bank")
     }
 
-    pub fn fit(&self, roster: &Roster) -> Result<Preprocessing, DataError> {
-        Preprocessing::fit(&self.source()?, roster, true)
+    pub fn fit(&self) -> Result<Preprocessing, DataError> {
+        Preprocessing::fit(&self.source()?, true)
     }
 
     pub fn shards(&self, roster: &Roster, preprocessing: &Preprocessing) -> Result<Vec<Bytes>, DataError> {
@@ -79,7 +79,7 @@ impl Export {
     }
 
     pub fn inputs(&self, roster: &Roster) -> Result<Vec<Vec<f32>>, DataError> {
-        self.refresh(roster, &self.fit(roster)?)
+        self.refresh(roster, &self.fit()?)
     }
 }
 

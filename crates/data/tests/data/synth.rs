@@ -92,7 +92,7 @@ fn solo_scores(shared: f64) -> (Vec<Vec<f32>>, Vec<f32>) {
     let labels: Vec<f32> = labels.iter().map(|&label| f32::from(label == Some(true))).collect();
     let scores = |member: &str| {
         let source = Source::find(folder.path(), member).unwrap();
-        let fitted = Preprocessing::fit(&source, &roster, member == "bank").unwrap();
+        let fitted = Preprocessing::fit(&source, member == "bank").unwrap();
         let shards = shards_of(&source, &roster, &fitted).unwrap();
         let rows = decode(&Table::new(fitted, shards).unwrap());
         let weight = |input| covariance(&rows.iter().map(|row| row[input]).collect::<Vec<f32>>(), &labels);
@@ -139,7 +139,7 @@ fn a_streamed_world_ingests_as_its_files_do() {
     let ingest = |folder: &Path| {
         let (roster, labels) = roster_and_labels(folder);
         let source = Source::find(folder, "telecom").unwrap();
-        (labels, shards_of(&source, &roster, &Preprocessing::fit(&source, &roster, false).unwrap()).unwrap())
+        (labels, shards_of(&source, &roster, &Preprocessing::fit(&source, false).unwrap()).unwrap())
     };
     assert!(ingest(streamed.path()) == ingest(files.path()));
 }

@@ -1,44 +1,48 @@
-//! Holding a run's table to the served version's, so that a broken export is not published in silence.
+//! Holding a member's file to the one behind the newest version that it signed, so that a broken export
+//! is not published in silence. The bank has no say in what is compared.
 
-use std::sync::Arc;
-
-use charter::{Digest, RunId};
-use cluster::{blocking, folders, wire};
+use charter::Manifest;
+use cluster::wire;
 use data::{Change, DataError, Profile};
 
-use super::{
-    ingest::Order,
-    session::{Material, Session},
-};
-use crate::error::TrainerError;
+use super::{ingest::Order, session::Session};
+use crate::{error::TrainerError, signed};
 
+/// Where the member's store has the profile of that file.
+const SIGNED_PROFILE: &str = "profile";
 /// The rest are only counted, and the member's own log has them all.
 const MAX_LISTED: usize = 4;
 
 impl Session {
-    /// Files the table's profile for later runs, and compares it with the served version's. Returns
-    /// the warnings, or halts the run on a breaking change that the order does not accept.
-    pub async fn check(&self, material: Arc<Material>, order: &Order) -> Result<Vec<String>, TrainerError> {
-        let name = profile_name((self.run, material.ingested.table));
-        let profile = blocking(move || Profile::of(&material.preprocessing, &material.table)).await;
-        self.store().put(&name, wire::json(&profile)).await?;
+    /// Has later files compared with this term's, if the manifest is made from it. A rollback's is not.
+    pub async fn keep_profile(&self, signed: &Manifest) -> Result<(), TrainerError> {
+        if let Some(material) = self.material.get().filter(|_| signed.contents.run == self.run) {
+            self.store().put(SIGNED_PROFILE, wire::json(&material.profile)).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the warnings, or halts the run on a breaking change that the order does not accept.
+    pub async fn check(&self, profile: &Profile, order: &Order) -> Result<Vec<String>, TrainerError> {
         // A table is only pinned once it has passed.
-        let Some(served) = order.served.filter(|_| order.pinned.is_none()) else { return Ok(Vec::new()) };
-        let served = self.store().get(&profile_name(served)).await?;
-        let Some(served) = served.and_then(|json| wire::document(&json).ok()) else {
+        if order.pinned.is_some() || signed::highest(self.store()).await?.0 == 0 {
+            return Ok(Vec::new());
+        }
+        let earlier = self.store().get(SIGNED_PROFILE).await?;
+        let Some(earlier) = earlier.and_then(|json| wire::document(&json).ok()) else {
             return Ok(vec![
-                "its data was not checked, as its store has lost the served version's profile".into(),
+                "its data was not checked, as its store has lost the last version's profile".into(),
             ]);
         };
 
-        let mut changes = profile.changes_since(&served, order.preprocessing.is_some());
+        let mut changes = profile.changes_since(&earlier, order.preprocessing.is_some());
         if self.member() == self.charter().bank() {
             // An amendment that makes a column an application field takes it out of the table.
             let fields = &self.charter().application;
             changes.retain(|change| !matches!(change, Change::ColumnGone(column) if fields.contains(column)));
         }
         for change in &changes {
-            tracing::warn!(run = self.run.0, %change, "the data differs from the served version's");
+            tracing::warn!(run = self.run.0, %change, "the data differs from the last version's");
         }
         let breaking = changes.iter().filter(|change| change.is_breaking()).map(Change::to_string);
         let breaking: Vec<_> = breaking.collect();
@@ -62,8 +66,4 @@ pub fn summarise(findings: &[String]) -> String {
     let (listed, rest) = findings.split_at(findings.len().min(MAX_LISTED));
     let rest = (!rest.is_empty()).then(|| format!("and {} more, which its trainer has logged", rest.len()));
     listed.iter().cloned().chain(rest).collect::<Vec<_>>().join("; ")
-}
-
-fn profile_name((run, table): (RunId, Digest)) -> String {
-    format!("{}/{table}", folders::sealed(run, "profile"))
 }

@@ -12,12 +12,12 @@ use std::{
 use charter::{Digest, RunId};
 use cluster::{blocking, folders, store::unless_lost, wire};
 use commit::Ingested;
-use data::{Doubt, Labelled, Preprocessing, Roster, Source, Table};
+use data::{Doubt, Labelled, Preprocessing, Profile, Roster, Source, Table};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
 
 use super::session::{Material, Session};
-use crate::error::TrainerError;
+use crate::{error::TrainerError, listing::Listing};
 
 /// How many shards are on their way to or from the store at once.
 const PARALLEL_SHARDS: usize = 8;
@@ -29,9 +29,14 @@ pub struct Order {
     /// An earlier version's, to use instead of fitting anew.
     pub preprocessing: Option<(RunId, Digest)>,
     pub pinned: Option<Ingested>,
-    /// The served version's table, to compare the data with.
-    pub served: Option<(RunId, Digest)>,
     pub accept_change: bool,
+}
+
+/// A table, as it comes from the store.
+struct Loaded {
+    preprocessing: Preprocessing,
+    profile: Profile,
+    table: Table,
 }
 
 /// Stops the reading of a file once nobody waits for it.
@@ -51,58 +56,62 @@ impl Session {
         self.store().save(&folders::sealed(self.run, "roster"), roster.to_bytes()).await?;
         let labelled = Labelled::from_bytes(self.input(order.labelled).await?, &roster)?;
         let kept = match order.pinned {
-            Some(pinned) => self.load_table(pinned).await?.map(|table| (pinned, table, Vec::new())),
+            Some(pinned) => {
+                self.load_table(pinned, order.roster).await?.map(|table| (pinned, table, Vec::new()))
+            }
             None => None,
         };
-        let (ingested, (preprocessing, table), doubts) = match kept {
+        let (ingested, Loaded { preprocessing, profile, table }, doubts) = match kept {
             Some(kept) => kept,
             None => self.make_table(&roster, &order).await?,
         };
-        let (roster_digest, epochs) = (order.roster, order.epochs);
-        let material =
-            Arc::new(Material { roster_digest, roster, labelled, epochs, ingested, preprocessing, table });
-        let mut warnings = self.check(material.clone(), &order).await?;
+        let mut warnings = self.check(&profile, &order).await?;
         for doubt in doubts {
             tracing::warn!(run = self.run.0, %doubt, "a column is doubtful");
             warnings.push(doubt.to_string());
         }
-        Ok((self.material.get_or_init(|| material).ingested, warnings))
+        let (roster_digest, epochs) = (order.roster, order.epochs);
+        let material =
+            Material { roster_digest, roster, labelled, epochs, ingested, preprocessing, profile, table };
+        Ok((self.material.get_or_init(|| material.into()).ingested, warnings))
     }
 
     async fn make_table(
         &self,
         roster: &Roster,
         order: &Order,
-    ) -> Result<(Ingested, (Preprocessing, Table), Vec<Doubt>), TrainerError> {
-        let (ingested, doubts) = self.read_file(roster.clone(), order.preprocessing).await?;
+    ) -> Result<(Ingested, Loaded, Vec<Doubt>), TrainerError> {
+        let (ingested, doubts) = self.read_file(roster.clone(), order).await?;
         if order.pinned.is_some_and(|pinned| pinned != ingested) {
             return Err(TrainerError::TableLost);
         }
-        let table = self.load_table(ingested).await?;
+        let table = self.load_table(ingested, order.roster).await?;
         Ok((ingested, table.ok_or(TrainerError::TableNotKept)?, doubts))
     }
 
-    /// `None` if any part of the table is lost.
-    async fn load_table(&self, ingested: Ingested) -> Result<Option<(Preprocessing, Table)>, TrainerError> {
+    /// `None` if any part of the table is lost. The digests are the bank's word, so they are looked for only
+    /// among the listings, and everything else is found through the listing.
+    async fn load_table(&self, ingested: Ingested, roster: Digest) -> Result<Option<Loaded>, TrainerError> {
+        let load = async |kind, digest| {
+            unless_lost(self.store().load(&folders::sealed(self.run, kind), digest).await)
+        };
+        let Some(listing) = load("listing", ingested.table).await? else { return Ok(None) };
+        let listing: Listing = wire::document(&listing)?;
+        if (listing.roster, listing.preprocessing) != (roster, ingested.preprocessing) {
+            return Err(TrainerError::OtherRoster);
+        }
         let (cache, folder) = (&self.home.cache, folders::sealed(self.run, "table"));
-        let Some(list) = unless_lost(cache.load(&folder, ingested.table).await)? else { return Ok(None) };
-        let shards =
-            stream::iter(wire::document::<Vec<Digest>>(&list)?).map(|shard| cache.load(&folder, shard));
+        let shards = stream::iter(listing.shards).map(|shard| cache.load(&folder, shard));
         let shards = unless_lost(shards.buffered(PARALLEL_SHARDS).try_collect().await)?;
-        let preprocessing = unless_lost(cache.load(&folder, ingested.preprocessing).await)?;
+        let preprocessing = load("preprocessing", listing.preprocessing).await?;
         let Some((shards, preprocessing)) = shards.zip(preprocessing) else { return Ok(None) };
-        // A refresh starts from this copy.
-        self.store().save(&folders::sealed(self.run, "preprocessing"), preprocessing.clone()).await?;
         let preprocessing: Preprocessing = wire::document(&preprocessing)?;
-        Ok(Some((preprocessing.clone(), Table::new(preprocessing, shards)?)))
+        let table = Table::new(preprocessing.clone(), shards)?;
+        Ok(Some(Loaded { preprocessing, profile: listing.profile, table }))
     }
 
-    async fn read_file(
-        &self,
-        roster: Roster,
-        earlier: Option<(RunId, Digest)>,
-    ) -> Result<(Ingested, Vec<Doubt>), TrainerError> {
-        let earlier: Option<Preprocessing> = match earlier {
+    async fn read_file(&self, roster: Roster, order: &Order) -> Result<(Ingested, Vec<Doubt>), TrainerError> {
+        let earlier: Option<Preprocessing> = match order.preprocessing {
             Some((run, digest)) => {
                 let json = self.store().load(&folders::sealed(run, "preprocessing"), digest).await;
                 Some(wire::document(&json.map_err(TrainerError::irreplaceable)?)?)
@@ -123,23 +132,25 @@ impl Session {
             let is_left_out =
                 |column: &str| fields.iter().any(|field| field == column) || home.node.charter.bans(column);
             let source = Source::find(&home.data, &name)?.without(is_left_out);
-            let preprocessing =
-                earlier.map_or_else(|| Preprocessing::fit(&source, &roster, is_label_holder), Ok)?;
+            let preprocessing = match earlier {
+                Some(earlier) => earlier,
+                None => Preprocessing::fit(&source, is_label_holder)?.salted(&home.secret),
+            };
             let emit = |shard| sender.blocking_send(shard).map_err(|_| io::ErrorKind::Interrupted.into());
-            let doubts =
+            let findings =
                 data::ingest(&source, &roster, &preprocessing, &home.node.data_dir, &cancelled, emit)?;
-            Ok::<_, TrainerError>((preprocessing, doubts))
+            Ok::<_, TrainerError>((preprocessing, findings))
         });
 
         let saved = stream::poll_fn(move |context| shards.poll_recv(context))
             .map(|shard| cache.save(&folder, shard))
             .buffered(PARALLEL_SHARDS)
             .err_into();
-        let ((preprocessing, doubts), shards) = tokio::try_join!(read, saved.try_collect::<Vec<Digest>>())?;
-        let ingested = Ingested {
-            preprocessing: cache.save(&folder, wire::json(&preprocessing)).await?,
-            table: cache.save(&folder, wire::json(&shards)).await?,
-        };
-        Ok((ingested, doubts))
+        let ((preprocessing, (profile, doubts)), shards) = tokio::try_join!(read, saved.try_collect())?;
+        let save = async |kind, json| self.store().save(&folders::sealed(self.run, kind), json).await;
+        let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
+        let salt = Digest(*self.home.secret.derive("listings' salt").expose());
+        let listing = Listing { roster: order.roster, preprocessing, shards, profile, salt };
+        Ok((Ingested { preprocessing, table: save("listing", wire::json(&listing)).await? }, doubts))
     }
 }

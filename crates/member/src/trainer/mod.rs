@@ -14,7 +14,7 @@ use std::{
 
 use charter::{Role, RunId, Secret, Term, Version};
 use cluster::{
-    Node,
+    Node, blocking,
     cache::Cache,
     config::{self, SecretFile, TrainerConfig},
     folders::Retirement,
@@ -187,15 +187,16 @@ impl trainer_server::Trainer for Trainer {
             epochs: request.epochs,
             preprocessing: request.preprocessing.as_ref().map(wire::Earlier::parse).transpose()?,
             pinned: request.pinned.map(TryInto::try_into).transpose()?,
-            served: request.served.as_ref().map(wire::Earlier::parse).transpose()?,
             accept_change: request.accept_change,
         };
         let session = self.session(request.term)?;
         let (ingested, warnings) = session.in_turn(session.ingest(order)).await?;
+        let material = session.material()?;
         Ok(Response::new(wire::IngestReply {
             ingested: Some(ingested.into()),
             warning: check::summarise(&warnings),
-            columns: session.material()?.preprocessing.columns().map(String::from).collect(),
+            columns: material.preprocessing.columns().map(String::from).collect(),
+            records: blocking(move || material.table.records() as u64).await,
         }))
     }
 

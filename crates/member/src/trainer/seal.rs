@@ -70,6 +70,7 @@ impl Session {
         if !signed::claim(self.store(), version, manifest).await? {
             return refuse("it has signed a later version, or another manifest under that number");
         }
+        self.keep_profile(manifest).await?;
         Ok(manifest.sign(version, &self.home.secret))
     }
 }

@@ -8,7 +8,7 @@ use cluster::{
     store::Store,
 };
 use commit::Ingested;
-use data::{Labelled, Preprocessing, Roster, Table};
+use data::{Labelled, Preprocessing, Profile, Roster, Table};
 use model::{Layout, Plan, Schedule, TowerTraining, Towers, alerts::Records};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -37,6 +37,7 @@ pub struct Material {
     pub epochs: Option<u32>,
     pub ingested: Ingested,
     pub preprocessing: Preprocessing,
+    pub profile: Profile,
     pub table: Table,
 }
 

@@ -19,7 +19,7 @@ async fn a_bad_file_halts_the_run_by_name_and_leaves_the_version_served() {
         (
             "payroll.csv",
             format!("customer_id,pay\n{a},1\n{b},2\n{a},3\n").into(),
-            &["customer_id", &a.to_string()],
+            &["customer_id", "row 3", "row 1"],
         ),
         ("retailer.csv", format!("customer_id,{0},{0}\n1,2,3\n", "é".repeat(30_000)).into(), &["column"]),
         ("insurer.parquet", truncated, &[]),

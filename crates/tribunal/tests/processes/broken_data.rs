@@ -152,3 +152,38 @@ async fn doubtful_columns_draw_warnings_from_doctor_and_from_the_first_run() {
     write(data, "insurer", "arrears", CUSTOMERS, |_| "0".into());
     assert_warns(consortium.command(&["refresh"]).await, &["insurer", "`arrears`", "one value"]);
 }
+
+#[tokio::test]
+async fn the_banks_roster_draws_no_warning_about_a_members_column() {
+    let consortium = consortium(&[]).await;
+    consortium.train().await;
+    // These customers all have one plan, which a warning would tell the bank.
+    let even: String = (0..CUSTOMERS).step_by(2).map(|id| format!("{id},{}\n", bank(id))).collect();
+    fs::write(consortium.settings.data.join("bank.csv"), format!("customer_id,debt,default\n{even}"))
+        .unwrap();
+    let published: Published = consortium.json(&["refresh", "--accept-data-change", "bank"]).await;
+    assert_eq!(published.warning.filter(|warning| warning.contains("column")), None);
+}
+
+#[tokio::test]
+async fn the_bank_notices_a_member_whose_ids_do_not_match_or_whose_values_are_all_alike() {
+    let consortium = consortium(&[]).await;
+    let (data, alike) = (&consortium.settings.data, "same values");
+    let with_zeros = |from| {
+        let row = |id| format!("{}{id},{}\n", if id < from { "" } else { "0" }, telecom(id));
+        let rows: String = (0..CUSTOMERS).map(row).collect();
+        fs::write(data.join("telecom.csv"), format!("customer_id,minutes,plan\n{rows}")).unwrap();
+    };
+    with_zeros(0);
+    assert_stops(consortium.command(&["train"]).await, &["telecom", "none of the roster's customers"]);
+
+    write(data, "telecom", "minutes,plan", CUSTOMERS, |id| format!("{},prepaid", id % 7 + id % 3));
+    write(data, "insurer", "claims", CUSTOMERS / 2, |_| "0".into());
+    let warning = consortium.train().await.warning.unwrap();
+    let warned: Vec<_> = warning.lines().filter(|line| line.contains(alike)).collect();
+    assert!(warned.iter().any(|it| it.starts_with("insurer")), "{warning}");
+    assert!(!warned.iter().any(|it| it.starts_with("telecom")), "{warning}");
+
+    with_zeros(1000);
+    assert_stops(consortium.command(&["train"]).await, &["telecom", "1000 of the roster's customers"]);
+}

@@ -161,7 +161,7 @@ pub fn charter_of(names: &[String], bank: &str) -> Charter {
 }
 
 fn ingest(source: &Source, roster: &Roster, is_label_holder: bool) -> Result<(Vec<String>, Table)> {
-    let preprocessing = Preprocessing::fit(source, roster, is_label_holder)?;
+    let preprocessing = Preprocessing::fit(source, is_label_holder)?;
     let (spill, mut shards) = (tempfile::tempdir()?, Vec::new());
     let keep = |shard| {
         shards.push(shard);

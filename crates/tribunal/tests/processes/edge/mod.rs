@@ -4,6 +4,7 @@ mod connections;
 mod floods;
 mod mutations;
 mod overload;
+mod prying;
 mod security;
 
 use bytes::Bytes;
@@ -45,6 +46,12 @@ fn identity(consortium: &Consortium, node: &str) -> Identity {
 fn line(consortium: &Consortium, from: &str, to: &str) -> Channel {
     let expected: Peer = identity(consortium, to).peer();
     net::channel(&identity(consortium, from), &address(consortium, to), expected).unwrap()
+}
+
+async fn record(consortium: &Consortium) -> commit::Record {
+    let config = consortium.cluster.operator_config().unwrap().ledger;
+    let ledger = cluster::ledger::Ledger::connect(&config, &identity(consortium, "gateway")).unwrap();
+    cluster::wire::document(&ledger.get("record").await.unwrap().unwrap().value).unwrap()
 }
 
 fn single(customer: CustomerId, explain: bool) -> Bytes {

@@ -59,12 +59,6 @@ async fn harass(channel: &Channel, method: &str, messages: &[Vec<u8>]) {
     }
 }
 
-async fn record(consortium: &Consortium) -> commit::Record {
-    let config = consortium.cluster.operator_config().unwrap().ledger;
-    let ledger = cluster::ledger::Ledger::connect(&config, &identity(consortium, "gateway")).unwrap();
-    wire::document(&ledger.get("record").await.unwrap().unwrap().value).unwrap()
-}
-
 #[tokio::test]
 async fn damaged_messages_do_not_disturb_scoring() {
     let mut consortium = serving(|_| ()).await;

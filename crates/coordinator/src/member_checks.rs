@@ -1,0 +1,63 @@
+//! What the bank can notice about a member's data from what it has received. The member cannot report
+//! these things itself, because nothing that it says of its file may depend on the roster.
+
+use std::collections::HashMap;
+
+use charter::{MemberId, RunId};
+use cluster::{folders, wire};
+use data::{DataError, Fall};
+use model::alerts::Records;
+
+use super::{attempt::Attempt, error::RunError};
+
+/// A roster's first rows are a fair sample of it.
+const MAX_EXAMINED_ROWS: usize = 65_536;
+
+impl Attempt<'_> {
+    /// Files how many of the roster's customers a member has a record of, and compares that with the served
+    /// version's. Returns any warning, or halts the run on a collapse that it does not accept.
+    pub async fn check_coverage(
+        &self,
+        member: MemberId,
+        records: u64,
+        roster: u64,
+    ) -> Result<Option<String>, RunError> {
+        let (hub, records) = (&self.leader.hub, records.min(roster));
+        let (store, name) = (hub.store(), hub.charter().name(member));
+        let file = |run: RunId| format!("{}/{name}", folders::sealed(run, "coverage"));
+        let (own, served) = (
+            file(self.run),
+            self.leader.record().serving.active.as_ref().map(|it| file(it.manifest.contents.run)),
+        );
+        // It retries by itself, so that the bank's own trouble is not put down to the member.
+        let before = self.leader.with_store(|| async {
+            store.put(&own, wire::json(&(records, roster))).await?;
+            if let Some(served) = &served { store.get(served).await } else { Ok(None) }
+        });
+        let before: Option<(u64, u64)> = before.await.and_then(|json| wire::document(&json).ok());
+        let is_accepted = self.pinned(|run| run.accepted_changes.contains(member));
+        if records == 0 && !is_accepted {
+            return Err(RunError::NoRecords);
+        }
+        let Some((before, fall)) = before.and_then(|it| Some((it.0, Fall::of_part(it, (records, roster))?)))
+        else {
+            return Ok(None);
+        };
+        let changes = format!("it has data on {records} of the roster's customers, down from {before}");
+        if fall == Fall::Collapse && !is_accepted {
+            return Err(DataError::Collapsed { member: name.into(), changes }.into());
+        }
+        Ok(Some(changes))
+    }
+}
+
+/// Says so if a member has sealed one set of values for all but 1% of the customers that it has a record of.
+pub fn sameness(embeddings: &[u8], width: usize, records: &Records) -> Option<&'static str> {
+    let held = embeddings.chunks_exact(width).enumerate().filter(|&(row, _)| records.holds(row));
+    let mut counts = HashMap::<_, usize>::new();
+    held.take(MAX_EXAMINED_ROWS).for_each(|(_, values)| *counts.entry(values).or_default() += 1);
+    (100 * counts.values().max()? >= 99 * counts.values().sum::<usize>()).then_some(
+        "it sends the same values for everyone, or nearly, so the model learns nothing from it. \
+         Its data may be constant or unrelated to default, or the labels may be too few or too noisy",
+    )
+}

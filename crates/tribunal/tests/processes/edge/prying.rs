@@ -1,0 +1,168 @@
+//! A bank that chooses rosters, lists and gradients, and watches what an unmodified trainer replies.
+
+use std::{
+    fs,
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+use charter::{Digest, Row, Secret};
+use cluster::wire::{self, from_trainer, to_trainer, trainer_client::TrainerClient};
+use data::{CustomerList, Labelled, Roster};
+use futures::{channel::mpsc, stream};
+
+use super::*;
+
+const RUN: u64 = 9;
+
+struct Bank {
+    consortium: Consortium,
+    term: AtomicU64,
+}
+
+impl Bank {
+    /// The telecom and the insurer hold the same file, in which customers 0 and 100 have equal rows.
+    async fn new() -> Self {
+        let consortium = serving(|_| ()).await;
+        consortium.kill("coordinator").await;
+        let bank = Self { consortium, term: AtomicU64::new(0) };
+        for member in ["telecom", "insurer"] {
+            fs::remove_file(bank.consortium.file(member)).unwrap();
+            bank.write(member, "");
+        }
+        bank
+    }
+
+    fn write(&self, member: &str, more_rows: &str) {
+        let rows: String = (0..200).map(|id| format!("{id},{}\n", id % 100)).collect();
+        let file = self.consortium.settings.data.join(format!("{member}.csv"));
+        fs::write(file, format!("customer_id,pay\n{rows}{more_rows}")).unwrap();
+    }
+
+    fn trainer(&self, member: &str) -> TrainerClient<Channel> {
+        TrainerClient::new(line(&self.consortium, "coordinator", &format!("{member}-trainer")))
+    }
+
+    /// Begins a term, in which the member ingests these customers.
+    async fn ingest(
+        &self,
+        member: &str,
+        (customers, labelled): (&[u64], &[u32]),
+        pinned: Option<wire::Ingested>,
+    ) -> Result<wire::IngestReply, String> {
+        let (mut trainer, term) = (self.trainer(member), self.term.fetch_add(1, Ordering::Relaxed) + 1);
+        let (charter, chain_json) = (
+            wire::bytes(self.consortium.operator().charter.digest()),
+            wire::json(&record(&self.consortium).await.chain),
+        );
+        trainer
+            .begin(wire::BeginRequest { term, run: RUN, charter, chain_json, ..Default::default() })
+            .await
+            .unwrap();
+
+        let customers = CustomerList::sorted(customers.iter().copied().map(CustomerId::from));
+        let roster = Roster::new(&customers, &Secret::new([1; 32])).unwrap();
+        let rows: Vec<_> = (0..labelled.len() as u32).map(Row).collect();
+        // `Labelled` would refuse to repeat a row, so the rows are written over those of a sound list.
+        let mut list = Labelled::new(&rows, &roster).unwrap().to_bytes().to_vec();
+        list.truncate(list.len() - size_of_val(labelled));
+        list.extend(labelled.iter().flat_map(|row| row.to_le_bytes()));
+        let inputs = [roster.to_bytes(), list.into()];
+        let [roster, labelled] = inputs.each_ref().map(|input| wire::bytes(Digest::of(input)));
+        for data in inputs {
+            trainer.supply(stream::iter([wire::SupplyRequest { term, data }])).await.unwrap();
+        }
+        let request = wire::IngestRequest {
+            term,
+            roster,
+            labelled,
+            epochs: Some(1),
+            pinned,
+            accept_change: true,
+            ..Default::default()
+        };
+        trainer.ingest(request).await.map(|reply| reply.into_inner()).map_err(|error| error.message().into())
+    }
+
+    /// Trains the telecom for one step, in which only one of the labelled customers has a gradient.
+    /// Returns the digests of its checkpoint and of its towers.
+    async fn train(&self, lists: (&[u64], &[u32]), pulled: usize) -> [Bytes; 2] {
+        self.ingest("telecom", lists, None).await.unwrap();
+        let (mut trainer, term) = (self.trainer("telecom"), self.term.load(Ordering::Relaxed));
+        let (outbox, outgoing) = mpsc::unbounded();
+        let send =
+            |body| outbox.unbounded_send(wire::ToTrainer { run: RUN, term, step: 0, body: Some(body) });
+        send(to_trainer::Body::Resume(Bytes::new())).unwrap();
+        let mut replies = trainer.train(outgoing).await.unwrap().into_inner();
+        let digest = loop {
+            match replies.message().await.unwrap().unwrap().body.unwrap() {
+                from_trainer::Body::Stored(digest) => break digest,
+                from_trainer::Body::Embeddings(batch) => {
+                    let width = batch.values.len() / lists.1.len();
+                    let gradient = |at| model::encode_gradient(f32::from(at / width == pulled));
+                    let values = (0..batch.values.len()).flat_map(gradient).collect();
+                    send(to_trainer::Body::Gradients(wire::Batch { values, ..batch })).unwrap();
+                }
+            }
+        };
+        let from = Some(wire::freeze_request::From::Checkpoint(wire::Checkpoint {
+            step: 1,
+            digest: digest.clone(),
+        }));
+        [digest, trainer.freeze(wire::FreezeRequest { term, from }).await.unwrap().into_inner().towers]
+    }
+}
+
+#[tokio::test]
+async fn a_roster_steers_no_bin_warning_list_or_error() {
+    let bank = Bank::new().await;
+    for more_rows in ["", "200,oops\n", "7,1\n"] {
+        bank.write("telecom", more_rows);
+        let mut replies = Vec::new();
+        for customers in [&[0, 100][..], &[0, 1], &[7], &[999]] {
+            let reply = bank.ingest("telecom", (customers, &[0]), None).await;
+            replies.push(reply.map(|it| (it.ingested.unwrap().preprocessing, it.warning, it.columns)));
+        }
+        assert!(replies.iter().all(|reply| *reply == replies[0]), "{replies:#?}");
+    }
+}
+
+#[tokio::test]
+async fn a_table_is_bound_to_its_roster_and_a_list_names_nobody_twice() {
+    let bank = Bank::new().await;
+    let pinned = bank.ingest("telecom", (&[0, 1], &[0]), None).await.unwrap().ingested;
+    // The first would draw new dithers for the same rows, and the second reach past the table's end.
+    for invented in [&[900, 901][..], &[0, 1, 2]] {
+        let refusal = bank.ingest("telecom", (invented, &[0]), pinned.clone()).await.unwrap_err();
+        assert!(refusal.contains("another roster"), "{refusal}");
+    }
+    assert_eq!(bank.ingest("telecom", (&[0, 1], &[0]), pinned.clone()).await.unwrap().ingested, pinned);
+    let refusal = bank.ingest("telecom", (&[0, 1], &[1, 1]), pinned).await.unwrap_err();
+    assert!(refusal.contains("twice"), "{refusal}");
+}
+
+/// A table of one customer has so few possible cells that the bank could try them all against a plain digest.
+#[tokio::test]
+async fn the_digest_of_a_table_can_be_neither_guessed_nor_watched() {
+    let bank = Bank::new().await;
+    let digests = async |member| bank.ingest(member, (&[0], &[0]), None).await.unwrap().ingested.unwrap();
+    let (telecom, insurer) = (digests("telecom").await, digests("insurer").await);
+    assert!(telecom.table != insurer.table && telecom.preprocessing != insurer.preprocessing);
+
+    // Two other customers swap their values. If the digest stayed, it would show whose rows change.
+    bank.write("telecom", "200,1\n201,2\n");
+    let before = digests("telecom").await;
+    bank.write("telecom", "200,2\n201,1\n");
+    assert_ne!(digests("telecom").await.table, before.table);
+}
+
+#[tokio::test]
+async fn digests_of_weights_do_not_show_whose_rows_are_equal() {
+    let bank = Bank::new().await;
+    let twins = &[0, 100][..];
+    let swapped_customers = [bank.train((twins, &[0]), 0).await, bank.train((twins, &[1]), 0).await];
+    let swapped_gradients = [bank.train((twins, &[0, 1]), 0).await, bank.train((twins, &[0, 1]), 1).await];
+    assert_eq!(bank.train((twins, &[0]), 0).await, swapped_customers[0]);
+    for [one, other] in [swapped_customers, swapped_gradients] {
+        assert!(one[0] != other[0] && one[1] != other[1]);
+    }
+}
