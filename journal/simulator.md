@@ -56,7 +56,7 @@ liveness needs fine time: only the schedules cover those.
 **A miss.** If the bank's store has lost its transcripts too, a halt can name the liar among others: 120 of the
 46,375. The check allows that in this case alone. The ledger would need a hash for each step to do better.
 
-Not simulated: a ledger restored from a backup, the bank's copy of the record, the 3 s pulse, and ingest and sealing.
+[Restored ledgers](restored-ledgers.md) were added later. Not simulated: the 3 s pulse, and ingest and sealing.
 
 ## Planted bugs
 

@@ -33,9 +33,6 @@ entry, and delays nothing.
 
 - The lease runs on `CLOCK_BOOTTIME`. Rust's `Instant` stands still while a machine is suspended.
 - Each gateway *process* has its own entry. Under one entry a name, a restarted gateway could yield on behalf of a paused one.
-- A gateway that has been away longer than a lease checks the ledger against the bank's copy of the record first. Otherwise
-  one that slept through a roll-out would believe a ledger that was restored from before it.
-- If that copy is old as well, only the members know. Each embedder reports the newest link of the hash chain in its member's store, and a gateway
+- If the ledger and [the bank's copy of it](restored-ledgers.md) are both old, only the members know. Each embedder reports the newest link of the hash chain in its member's store, and a gateway
   uses it only while its own ledger holds that link. We first left this to the operator, and a restarted gateway then served an old version without a word.
-  Letting members veto the gateway would have let one liar stop all scoring. This way a liar only makes itself missing. It does not cover a disaster
-  in the few seconds between an activation and the members' hearing of it.
+  Letting members veto the gateway would have let one liar stop all scoring. This way a liar only makes itself missing.

@@ -1,6 +1,7 @@
 //! What every node stands on: who it is, how it reaches others, and where its state is kept.
 
 pub mod cache;
+pub mod clock;
 pub mod config;
 mod failover;
 pub mod files;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 /// Nothing joins the chain without every member, so a member's head is never far behind it.
 const KEPT_EVENTS: usize = 32;
 
-/// The hash chain of all commits and activations. Members keep its head in their own stores, and
+/// The hash chain of all commits, version numbers and activations. Members keep its head in their own stores, and
 /// so can tell when the ledger has forgotten or rewritten something.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Chain {

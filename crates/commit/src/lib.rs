@@ -15,7 +15,7 @@ pub mod training;
 pub use chain::{Chain, ChainError, Link};
 pub use draws::{Draw, DrawNote};
 pub use nights::{Nights, Tonight};
-pub use record::{Next, Record, Rejection, Serving};
+pub use record::{Next, Phase, Record, Rejection, Serving};
 pub use reports::{ReportEntry, StoredReport};
 pub use run::{Commit, Ingested, Inputs, Job, Order, Outcome, Reply, Run, Stage};
 pub use time::{Moment, UnchangedTimer};

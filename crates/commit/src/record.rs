@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use charter::{Digest, Night, Publication, RunId, Schedule, Term, Version};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +49,9 @@ pub struct Rejection {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Serving {
     pub active: Option<Publication>,
+    /// No lease on the active version is longer, whatever a gateway's own charter says. So a lease that
+    /// the ledger has forgotten can be waited out.
+    pub longest_lease: Option<Duration>,
     pub next: Option<Next>,
     /// What a rollback can return to, oldest first.
     pub past: Vec<Publication>,
@@ -55,8 +60,18 @@ pub struct Serving {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Next {
     pub publication: Publication,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Gateways are loading the version.
+    Announced,
     /// Gateways are giving up their leases.
-    pub switching: bool,
+    Switching,
+    /// There is no way back. The bank's store has a copy of this before any client can see the version.
+    Decided,
 }
 
 impl Serving {
@@ -123,32 +138,36 @@ impl Record {
         self.chain.push(event);
     }
 
-    /// Gives the run's candidate the next version number.
+    /// Gives the run's candidate the next version number. Each member stores the chain before it signs, so
+    /// it remembers every version that could have been served.
     pub fn number(&mut self) {
         self.numbered = self.numbered.next();
+        self.chain.push(Digest::of_json(&self.numbered));
         self.run_mut().version = Some(self.numbered);
     }
 
     pub fn announce(&mut self, publication: Publication) {
         assert!(Some(publication.version) > self.serving.version(), "versions only rise");
         assert!(self.serving.next.is_none(), "versions roll out one at a time");
-        self.serving.next = Some(Next { publication, switching: false });
+        self.serving.next = Some(Next { publication, phase: Phase::Announced });
     }
 
-    pub fn switch(&mut self) {
-        self.serving.next.as_mut().expect("a version was announced").switching = true;
+    pub fn enter(&mut self, phase: Phase) {
+        assert!(self.phase() != Some(Phase::Decided), "a decision is final");
+        self.serving.next.as_mut().expect("a version was announced").phase = phase;
     }
 
-    pub fn postpone(&mut self) {
-        self.serving.next.as_mut().expect("a version was announced").switching = false;
+    pub fn phase(&self) -> Option<Phase> {
+        self.serving.next.as_ref().map(|next| next.phase)
     }
 
     pub fn is_switching(&self) -> bool {
-        self.serving.next.as_ref().is_some_and(|next| next.switching)
+        matches!(self.phase(), Some(Phase::Switching | Phase::Decided))
     }
 
     /// Makes the announced version the one that is served, which ends its run.
-    pub fn activate(&mut self, keep_versions: usize) {
+    pub fn activate(&mut self, keep_versions: usize, longest_lease: Duration) {
+        self.serving.longest_lease = Some(longest_lease);
         let next = self.serving.next.take().expect("a version was announced").publication;
         self.chain.push(Digest::of_json(&next));
         if let Some(previous) = self.serving.active.replace(next) {
@@ -175,16 +194,18 @@ impl Record {
         self.index_report();
     }
 
-    /// Turns the bank's copy of a lost record into one that is safe to go on from. The copy may
-    /// lack the last write, so this assumes that write was made and seen. No gateway may still
-    /// hold a lease.
+    /// Whether this lacks something that `other` has, because it is older or has forked from it.
+    pub fn is_behind(&self, other: &Self) -> bool {
+        self.sequence < other.sequence
+            || self.sequence == other.sequence && self != other
+            || self.chain.extends(other.chain.head()).is_err()
+    }
+
+    /// Turns the bank's copy of a lost record into one that gateways will go on from. The copy may
+    /// lack the last write, which they may have seen.
     #[must_use]
-    pub fn restored(mut self, keep_versions: usize) -> Self {
-        self.sequence += 2;
-        if self.serving.next.is_some() {
-            self.activate(keep_versions);
-        }
-        self
+    pub fn restored(self) -> Self {
+        Self { sequence: self.sequence + 2, ..self }
     }
 }
 

@@ -67,7 +67,7 @@ mod tests {
         let mut record = Record::default();
         assessed(&mut record);
         record.announce(Publication { version: Version(1), ..Publication::default() });
-        record.activate(1);
+        record.activate(1, Default::default());
         for _ in 0..300 {
             for outcome in [Outcome::Cancelled, Outcome::Rejected { reason: String::new() }] {
                 assessed(&mut record);

@@ -1,8 +1,9 @@
 //! The control plane. The bank's coordinators, its gateways and its operators never call each other.
 //! They share what is in the [`ledger`], and an [`operator`] gives its orders there too.
 
-pub mod clock;
 pub mod ledger;
 pub mod operator;
 pub mod reports;
 pub mod traffic;
+
+pub use cluster::clock;

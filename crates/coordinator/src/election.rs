@@ -104,7 +104,7 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
     let _stop_writes = leader.deposed.clone().drop_guard();
     let work = async {
         leader.check_ledger().await;
-        let gateways = rollout::Gateways::default();
+        let gateways = rollout::Gateways::new(hub.charter());
         tokio::join!(runs::serve_orders(&leader, &gateways), gateways.watch(&leader))
     };
     // A task of its own, so that nothing in the work can delay the pulse.

@@ -8,10 +8,13 @@ use cluster::{
     store::StoreError,
     wire,
 };
-use commit::Record;
-use control::ledger::{
-    keys::{LEADER, PULSE, RECORD},
-    mirror,
+use commit::{Moment, Record};
+use control::{
+    clock,
+    ledger::{
+        keys::{LEADER, PULSE, RECORD},
+        mirror,
+    },
 };
 use tokio::{
     sync::{Mutex, OwnedMutexGuard, watch},
@@ -34,6 +37,8 @@ pub struct Leader {
     /// The record as the ledger has it. The lock is held across each write.
     written: Arc<Mutex<(Record, Revision)>>,
     mirrored: watch::Sender<Arc<Record>>,
+    /// When the bank's store was last asked for a copy that the record turned out not to be behind.
+    compared: Mutex<Moment>,
     pub deposed: CancellationToken,
 }
 
@@ -47,6 +52,7 @@ impl Leader {
             seat,
             written: Arc::new(Mutex::new(written)),
             mirrored: watch::Sender::default(),
+            compared: Mutex::default(),
             deposed: CancellationToken::new(),
         }
     }
@@ -118,7 +124,19 @@ impl Leader {
                 Err(_) => sleep(BEAT).await,
             }
         };
-        Some(written.0.clone())
+        // A restored ledger may have given this leader back a seat that it had lost.
+        let is_unbroken = self.hub.ledger.unbroken_since() <= *self.compared.lock().await;
+        (is_unbroken || self.is_current(&written.0).await).then(|| written.0.clone())
+    }
+
+    async fn is_current(&self, record: &Record) -> bool {
+        let asked = clock::now();
+        let copy = self.with_store(|| mirror::newest(self.hub.store())).await;
+        let is_current = !record.is_behind(&copy);
+        if is_current {
+            *self.compared.lock().await = asked;
+        }
+        is_current
     }
 
     /// What got in a write's way may be an earlier try of it, whose reply was lost. But a successor
@@ -145,9 +163,8 @@ impl Leader {
 
     /// Returns only if the ledger is no older than the bank's store says it must be.
     pub async fn check_ledger(&self) {
-        let copy = self.with_store(|| mirror::newest(self.hub.store())).await;
         let record = self.written.lock().await.0.clone();
-        if mirror::is_stale(&record, &copy) {
+        if !self.is_current(&record).await {
             tracing::error!("{}", mirror::STALE_LEDGER);
             self.progress.refuse(mirror::STALE_LEDGER);
             // Repairing the record deposes this leader, and the next one looks again.

@@ -27,7 +27,10 @@ mod steps;
 mod term;
 mod trainers;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
 
 use charter::{Charter, Role, Secret};
 use cluster::{
@@ -40,6 +43,7 @@ use cluster::{
     store::Store,
     wire::directory_server::DirectoryServer,
 };
+use commit::Moment;
 use control::ledger::{
     directory::Directory,
     heartbeat::{self, News},
@@ -61,6 +65,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         directory: directory.clone(),
         metrics: Metrics::new(&node),
         reach: watch::Sender::default(),
+        founded: OnceLock::new(),
         node: node.clone(),
     });
     let admit = |peer: Peer| matches!(peer.role, Role::Trainer | Role::Embedder);
@@ -71,6 +76,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = election::stand(hub.clone()) => match never {},
         never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(registry.attendance())) => match never {},
         never = reach::keep(&hub) => match never {},
+        never = rollout::witness_founding(&hub) => match never {},
     }
 }
 
@@ -84,6 +90,8 @@ struct Hub {
     directory: Directory,
     metrics: Metrics,
     reach: watch::Sender<Option<Reach>>,
+    /// A moment at which no version had ever been served, if this process was there to see it.
+    founded: OnceLock<Moment>,
 }
 
 impl Hub {

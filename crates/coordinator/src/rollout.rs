@@ -2,32 +2,35 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use charter::MemberSet;
-use cluster::ledger::{LedgerError, Revision};
+use charter::{Charter, MemberSet, Version};
+use cluster::ledger::{Entry, LedgerError, Revision};
 use commit::{
-    Record, Stage,
-    rollout::{Decision, Rollout, Sighting},
+    Phase, Record, Stage,
+    rollout::{Decision, Delay, Rollout, Sighting},
 };
 use control::{
     clock,
-    ledger::keys::{GATEWAYS, GatewayStatus, lacking_everywhere},
+    ledger::keys::{self, GATEWAYS, GatewayStatus, lacking_everywhere},
 };
 use tokio::{
     sync::{Mutex, MutexGuard},
     time::sleep,
 };
 
-use super::leader::Leader;
+use super::{Hub, leader::Leader};
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 const DECIDE_EVERY: Duration = Duration::from_millis(25);
-/// A roll-out that takes longer is reported as paused.
+/// A roll-out that waits longer, for anything but loading, is reported as paused.
 const USUAL: Duration = Duration::from_secs(3);
 
-#[derive(Default)]
 pub struct Gateways(Mutex<Rollout>);
 
 impl Gateways {
+    pub fn new(charter: &Charter) -> Self {
+        Self(Mutex::new(Rollout::new(charter.serving.lease())))
+    }
+
     /// Times the gateways' silences all along, so that one long dead delays no roll-out.
     pub async fn watch(&self, leader: &Leader) -> Infallible {
         loop {
@@ -39,45 +42,38 @@ impl Gateways {
     /// Returns once the announced version is active.
     pub async fn roll_out(&self, leader: &Arc<Leader>) {
         let charter = leader.hub.charter();
-        let (began, bank, keep_versions) =
-            (clock::now(), MemberSet::only(charter.bank()), charter.keep_versions);
-        let mut hold = None;
+        let (keep_versions, lease) = (charter.keep_versions, charter.serving.lease());
+        let (mut progressed, mut hold) = (clock::now(), None);
         while let record = leader.record()
             && let Some(next) = &record.serving.next
         {
-            match self.look(leader).await.ok().and_then(|mut rollout| rollout.decide(&record, clock::now())) {
-                Some(Decision::Switch) => drop(leader.update(Record::switch).await),
-                Some(Decision::Postpone) => {
-                    tracing::warn!(
-                        version = next.publication.version.0,
-                        "a silent gateway postpones the switch"
-                    );
-                    leader.update(Record::postpone).await;
+            let version = next.publication.version;
+            let (decision, is_loading) = match self.look(leader).await {
+                Ok((mut rollout, loading)) => {
+                    (rollout.decide(&record, clock::now()), loading.iter().any(|it| !rollout.is_silent(it)))
+                }
+                Err(_) => (None, false),
+            };
+            match decision {
+                Some(Decision::Enter(phase)) => {
+                    if phase == Phase::Announced {
+                        tracing::warn!(version = version.0, "a lease that may be held postpones the switch");
+                    }
+                    leader.update(move |record| record.enter(phase)).await;
+                    continue;
                 }
                 Some(Decision::Activate) => {
                     let activate = move |record: &mut Record| {
                         record.run_mut().reach(Stage::Ended, clock::unix_ms());
-                        record.activate(keep_versions);
+                        record.activate(keep_versions, lease);
                     };
                     leader.update(activate).await;
-                    tracing::info!(version = next.publication.version.0, "serving");
+                    tracing::info!(version = version.0, "serving");
                 }
-                Some(Decision::Wait(gateways)) if clock::now().since(began) > USUAL => {
-                    let (members, cause) = match lacking_everywhere(&leader.hub.ledger).await {
-                        Some(members) => (members, "one of their embedders to stand by it".into()),
-                        None => (
-                            bank,
-                            format!(
-                                "gateways to load it and hear from every member, or for the leases of silent ones to run out: {}",
-                                if gateways.is_empty() {
-                                    "none is running".into()
-                                } else {
-                                    gateways.join(", ")
-                                },
-                            ),
-                        ),
-                    };
-                    let reason = format!("version {} waits for {cause}", next.publication.version);
+                Some(Decision::Wait(_)) if is_loading => (progressed, hold) = (clock::now(), None),
+                Some(Decision::Wait(delay)) if clock::now().since(progressed) > USUAL => {
+                    let (members, cause) = blame(&leader.hub, delay).await;
+                    let reason = format!("version {version} waits for {cause}");
                     hold.get_or_insert_with(|| leader.progress.hold(members, "")).revise(members, reason);
                 }
                 Some(Decision::Wait(_)) | None => {}
@@ -86,17 +82,62 @@ impl Gateways {
         }
     }
 
-    async fn look(&self, leader: &Leader) -> Result<MutexGuard<'_, Rollout>, LedgerError> {
+    /// Lists the gateways, and also returns those that say they are loading.
+    async fn look(&self, leader: &Leader) -> Result<(MutexGuard<'_, Rollout>, Vec<String>), LedgerError> {
         let (ledger, mut rollout) = (&leader.hub.ledger, self.0.lock().await);
-        let sighting = |entry: cluster::ledger::Entry| Sighting {
-            registration: GatewayStatus::of(&entry).registration,
-            gateway: entry.key,
+        let sighting = |entry: &Entry| Sighting {
+            registration: GatewayStatus::of(entry).registration,
+            gateway: entry.key.clone(),
             revision: entry.revision.0,
         };
-        let sightings = ledger.list(GATEWAYS).await?.into_iter().map(sighting).collect();
-        for expired in rollout.observe(sightings, clock::now()) {
+        let entries = ledger.list(GATEWAYS).await?;
+        rollout.founded = leader.hub.founded.get().copied();
+        let sightings = entries.iter().map(sighting).collect();
+        for expired in rollout.observe(sightings, ledger.unbroken_since(), clock::now()) {
             ledger.delete(&expired.gateway, &[(&expired.gateway, Revision(expired.revision))]).await?;
         }
-        Ok(rollout)
+        let loading = entries.into_iter().filter(|entry| GatewayStatus::of(entry).loading);
+        Ok((rollout, loading.map(|entry| entry.key).collect()))
     }
+}
+
+/// Whom a roll-out is paused for, and what it waits for.
+async fn blame(hub: &Hub, delay: Delay) -> (MemberSet, String) {
+    const LOADING: &str =
+        "gateways to load it and hear from every member, or for the leases of silent ones to run out";
+    let cause = match (lacking_everywhere(&hub.ledger).await, delay) {
+        (Some(members), _) => return (members, "one of their embedders to stand by it".into()),
+        (None, Delay::Gateways(gateways)) if gateways.is_empty() => format!("{LOADING}: none is running"),
+        (None, Delay::Gateways(gateways)) => format!("{LOADING}: {}", gateways.join(", ")),
+        (None, Delay::ForgottenLeases(remaining)) => format!(
+            "another {} s, since this coordinator has only just connected to the ledger, and a ledger that \
+             was restored from a backup may have forgotten a gateway's lease",
+            remaining.as_secs() + 1
+        ),
+    };
+    (MemberSet::only(hub.charter().bank()), cause)
+}
+
+/// Spares a new consortium the wait for forgotten leases. An empty record might be a lost one, but then the
+/// members would not sign a version 1 after it.
+pub async fn witness_founding(hub: &Hub) -> Infallible {
+    // A spare server that is connected now can take over later without a break.
+    hub.ledger.survey().await;
+    let mut empty_at = None;
+    let first = loop {
+        let asked = clock::now();
+        if let Ok((record, _)) = keys::record(&hub.ledger).await {
+            if let Some(first) = record.serving.kept().next() {
+                break first.version;
+            }
+            if record.numbered == Version(0) {
+                empty_at = Some(asked);
+            }
+        }
+        sleep(WATCH_EVERY / 5).await;
+    };
+    if let (Version(1), Some(empty_at)) = (first, empty_at) {
+        hub.founded.set(empty_at).ok();
+    }
+    std::future::pending().await
 }

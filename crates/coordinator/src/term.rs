@@ -341,8 +341,12 @@ impl Attempt<'_> {
         };
         let Candidate { manifest, heads } =
             self.pinned(|run| run.candidate.clone()).expect("a candidate is nominated before it is signed");
-        let request =
-            wire::SignRequest { term: self.term.0, version: version.0, manifest_json: wire::json(&manifest) };
+        let request = wire::SignRequest {
+            term: self.term.0,
+            version: version.0,
+            manifest_json: wire::json(&manifest),
+            chain_json: wire::json(&self.leader.record().chain),
+        };
         let sign = self.trainers.each(async |member, mut trainer| {
             let signature =
                 trainer.sign(request.clone()).await?.into_inner().signature[..].try_into().map(Signature);

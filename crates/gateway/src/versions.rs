@@ -1,13 +1,19 @@
 //! Which version this gateway may serve. It drives the [`Lease`], and loads what the ledger names.
 
-use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use bundle::Bundle;
 use charter::{MemberSet, Publication, Version};
 use cluster::{Node, cache::Cache, ledger::Ledger, metrics::Reading, store::StoreError, wire};
 use commit::{
     Moment, Record,
-    rollout::{Lease, RENEWAL},
+    rollout::{self, Disbelief, Lease, RENEWAL, StoredCopy},
 };
 use control::{
     clock,
@@ -67,6 +73,8 @@ pub struct Served {
 struct Known {
     lease: Lease,
     loaded: BTreeMap<Version, Served>,
+    /// The versions whose first try at loading is under way.
+    loading: BTreeSet<Version>,
     ready: Option<Version>,
     /// When the last read of the ledger began that was found to continue what was known.
     read: Option<Moment>,
@@ -103,6 +111,7 @@ impl Known {
             registration: self.lease.registration(self.ready),
             serving: self.lease.version(),
             lacking: newest.map(|newest| newest.presence.missing(clock::now())).unwrap_or_default(),
+            loading: !self.loading.is_empty(),
         }
     }
 }
@@ -122,7 +131,14 @@ impl Versions {
         let incarnation = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
         let key = format!("{}{}/{incarnation:016x}", keys::GATEWAYS, node.name);
         let lease = Lease::new(node.charter.serving.lease());
-        let known = Known { lease, loaded: BTreeMap::new(), ready: None, read: None, written: None };
+        let known = Known {
+            lease,
+            loaded: BTreeMap::new(),
+            loading: BTreeSet::new(),
+            ready: None,
+            read: None,
+            written: None,
+        };
         Ok(Self {
             node,
             key,
@@ -197,34 +213,39 @@ impl Versions {
 
     /// Returns the members that will not serve under what was read.
     async fn read(self: &Arc<Self>, loading: &mut Loading) -> anyhow::Result<MemberSet> {
-        // While this gateway was away, a version may have been served that a restored ledger forgot.
-        let term = self.node.charter.serving.lease();
-        let away = self.known.borrow().read.is_none_or(|read| clock::now().since(read) > term);
-        let copy = if away { Some(self.copy_of_record().await?) } else { None };
-
-        let written = self.known.borrow().written;
-        let read_at = clock::now();
-        let (record, _) = keys::record(&self.ledger).await?;
-        anyhow::ensure!(copy.is_none_or(|copy| !mirror::is_stale(&record, &copy)), mirror::STALE_LEDGER);
-
-        let mut lease = self.known.borrow().lease.clone();
-        lease.observe(&record, read_at, written)?;
+        let mut copy = None;
+        let (record, read_at, lease) = loop {
+            let (renewed_at, began) = (self.known.borrow().written, clock::now());
+            let (record, _) = keys::record(&self.ledger).await?;
+            let read = rollout::Reading { began, unbroken_since: self.ledger.unbroken_since(), renewed_at };
+            let mut lease = self.known.borrow().lease.clone();
+            match lease.observe(&record, read, copy.as_ref()) {
+                Ok(()) => break (record, began, lease),
+                Err(Disbelief::NeedsCopy) => copy = Some(self.copy_of_record().await?),
+                Err(Disbelief::BehindCopy) => anyhow::bail!(mirror::STALE_LEDGER),
+                Err(disbelief) => return Err(disbelief.into()),
+            }
+        };
         self.metrics.version.set(lease.version().map_or(0, |version| version.0 as i64));
         self.follow(&record, read_at, loading);
         self.known.send_modify(|known| {
             (known.lease, known.read) = (lease, Some(read_at));
             known.loaded.retain(|version, _| loading.contains_key(version));
+            known.loading.retain(|version| loading.contains_key(version));
         });
         Ok(self.members.disputing())
     }
 
-    async fn copy_of_record(&self) -> Result<Record, StoreError> {
-        let mut copy = pin!(mirror::newest(self.cache.store()));
-        if let Ok(copy) = timeout(SLOW_STORE, &mut copy).await {
-            return copy;
-        }
-        tracing::warn!("not serving until the bank's store gives its copy of the ledger's record");
-        copy.await
+    async fn copy_of_record(&self) -> Result<StoredCopy, StoreError> {
+        let (asked, mut copy) = (clock::now(), pin!(mirror::newest(self.cache.store())));
+        let record = match timeout(SLOW_STORE, &mut copy).await {
+            Ok(record) => record,
+            Err(_) => {
+                tracing::warn!("not serving until the bank's store gives its copy of the ledger's record");
+                copy.await
+            }
+        };
+        Ok(StoredCopy { record: record?, asked })
     }
 
     /// Writes only while reads succeed. A gateway that is heard and cannot hear would never yield its
@@ -285,8 +306,11 @@ impl Versions {
 
     async fn load(self: Arc<Self>, publication: Publication, presence: Arc<Presence>) {
         let version = publication.version;
+        self.known.send_modify(|known| _ = known.loading.insert(version));
         let bundle = loop {
-            match Bundle::load(&self.cache, &self.node.charter, publication.clone()).await {
+            let loaded = Bundle::load(&self.cache, &self.node.charter, publication.clone()).await;
+            self.known.send_modify(|known| _ = known.loading.remove(&version));
+            match loaded {
                 Ok(bundle) => break Arc::new(bundle),
                 Err(error) => tracing::warn!("cannot load a version yet: {error}"),
             }

@@ -18,11 +18,7 @@ use cluster::{
 };
 use commit::Link;
 use prometheus_client::metrics::counter::Counter;
-use tokio::{
-    net::TcpListener,
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::{net::TcpListener, sync::watch, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Response, Status, service::Routes};
 
@@ -38,7 +34,8 @@ const REMEMBERED_SIGNATURES: usize = 4;
 
 pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> anyhow::Result<()> {
     let enlistment = Enlistment::new(&node, &config.enlist)?;
-    let (head, _recalling) = recall(Store::open(&config.store)?).await;
+    let recalled = node.stopping.run_until_cancelled(recall(Store::open(&config.store)?)).await;
+    let Some((head, _recalling)) = recalled else { return Ok(()) };
     let embedder = Embedder {
         key: node.charter.members[node.identity.peer().member.index()].public_key.clone(),
         head,
@@ -60,18 +57,25 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     Ok(())
 }
 
-/// Follows the member's memory of the ledger. A store that is down does not make the member absent.
+/// Follows the member's memory of the ledger. It returns once it has read that, since an embedder that
+/// remembered nothing would stand by any old version. A store that goes down later does not make the member absent.
 async fn recall(store: Store) -> (watch::Receiver<Link>, AbortOnDropHandle<()>) {
-    let (latest, mut head) = watch::channel(Link::default());
+    let first = loop {
+        match witness::remembered(&store).await {
+            Ok(link) => break link,
+            Err(error) => tracing::warn!("not answering until the member's store does: {error}"),
+        }
+        sleep(RECALL_EVERY / 3).await;
+    };
+    let (latest, head) = watch::channel(first);
     let recalling = tokio::spawn(async move {
         loop {
+            sleep(RECALL_EVERY).await;
             if let Ok(link) = witness::remembered(&store).await {
                 latest.send_replace(link);
             }
-            sleep(RECALL_EVERY).await;
         }
     });
-    timeout(RECALL_EVERY, head.changed()).await.ok();
     (head, AbortOnDropHandle::new(recalling))
 }
 

@@ -48,6 +48,13 @@ fn presence_keeps_its_promises() -> Result<(), Failure> {
 }
 
 #[test]
+fn rollout_keeps_its_promises_while_the_ledger_is_restored() -> Result<(), Failure> {
+    let tally = run(simulation(Protocol::Restores, None), 0..SCHEDULES)?;
+    assert_reached(&tally, &["activations in a storm", "restores"]);
+    Ok(())
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for protocol in [Protocol::Training, Protocol::Rollout, Protocol::Presence] {
         let once = |seeds| run(simulation(protocol, None), seeds);
@@ -103,4 +110,11 @@ fn each_flaw_in_presence_is_caught() {
     assert!(matches!(catch(Flaw::DoubtForgives), Broken::WronglyPresent { .. }));
     assert_eq!(catch(Flaw::DoubtOnOneAbsence), Broken::NeedlessDoubt);
     assert_eq!(catch(Flaw::SilenceIsCongestion), Broken::NeedlessDoubt);
+}
+
+#[test]
+fn each_flaw_in_surviving_a_restore_is_caught() {
+    for flaw in [Flaw::ForgottenLease, Flaw::ForgottenSwitch, Flaw::UncopiedDecision] {
+        assert!(matches!(catch(Protocol::Restores, flaw), Broken::WentBackwards { .. }), "{flaw:?}");
+    }
 }

@@ -47,26 +47,39 @@ impl LedgerConfig {
         format!("{}/", self.prefix.as_deref().unwrap_or("/tribunal").trim_end_matches('/'))
     }
 
-    pub(super) fn channel(&self, url: &str, identity: &Identity) -> Result<Channel, LedgerError> {
+    pub(super) fn channel(
+        &self,
+        url: &str,
+        identity: &Identity,
+        on_connect: impl Fn() + Clone + Send + 'static,
+    ) -> Result<Channel, LedgerError> {
         match url.split_once("://") {
-            Some(("etcd", address)) => self.etcd_channel(address),
+            Some(("etcd", address)) => self.etcd_channel(address, on_connect),
             Some(("embedded", address)) if self.urls.len() == 1 && self.tls.is_none() => {
                 let ledger = Peer { member: identity.charter().bank(), role: Role::Ledger };
-                Ok(net::channel(identity, address, ledger)?)
+                Ok(net::client::watched_channel(identity, address, ledger, on_connect)?)
             }
             Some(("embedded", _)) => Err(invalid(format!("{url} must be the only URL, and takes no `tls`"))),
             _ => Err(invalid(format!("{url:?} must be embedded://host:port or etcd://host:port"))),
         }
     }
 
-    fn etcd_channel(&self, address: &str) -> Result<Channel, LedgerError> {
+    fn etcd_channel(
+        &self,
+        address: &str,
+        on_connect: impl Fn() + Clone + Send + 'static,
+    ) -> Result<Channel, LedgerError> {
         let endpoint = net::client::endpoint(address)?.http2_keep_alive_interval(ETCD_PING_INTERVAL);
         let host = endpoint.uri().host().unwrap_or_default().to_owned();
         match &self.tls {
-            Some(files) => {
-                Ok(net::client::over_tls(endpoint, files.client()?, host.trim_matches(['[', ']']), None)?)
-            }
-            None if net::is_loopback(&host) => Ok(endpoint.connect_lazy()),
+            Some(files) => Ok(net::client::over_tls(
+                endpoint,
+                files.client()?,
+                host.trim_matches(['[', ']']),
+                None,
+                on_connect,
+            )?),
+            None if net::is_loopback(&host) => Ok(net::client::in_the_clear(endpoint, on_connect)),
             None => Err(invalid(format!("etcd at {address} is not on loopback, so it needs `tls`"))),
         }
     }

@@ -1,8 +1,12 @@
 //! The embedded ledger: one node that answers as etcd would, from one file.
 
 use std::{
+    io,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, PoisonError},
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicI64, Ordering::SeqCst},
+    },
 };
 
 use charter::Role;
@@ -31,8 +35,12 @@ pub async fn serve_embedded(
     on_use: impl Fn(bool) + Send + Sync + 'static,
     shutdown: CancellationToken,
 ) -> Result<(), LedgerError> {
-    let ledger =
-        Arc::new(Embedded { file: file.to_owned(), records: Mutex::default(), on_use: Box::new(on_use) });
+    let ledger = Arc::new(Embedded {
+        file: file.to_owned(),
+        records: Mutex::default(),
+        confirmed: AtomicI64::default(),
+        on_use: Box::new(on_use),
+    });
     ledger.with_records(|_| Ok(())).await?;
     let bank = identity.charter().bank();
     let admit = move |peer: Peer| {
@@ -46,10 +54,23 @@ struct Embedded {
     /// After a disk error, redb refuses everything until the file is opened again. So an error
     /// closes it, and the ledger comes back by itself when the disk does.
     records: Mutex<Option<Arc<Records>>>,
+    /// The highest revision that this process has told a client of writing.
+    confirmed: AtomicI64,
     on_use: Box<dyn Fn(bool) + Send + Sync>,
 }
 
 impl Embedded {
+    /// Clients notice a restore by their broken connections, so an older file is not taken up in mid-life.
+    fn open(&self) -> Result<Records, redb::Error> {
+        let records = Records::open(&self.file)?;
+        if records.newest_revision()? < self.confirmed.load(SeqCst) {
+            return Err(
+                io::Error::other("an older one has replaced it; restart this node to use that").into()
+            );
+        }
+        Ok(records)
+    }
+
     async fn with_records<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Records) -> Result<T, redb::Error> + Send + 'static,
@@ -59,7 +80,7 @@ impl Embedded {
             let slot = || ledger.records.lock().unwrap_or_else(PoisonError::into_inner);
             let records = match &mut *slot() {
                 Some(records) => records.clone(),
-                closed => closed.insert(Arc::new(Records::open(&ledger.file)?)).clone(),
+                closed => closed.insert(Arc::new(ledger.open()?)).clone(),
             };
             work(&records).inspect_err(|_| *slot() = None)
         });
@@ -80,7 +101,11 @@ impl kv_server::Kv for Arc<Embedded> {
         if request.get_ref().compare.iter().any(|condition| condition.target() != Target::Mod) {
             return Err(Status::unimplemented("the embedded ledger compares only `mod_revision`"));
         }
-        reply(self.with_records(move |records| records.write(request.get_ref())).await)
+        let written = self.with_records(move |records| records.write(request.get_ref())).await;
+        if let Ok(etcd::TxnResponse { header: Some(header), .. }) = &written {
+            self.confirmed.fetch_max(header.revision, SeqCst);
+        }
+        reply(written)
     }
 }
 

@@ -3,6 +3,7 @@
 //! There is one client, and it speaks etcd's protocol. The embedded ledger serves the same.
 
 mod config;
+mod continuity;
 mod embedded;
 mod records;
 
@@ -10,10 +11,17 @@ pub mod etcd {
     tonic::include_proto!("etcdserverpb");
 }
 
-use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
 
 use bytes::Bytes;
+use commit::Moment;
 pub use config::{LedgerConfig, TlsFiles};
+use continuity::Continuity;
 pub use embedded::serve_embedded;
 use etcd::{kv_client::KvClient, request_op::Request as Change};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -23,7 +31,7 @@ use tokio::time::timeout;
 use tonic::{Response, Status, transport::Channel};
 
 use crate::{
-    explain,
+    clock, explain,
     failover::{Attempt, FailoverList},
     identity::Identity,
     metrics::ERRORS,
@@ -38,7 +46,7 @@ const HEDGE_AFTER: Duration = Duration::from_millis(20);
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
 const MAX_REPLY_BYTES: usize = 64 << 20;
 
-/// When a key was last written. Revisions rise across the whole ledger, and are never reused.
+/// When a key was last written. Revisions rise across the whole ledger, and only a restore takes them back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Revision(pub i64);
 
@@ -80,29 +88,45 @@ pub struct Ledger {
     servers: Arc<FailoverList<Server>>,
     prefix: Arc<str>,
     patience: Duration,
+    continuity: Arc<Mutex<Continuity>>,
 }
 
 struct Server {
     url: String,
     client: KvClient<Channel>,
+    /// When the latest connection to it was made.
+    connected: Arc<Mutex<Moment>>,
 }
 
 impl Ledger {
     /// Checks the configuration, and connects on the first call. Call this inside the runtime.
     pub fn connect(config: &LedgerConfig, identity: &Identity) -> Result<Self, LedgerError> {
         let server = |url: &String| {
-            let client = KvClient::new(config.channel(url, identity)?);
-            Ok(Server { url: url.clone(), client: client.max_decoding_message_size(MAX_REPLY_BYTES) })
+            let connected = Arc::<Mutex<Moment>>::default();
+            let noted = connected.clone();
+            let channel = config.channel(url, identity, move || *lock(&noted) = clock::now())?;
+            let client = KvClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
+            Ok(Server { url: url.clone(), client, connected })
         };
         let servers = config.urls.iter().map(server).collect::<Result<_, LedgerError>>()?;
         let servers =
             FailoverList::new(servers).ok_or_else(|| LedgerError::Config("`urls` is empty".to_owned()))?;
-        Ok(Self { servers: Arc::new(servers), prefix: config.key_prefix().into(), patience: CALL_TIMEOUT })
+        Ok(Self {
+            servers: Arc::new(servers),
+            prefix: config.key_prefix().into(),
+            patience: CALL_TIMEOUT,
+            continuity: Arc::default(),
+        })
     }
 
     /// The same ledger, for a caller that would rather have a slow answer than try again.
     pub fn patient(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// The ledger was not restored from a backup between this moment and the answers received so far.
+    pub fn unbroken_since(&self) -> Moment {
+        lock(&self.continuity).since
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Entry>, LedgerError> {
@@ -138,7 +162,7 @@ impl Ledger {
 
     /// Each server's URL, and whether it answers a read. One that has lost its quorum does not.
     pub async fn survey(&self) -> Vec<(String, bool)> {
-        let ask = async |Server { url, client }: &Server| {
+        let ask = async |Server { url, client, .. }: &Server| {
             let request = etcd::RangeRequest { key: self.full_key(""), range_end: Bytes::new() };
             let reply = timeout(CALL_TIMEOUT, client.clone().range(request)).await;
             (url.clone(), matches!(reply, Ok(Ok(_))))
@@ -191,14 +215,17 @@ impl Ledger {
         F: Future<Output = Result<Response<T>, Status>> + Send + 'static,
     {
         let (mut attempts, mut calls) = (self.servers.attempts(0).take(most), FuturesUnordered::new());
-        let mut failures = Vec::new();
+        let (asked, mut failures) = (clock::now(), Vec::new());
         loop {
             if let Some(attempt) = attempts.next() {
                 let reply = call(attempt.server.client.clone());
                 calls.push(hear(attempt, self.patience, reply));
             }
             match timeout(HEDGE_AFTER, calls.next()).await {
-                Ok(Some(Ok(reply))) => return Ok(reply),
+                Ok(Some(Ok((server, reply)))) => {
+                    lock(&self.continuity).extend(*lock(&server.connected), asked);
+                    return Ok(reply);
+                }
                 Ok(Some(Err(failure))) => failures.push(failure),
                 Err(_overdue) => {}
                 Ok(None) => break,
@@ -218,16 +245,20 @@ async fn hear<T: Send + 'static>(
     attempt: Attempt<'_, Server>,
     patience: Duration,
     reply: impl Future<Output = Result<Response<T>, Status>> + Send + 'static,
-) -> Result<T, String> {
-    let url = &attempt.server.url;
+) -> Result<(&Server, T), String> {
+    let (server, url) = (attempt.server, &attempt.server.url);
     match tokio::spawn(timeout(patience, reply)).await.map_err(|error| format!("{url}: {error}"))? {
         Ok(Ok(reply)) => {
             attempt.answered();
-            Ok(reply.into_inner())
+            Ok((server, reply.into_inner()))
         }
         Ok(Err(status)) => Err(format!("{url}: {}", explain(&status))),
         Err(_) => Err(format!("{url}: silent for {patience:?}")),
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[cfg(test)]
@@ -242,9 +273,15 @@ mod tests {
         let server = |url: &'static str| Server {
             url: url.into(),
             client: KvClient::new(Channel::from_static(url).connect_lazy()),
+            connected: Arc::default(),
         };
         let servers = FailoverList::new(["http://a", "http://b", "http://c"].map(server).into()).unwrap();
-        Ledger { servers: Arc::new(servers), prefix: "/".into(), patience: CALL_TIMEOUT }
+        Ledger {
+            servers: Arc::new(servers),
+            prefix: "/".into(),
+            patience: CALL_TIMEOUT,
+            continuity: Arc::default(),
+        }
     }
 
     /// How long the answer took, if the servers that are asked take these times.

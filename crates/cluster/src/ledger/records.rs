@@ -3,7 +3,7 @@
 use std::{fs, ops::Bound, path::Path};
 
 use bytes::Bytes;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use tempfile::NamedTempFile;
 
 use super::{
@@ -40,6 +40,13 @@ impl Records {
         // A folder that we may not read is not one that we made.
         let mut folders = folder.ancestors().map_while(|folder| fs::File::open(folder).ok());
         Ok(folders.try_for_each(|folder| folder.sync_all())?)
+    }
+
+    pub fn newest_revision(&self) -> Result<i64, redb::Error> {
+        match self.0.begin_read()?.open_table(NEWEST) {
+            Err(TableError::TableDoesNotExist(_)) => Ok(0),
+            newest => Ok(newest?.get(())?.map_or(0, |found| found.value())),
+        }
     }
 
     pub fn read(&self, request: &etcd::RangeRequest) -> Result<etcd::RangeResponse, redb::Error> {

@@ -2,7 +2,7 @@ use std::{io, net::SocketAddr, sync::Arc};
 
 use charter::Role;
 use http::uri::Authority;
-use hyper_util::rt::TokioIo;
+use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
 use rustls::{ClientConfig, pki_types::ServerName};
 use tokio::{
     net::{TcpSocket, TcpStream},
@@ -10,6 +10,7 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 use tonic::transport::{Channel, Endpoint};
+use tower::util::MapResponse;
 
 use super::*;
 use crate::{
@@ -23,10 +24,20 @@ use crate::{
 /// A channel that talks only to `expected`. It connects on the first call, and again on the
 /// first call after a failure. Call this inside the runtime.
 pub fn channel(identity: &Identity, address: &str, expected: Peer) -> Result<Channel, NetError> {
+    watched_channel(identity, address, expected, || ())
+}
+
+/// Like [`channel`], and calls `on_connect` each time that it has made a connection.
+pub(crate) fn watched_channel(
+    identity: &Identity,
+    address: &str,
+    expected: Peer,
+    on_connect: impl Fn() + Clone + Send + 'static,
+) -> Result<Channel, NetError> {
     let endpoint = endpoint(address)?.http2_keep_alive_interval(PING_INTERVAL).keep_alive_while_idle(true);
     // Only the bank calls the ledger, and the ledger is its own.
     let account = (expected.role != Role::Ledger).then(|| identity.accounts().of(expected.member).clone());
-    over_tls(endpoint, identity.client_tls(expected.member)?, &role_name(expected.role), account)
+    over_tls(endpoint, identity.client_tls(expected.member)?, &role_name(expected.role), account, on_connect)
 }
 
 pub(crate) fn endpoint(address: &str) -> Result<Endpoint, NetError> {
@@ -50,6 +61,7 @@ pub(crate) fn over_tls(
     tls: ClientConfig,
     name: &str,
     account: Option<Arc<Account>>,
+    on_connect: impl Fn() + Clone + Send + 'static,
 ) -> Result<Channel, NetError> {
     let is_for_pings = name == role_name(Role::Embedder);
     let name = ServerName::try_from(name.to_owned()).map_err(|_| NetError::Address(name.to_owned()))?;
@@ -81,7 +93,21 @@ pub(crate) fn over_tls(
                 .map_err(|error| io::Error::new(error.kind(), format!("cannot reach {address}: {error}")))
         }
     });
-    Ok(endpoint.connect_with_connector_lazy(connect))
+    Ok(endpoint.connect_with_connector_lazy(MapResponse::new(connect, noting(on_connect))))
+}
+
+/// Connects lazily and without TLS, which is for loopback alone.
+pub(crate) fn in_the_clear(endpoint: Endpoint, on_connect: impl Fn() + Clone + Send + 'static) -> Channel {
+    let mut connect = HttpConnector::new();
+    connect.set_nodelay(true);
+    endpoint.connect_with_connector_lazy(MapResponse::new(connect, noting(on_connect)))
+}
+
+fn noting<T>(on_connect: impl Fn() + Clone) -> impl Fn(T) -> T + Clone {
+    move |connection| {
+        on_connect();
+        connection
+    }
 }
 
 /// The socket is marked before it connects, so that its first packet does not queue either.

@@ -3,7 +3,7 @@ use std::{collections::BTreeMap, time::Duration};
 use charter::Version;
 
 use super::Registration;
-use crate::{Moment, Record, UnchangedTimer};
+use crate::{Moment, Phase, Record, UnchangedTimer};
 
 /// A lease is waited out for one part in this many longer, which covers clocks that tick at different rates.
 const LEASE_SLACK_PART: u32 = 15;
@@ -23,17 +23,29 @@ pub struct Sighting {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Decision {
-    /// For these gateways, or for there to be any.
-    Wait(Vec<String>),
-    Switch,
-    Postpone,
+    Wait(Delay),
+    Enter(Phase),
     Activate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Delay {
+    /// For these gateways, or for there to be any.
+    Gateways(Vec<String>),
+    /// For this long, until any lease that the ledger may have forgotten has run out.
+    ForgottenLeases(Duration),
 }
 
 /// The coordinator's watch on the gateways.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Rollout {
+    /// The charter's. It is what must be assumed if the ledger has forgotten every version.
+    lease: Duration,
     gateways: BTreeMap<String, Watched>,
+    /// The ledger was not restored from a backup between this moment and the last listing.
+    unbroken_since: Moment,
+    /// No version had ever been served at this moment, so no lease from before it can matter.
+    pub founded: Option<Moment>,
     first_ready: UnchangedTimer<Option<Version>>,
     /// A switch is postponed only once, or a gateway that comes and goes could put it off for ever.
     postponed: Option<Version>,
@@ -47,16 +59,28 @@ struct Watched {
 }
 
 impl Rollout {
+    pub fn new(lease: Duration) -> Self {
+        Self { lease, ..Self::default() }
+    }
+
     /// Takes in a listing that ended before `now`, and returns the entries whose leases have run
     /// out. Delete each of those, unless its revision has changed.
-    pub fn observe(&mut self, sightings: Vec<Sighting>, now: Moment) -> Vec<Sighting> {
+    pub fn observe(
+        &mut self,
+        sightings: Vec<Sighting>,
+        unbroken_since: Moment,
+        now: Moment,
+    ) -> Vec<Sighting> {
+        // A restored ledger gives out old revisions again, so an entry that looks unchanged may not be.
+        if std::mem::replace(&mut self.unbroken_since, unbroken_since) != unbroken_since {
+            self.gateways.clear();
+        }
         self.gateways.retain(|gateway, _| sightings.iter().any(|sighting| sighting.gateway == *gateway));
         let expired = |sighting: &Sighting| {
             let watched = self.gateways.entry(sighting.gateway.clone()).or_default();
             watched.quiet = watched.revision.observe(sighting.revision, now);
             watched.registration = sighting.registration;
-            let lease = sighting.registration.lease;
-            watched.quiet > lease.saturating_add(lease / LEASE_SLACK_PART)
+            watched.quiet > with_slack(sighting.registration.lease)
         };
         sightings.into_iter().filter(expired).collect()
     }
@@ -65,7 +89,27 @@ impl Rollout {
     pub fn decide(&mut self, record: &Record, now: Moment) -> Option<Decision> {
         let next = record.serving.next.as_ref()?;
         let version = Some(next.publication.version);
-        Some(if next.switching { self.finish(version, record.sequence) } else { self.begin(version, now) })
+        Some(match (next.phase, self.forgotten_leases(record, now)) {
+            (Phase::Switching, Some(_)) => Decision::Enter(Phase::Announced),
+            (_, Some(remaining)) => Decision::Wait(Delay::ForgottenLeases(remaining)),
+            (Phase::Announced, None) => self.begin(version, now),
+            (Phase::Switching, None) => self.finish(version, record.sequence),
+            (Phase::Decided, None) => Decision::Activate,
+        })
+    }
+
+    /// How much longer a gateway that the ledger has forgotten could still serve an earlier version.
+    fn forgotten_leases(&self, record: &Record, now: Moment) -> Option<Duration> {
+        let is_first = record.serving.wanted().map(|it| it.version).eq([Version(1)]);
+        if is_first || Some(self.unbroken_since) <= self.founded {
+            return None;
+        }
+        with_slack(record.serving.longest_lease.unwrap_or(self.lease))
+            .checked_sub(now.since(self.unbroken_since))
+    }
+
+    pub fn is_silent(&self, gateway: &str) -> bool {
+        self.gateways.get(gateway).is_none_or(|watched| watched.quiet > UNRESPONSIVE)
     }
 
     fn begin(&mut self, version: Option<Version>, now: Moment) -> Decision {
@@ -74,7 +118,11 @@ impl Rollout {
         let late = self.names(|gateway| {
             gateway.quiet > UNRESPONSIVE || gateway.registration.ready != version && (patient || !any_ready)
         });
-        if any_ready && late.is_empty() { Decision::Switch } else { Decision::Wait(late) }
+        if any_ready && late.is_empty() {
+            Decision::Enter(Phase::Switching)
+        } else {
+            Decision::Wait(Delay::Gateways(late))
+        }
     }
 
     fn finish(&mut self, version: Option<Version>, sequence: u64) -> Decision {
@@ -83,13 +131,21 @@ impl Rollout {
         let others_wait = !self.gateways.values().all(holds);
         if stalled && others_wait && self.postponed != version {
             self.postponed = version;
-            return Decision::Postpone;
+            return Decision::Enter(Phase::Announced);
         }
         let holding = self.names(holds);
-        if holding.is_empty() { Decision::Activate } else { Decision::Wait(holding) }
+        if holding.is_empty() {
+            Decision::Enter(Phase::Decided)
+        } else {
+            Decision::Wait(Delay::Gateways(holding))
+        }
     }
 
     fn names(&self, chosen: impl Fn(&Watched) -> bool) -> Vec<String> {
         self.gateways.iter().filter(|(_, gateway)| chosen(gateway)).map(|(name, _)| name.clone()).collect()
     }
+}
+
+fn with_slack(lease: Duration) -> Duration {
+    lease.saturating_add(lease / LEASE_SLACK_PART)
 }

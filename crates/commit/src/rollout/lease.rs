@@ -3,7 +3,7 @@ use std::time::Duration;
 use charter::{Digest, Version};
 
 use super::Registration;
-use crate::{Moment, Record};
+use crate::{Moment, Phase, Record};
 
 /// What one gateway knows about which version it may serve.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -17,9 +17,35 @@ pub struct Lease {
     yielded_at: Option<u64>,
 }
 
+/// When a read of the record was made, by the gateway's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Reading {
+    pub began: Moment,
+    /// The ledger was not restored from a backup between this moment and its answer.
+    pub unbroken_since: Moment,
+    /// If a write of this gateway's registration succeeded before the read, when that write began.
+    pub renewed_at: Option<Moment>,
+}
+
+/// The newest copy of the record that the bank's store held at some time after `asked`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct StoredCopy {
+    pub record: Record,
+    pub asked: Moment,
+}
+
+/// Why a read of the record was not believed.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the ledger is behind what this gateway has already seen, or has forked from it")]
-pub struct StaleLedger;
+pub enum Disbelief {
+    #[error("the ledger is behind what this gateway has already seen, or has forked from it")]
+    BehindGateway,
+    #[error("the ledger may have been restored from a backup, and must be compared with the bank's store")]
+    NeedsCopy,
+    #[error("the ledger is behind the copy in the bank's store")]
+    BehindCopy,
+    #[error("the next version may already have been served, and no coordinator has activated it yet")]
+    InDoubt,
+}
 
 impl Lease {
     /// It covers nothing until the ledger has been read.
@@ -45,26 +71,49 @@ impl Lease {
         Registration { lease: self.term, ready, yielded_at: self.yielded_at }
     }
 
-    /// Takes in a read of the record that began at `read_at`. If a write of this gateway's
-    /// presence succeeded before that read, `renewed_at` is when the write began.
+    /// Takes in a read of the record. Pass a `copy` after [`Disbelief::NeedsCopy`].
     pub fn observe(
         &mut self,
         record: &Record,
-        read_at: Moment,
-        renewed_at: Option<Moment>,
-    ) -> Result<(), StaleLedger> {
+        read: Reading,
+        copy: Option<&StoredCopy>,
+    ) -> Result<(), Disbelief> {
+        self.rule_out_a_restore(record, read.unbroken_since, copy)?;
         let active = active(record);
         let continues = record.serving.version() > self.version() || active == self.active;
         if record.sequence < self.sequence || !continues {
-            return Err(StaleLedger);
+            return Err(Disbelief::BehindGateway);
         }
         self.sequence = record.sequence;
         self.active = active;
         if record.is_switching() {
-            self.until = Some(read_at);
+            self.until = Some(read.began);
             self.yielded_at = Some(record.sequence);
         } else {
-            self.until = self.until.max(Some(read_at)).max(renewed_at.map(|at| at + self.term));
+            let term = record.serving.longest_lease.map_or(self.term, |longest| longest.min(self.term));
+            self.until = self.until.max(Some(read.began)).max(read.renewed_at.map(|at| at + term));
+        }
+        Ok(())
+    }
+
+    /// A restored ledger may have forgotten a version that clients have seen. It cannot have, if it has
+    /// been unbroken since a moment when this lease, or the bank's store, showed that there was none.
+    fn rule_out_a_restore(
+        &self,
+        record: &Record,
+        unbroken_since: Moment,
+        copy: Option<&StoredCopy>,
+    ) -> Result<(), Disbelief> {
+        if Some(unbroken_since) <= self.until {
+            return Ok(());
+        }
+        let copy = &copy.filter(|copy| unbroken_since <= copy.asked).ok_or(Disbelief::NeedsCopy)?.record;
+        if record.is_behind(copy) {
+            return Err(Disbelief::BehindCopy);
+        }
+        // The activation may have been the last write, which is the one that the copy can lack.
+        if copy.phase() == Some(Phase::Decided) && record.serving.version() == copy.serving.version() {
+            return Err(Disbelief::InDoubt);
         }
         Ok(())
     }

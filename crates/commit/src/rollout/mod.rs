@@ -6,6 +6,11 @@
 //! its lease, and checks the ledger before each answer. When every gateway has yielded or let its
 //! lease run out, the coordinator activates the version. If one falls silent meanwhile, the switch
 //! is postponed, so that the others have their leases back while its own runs out.
+//!
+//! A ledger that is restored from a backup forgets writes, and may show no sign of it. So neither side
+//! takes the ledger's word for what happened before its own connection to it was made. The coordinator
+//! waits out any lease that could have been granted before then. A gateway that held no lease then asks
+//! the bank's store, which learns of each version before any client does.
 
 mod coordinator;
 mod lease;
@@ -15,8 +20,8 @@ use std::time::Duration;
 use charter::{LONGEST_LEASE, Version};
 use serde::{Deserialize, Serialize};
 
-pub use coordinator::{Decision, Rollout, Sighting};
-pub use lease::{Lease, StaleLedger};
+pub use coordinator::{Decision, Delay, Rollout, Sighting};
+pub use lease::{Disbelief, Lease, Reading, StoredCopy};
 
 pub const RENEWAL: Duration = Duration::from_millis(250);
 

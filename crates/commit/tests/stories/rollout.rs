@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use charter::{Contents, Digest, Manifest, Publication, RunId, Version};
 use commit::{
-    Job, Moment, Order, Record, Run,
-    rollout::{Decision, Lease, Registration, Rollout, Sighting, StaleLedger},
+    Job, Moment, Order, Phase, Record, Run,
+    rollout::{Decision, Delay, Disbelief, Lease, Reading, Registration, Rollout, Sighting, StoredCopy},
 };
 
 const LEASE: Duration = Duration::from_secs(15);
@@ -37,10 +37,32 @@ fn announced() -> Record {
         record.start(Run::new(&Order::new(run, Job::Refresh), none, 0));
         record.announce(Publication { version: Version(number), manifest, ..Publication::default() });
         if number == 1 {
-            record.activate(1);
+            record.activate(1, LEASE);
         }
     }
     record
+}
+
+/// A watch on a ledger that has never been restored.
+fn founded() -> Rollout {
+    let mut rollout = Rollout::new(LEASE);
+    rollout.founded = Some(at(0));
+    rollout
+}
+
+/// A read of a ledger that has never been restored.
+fn read(
+    lease: &mut Lease,
+    record: &Record,
+    began: Moment,
+    renewed_at: Option<Moment>,
+) -> Result<(), Disbelief> {
+    let copy = StoredCopy { record: record.clone(), asked: at(0) };
+    lease.observe(record, Reading { began, unbroken_since: at(0), renewed_at }, Some(&copy))
+}
+
+fn wait_for(gateway: &str) -> Decision {
+    Decision::Wait(Delay::Gateways(vec![gateway.into()]))
 }
 
 fn decide(rollout: &mut Rollout, record: &Record, now: Moment) -> Decision {
@@ -49,99 +71,125 @@ fn decide(rollout: &mut Rollout, record: &Record, now: Moment) -> Decision {
 
 #[test]
 fn a_gateway_that_sleeps_through_a_switch_wakes_without_a_lease() {
-    let (mut record, mut rollout) = (announced(), Rollout::default());
+    let (mut record, mut rollout) = (announced(), founded());
     let (mut awake, mut sleeper) = (Lease::new(LEASE), Lease::new(LEASE));
-    sleeper.observe(&record, at(0), Some(at(0))).unwrap();
-    rollout.observe(vec![seen("awake", 1, None), seen("sleeper", 2, None)], at(0));
-    assert_eq!(decide(&mut rollout, &record, at(0)), Decision::Switch);
-    write(&mut record, Record::switch);
+    read(&mut sleeper, &record, at(0), Some(at(0))).unwrap();
+    rollout.observe(vec![seen("awake", 1, None), seen("sleeper", 2, None)], at(0), at(0));
+    assert_eq!(decide(&mut rollout, &record, at(0)), Decision::Enter(Phase::Switching));
+    write(&mut record, |record| record.enter(Phase::Switching));
 
     // One yields, and from now on asks the ledger about each request. The other may still answer.
-    awake.observe(&record, at(1), Some(at(1))).unwrap();
+    read(&mut awake, &record, at(1), Some(at(1))).unwrap();
     assert!(!awake.covers(at(1)) && sleeper.covers(at(14)));
     let listing =
         |revision| vec![seen("awake", revision, awake.registration(V2).yielded_at), seen("sleeper", 2, None)];
-    assert_eq!(rollout.observe(listing(3), at(14)), []);
-    assert_eq!(decide(&mut rollout, &record, at(14)), Decision::Postpone);
+    assert_eq!(rollout.observe(listing(3), at(0), at(14)), []);
+    assert_eq!(decide(&mut rollout, &record, at(14)), Decision::Enter(Phase::Announced));
     // That was the only postponement, even though its write was lost.
-    assert_eq!(decide(&mut rollout, &record, at(14)), Decision::Wait(vec!["sleeper".into()]));
+    assert_eq!(decide(&mut rollout, &record, at(14)), wait_for("sleeper"));
 
-    assert_eq!(rollout.observe(listing(4), at(17)), [seen("sleeper", 2, None)]);
-    rollout.observe(vec![seen("awake", 5, awake.registration(V2).yielded_at)], at(17));
-    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Activate);
-    write(&mut record, |record| record.activate(1));
+    assert_eq!(rollout.observe(listing(4), at(0), at(17)), [seen("sleeper", 2, None)]);
+    rollout.observe(vec![seen("awake", 5, awake.registration(V2).yielded_at)], at(0), at(17));
+    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Enter(Phase::Decided));
+    write(&mut record, |record| record.activate(1, LEASE));
 
     assert!(sleeper.version() == V1 && !sleeper.covers(at(17)));
-    sleeper.observe(&record, at(18), None).unwrap();
+    read(&mut sleeper, &record, at(18), None).unwrap();
     assert!(sleeper.version() == V2 && sleeper.covers(at(17)));
 }
 
 #[test]
 fn a_gateway_that_dies_in_a_switch_costs_the_other_its_lease_only_briefly() {
-    let (mut record, mut rollout, mut lease) = (announced(), Rollout::default(), Lease::new(LEASE));
-    rollout.observe(vec![seen("alive", 1, None), seen("dead", 2, None)], at(0));
-    write(&mut record, Record::switch);
-    lease.observe(&record, at(0), Some(at(0))).unwrap();
+    let (mut record, mut rollout, mut lease) = (announced(), founded(), Lease::new(LEASE));
+    rollout.observe(vec![seen("alive", 1, None), seen("dead", 2, None)], at(0), at(0));
+    write(&mut record, |record| record.enter(Phase::Switching));
+    read(&mut lease, &record, at(0), Some(at(0))).unwrap();
     let first_yield = lease.registration(V2).yielded_at;
 
-    rollout.observe(vec![seen("alive", 3, first_yield), seen("dead", 2, None)], at(2));
-    assert_eq!(decide(&mut rollout, &record, at(2)), Decision::Postpone);
-    write(&mut record, Record::postpone);
-    lease.observe(&record, at(3), Some(at(3))).unwrap();
+    rollout.observe(vec![seen("alive", 3, first_yield), seen("dead", 2, None)], at(0), at(2));
+    assert_eq!(decide(&mut rollout, &record, at(2)), Decision::Enter(Phase::Announced));
+    write(&mut record, |record| record.enter(Phase::Announced));
+    read(&mut lease, &record, at(3), Some(at(3))).unwrap();
     assert!(lease.version() == V1 && lease.covers(at(17)));
-    assert_eq!(decide(&mut rollout, &record, at(3)), Decision::Wait(vec!["dead".into()]));
+    assert_eq!(decide(&mut rollout, &record, at(3)), wait_for("dead"));
 
-    rollout.observe(vec![seen("alive", 4, first_yield)], at(17));
-    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Switch);
-    write(&mut record, Record::switch);
+    rollout.observe(vec![seen("alive", 4, first_yield)], at(0), at(17));
+    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Enter(Phase::Switching));
+    write(&mut record, |record| record.enter(Phase::Switching));
 
     // It has held a lease since it first yielded, so it must yield again.
-    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Wait(vec!["alive".into()]));
-    lease.observe(&record, at(17), Some(at(17))).unwrap();
-    rollout.observe(vec![seen("alive", 5, lease.registration(V2).yielded_at)], at(17));
-    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Activate);
+    assert_eq!(decide(&mut rollout, &record, at(17)), wait_for("alive"));
+    read(&mut lease, &record, at(17), Some(at(17))).unwrap();
+    rollout.observe(vec![seen("alive", 5, lease.registration(V2).yielded_at)], at(0), at(17));
+    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Enter(Phase::Decided));
 }
 
 #[test]
 fn a_late_reply_does_not_give_back_a_lease_that_was_yielded() {
     let mut record = announced();
     let before_the_switch = record.clone();
-    write(&mut record, Record::switch);
+    write(&mut record, |record| record.enter(Phase::Switching));
 
     let mut lease = Lease::new(LEASE);
-    lease.observe(&record, at(2), None).unwrap();
-    assert_eq!(lease.observe(&before_the_switch, at(1), Some(at(1))), Err(StaleLedger));
+    read(&mut lease, &record, at(2), None).unwrap();
+    assert_eq!(read(&mut lease, &before_the_switch, at(1), Some(at(1))), Err(Disbelief::BehindGateway));
     assert!(!lease.covers(at(3)));
 }
 
 #[test]
 fn each_gateway_is_waited_for_as_long_as_its_own_lease_lasts() {
-    let (mut rollout, brief) = (Rollout::default(), seen("brief", 1, None));
+    let (mut rollout, brief) = (founded(), seen("brief", 1, None));
     let registration = Lease::new(4 * LEASE).registration(V2);
     let long = Sighting { gateway: "long".into(), revision: 2, registration };
     let listing = || vec![brief.clone(), long.clone()];
-    assert_eq!(rollout.observe(listing(), at(0)), []);
-    assert_eq!(rollout.observe(listing(), at(63)), std::slice::from_ref(&brief));
-    assert_eq!(rollout.observe(listing(), at(65)), listing());
+    assert_eq!(rollout.observe(listing(), at(0), at(0)), []);
+    assert_eq!(rollout.observe(listing(), at(0), at(63)), std::slice::from_ref(&brief));
+    assert_eq!(rollout.observe(listing(), at(0), at(65)), listing());
 }
 
 /// A switch is postponed only once, so a second try at once would last as long as the dead gateway's lease.
 #[test]
 fn a_switch_is_not_tried_again_while_the_gateway_that_postponed_it_is_silent() {
-    let (mut record, mut rollout) = (announced(), Rollout::default());
-    write(&mut record, Record::switch);
+    let (mut record, mut rollout) = (announced(), founded());
+    write(&mut record, |record| record.enter(Phase::Switching));
     let yielded = Some(record.sequence);
     let mut postponed = false;
     for step in 0..200 {
         let now = Moment(Duration::from_millis(25) * step);
-        rollout.observe(vec![seen("alive", step.into(), yielded), seen("dead", 0, None)], now);
+        rollout.observe(vec![seen("alive", step.into(), yielded), seen("dead", 0, None)], at(0), now);
         match decide(&mut rollout, &record, now) {
-            Decision::Postpone => {
-                write(&mut record, Record::postpone);
+            Decision::Enter(Phase::Announced) => {
+                write(&mut record, |record| record.enter(Phase::Announced));
                 postponed = true;
             }
-            decision => assert_eq!(decision, Decision::Wait(vec!["dead".into()]), "at {now:?}"),
+            decision => assert_eq!(decision, wait_for("dead"), "at {now:?}"),
         }
     }
     assert!(postponed);
+}
+
+#[test]
+fn a_new_connection_waits_out_the_longest_lease_that_the_active_version_allows() {
+    let (mut record, mut rollout, mut lease) = (announced(), founded(), Lease::new(4 * LEASE));
+    read(&mut lease, &record, at(99), Some(at(99))).unwrap();
+    assert!(lease.covers(at(113)) && !lease.covers(at(114)));
+
+    write(&mut record, |record| record.enter(Phase::Switching));
+    rollout.observe(vec![seen("known", 1, Some(record.sequence))], at(100), at(100));
+    assert_eq!(decide(&mut rollout, &record, at(100)), Decision::Enter(Phase::Announced));
+    write(&mut record, |record| record.enter(Phase::Announced));
+    let left = Delay::ForgottenLeases(Duration::from_secs(1));
+    assert_eq!(decide(&mut rollout, &record, at(115)), Decision::Wait(left));
+    assert_eq!(decide(&mut rollout, &record, at(117)), Decision::Enter(Phase::Switching));
+}
+
+#[test]
+fn a_gateway_needs_the_banks_store_only_for_a_connection_made_outside_its_lease() {
+    let (record, mut lease) = (announced(), Lease::new(LEASE));
+    read(&mut lease, &record, at(0), Some(at(0))).unwrap();
+    let connected = |seconds| Reading { began: at(50), unbroken_since: at(seconds), renewed_at: None };
+    assert_eq!(lease.clone().observe(&record, connected(14), None), Ok(()));
+    let copy = |seconds| StoredCopy { record: record.clone(), asked: at(seconds) };
+    assert_eq!(lease.observe(&record, connected(16), Some(&copy(15))), Err(Disbelief::NeedsCopy));
+    assert_eq!(lease.observe(&record, connected(16), Some(&copy(17))), Ok(()));
 }

@@ -65,6 +65,8 @@ pub struct GatewayStatus {
     pub serving: Option<Version>,
     /// The members that are not present for the newest version which it has loaded.
     pub lacking: MemberSet,
+    /// It is loading a version, and has met no trouble.
+    pub loading: bool,
 }
 
 impl GatewayStatus {

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use charter::{LabelPrivacy, Version};
 use cluster::wire;
 use commit::Record;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Operator;
 use crate::ledger::{
@@ -27,20 +27,8 @@ impl Operator {
     pub async fn restore_ledger(&self) -> anyhow::Result<Option<Version>> {
         let copy = mirror::newest(&self.store).await?;
         let (record, revision) = keys::record(&self.ledger).await?;
-        ensure!(
-            mirror::is_stale(&record, &copy),
-            "the ledger is not behind the bank's store, so it was left alone"
-        );
-        // Gateways renew no lease from a stale ledger, and it has lost track of those they hold.
-        // One that has not been restarted since an amendment holds the lease of the active version's charter.
-        let mut lease = self.charter.serving.lease();
-        if let Some(active) = &copy.serving.active
-            && let Ok(charter) = self.charter_of(active).await
-        {
-            lease = lease.max(charter.serving.lease());
-        }
-        sleep(lease + lease / 15).await;
-        let mut restored = copy.restored(self.charter.keep_versions);
+        ensure!(record.is_behind(&copy), "the ledger is not behind the bank's store, so it was left alone");
+        let mut restored = copy.restored();
         restored.sequence = restored.sequence.max(record.sequence + 1);
         let written = self.ledger.put(RECORD, wire::json(&restored), &[(RECORD, revision)]).await?;
         written.context("the ledger changed meanwhile; try again")?;
@@ -65,7 +53,7 @@ impl Operator {
         }
         let record = self.record().await?;
         let (newest, stale) = match known {
-            Some(known) if mirror::is_stale(&record, &known) => (known, true),
+            Some(known) if record.is_behind(&known) => (known, true),
             _ => (record, false),
         };
         *self.newest.lock().await = Some(newest.clone());

@@ -79,7 +79,7 @@ impl Operator {
     }
 
     /// The charter that a version was made under.
-    pub(super) async fn charter_of(&self, publication: &Publication) -> anyhow::Result<Charter> {
+    async fn charter_of(&self, publication: &Publication) -> anyhow::Result<Charter> {
         let contents = &publication.manifest.contents;
         let text = self.store.load(&bundle::folder(contents.run), contents.charter).await?;
         Ok(Charter::from_toml(str::from_utf8(&text)?)?)

@@ -261,8 +261,9 @@ impl trainer_server::Trainer for Trainer {
     }
 
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {
-        let wire::SignRequest { term, version, manifest_json } = request.into_inner();
+        let wire::SignRequest { term, version, manifest_json, chain_json } = request.into_inner();
         let session = self.session(term)?;
+        self.witness.vouch(&wire::document(&chain_json)?).await?;
         let signature = session.sign(Version(version), &wire::document(&manifest_json)?).await?;
         Ok(Response::new(wire::SignReply { signature: signature.0.to_vec().into() }))
     }

@@ -20,7 +20,6 @@ pub async fn redraw_labels(target: &Target) -> anyhow::Result<()> {
 }
 
 pub async fn restore_ledger(target: &Target) -> anyhow::Result<()> {
-    eprintln!("If the ledger needs it, this first waits for every gateway's lease to run out.");
     let version = target.operator()?.restore_ledger().await?;
     println!(
         "The ledger is restored{}.",

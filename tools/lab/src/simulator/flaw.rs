@@ -36,4 +36,10 @@ pub enum Flaw {
     DoubtOnOneAbsence,
     /// A gateway that hears nothing goes on thinking that it is congested.
     SilenceIsCongestion,
+    /// The coordinator takes a restored ledger's list of leases to be complete.
+    ForgottenLease,
+    /// A gateway compares the ledger with the bank's store only after it has been away for a whole lease.
+    ForgottenSwitch,
+    /// The coordinator activates a version without first having the decision copied to the bank's store.
+    UncopiedDecision,
 }

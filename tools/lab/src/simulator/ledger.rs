@@ -104,7 +104,7 @@ impl fmt::Debug for Write {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Record { sequence, term, runs, serving, .. } = &*self.record;
         let committed = runs.last().map(|run| run.committed_step());
-        let next = serving.next.as_ref().map(|next| (next.publication.version, next.switching));
+        let next = serving.next.as_ref().map(|next| (next.publication.version, next.phase));
         write!(f, "{:?}, #{sequence}, term {term}, {committed:?}, ", self.attempt)?;
         write!(f, "active {:?}, next {next:?}", serving.version())
     }

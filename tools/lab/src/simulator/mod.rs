@@ -27,6 +27,8 @@ pub enum Protocol {
     Training,
     Rollout,
     Presence,
+    /// Roll-outs, while the ledger is restored from backups of any age.
+    Restores,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -65,7 +67,7 @@ fn run_one(simulation: Simulation, seed: u64) -> Result<Tally, Failure> {
     let schedule = || match simulation.protocol {
         Protocol::Training => training::simulate(simulation, seed),
         Protocol::Presence => presence::simulate(simulation, seed),
-        Protocol::Rollout => rollout::simulate(simulation, seed),
+        Protocol::Rollout | Protocol::Restores => rollout::simulate(simulation, seed),
     };
     panic::catch_unwind(schedule).unwrap_or(Err(Broken::Assertion)).map_err(|broken| Failure { seed, broken })
 }

@@ -143,7 +143,12 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
     }
 
     let mut manifest = record.serving.wanted().next().unwrap().manifest.clone();
-    let sign = wire::SignRequest { term, version: 1, manifest_json: wire::json(&manifest) };
+    let sign = wire::SignRequest {
+        term,
+        version: 1,
+        manifest_json: wire::json(&manifest),
+        chain_json: wire::json(&record.chain),
+    };
     let (contents, at) =
         (&mut manifest.contents, identity(&consortium, "telecom-trainer").peer().member.index());
     let preprocessing = Some(wire::Earlier::new(contents.run, contents.preprocessing[at]));

@@ -7,6 +7,7 @@ mod members;
 mod outages;
 mod presence;
 mod replicas;
+mod restores;
 mod rollouts;
 pub mod scene;
 mod stale;

@@ -1,10 +1,16 @@
 //! New versions take over under load, whatever interrupts them, and old ones are retired.
 
-use std::{path::Path, time::Duration};
+use std::{
+    fs::{self, File},
+    path::Path,
+    process::Command,
+    time::Duration,
+};
 
 use charter::Version;
 use cluster::{ledger::Ledger, wire};
 use commit::{Record, Stage, rollout::Registration};
+use control::operator::State;
 use lab::{campaign::disk::files, relay::Flow};
 use rustix::process::Signal;
 
@@ -62,6 +68,35 @@ async fn a_roll_out_that_waits_for_a_members_embedders_names_that_member() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_roll_out_is_running_while_the_gateways_load_and_paused_once_they_fail_to() {
+    let scene = Scene::up().await;
+    scene.signal("gateway", Signal::STOP);
+    let refresh = tokio::spawn(scene.command(&["refresh"]));
+    let state = async || scene.status().await.training.state;
+    eventually("it waits for the gateways", async || {
+        scene.status().await.training.reason.is_some_and(|reason| reason.contains("gateways to load"))
+    })
+    .await;
+
+    // Reading a pipe takes for as long as nobody opens its other end.
+    let contents = scene.operator.record().await.unwrap().serving.next.unwrap().publication.manifest.contents;
+    let file =
+        scene.cluster.store("bank").join(bundle::folder(contents.run)).join(contents.roster.to_string());
+    let roster = fs::read(&file).unwrap();
+    fs::remove_file(&file).unwrap();
+    success(Command::new("mkfifo").arg(&file).output().unwrap());
+    scene.signal("gateway", Signal::CONT);
+    eventually("it is running", async || state().await == State::Running).await;
+
+    let pipe = File::options().read(true).write(true).open(&file).unwrap();
+    fs::remove_file(&file).unwrap();
+    drop(pipe);
+    eventually("it is paused", async || state().await == State::Paused).await;
+    fs::write(&file, roster).unwrap();
+    success(refresh.await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_roll_out_finishes_by_itself_after_its_coordinators_die_at_each_stage() {
     let mut scene = Scene::up().await;
     let line = scene.wire("bank-gateway-1").await;
@@ -109,7 +144,7 @@ async fn a_gateway_that_freezes_in_a_switch_does_not_leave_the_other_without_a_l
         scene.operator.record().await.is_ok_and(|record| record.serving.next.is_some())
     })
     .await;
-    scene.kill("coordinator").await;
+    scene.signal("coordinator", Signal::STOP);
     scene.signal("gateway-1", Signal::CONT);
     eventually("both are ready", async || {
         let entries = ledger.list("gateways/").await.unwrap_or_default();
@@ -118,9 +153,9 @@ async fn a_gateway_that_freezes_in_a_switch_does_not_leave_the_other_without_a_l
     })
     .await;
 
-    // A new coordinator cannot know yet that this one has fallen silent.
+    // A coordinator that has just woken cannot know yet that this one has fallen silent.
     scene.signal("gateway-1", Signal::STOP);
-    scene.start("coordinator");
+    scene.signal("coordinator", Signal::CONT);
     let (gateway, coordinators) = (scene.nodes("gateway-0").remove(0), scene.nodes("coordinator"));
     eventually("the switch is postponed, and the lease is back", async || {
         assert!(!refresh.is_finished(), "the switch waited for the frozen gateway's lease to run out");

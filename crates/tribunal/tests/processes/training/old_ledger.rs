@@ -5,6 +5,7 @@ use std::{fs, path::PathBuf};
 use charter::Version;
 use control::operator::{State, Status};
 use lab::campaign::disk::StoreOutage;
+use rustix::process::Signal;
 
 use super::{
     damage::{Backup, empty},
@@ -130,4 +131,40 @@ async fn after_a_restart_of_everything_only_the_members_know_that_the_bank_is_ol
         eventually("the gateway has loaded version 1, and has too few members for it", has_tried).await;
     }
     assert!(versions(&trial).await.is_empty());
+}
+
+#[tokio::test]
+async fn members_remember_a_version_from_when_they_sign_it_and_none_answers_before_it_has_looked() {
+    let mut trial = Trial::up().await;
+    trial.finish(trial.order()).await;
+    let (ledger, store) = (back_up_ledger(&mut trial).await, Backup::of(&trial.store("bank")));
+
+    // A refresh commits no step, and no trainer hears that its version was served.
+    trial.signal("gateway", Signal::STOP);
+    let refresh = tokio::spawn(trial.command(&["refresh"]));
+    eventually("it is announced", async || trial.record().await.serving.next.is_some()).await;
+    trial.crash(&["trainer"]).await;
+    trial.signal("gateway", Signal::CONT);
+    success(refresh.await.unwrap());
+    assert_eq!(versions(&trial).await, [2; 10]);
+
+    let serving = &["ledger", "coordinator", "gateway", "embedder"];
+    trial.crash(serving).await;
+    fs::write(ledger_file(&trial), ledger).unwrap();
+    store.restore();
+    trial.forget_history();
+    let outage = |member| StoreOutage::begin(&trial.store(member).join("chain")).unwrap();
+    let outages: Vec<_> = trial.world.members().map(outage).collect();
+    trial.revive(serving).await;
+    let has_loaded = async || {
+        assert!(versions(&trial).await.is_empty());
+        let answer = trial.client().score_all(&trial.customers()[..1], false).await.unwrap_or_default();
+        answer.iter().any(|answer| answer.version == Some(1))
+    };
+    eventually("a gateway has version 1, and too few members for it", has_loaded).await;
+    outages.into_iter().for_each(|outage| outage.end().unwrap());
+    for gateway in trial.nodes("gateway") {
+        let is_disputed = async || has_loaded().await && gateway.log().contains("An old ledger");
+        eventually("the members dispute the ledger", is_disputed).await;
+    }
 }

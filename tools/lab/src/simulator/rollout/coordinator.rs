@@ -1,14 +1,14 @@
 //! What a coordinator does around its watch on the gateways.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use charter::{Contents, Digest, Manifest, Publication};
 use commit::{
-    Job, Moment, Order, Outcome, Record, Run,
+    Job, Moment, Order, Outcome, Phase, Record, Run,
     rollout::{Decision, Rollout},
 };
 
-use super::{Clock, Event};
+use super::{Clock, Event, gateway::LEASE};
 use crate::simulator::{
     Flaw,
     ledger::{Leadership, Ledger, Write},
@@ -26,34 +26,49 @@ pub struct CoordinatorNode {
 
 impl CoordinatorNode {
     pub fn new(node: usize, clock: Clock, flaw: Option<Flaw>) -> Self {
-        Self { leadership: Leadership::new(node), clock, flaw, rollout: Rollout::default() }
+        Self { leadership: Leadership::new(node), clock, flaw, rollout: Rollout::new(LEASE) }
     }
 
-    pub fn apply(&mut self, event: Event, ledger: &mut Ledger, order: &Order, now: Duration) -> Vec<Event> {
+    pub fn apply(
+        &mut self,
+        event: Event,
+        ledger: &mut Ledger,
+        copy: &mut Arc<Record>,
+        order: &Order,
+        now: Duration,
+    ) -> Vec<Event> {
         let (current, now) = (self.leadership.attempt, self.clock.read(now));
         let mut events = Vec::new();
         match event {
             Event::Seize(_) => {
                 self.leadership.seize(ledger);
-                self.rollout = Rollout::default();
-                events.extend(self.begin(ledger));
+                self.rollout = Rollout::new(LEASE);
+                self.rollout.founded = Some(self.clock.read(Duration::ZERO));
+                events.extend(self.begin(ledger, copy));
             }
             Event::Crash(_) => self.leadership.resign(),
             Event::Failed(attempt) if attempt == current && self.leadership.truly_leads(ledger) => {
-                events.extend(self.begin(ledger));
+                events.extend(self.begin(ledger, copy));
             }
             Event::Failed(attempt) if attempt == current => self.leadership.resign(),
             Event::Written(attempt) if attempt == current => {
+                if self.leadership.record.is_behind(copy) {
+                    self.leadership.resign();
+                    return events;
+                }
+                keep_newest(copy, &self.leadership.record);
                 let write = (self.flaw == Some(Flaw::StaleListing)).then(|| self.work(order, now)).flatten();
                 events.push(write.map_or(Event::List(attempt), Event::Write));
             }
-            Event::Listed(attempt, mut sightings) if attempt == current => {
+            Event::Listed(attempt, mut sightings, restored) if attempt == current => {
                 if self.flaw == Some(Flaw::StaleYield) {
                     let sequence = self.leadership.record.sequence;
                     let yields = sightings.iter_mut().filter_map(|it| it.registration.yielded_at.as_mut());
                     yields.filter(|at| **at + 2 == sequence).for_each(|at| *at = sequence);
                 }
-                events.extend(self.rollout.observe(sightings, now).into_iter().map(Event::Expire));
+                let noticed = if self.flaw == Some(Flaw::ForgottenLease) { Duration::ZERO } else { restored };
+                let expired = self.rollout.observe(sightings, self.clock.read(noticed), now);
+                events.extend(expired.into_iter().map(|sighting| Event::Expire(sighting, restored)));
                 events.push(self.work(order, now).map_or(Event::List(attempt), Event::Write));
             }
             // It was meant for an attempt that has been given up.
@@ -62,7 +77,12 @@ impl CoordinatorNode {
         events
     }
 
-    fn begin(&mut self, ledger: &Ledger) -> Option<Event> {
+    fn begin(&mut self, ledger: &Ledger, copy: &mut Arc<Record>) -> Option<Event> {
+        if ledger.record.is_behind(copy) {
+            self.leadership.resign();
+            return None;
+        }
+        keep_newest(copy, &ledger.record);
         self.leadership.begin(ledger).map(Event::Write)
     }
 
@@ -71,15 +91,27 @@ impl CoordinatorNode {
         if record.awaits(order) {
             return self.leadership.write(|record| announce(record, order));
         }
-        if order.cancelled && !record.serving.next.as_ref()?.switching {
+        if order.cancelled && record.phase()? == Phase::Announced {
             return self.leadership.write(|record| record.end(Outcome::Cancelled));
         }
         match self.rollout.decide(record, now)? {
             Decision::Wait(_) => None,
-            Decision::Switch => self.leadership.write(Record::switch),
-            Decision::Postpone => self.leadership.write(Record::postpone),
-            Decision::Activate => self.leadership.write(|record| record.activate(KEPT_VERSIONS)),
+            Decision::Enter(phase)
+                if phase != Phase::Decided || self.flaw != Some(Flaw::UncopiedDecision) =>
+            {
+                self.leadership.write(|record| record.enter(phase))
+            }
+            Decision::Enter(_) | Decision::Activate => {
+                self.leadership.write(|record| record.activate(KEPT_VERSIONS, LEASE))
+            }
         }
+    }
+}
+
+/// The bank's store keeps every copy, and whoever reads it takes the one with the highest sequence number.
+fn keep_newest(copy: &mut Arc<Record>, record: &Arc<Record>) {
+    if record.sequence >= copy.sequence {
+        *copy = record.clone();
     }
 }
 

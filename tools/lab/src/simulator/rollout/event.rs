@@ -1,4 +1,4 @@
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use charter::Version;
 use commit::{
@@ -44,7 +44,7 @@ pub enum Event {
         began: Option<Moment>,
     },
     Read(Read),
-    ReadReturned(Read, Option<Snapshot>),
+    ReadReturned(Read, Option<(Snapshot, Restored)>),
     Loaded(Process, Version),
     /// A client's request reaches a machine.
     Request(usize),
@@ -53,6 +53,11 @@ pub enum Event {
         rollback: bool,
     },
     Cancel,
+    BackUp,
+    /// The ledger returns to the backup with this index, which may be from a history that was given up.
+    Restore(usize),
+    /// An operator runs `restore-ledger`.
+    Repair,
     Seize(usize),
     Crash(usize),
     /// A coordinator's call has failed, so it tries again in a new term.
@@ -60,8 +65,8 @@ pub enum Event {
     Write(Write),
     Written(Attempt),
     List(Attempt),
-    Listed(Attempt, Vec<Sighting>),
-    Expire(Sighting),
+    Listed(Attempt, Vec<Sighting>, Restored),
+    Expire(Sighting, Restored),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -73,6 +78,9 @@ pub struct Read {
     pub in_loop: bool,
 }
 
+/// When the ledger was last restored, in real time. No connection to it is older.
+pub type Restored = Duration;
+
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Snapshot(pub Arc<Record>);
 
@@ -80,7 +88,7 @@ impl Event {
     /// Where it happens.
     pub fn party(&self) -> Party {
         match *self {
-            Self::Put { .. } | Self::Read(_) | Self::Write(_) | Self::List(_) | Self::Expire(_) => {
+            Self::Put { .. } | Self::Read(_) | Self::Write(_) | Self::List(_) | Self::Expire(..) => {
                 Party::Ledger
             }
             Self::Start(machine, _) | Self::Request(machine) => Party::Gateway(machine),
@@ -89,10 +97,12 @@ impl Event {
             | Self::ReadReturned(Read { by: to, .. }, _)
             | Self::Loaded(to, _) => Party::Gateway(to.machine),
             Self::Seize(node) | Self::Crash(node) => Party::Coordinator(node),
-            Self::Failed(attempt) | Self::Written(attempt) | Self::Listed(attempt, _) => {
+            Self::Failed(attempt) | Self::Written(attempt) | Self::Listed(attempt, ..) => {
                 Party::Coordinator(attempt.node)
             }
-            Self::Order { .. } | Self::Cancel => Party::Outside,
+            Self::Order { .. } | Self::Cancel | Self::BackUp | Self::Restore(_) | Self::Repair => {
+                Party::Outside
+            }
         }
     }
 

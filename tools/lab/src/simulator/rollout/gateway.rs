@@ -3,15 +3,18 @@
 use std::time::Duration;
 
 use charter::Version;
-use commit::{Moment, Record, rollout::Lease};
+use commit::{
+    Moment, Record,
+    rollout::{Disbelief, Lease, Reading, StoredCopy},
+};
 
 use super::{Event, Process, Read};
 use crate::simulator::{Broken, Flaw, promise::require};
 
-/// A node's monotonic clock.
 /// Shorter than the default, so that more leases run out within a schedule.
-const LEASE: Duration = Duration::from_secs(15);
+pub const LEASE: Duration = Duration::from_secs(15);
 
+/// A node's monotonic clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Clock {
     pub offset: Duration,
@@ -24,6 +27,12 @@ pub struct Gateway {
     clock: Clock,
     flaw: Option<Flaw>,
     lease: Lease,
+    /// The bank's copy of the record, if this gateway has asked for it since it last believed the ledger.
+    copy: Option<StoredCopy>,
+    /// When the last read began that it believed. Only a flawed gateway keeps this.
+    believed: Option<Moment>,
+    /// It has refused a restored ledger, and so writes nothing to it.
+    refusing: bool,
     loading: Option<Version>,
     ready: Option<Version>,
     waiting: Vec<Request>,
@@ -44,12 +53,16 @@ impl Clock {
 }
 
 impl Gateway {
-    pub fn new(process: Process, clock: Clock, flaw: Option<Flaw>) -> Self {
+    pub fn new(process: Process, clock: Clock, flaw: Option<Flaw>, copy: &Record, now: Duration) -> Self {
         Self {
             process,
             clock,
             flaw,
             lease: Lease::new(LEASE),
+            // As after the first read, which always sends a new gateway to the store.
+            copy: Some(StoredCopy { record: copy.clone(), asked: clock.read(now) }),
+            believed: None,
+            refusing: false,
             loading: None,
             ready: None,
             waiting: Vec::new(),
@@ -70,10 +83,14 @@ impl Gateway {
         event: Event,
         now: Duration,
         active: Option<Version>,
+        copy: &Record,
     ) -> Result<Vec<Event>, Broken> {
         let (by, now) = (self.process, self.clock.read(now));
         let mut events = Vec::new();
         match event {
+            Event::Renew(to) if to == by && self.refusing => {
+                events.push(Event::Read(Read { by, read_at: now, renewed_at: None, in_loop: true }));
+            }
             Event::Renew(to) if to == by => {
                 let registration = self.lease.registration(self.ready);
                 events.push(Event::Put { by, registration, began: Some(now) });
@@ -87,7 +104,18 @@ impl Gateway {
                 events.push(Event::Read(Read { by, read_at: now, renewed_at, in_loop: true }));
             }
             Event::ReadReturned(read, record) if read.by == by => {
-                events.extend(record.and_then(|record| self.observe(&record.0, read)));
+                if let Some((record, restored)) = record {
+                    let observed = self.observe(&record.0, read, self.clock.read(restored));
+                    self.refusing = observed.is_err() && !restored.is_zero();
+                    match observed {
+                        Ok(()) => events.extend(self.load(&record.0)),
+                        Err(Disbelief::NeedsCopy) => {
+                            self.copy = Some(StoredCopy { record: copy.clone(), asked: now });
+                        }
+                        // A read that another has overtaken is refused too, and there is nothing to do about it.
+                        Err(_) => {}
+                    }
+                }
                 events.extend(read.in_loop.then_some(Event::Renew(by)));
             }
             Event::Loaded(to, version) if to == by => self.ready = self.ready.max(Some(version)),
@@ -104,9 +132,16 @@ impl Gateway {
         Ok(events)
     }
 
-    fn observe(&mut self, record: &Record, read: Read) -> Option<Event> {
-        // A read that another has overtaken is refused, and there is nothing to do about it.
-        self.lease.observe(record, read.read_at, read.renewed_at).ok()?;
+    fn observe(&mut self, record: &Record, read: Read, restored: Moment) -> Result<(), Disbelief> {
+        let is_trusting = self.believed.is_some_and(|believed| read.read_at.since(believed) < LEASE);
+        let unbroken_since = if is_trusting { Moment::default() } else { restored };
+        let reading = Reading { began: read.read_at, unbroken_since, renewed_at: read.renewed_at };
+        self.lease.observe(record, reading, self.copy.take().as_ref())?;
+        self.believed = (self.flaw == Some(Flaw::ForgottenSwitch)).then_some(read.read_at);
+        Ok(())
+    }
+
+    fn load(&mut self, record: &Record) -> Option<Event> {
         let newest = record.serving.wanted().last()?.version;
         (self.loading.replace(newest) != Some(newest)).then_some(Event::Loaded(self.process, newest))
     }

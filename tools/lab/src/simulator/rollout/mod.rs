@@ -1,13 +1,13 @@
-//! Versions rolling out, one after another: gateways, two coordinators and the ledger.
+//! Versions rolling out, one after another: gateways, two coordinators, the ledger and its backups.
 
 mod coordinator;
 mod event;
 mod gateway;
 mod schedule;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use charter::RunId;
+use charter::{RunId, Version};
 use commit::{
     Job, Order, Record,
     rollout::{Registration, Sighting},
@@ -19,7 +19,7 @@ use super::{
 };
 use coordinator::CoordinatorNode;
 pub use event::Event;
-use event::{Party, Process, Read, Snapshot};
+use event::{Party, Process, Read, Restored, Snapshot};
 pub use gateway::Clock;
 use gateway::Gateway;
 pub use schedule::simulate;
@@ -35,6 +35,20 @@ pub struct Serving {
     presence_revision: i64,
     gateways: BTreeMap<usize, Gateway>,
     coordinators: [CoordinatorNode; COORDINATORS],
+    /// The bank's copy of the record.
+    copy: Arc<Record>,
+    backups: Vec<Backup>,
+    restored: Restored,
+    /// The highest version that was ever active, which some client could have seen.
+    seen: Option<Version>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Backup {
+    ledger: Ledger,
+    order: Order,
+    registrations: BTreeMap<String, Sighting>,
+    presence_revision: i64,
 }
 
 impl World for Serving {
@@ -45,15 +59,15 @@ impl World for Serving {
             Party::Ledger => self.at_ledger(event)?.into_iter().collect(),
             Party::Gateway(machine) => self.at_gateway(machine, event)?,
             Party::Coordinator(node) => {
-                self.coordinators[node].apply(event, &mut self.ledger, &self.order, self.now)
+                self.coordinators[node].apply(event, &mut self.ledger, &mut self.copy, &self.order, self.now)
             }
             Party::Outside => {
                 self.operate(&event);
                 Vec::new()
             }
         };
-        let active = self.ledger.record.serving.version();
-        self.gateways.values().try_for_each(|gateway| gateway.check_lease(self.now, active))?;
+        self.seen = self.seen.max(self.ledger.record.serving.version());
+        self.gateways.values().try_for_each(|gateway| gateway.check_lease(self.now, self.seen))?;
         Ok(events)
     }
 }
@@ -64,10 +78,14 @@ impl Serving {
         let mut order = Order::new(RunId(1), Job::Refresh);
         let mut record = Record::default();
         coordinator::announce(&mut record, &order);
-        record.activate(coordinator::KEPT_VERSIONS);
+        record.activate(coordinator::KEPT_VERSIONS, gateway::LEASE);
         order.run = order.run.next();
         Self {
             now: Duration::ZERO,
+            copy: Arc::new(record.clone()),
+            backups: Vec::new(),
+            restored: Duration::ZERO,
+            seen: record.serving.version(),
             ledger: Ledger::new(record),
             flaw,
             order,
@@ -80,7 +98,11 @@ impl Serving {
 
     /// Whether the last order has been carried out or cancelled.
     fn is_idle(&self) -> bool {
-        self.ledger.record.active_run().is_none() && self.ledger.record.last_run() == self.order.run
+        self.ledger.record.active_run().is_none() && self.ledger.record.last_run() >= self.order.run
+    }
+
+    fn is_stale(&self) -> bool {
+        self.ledger.record.is_behind(&self.copy)
     }
 
     fn is_led(&self) -> bool {
@@ -92,9 +114,27 @@ impl Serving {
             Event::Order { rollback } if self.is_idle() => {
                 let past = self.ledger.record.serving.past.last().filter(|_| rollback);
                 let job = past.map_or(Job::Refresh, |past| Job::Rollback { to: past.version });
-                self.order = Order::new(self.order.run.next(), job);
+                self.order = Order::new(self.ledger.record.last_run().next(), job);
             }
             Event::Cancel => self.order.cancelled = true,
+            Event::BackUp => self.backups.push(Backup {
+                ledger: self.ledger.clone(),
+                order: self.order.clone(),
+                registrations: self.registrations.clone(),
+                presence_revision: self.presence_revision,
+            }),
+            Event::Restore(backup) => {
+                let Backup { ledger, order, registrations, presence_revision } = self.backups[backup].clone();
+                (self.ledger, self.order, self.restored) = (ledger, order, self.now);
+                (self.registrations, self.presence_revision) = (registrations, presence_revision);
+            }
+            Event::Repair if self.is_stale() => {
+                let mut record = Record::clone(&self.copy).restored();
+                record.sequence = record.sequence.max(self.ledger.record.sequence + 1);
+                self.ledger.record = Arc::new(record);
+                // The leader's next pulse is refused.
+                self.coordinators.iter_mut().for_each(|node| node.leadership.resign());
+            }
             _ => {}
         }
     }
@@ -105,7 +145,9 @@ impl Serving {
                 self.put(by, registration);
                 began.map(|_| Event::PutReturned { to: by, began })
             }
-            Event::Read(read) => Some(Event::ReadReturned(read, Some(Snapshot(self.ledger.record.clone())))),
+            Event::Read(read) => {
+                Some(Event::ReadReturned(read, Some((Snapshot(self.ledger.record.clone()), self.restored))))
+            }
             Event::Write(write) => {
                 let (attempt, active) = (write.attempt, self.ledger.record.serving.version());
                 let accepted = self.ledger.write(write, self.flaw)?;
@@ -113,9 +155,11 @@ impl Serving {
                 Some(if accepted { Event::Written(attempt) } else { Event::Failed(attempt) })
             }
             Event::List(attempt) => {
-                Some(Event::Listed(attempt, self.registrations.values().cloned().collect()))
+                Some(Event::Listed(attempt, self.registrations.values().cloned().collect(), self.restored))
             }
-            Event::Expire(seen) => {
+            // It was sent over a connection that a restore has broken.
+            Event::Expire(_, restored) if restored != self.restored => None,
+            Event::Expire(seen, _) => {
                 let unchanged =
                     self.registrations.get(&seen.gateway).is_some_and(|it| it.revision == seen.revision);
                 if unchanged || self.flaw == Some(Flaw::UnconditionalExpiry) {
@@ -138,12 +182,11 @@ impl Serving {
         if let Event::Start(_, clock) = event {
             let incarnation = self.gateways.get(&machine).map_or(0, |last| last.process.incarnation + 1);
             let process = Process { machine, incarnation };
-            self.gateways.insert(machine, Gateway::new(process, clock, self.flaw));
+            self.gateways.insert(machine, Gateway::new(process, clock, self.flaw, &self.copy, self.now));
             return Ok(vec![Event::Renew(process)]);
         }
-        let active = self.ledger.record.serving.version();
         self.gateways
             .get_mut(&machine)
-            .map_or(Ok(Vec::new()), |gateway| gateway.apply(event, self.now, active))
+            .map_or(Ok(Vec::new()), |gateway| gateway.apply(event, self.now, self.seen, &self.copy))
     }
 }

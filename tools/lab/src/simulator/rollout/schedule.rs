@@ -7,7 +7,9 @@ use commit::{Outcome, rollout::RENEWAL};
 use rand::RngExt;
 
 use super::{Clock, Event, Party, Serving};
-use crate::simulator::{Broken, Simulation, Tally, agenda::Agenda, ledger::COORDINATORS, promise::require};
+use crate::simulator::{
+    Broken, Protocol, Simulation, Tally, agenda::Agenda, ledger::COORDINATORS, promise::require,
+};
 
 const LONGEST_STORM_MS: u64 = 90_000;
 /// Long enough for a lease to run out, and for a whole roll-out after that.
@@ -46,6 +48,8 @@ struct Chances {
     coordinator_crash: f64,
     takeover: f64,
     cancellation: f64,
+    /// With this, the ledger is also backed up now and then.
+    restore: Option<f64>,
 }
 
 pub fn simulate(simulation: Simulation, seed: u64) -> Result<Tally, Broken> {
@@ -60,6 +64,7 @@ pub fn simulate(simulation: Simulation, seed: u64) -> Result<Tally, Broken> {
         coordinator_crash: agenda.draw_chance(0.003),
         takeover: agenda.draw_chance(0.003),
         cancellation: agenda.draw_chance(0.01),
+        restore: (simulation.protocol == Protocol::Restores).then(|| agenda.rng.random_range(0.0..0.003)),
     };
     let mut schedule = Schedule {
         world: Serving::new(std::array::from_fn(|_| draw_clock(&mut agenda)), simulation.flaw),
@@ -118,7 +123,7 @@ impl Schedule {
         self.world.now = self.agenda.now();
         let (from, active) = (event.party(), self.world.ledger.record.serving.version());
         let was_switching = self.world.ledger.record.is_switching();
-        if matches!(event, Event::Expire(_)) {
+        if matches!(event, Event::Expire(..)) {
             self.agenda.tally.add("presences expired", 1);
         }
         for event in self.agenda.apply(&mut self.world, event)? {
@@ -131,7 +136,7 @@ impl Schedule {
         } else if was_switching && !self.world.ledger.record.is_switching() {
             self.agenda.tally.add("switches postponed", 1);
         }
-        if self.world.ledger.record.is_switching() {
+        if self.world.ledger.record.is_switching() || self.world.is_stale() {
             self.troubled_ms = self.troubled_ms.max(self.agenda.now_ms);
         }
         self.carry_on();
@@ -180,8 +185,13 @@ impl Schedule {
         let node = self.agenda.rng.random_range(0..COORDINATORS);
         let can_seize =
             [Party::Ledger, Party::Coordinator(node)].iter().all(|it| self.agenda.paused_for_ms(it) == 0);
-        if !self.world.is_led() && can_seize {
+        if !self.world.is_led() && can_seize && !self.world.is_stale() {
             self.agenda.add(0, Event::Seize(node));
+        }
+        if self.world.is_stale()
+            && self.agenda.rng.random_bool(if self.agenda.is_stormy() { 0.003 } else { 0.3 })
+        {
+            self.agenda.add(0, Event::Repair);
         }
     }
 
@@ -218,6 +228,23 @@ impl Schedule {
             if self.agenda.strikes(chance, what) {
                 self.agenda.add(0, event);
             }
+        }
+        if let Some(chance) = self.chances.restore {
+            self.back_up_and_restore(chance);
+        }
+    }
+
+    /// A switch is over in a moment, so both are made likelier during one. Recent backups are the harder to notice.
+    fn back_up_and_restore(&mut self, chance: f64) {
+        let Serving { ledger, copy, .. } = &self.world;
+        let chance = chance * if ledger.record.is_switching() || copy.is_switching() { 20.0 } else { 1.0 };
+        if self.agenda.strikes(5.0 * chance, "backups") {
+            self.agenda.add(0, Event::BackUp);
+        }
+        let backups = self.world.backups.len();
+        if backups > 0 && self.agenda.strikes(chance, "restores") {
+            let age = self.agenda.rng.random::<f64>().powi(4) * backups as f64;
+            self.agenda.add(0, Event::Restore(backups - 1 - age as usize));
         }
     }
 
