@@ -80,12 +80,6 @@ impl Gateway {
         hear(self.http2(PATIENCE).await?.send_request(request)).await
     }
 
-    pub async fn is_ready(&self) -> bool {
-        let ask =
-            async { self.ask(Request::get(format!("{}/readyz", self.url)).body(Body::default())?).await };
-        matches!(ask.await, Ok((200, _)))
-    }
-
     pub async fn http1(&self) -> Result<http1::SendRequest<Body>> {
         let (sender, connection) = http1::handshake(self.connect("http/1.1").await?).await?;
         tokio::spawn(connection);

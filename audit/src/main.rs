@@ -8,10 +8,8 @@ mod files;
 mod gateway;
 mod history;
 mod inference;
-mod local;
 mod operator;
 mod record;
-mod surface;
 mod timing;
 mod trial;
 mod twin;
@@ -25,10 +23,6 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(about)]
 enum Command {
-    /// Do the whole audit on this machine: start a cluster, strike it under load, and check the record
-    Local(local::Args),
-    /// Try odd consortia, bad input, lost stores and the schedule, on this machine
-    Surface(surface::Args),
     /// Write one night's files, with a dishonest telecom
     World {
         #[command(flatten)]
@@ -64,8 +58,6 @@ enum Command {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     match Command::parse() {
-        Command::Local(args) => local::run(args).await,
-        Command::Surface(args) => surface::run(args).await,
         Command::World { world, night, data } => world.write(night, world::Telecom::Lies, &data),
         Command::Record(args) => {
             let interrupted = async { drop(tokio::signal::ctrl_c().await) };

@@ -106,3 +106,70 @@ async fn no_cluster_is_founded_on_a_file_without_ids() {
     assert_fails_naming(up, &["telecom.csv", "no `customer_id` column; add one"]);
     assert!(!dir.join("charter.toml").exists(), "the mended files would have to keep to this charter");
 }
+
+#[tokio::test]
+async fn a_bad_flag_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| text(&folder.path().join(name)).to_owned();
+    data::synth::World::new(small_world()).unwrap().write(at("data").as_ref(), |_| ()).unwrap();
+    for (name, count) in [("few", 2), ("many", 9)] {
+        fs::create_dir(at(name)).unwrap();
+        for member in 0..count {
+            let file = if member == 0 { "customer_id,x,default\n1,2,0\n" } else { "customer_id,x\n1,2\n" };
+            fs::write(format!("{}/member{member}.csv", at(name)), file).unwrap();
+        }
+    }
+    let up = |data: &str, flag: &str| format!("up --dir {} --data {} {flag}", at("never"), at(data));
+    let synth = |flags: &str| format!("synth --out {} --customers {flags}", at("synth"));
+    let mut cases = vec![
+        ("nowhere", up("nowhere", "")),
+        ("3 to 8", up("few", "")),
+        ("3 to 8", up("many", "")),
+        ("replicas", up("data", "--replicas 0")),
+        ("surprise", up("data", "--set surprise=1")),
+        ("customers", synth("0")),
+        ("features", synth("9 --features 0")),
+        ("shared", synth("9 --shared 2")),
+        ("epochs", format!("train --dir {} --epochs 0", at("never"))),
+    ];
+    cases.extend(["-1", "2", "nan"].map(|bad| ("cut", up("data", &format!("--cutoff={bad}")))));
+    let epsilons = ["0", "-1", "nan", "inf", "maybe"];
+    cases.extend(epsilons.map(|bad| ("epsilon", up("data", &format!("--label-epsilon={bad}")))));
+    let commands = ["train", "refresh", "status", "down"];
+    cases.extend(commands.map(|command| ("nowhere", format!("{command} --dir {}", at("nowhere")))));
+    for (word, line) in cases {
+        assert_fails_naming(tribunal(&line.split_whitespace().collect::<Vec<_>>()).await, &[word]);
+    }
+}
+
+#[tokio::test]
+async fn newcomers_with_values_that_training_never_saw_get_full_answers() {
+    let file = |member: &str, newcomers: &[&str]| {
+        let label = |row: usize| if member == "bank" { format!(",{}", row % 7 / 6) } else { String::new() };
+        let rows = (0..500).map(|row| format!("{row},{},kind{}{}\n", row % 7 + row % 5, row % 3, label(row)));
+        let unlabelled = if member == "bank" { "," } else { "" };
+        let more = newcomers.iter().map(|number| format!("new{number},{number},never seen é{unlabelled}\n"));
+        let header = if member == "bank" { "customer_id,x,kind,default\n" } else { "customer_id,x,kind\n" };
+        rows.chain(more).fold(header.to_owned(), |file, row| file + &row)
+    };
+    let write = |data: &std::path::Path, newcomers: &[&str]| {
+        fs::remove_dir_all(data).and_then(|()| fs::create_dir(data)).unwrap();
+        for member in ["bank", "acme-pay", "Shop_2"] {
+            fs::write(data.join(format!("{member}.csv")), file(member, newcomers)).unwrap();
+        }
+    };
+    let consortium = Consortium::up_with(small_world(), |settings| {
+        settings.replicas = 1;
+        write(&settings.data, &[]);
+    })
+    .await;
+    consortium.train().await;
+    let numbers = ["NaN", "inf", "-inf", "1e308", "-1e-320", ""];
+    write(&consortium.settings.data, &numbers);
+    for command in ["refresh", "train"] {
+        success(consortium.command(&[command]).await);
+        let newcomers = numbers.map(|number| format!("new{number}").parse().unwrap());
+        let answers = consortium.client().score_all(&newcomers, false).await.unwrap();
+        assert!(answers.iter().all(|answer| answer.status.is_full()), "{answers:?}");
+    }
+}

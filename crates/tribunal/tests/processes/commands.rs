@@ -1,10 +1,15 @@
 //! The everyday commands, in the order that a newcomer meets them.
 
-use std::fs;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
 
 use charter::Version;
 use client::{Answer, Status};
 use control::operator::State;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::support::*;
@@ -52,4 +57,32 @@ async fn the_customers_listed_are_the_first_on_the_served_roster() {
     roster.sort_by_cached_key(|customer| customer.key());
     let listed = success(consortium.command(&["export", "customers", "--count", "2"]).await);
     assert_eq!(listed, format!("{}\n{}\n", roster[0], roster[1]));
+}
+
+#[tokio::test]
+async fn interrupting_the_demo_or_a_trial_leaves_no_node_behind() {
+    let (_turn, folder) = (turn().await, tempfile::tempdir().unwrap());
+    // The spaces are there to be mishandled.
+    let [data, dir] = ["the data", "the cluster"].map(|name| folder.path().join(name));
+    data::synth::World::new(small_world()).unwrap().write(&data, |_| ()).unwrap();
+    let up = ["up", "--dir", text(&dir), "--data", text(&data)];
+    for (words, signal) in [(&["demo", "--customers", "50000"][..], Signal::INT), (&up, Signal::TERM)] {
+        let mut command = tokio::process::Command::new(PROGRAM);
+        let mut parent = command.args(words).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        let pid = parent.id().unwrap().to_string();
+        let processes = || fs::read_dir("/proc").unwrap().flatten().map(|process| process.path());
+        let children = || processes().filter(|it| state_and_parent(it).is_some_and(|(_, its)| its == pid));
+        eventually("the nodes have started", async || children().count() >= 15).await;
+        let nodes: Vec<_> = children().collect();
+        kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), signal).unwrap();
+        parent.wait().await.unwrap();
+        let is_gone = |node: &PathBuf| state_and_parent(node).is_none_or(|(state, _)| state == "Z");
+        eventually("the nodes are gone", async || nodes.iter().all(is_gone)).await;
+    }
+}
+
+fn state_and_parent(process: &Path) -> Option<(String, String)> {
+    let stat = fs::read_to_string(process.join("stat")).ok()?;
+    let mut fields = stat.rsplit_once(") ")?.1.split(' ').map(String::from);
+    fields.next().zip(fields.next())
 }

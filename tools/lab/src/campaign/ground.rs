@@ -1,16 +1,14 @@
-//! A local consortium on a synthetic world, with relays before its nodes, and the means to strike it.
+//! A local consortium, and the means to strike it.
 
 use std::{
     collections::BTreeMap,
-    path::{Path, PathBuf},
+    fs,
+    path::Path,
     sync::{Mutex, MutexGuard, PoisonError},
-    time::Duration,
+    time::SystemTime,
 };
 
 use anyhow::{Result, ensure};
-use charter::CustomerId;
-use client::Gateways;
-use data::synth::{self, World};
 use local::{Lifetime, LocalCluster, LocalNode, Settings};
 use rustix::process::Signal;
 use tokio::time::sleep;
@@ -22,86 +20,96 @@ use super::{
 };
 use crate::relay::Wiring;
 
-const FEATURES: usize = 40;
-
-/// Its nodes stop when it is dropped.
 pub struct Ground {
     pub nodes: Vec<LocalNode>,
-    pub gateways: Gateways,
-    pub customers: Vec<CustomerId>,
     cluster: Mutex<LocalCluster>,
+    /// If it is tethered, the nodes stop when this is dropped.
+    lifetime: Lifetime,
     /// By name. A strike holds its nodes' locks, in case the one before it is running late.
     wirings: BTreeMap<String, tokio::sync::Mutex<Option<Wiring>>>,
 }
 
+/// A fault was surely in force from the first of these times to the second.
+pub struct Span {
+    pub from: SystemTime,
+    pub to: SystemTime,
+}
+
 impl Ground {
-    pub fn settings(dir: &Path, program: PathBuf, seed: u64) -> Settings {
-        let (dir, data) = (dir.join("cluster"), dir.join("data"));
-        Settings { dir, data, program, replicas: 2, seed: Some(seed), ..Settings::default() }
-    }
-
-    /// A fault of the network passes over the nodes that are not wired.
-    pub async fn up(settings: &Settings, customers: u64, is_wired: impl Fn(&str) -> bool) -> Result<Self> {
-        ensure!(!settings.dir.exists(), "{} has been used; choose a new folder", settings.dir.display());
-        let seed = settings.seed.unwrap_or_default();
-        let world =
-            World::new(synth::Settings { customers, features: FEATURES, seed, ..Default::default() })?;
-        world.write(&settings.data, |_| ())?;
-        let customers = (0..customers).map(|index| world.customer(index)).collect();
-
+    /// Starts a consortium with a relay before each node.
+    pub async fn up(settings: &Settings) -> Result<Self> {
         let mut cluster = LocalCluster::up(settings, Lifetime::Tethered).await?;
         let (nodes, mut wirings) = (cluster.nodes.clone(), BTreeMap::new());
         for LocalNode { name, .. } in &nodes {
-            let wiring = if is_wired(name) { Some(Wiring::insert(&mut cluster, name).await?) } else { None };
-            wirings.insert(name.clone(), wiring.into());
+            wirings.insert(name.clone(), Some(Wiring::insert(&mut cluster, name).await?).into());
         }
-        let gateways = local::gateways_in(&cluster.dir)?;
-        let ground = Self { nodes, gateways, customers, cluster: cluster.into(), wirings };
+        let ground = Self { nodes, cluster: cluster.into(), lifetime: Lifetime::Tethered, wirings };
         for node in &ground.nodes {
             wait_until(&format!("{} is ready", node.name), async || node.is_ready().await).await?;
         }
         Ok(ground)
     }
 
+    /// A consortium that is already running. It has no relays, so its network cannot be struck.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let cluster = LocalCluster::open(dir)?;
+        let wirings = cluster.nodes.iter().map(|node| (node.name.clone(), None.into())).collect();
+        Ok(Self {
+            nodes: cluster.nodes.clone(),
+            cluster: cluster.into(),
+            lifetime: Lifetime::Detached,
+            wirings,
+        })
+    }
+
     /// Returns once the fault is over.
-    pub async fn suffer(&self, strike: &Strike) -> Result<()> {
+    pub async fn suffer(&self, strike: &Strike) -> Result<Span> {
         let Strike { nodes, lasts, .. } = strike;
         let mut wirings = Vec::new();
         for node in nodes {
             wirings.push(self.wirings[&node.name].lock().await);
             ensure_alive(node)?;
         }
+        let last = async || {
+            let from = SystemTime::now();
+            sleep(*lasts).await;
+            Span { from, to: SystemTime::now() }
+        };
+        let span;
         match strike.fault {
             Fault::Kill(damage) => {
                 stop(nodes, Signal::KILL).await?;
                 nodes
                     .iter()
                     .try_for_each(|node| damage.map_or(Ok(()), |damage| damage.befall(&node.data_dir)))?;
-                self.restart(nodes, *lasts).await?;
+                span = last().await;
+                self.restart(nodes).await?;
             }
             Fault::Terminate => {
                 stop(nodes, Signal::TERM).await?;
-                self.restart(nodes, *lasts).await?;
+                span = last().await;
+                self.restart(nodes).await?;
             }
             Fault::Pause => {
                 nodes.iter().for_each(|node| node.signal(Signal::STOP));
-                sleep(*lasts).await;
+                wait_until("the nodes are still", async || nodes.iter().all(is_still)).await?;
+                span = last().await;
                 nodes.iter().for_each(|node| node.signal(Signal::CONT));
             }
             Fault::Network { hears, says } => {
                 let wired = || wirings.iter().filter_map(|wiring| wiring.as_ref());
                 wired().for_each(|wiring| wiring.set(hears, says));
-                sleep(*lasts).await;
+                span = last().await;
                 wired().for_each(Wiring::heal);
             }
             Fault::StoreOutage => {
                 let store = self.cluster().store(&nodes[0].member);
                 let outage = StoreOutage::begin(&store)?;
-                sleep(*lasts).await;
+                span = last().await;
                 outage.end()?;
             }
         }
-        Ok(())
+        Ok(span)
     }
 
     /// Fails unless every node has come through, and is ready again.
@@ -118,20 +126,20 @@ impl Ground {
         self.cluster.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn restart(&self, nodes: &[LocalNode], after: Duration) -> Result<()> {
-        sleep(after).await;
+    async fn restart(&self, nodes: &[LocalNode]) -> Result<()> {
         for node in nodes {
-            self.cluster().start(&node.name, Lifetime::Tethered)?;
-            wait_until(&format!("{} has started", node.name), async || node.running().is_some()).await?;
+            self.cluster().start(&node.name, self.lifetime)?;
         }
-        Ok(())
+        wait_until("the nodes have started", async || nodes.iter().all(|node| node.running().is_some())).await
     }
 }
 
 impl Drop for Ground {
     fn drop(&mut self) {
-        self.nodes.iter().for_each(|node| node.signal(Signal::KILL));
-        self.cluster().down().ok();
+        if matches!(self.lifetime, Lifetime::Tethered) {
+            self.nodes.iter().for_each(|node| node.signal(Signal::KILL));
+            self.cluster().down().ok();
+        }
     }
 }
 
@@ -144,4 +152,13 @@ async fn stop(nodes: &[LocalNode], signal: Signal) -> Result<()> {
 fn ensure_alive(node: &LocalNode) -> Result<()> {
     ensure!(node.running().is_some(), "{} has exited by itself; see its log", node.name);
     Ok(())
+}
+
+/// A signal takes a moment to stop every thread.
+fn is_still(node: &LocalNode) -> bool {
+    let threads =
+        node.running().and_then(|pid| fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).ok());
+    threads.into_iter().flatten().flatten().all(|thread| {
+        fs::read_to_string(thread.path().join("status")).is_ok_and(|status| status.contains("State:\tT"))
+    })
 }

@@ -21,13 +21,16 @@ use cluster::{
     config::{self, Limits},
 };
 use control::operator::Operator;
-use data::CustomerList;
+use data::{
+    CustomerList,
+    synth::{self, World},
+};
 use futures::future::try_join_all;
-pub use ground::Ground;
+pub use ground::{Ground, Span};
 use load::{Keys, Load, Traffic};
 use local::Settings;
 use orders::{KEEP_VERSIONS, Orders};
-pub use plan::{Fault, Strike};
+pub use plan::{Fault, Strike, draw};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
@@ -36,6 +39,7 @@ use tokio::time::sleep;
 use crate::patrol::Patrol;
 
 const CUSTOMERS: u64 = 12_000;
+const FEATURES: usize = 40;
 const PATROL_PACE: Duration = Duration::from_millis(20);
 const POLL: Duration = Duration::from_millis(20);
 /// Only there to turn a hang into a failure.
@@ -64,19 +68,29 @@ pub struct Report {
 impl Campaign {
     /// Fails as soon as a node or a run does. What the histories show is in the report.
     pub async fn run(&self, narrate: impl Fn(Duration, &dyn fmt::Display)) -> Result<Report> {
-        let ground = Ground::up(&self.settings(), CUSTOMERS, |_| true).await?;
-        let customers = &ground.customers;
+        let settings = self.settings();
+        ensure!(!settings.dir.exists(), "{} has been used; choose a new folder", settings.dir.display());
+        let world = synth::Settings {
+            customers: CUSTOMERS,
+            features: FEATURES,
+            seed: self.seed,
+            ..Default::default()
+        };
+        let world = World::new(world)?;
+        world.write(&settings.data, |_| ())?;
+        let customers: Vec<_> = (0..CUSTOMERS).map(|index| world.customer(index)).collect();
+        let ground = Ground::up(&settings).await?;
+        let gateways = local::gateways_in(&settings.dir)?;
         let config = config::read(&self.dir.join("cluster/operator.toml"))?;
         let operator = Operator::new(&config)?;
         let mut orders = Orders::in_the_calm(operator.clone(), Archive::open(&config)?).await?;
         ground.nodes.iter().try_for_each(|node| disk::snapshot(&node.data_dir))?;
 
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
-        let strikes = plan::draw(&mut rng, &ground.nodes, self.length);
+        let strikes = draw(&mut rng, &ground.nodes, self.length);
         let histories = ["load.jsonl", "patrol.jsonl"].map(|name| self.dir.join(name));
-        let patrol = Patrol::start(ground.gateways.clone(), customers.clone(), PATROL_PACE)?;
-        let load =
-            self.load(ground.gateways.clone(), customers.iter().copied().collect(), histories[0].clone());
+        let patrol = Patrol::start(gateways.clone(), customers.clone(), PATROL_PACE)?;
+        let load = self.load(gateways.clone(), customers.iter().copied().collect(), histories[0].clone());
         let (began, mut runs) = (Instant::now(), 0);
         let faults = try_join_all(strikes.iter().map(async |strike| {
             sleep(strike.at).await;
@@ -97,7 +111,7 @@ impl Campaign {
         };
 
         ground.recover().await?;
-        full_answers(&ground.gateways, customers[0]).await?;
+        full_answers(&gateways, customers[0]).await?;
         patrol.finish(&histories[1]).await?;
         let check = check::check(&orders.archive, &histories, Duration::ZERO).await?;
         Ok(Report { faults: strikes.len(), runs, load, check })
@@ -115,7 +129,12 @@ impl Campaign {
                 ),
             ],
             limits: self.limits,
-            ..Ground::settings(&self.dir, self.program.clone(), self.seed)
+            dir: self.dir.join("cluster"),
+            data: self.dir.join("data"),
+            program: self.program.clone(),
+            replicas: 2,
+            seed: Some(self.seed),
+            ..Settings::default()
         }
     }
 

@@ -13,9 +13,9 @@ use crate::relay::Flow;
 const MEAN_GAP_S: f64 = 1.0;
 /// A node is left alone for this long after a fault.
 const RESPITE: Duration = Duration::from_secs(1);
-/// Scoring depends on these the most, and the members' nodes would otherwise outnumber them.
 /// Shorter than the default, so that a campaign has time to see leases run out.
 pub const LEASE: Duration = Duration::from_secs(15);
+/// Scoring depends on these the most, and the members' nodes would otherwise outnumber them.
 const ROLES: [Role; 8] = {
     use Role::*;
     [Gateway, Gateway, Embedder, Embedder, Embedder, Trainer, Coordinator, Ledger]
@@ -39,7 +39,6 @@ pub struct Strike {
     pub at: Duration,
     pub lasts: Duration,
     pub fault: Fault,
-    /// All are of one member.
     pub nodes: Vec<LocalNode>,
 }
 

@@ -7,6 +7,7 @@ mod flood;
 mod hijack;
 mod record;
 mod simulate;
+mod strike;
 
 use std::path::PathBuf;
 
@@ -24,6 +25,8 @@ enum Command {
     Attack(attack::Attack),
     /// Start a consortium, strike it with random faults under load, and check every promise
     Campaign(campaign::Campaign),
+    /// Strike a running trial cluster with one fault, or with random ones, and log them for the audit
+    Strike(strike::Strike),
     /// Flood one node of a running trial cluster, using another member's keys
     Flood(flood::Flood),
     /// Train a running trial cluster once, and write down every embedding and gradient that crosses the wire
@@ -61,6 +64,7 @@ async fn main() {
     let result = match Command::parse() {
         Command::Attack(attack) => attack.run().await,
         Command::Campaign(campaign) => campaign.run().await,
+        Command::Strike(strike) => strike.run().await,
         Command::Flood(flood) => flood.run().await,
         Command::Record(record) => record.run().await,
         Command::Hijack(hijack) => hijack.run().await,

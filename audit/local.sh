@@ -1,0 +1,68 @@
+#!/usr/bin/env bash
+# The whole audit on one machine: audit/local.sh [SEED [RATE [ROUNDS]]]
+# It takes the steps that a person takes on several machines, and has the lab cause the faults.
+set -euo pipefail
+seed=${1:-1} rate=${2:-1000} rounds=${3:-1}
+PATH=$(realpath "${BIN:-target/release}"):$PATH
+cd "$(mktemp -d -t tribunal-audit-XXXX)"
+echo "A failure leaves the record and the nodes' logs in $PWD"
+
+world=(--customers 20000 --seed "$seed")
+# Small steps make a training long enough to be struck.
+charter=(--seed "$seed" --set learning.step_rows=32 --set learning.commit_steps=8 --set gates.min_auc=0.7)
+members=(bank insurer payroll retailer telecom)
+
+strike() { tribunal-lab strike --dir trial "$@" >>faults.jsonl; }
+await() { until "$@"; do sleep 0.05; done; }
+# A roll-out may have to wait for the lease of a gateway that was killed.
+within_patience() { timeout 300 bash -c "$(declare -f await "$1"); await $*"; }
+more_orders_than() { [ "$(cat record/orders.jsonl 2>/dev/null | wc -l)" -gt "$1" ]; }
+next_order() { within_patience more_orders_than "$(cat record/orders.jsonl 2>/dev/null | wc -l)"; }
+is_training() { tribunal status --dir trial | grep -q ': training. Step [1-9]'; }
+is_resting() { [ -e record/resting ]; }
+rest() { : >night && within_patience is_resting; }
+night() { audit world "${world[@]}" --night "$1" --data data && echo "$1" >night; }
+
+night 0
+tribunal up --dir trial --data data --detach --tls "${charter[@]}"
+trap 'tribunal down --dir trial' EXIT
+# Job control, so that the recorder hears the interrupt that ends it.
+set -m
+audit record --tribunal "$(command -v tribunal)" --dir trial --customers 20000 --rate "$rate" --night night --clock 127.0.0.1:0 --out record &
+recorder=$!
+trap 'kill $recorder 2>/dev/null; tribunal down --dir trial' EXIT
+
+next_order
+within_patience is_training
+member=${members[seed % 5]}
+strike pause 10 "$member-trainer" "$member-embedder"
+sleep 3
+rest
+strike kill 45.5 ledger coordinator
+night 2
+next_order
+
+everything=(kill wipe old-disk)
+for ((round = 0; round < rounds; round++)); do
+  rest
+  night $(((round + 1) % 2))
+  strike random 60 --seed $((seed * 100 + round))
+  strike pause 3 "${members[round % 5]}-embedder" "${members[(round + 2) % 5]}-embedder"
+  strike "${everything[(seed + round) % 3]}" 1
+  strike random 20 --seed $((seed * 100 + 50 + round)) gateway coordinator ledger
+done
+sleep 35
+next_order
+kill -INT $recorder && wait $recorder
+
+sleep 6 # The gateways' last decisions reach the store within this.
+audit decisions --tribunal "$(command -v tribunal)" --dir trial --record record
+tribunal doctor --dir trial >doctor.txt || { echo "a node did not come through: see doctor.txt" && exit 1; }
+! grep -l panicked trial/nodes/*.log || exit 1
+tribunal down --dir trial
+trap - EXIT
+cp faults.jsonl record/
+audit twins --tribunal "$(command -v tribunal)" "${world[@]}" --record record -- "${charter[@]}"
+audit check record
+echo "Every promise was put to the test, and held."
+rm -r "$PWD"
