@@ -9,6 +9,7 @@ the risk. Needs numpy, pandas, pyarrow, requests and scipy.
 
 import argparse
 import json
+import re
 import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -95,7 +96,7 @@ class Cluster:
 
     def publish(self, command, **replaced):
         self.files.write(self.data, **replaced)
-        self.command(command)
+        self.command(*command.split())
 
     def answers(self, rows=slice(None), explain=False):
         cluster, ids = json.loads((self.dir / "cluster.json").read_text()), self.files.ids[rows].astype(str).tolist()
@@ -271,7 +272,24 @@ def codes(files):
         show(f"-9 at {name}: honest customers alerted", *honest, digits=2)
 
 
-STUDIES = {study.__name__: study for study in (replay, first_version, nights, codes)}
+def year(files):
+    """An honest year of nightly refits, with new towers every 30 nights, in which late payments age out."""
+    late = [(table, name) for table in files.tables.values() for name in table if re.fullmatch(OPTIONS.late, name)]
+    assert late, "no column of late payments has a name that matches --late"
+    # Each member forgets a customer's late payments on a night of its own, and none is ever added.
+    forgotten = {id(table): files.dice.integers(1, OPTIONS.ageing + 1, len(table)) for table in files.tables.values()}
+    if OPTIONS.together:
+        forgotten = dict.fromkeys(forgotten, next(iter(forgotten.values())))
+    with trained(files) as cluster:
+        for night in range(1, OPTIONS.nights + 1):
+            for table, name in late:
+                table[name] = table[name].mask((forgotten[id(table)] == night) & (table[name] > 0).fillna(False), 0)
+            cluster.publish("train" if night % 30 == 0 else "refresh --refit")
+            if night % 30 in (0, 29):
+                show(f"night {night}: honest customers alerted", cluster.alerted(), digits=2)
+
+
+STUDIES = {study.__name__: study for study in (replay, first_version, nights, codes, year)}
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("tribunal")
 parser.add_argument("data", type=Path)
@@ -281,6 +299,10 @@ parser.add_argument("--liar", default="telecom")
 parser.add_argument("--distinct-donors", action="store_true", help="give each victim the next donor in line")
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--correlation", type=float, default=0.95, help="between a customer's row and its renewal")
+parser.add_argument("--late", default=r"PAY_\d", help="a pattern for the columns that count late payments")
+parser.add_argument("--ageing", type=int, default=730, help="the nights within which every late payment ages out")
+parser.add_argument("--together", action="store_true", help="a customer's late payments age out at every member at once")
+parser.add_argument("--nights", type=int, default=365)
 parser.add_argument("--only", nargs="+", choices=STUDIES, default=STUDIES)
 OPTIONS = parser.parse_args()
 for name in OPTIONS.only:

@@ -2,6 +2,7 @@
 //! to carry them out in an [`Arena`], and tallies the answers beside those of the honest run.
 
 mod catalogue;
+mod framing;
 mod lies;
 pub mod live;
 mod poison;
@@ -18,6 +19,7 @@ use serde::Serialize;
 
 pub use self::{
     catalogue::{ATTACKS, Aim, Attack, REPLAY},
+    framing::{FRAMINGS, Framer},
     lies::{Lie, Plot},
     poison::Poison,
     scene::{Scene, charter_of},
