@@ -86,17 +86,23 @@ class Files:
         return old.where(old.isna(), pd.array(new).astype(column.dtype)).array
 
 
+def tribunal(*arguments):
+    """Returns the command's progress and warnings."""
+    done = subprocess.run([OPTIONS.tribunal, *map(str, arguments)], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    return done.stderr
+
+
 class Cluster:
     def __init__(self, files, folder):
         self.files, self.data, self.dir = files, folder / "data", folder / "cluster"
 
     def command(self, *arguments):
-        done = subprocess.run([OPTIONS.tribunal, *map(str, arguments), "--dir", self.dir], capture_output=True, text=True)
-        assert done.returncode == 0, done.stderr
+        return tribunal(*arguments, "--dir", self.dir)
 
     def publish(self, command, **replaced):
         self.files.write(self.data, **replaced)
-        self.command(*command.split())
+        return self.command(*command.split())
 
     def answers(self, rows=slice(None), explain=False):
         cluster, ids = json.loads((self.dir / "cluster.json").read_text()), self.files.ids[rows].astype(str).tolist()
@@ -272,6 +278,40 @@ def codes(files):
         show(f"-9 at {name}: honest customers alerted", *honest, digits=2)
 
 
+def graders(files):
+    """The liar grades, and changes its grader with new towers: once honestly, and once while it replays."""
+    raw = files.tables[OPTIONS.liar]
+    graded = lambda columns: grade(files, raw[columns])
+    first, second, poor = graded(list(raw)), graded(list(raw)[: len(raw.columns) * 2 // 3]), graded(list(raw)[::-2][:2])
+    with trained(files) as cluster:
+        for name, table in {"to a grader": first, "to a second": second, "to a poor one": poor, "back": first}.items():
+            files.tables[OPTIONS.liar] = table
+            warned = "new towers" in cluster.publish(f"train --accept-data-change {OPTIONS.liar}")
+            honest = [cluster.alerted()]
+            cluster.publish("refresh --refit")
+            show(f"{name}{', with a warning' * warned}: alerted, and a night later", *honest, cluster.alerted(), digits=2)
+        plot = Plot(cluster)
+        victims = files.applicants = plot.declined[: sizes(files)["1%"]]
+        for way, (command, table) in {"a refresh": ("refresh", first), "a change of grader": ("train", second)}.items():
+            for name, quantile in DONORS.items():
+                lie = table.copy()
+                lie.iloc[victims, 0] = int(table["grade"].dropna().quantile(quantile, interpolation="lower"))
+                warned = "new towers" in cluster.publish(command, **{OPTIONS.liar: lie})
+                show(f"{name} donor, by {way}{', with a warning' * warned}", cluster.alerted(victims, OPTIONS.liar))
+                cluster.command("rollback")
+
+
+def grade(files, table):
+    with tempfile.TemporaryDirectory() as folder:
+        raw, labels, grader, graded = (Path(folder) / name for name in ("raw.parquet", "labels.parquet", "grader", "graded.parquet"))
+        table.reset_index().to_parquet(raw)
+        files.outcomes.dropna().reset_index().to_parquet(labels)
+        tribunal("grade", "fit", "--table", raw, "--labels", labels, "--label-epsilon", "off", "--out", grader)
+        tribunal("grade", "apply", "--table", raw, "--grader", grader, "--out", graded)
+        grades = pd.read_parquet(graded).astype({"customer_id": files.ids.dtype})
+        return grades.set_index("customer_id").convert_dtypes().reindex(files.ids)
+
+
 def year(files):
     """An honest year of nightly refits, with new towers every 30 nights, in which late payments age out."""
     late = [(table, name) for table in files.tables.values() for name in table if re.fullmatch(OPTIONS.late, name)]
@@ -289,7 +329,7 @@ def year(files):
                 show(f"night {night}: honest customers alerted", cluster.alerted(), digits=2)
 
 
-STUDIES = {study.__name__: study for study in (replay, first_version, nights, codes, year)}
+STUDIES = {study.__name__: study for study in (replay, first_version, nights, codes, graders, year)}
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("tribunal")
 parser.add_argument("data", type=Path)

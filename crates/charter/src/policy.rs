@@ -27,6 +27,8 @@ pub struct Policy {
     pub reduced_limit: f64,
     /// For this long after a member was last present, answers are acted on as if it still were.
     pub absence_grace_seconds: u32,
+    /// A `replay` or an `anomaly` is raised in at most this many versions in a row, and then ends.
+    pub alert_versions: u16,
 }
 
 /// What becomes of an application that one member could have swayed.
@@ -59,6 +61,7 @@ impl Default for Policy {
             max_surcharge: 0.6,
             reduced_limit: 0.25,
             absence_grace_seconds: 0,
+            alert_versions: 30,
         }
     }
 }
@@ -78,6 +81,11 @@ impl Policy {
             (0.0..1.0).contains(&self.reduced_limit),
             "policy.reduced_limit",
             "must be at least 0 and less than 1",
+        )?;
+        require(
+            (1..=10_000).contains(&self.alert_versions),
+            "policy.alert_versions",
+            "must be from 1 to 10000",
         )?;
         require(
             self.absence_grace_seconds <= MAX_GRACE_SECONDS,

@@ -17,5 +17,5 @@ pub use draws::{Draw, DrawNote};
 pub use nights::{Nights, Tonight};
 pub use record::{Next, Phase, Record, Rejection, Serving};
 pub use reports::{ReportEntry, StoredReport};
-pub use run::{Commit, Ingested, Inputs, Job, Order, Outcome, Reply, Run, Stage};
+pub use run::{Clearance, Commit, Ingested, Inputs, Job, Order, Outcome, Reply, Run, Stage};
 pub use time::{Moment, UnchangedTimer};

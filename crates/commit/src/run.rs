@@ -1,6 +1,6 @@
 use std::{collections::BTreeMap, fmt};
 
-use charter::{Candidate, Digest, MemberSet, RunId, Step, Version};
+use charter::{Candidate, CustomerId, Digest, MemberId, MemberSet, RunId, Step, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::StoredReport;
@@ -12,12 +12,28 @@ pub struct Order {
     pub job: Job,
     /// The members whose data may differ from the served version's in any way, for this run alone.
     pub accepted_changes: MemberSet,
+    pub cleared: Option<Clearance>,
     pub cancelled: bool,
+}
+
+/// Alerts on one member that the bank has looked into, and that a run is to end.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Clearance {
+    pub member: MemberId,
+    /// If there are none, it covers everyone.
+    pub customers: Vec<CustomerId>,
+    /// Whether it covers the member's withdrawn records, in place of its replays and anomalies.
+    pub withdrawals: bool,
+}
+
+impl Clearance {
+    /// The ledger's record must stay small.
+    pub const MAX_CUSTOMERS: usize = 100;
 }
 
 impl Order {
     pub fn new(run: RunId, job: Job) -> Self {
-        Self { run, job, accepted_changes: MemberSet::EMPTY, cancelled: false }
+        Self { run, job, accepted_changes: MemberSet::EMPTY, cleared: None, cancelled: false }
     }
 }
 
@@ -46,6 +62,7 @@ pub struct Run {
     pub job: Job,
     #[serde(default)]
     pub accepted_changes: MemberSet,
+    pub cleared: Option<Clearance>,
     pub charter: Digest,
     /// Random, and kept from the members. It blinds the digest of the run's heads.
     #[serde(default)]
@@ -161,6 +178,7 @@ impl Run {
             id: order.run,
             job: order.job,
             accepted_changes: order.accepted_changes,
+            cleared: order.cleared.clone(),
             charter,
             nonce: Digest::default(),
             inputs: None,

@@ -3,8 +3,11 @@
 //! A run starts from the history of the served version. So a rollback takes the history back too, and a
 //! candidate that is never published leaves no mark on it.
 
+use std::collections::BTreeSet;
+
 use charter::{Manifest, Row};
 use cluster::{blocking, store::unless_lost};
+use commit::Clearance;
 use data::Roster;
 use model::alerts::History;
 use rayon::prelude::*;
@@ -39,7 +42,16 @@ impl Attempt<'_> {
             self.leader.update(move |record| record.run_mut().warn(&bank, &warning)).await;
         }
         let empty = || History::empty(self.layout.members().len(), pinned.roster.len());
-        Ok(found.map_or_else(empty, |(_, history)| history))
+        let mut history = found.map_or_else(empty, |(_, history)| history);
+        if let Some(Clearance { member, customers, withdrawals }) = self.pinned(|run| run.cleared.clone()) {
+            let rows: BTreeSet<_> = customers.iter().filter_map(|&id| pinned.roster.row(id)).collect();
+            let is_chosen = |row| customers.is_empty() || rows.contains(&row);
+            match withdrawals {
+                true => history.clear_withdrawals(member, is_chosen),
+                false => history.clear_alerts(member, is_chosen),
+            }
+        }
+        Ok(history)
     }
 
     pub async fn keep_alert_history(&self, manifest: &Manifest, history: History) -> Result<(), RunError> {

@@ -4,11 +4,11 @@ use bundle::{SealedRows, Subject};
 use bytes::Bytes;
 use charter::{Contents, Digest, Manifest, MemberId, Seal, Secret};
 use cluster::{blocking, wire};
-use commit::Reply;
+use commit::{Job, Reply};
 use data::Roster;
 use model::{
     Heads,
-    alerts::{self, Alerts, Examined, History, Raised, Records},
+    alerts::{self, Alerts, Examined, History, Raised, Records, Terms},
 };
 use tokio::sync::Semaphore;
 
@@ -74,9 +74,10 @@ impl Attempt<'_> {
         });
         let (seals, examined, held_out, trained): (_, Vec<_>, _, Vec<_>) =
             examine.await?.into_iter().collect::<Result<_, _>>()?;
-        let cutoff = self.leader.hub.charter().cutoff;
+        let new_towers = matches!(self.pinned(|run| run.job), Job::Train { .. });
+        let terms = Terms::new(self.leader.hub.charter(), new_towers);
         let raise = move || {
-            let Raised { alerts, warnings } = alerts::raise(&examined, cutoff, &mut history);
+            let Raised { alerts, warnings } = alerts::raise(&examined, terms, &mut history);
             (alerts.into_iter().flat_map(Alerts::to_bytes).collect::<Bytes>(), warnings, history)
         };
         let (alerts, warnings, history) = blocking(raise).await;

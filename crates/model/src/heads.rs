@@ -8,12 +8,12 @@
 
 use std::ops::Range;
 
-use charter::{Disclosure, Epsilon, MAX_FIELDS, MAX_MEMBERS, MemberId, Secret, Step};
+use charter::{Disclosure, Epsilon, MAX_MEMBERS, MemberId, Secret, Step};
 use rayon::prelude::*;
 
 use crate::{
     Layout, Plan, Schedule,
-    alerts::{Alerts, Scale},
+    alerts::{Alerts, OwnHead},
     drivers::{self, Drivers},
     embeddings::{Embeddings, Replies},
     fields::{Applications, FieldInputs, Fields},
@@ -63,17 +63,18 @@ pub struct Heads {
     base_log_odds: f32,
     /// By member. They describe the heads that the towers trained through, and the refit leaves them alone.
     slopes: Vec<Vec<f32>>,
-    /// For each member, how it moved its panels on the refit's rows. Only the alerts use them.
-    scales: Vec<Scale>,
+    /// For each member, a head that hears nobody else. Only the alerts use them.
+    own_heads: Vec<OwnHead>,
     /// There are none before the refit.
     fields: Fields,
 }
 
 impl Heads {
     fn new(layout: Layout, networks: Vec<Network>, base_log_odds: f32) -> Self {
-        let (slopes, scales) = (slopes::of_sum_head(&layout), vec![Scale::UNIT; layout.members().len()]);
+        let slopes = slopes::of_sum_head(&layout);
+        let own_heads = layout.members().iter().map(|member| OwnHead::unfitted(&layout, member)).collect();
         let (lanes, fields) = (HeadLanes::new(&layout, &networks), Fields::default());
-        Self { lanes, layout, networks, base_log_odds, slopes, scales, fields }
+        Self { lanes, layout, networks, base_log_odds, slopes, own_heads, fields }
     }
 
     /// Heads that have learned nothing yet.
@@ -116,11 +117,6 @@ impl Heads {
         risks.iter_mut().for_each(|score| *score = sigmoid(*score));
     }
 
-    /// The same as [`Self::customer_risks`], in log-odds.
-    pub(crate) fn customer_scores(&self, embeddings: &[&[u8]], scores: &mut [f32]) {
-        self.score_lanes(embeddings, &[0.0; MAX_FIELDS], scores);
-    }
-
     fn score_lanes(&self, embeddings: &[&[u8]], fields: &FieldInputs, scores: &mut [f32]) {
         assert!(embeddings.len() == self.layout.members().len() && scores.len() == self.networks.len());
         self.lanes.score(&self.layout, embeddings, fields, scores);
@@ -135,8 +131,8 @@ impl Heads {
         self.base_log_odds
     }
 
-    pub(crate) fn scale(&self, member: MemberId) -> Scale {
-        self.scales[member.index()]
+    pub(crate) fn own_head(&self, member: MemberId) -> &OwnHead {
+        &self.own_heads[member.index()]
     }
 
     /// Each panel's probability of default, row by row.
@@ -243,8 +239,9 @@ impl Heads {
         };
         let networks = self.networks.into_par_iter().enumerate().map(refit).collect();
         let heads = Self { slopes: self.slopes, fields, ..Self::new(self.layout, networks, base_log_odds) };
-        let measure = |(member, table): (_, &&[u8])| Scale::measure(&heads, member, table);
-        Self { scales: heads.layout.members().iter().zip(tables).map(measure).collect(), ..heads }
+        let fit =
+            |(at, table): (_, &&[u8])| OwnHead::fit(&heads.layout, MemberId(at as u8), table, true_labels);
+        Self { own_heads: tables.par_iter().enumerate().map(fit).collect(), ..heads }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -256,7 +253,7 @@ impl Heads {
         self.fields.write(&mut writer);
         for member in self.layout.members().iter() {
             writer.vector(&slopes_name(member), self.slopes(member));
-            self.scale(member).write(member, &mut writer);
+            self.own_head(member).write(member, &mut writer);
         }
         writer.finish()
     }
@@ -271,11 +268,11 @@ impl Heads {
         let networks = networks.collect::<Result<_, WeightsError>>()?;
         let slopes = |member| reader.vector(&slopes_name(member), layout.embedding_bytes(member));
         let slopes = layout.members().iter().map(slopes).collect::<Result<_, _>>()?;
-        let scales = layout.members().iter().map(|member| Scale::read(member, &reader));
-        let scales = scales.collect::<Result<_, _>>()?;
+        let own_heads = layout.members().iter().map(|member| OwnHead::read(layout, member, &reader));
+        let own_heads = own_heads.collect::<Result<_, _>>()?;
         Ok(Self {
             slopes,
-            scales,
+            own_heads,
             fields,
             ..Self::new(layout.clone(), networks, reader.number(BASE_LOG_ODDS)?)
         })

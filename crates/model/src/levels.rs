@@ -50,6 +50,11 @@ impl Levels {
         self.nearest[usize::from(byte)]
     }
 
+    /// What the heads read each byte as.
+    pub(crate) fn values(&self) -> [f32; 256] {
+        self.nearest.map(decode_embedding)
+    }
+
     /// The byte to send for a value from -1 to 1. The dither is added first, in units of one level.
     pub(crate) fn round(&self, value: f32, dither: f32) -> u8 {
         self.byte(self.index_of(value, dither))

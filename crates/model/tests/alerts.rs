@@ -5,13 +5,13 @@ use std::sync::LazyLock;
 use charter::{Charter, Disclosure, Member, MemberId, MemberSet, PublicKey, Row, Secret};
 use model::{
     Heads, Layout,
-    alerts::{Alerts, Examined, History, Records, raise},
+    alerts::{Alerts, Examined, History, Records, Terms, Warning, raise},
     verdict::{Rule, Standing},
 };
 use proptest::prelude::*;
 
 const ROWS: usize = 10_000;
-const CUTOFF: f64 = 0.2;
+const TERMS: Terms = Terms { cutoff: 0.2, lifetime: 30, new_towers: false };
 const MEMBERS: usize = 5;
 const LIAR: MemberId = MemberId(2);
 const HONEST: MemberId = MemberId(1);
@@ -54,14 +54,24 @@ struct World<'a> {
     /// How risky each member finds each customer, as a standard normal.
     opinions: Vec<Vec<f32>>,
     history: History,
+    terms: Terms,
     nights: usize,
+    /// Of the latest version.
+    warnings: Vec<(MemberId, Warning)>,
 }
 
 impl<'a> World<'a> {
     fn new(heads: &'a Heads) -> Self {
         let opinions = |member| (0..ROWS).map(|row| 0.7 * (risk(row) + noise(row, member, 0))).collect();
         let opinions = (0..MEMBERS).map(opinions).collect();
-        Self { heads, opinions, history: History::empty(MEMBERS, ROWS), nights: 0 }
+        Self {
+            heads,
+            opinions,
+            history: History::empty(MEMBERS, ROWS),
+            terms: TERMS,
+            nights: 0,
+            warnings: Vec::new(),
+        }
     }
 
     /// In each mode, a world whose first, honest version has been published.
@@ -94,7 +104,25 @@ impl<'a> World<'a> {
         let examine = |(member, embeddings): (u8, &Vec<u8>)| {
             Examined::new(self.heads, MemberId(member), embeddings, Records::from_fn(rows, |_| true), 1)
         };
-        raise(&(0..).zip(embeddings).map(examine).collect::<Vec<_>>(), CUTOFF, &mut self.history).alerts
+        let raised =
+            raise(&(0..).zip(embeddings).map(examine).collect::<Vec<_>>(), self.terms, &mut self.history);
+        self.warnings = raised.warnings;
+        raised.alerts
+    }
+
+    fn publish_with_new_towers(&mut self) -> Vec<Alerts> {
+        self.terms.new_towers = true;
+        let alerts = self.publish();
+        self.terms.new_towers = false;
+        alerts
+    }
+
+    /// The liar's opinions become grades from -7 to 7, under a grader that is so correlated with the last.
+    fn change_grader(&mut self, correlation: f32) {
+        for (row, opinion) in self.opinions[LIAR.index()].iter_mut().enumerate() {
+            let new = correlation * *opinion + (1.0 - correlation.powi(2)).sqrt() * noise(row, 98, 0);
+            *opinion = 0.375 * (new / 0.375).round().clamp(-7.0, 7.0);
+        }
     }
 
     /// Each member's opinion of a tenth of the customers moves a little.
@@ -227,6 +255,81 @@ fn a_leap_stays_alerted_until_it_is_taken_back_or_borne_out_or_has_faded() {
 }
 
 #[test]
+fn an_alert_lasts_thirty_versions_and_a_further_leap_starts_it_afresh() {
+    for mut world in World::published() {
+        let victims = victims(100);
+        let (steady, deepened) = victims.split_at(50);
+        world.set(LIAR, &victims, |_| GOOD);
+        for version in 1..=62 {
+            if version == 30 {
+                world.set(LIAR, deepened, |_| STRONGEST);
+            }
+            let alerts = world.publish();
+            assert_eq!(replayed(&alerts, steady), f64::from(version <= 30), "version {version}");
+            assert_eq!(replayed(&alerts, deepened), f64::from(version < 60), "version {version}");
+            // The deepened ones were anomalies too, as were a few honest customers.
+            assert!(version < 60 || alerts.iter().all(|alerts| alerts.is_empty()), "version {version}");
+        }
+    }
+}
+
+#[test]
+fn clearing_an_alert_accepts_only_what_the_bank_saw() {
+    for mut world in World::published() {
+        let victims = victims(18);
+        let [cleared, deepened, others] = [0, 6, 12].map(|start| &victims[start..start + 6]);
+        world.set(LIAR, &victims, |_| GOOD);
+        world.publish();
+        world.history.clear_alerts(LIAR, |row| !others.contains(&(row.0 as usize)));
+        world.set(LIAR, deepened, |_| STRONGEST);
+        for _ in 0..2 {
+            let alerts = world.publish();
+            assert_eq!([cleared, deepened, others].map(|rows| replayed(&alerts, rows)), [0.0, 1.0, 1.0]);
+        }
+    }
+}
+
+#[test]
+fn honest_alerts_stay_few_through_a_year_in_which_one_customer_in_twenty_recovers() {
+    let mut world = World::published().next().unwrap();
+    for recovering in victims(ROWS / 20).chunks(2).chain([&[][..]].repeat(115)) {
+        world.set(HONEST, recovering, |_| GOOD);
+        assert_few(&world.publish(), &everyone_but(&[]));
+    }
+}
+
+#[test]
+fn a_new_grader_raises_no_flood_and_the_next_replay_is_caught() {
+    for (world, correlation) in World::published().flat_map(|it| [0.9, 0.7, 0.3].map(|by| (it.clone(), by))) {
+        let (mut world, victims) = (world, victims(100));
+        world.change_grader(correlation);
+        assert_few(&world.publish_with_new_towers(), &everyone_but(&[]));
+        assert_few(&world.publish(), &everyone_but(&[]));
+        world.set(LIAR, &victims, |_| STRONGEST);
+        assert!(replayed(&world.publish(), &victims) > 0.95, "{correlation}");
+    }
+}
+
+#[test]
+fn a_new_grader_hides_no_replay_without_a_warning_and_ends_no_alert() {
+    for world in World::published() {
+        for (correlation, donor) in [(1.0, GOOD), (0.9, STRONGEST), (0.7, GOOD), (0.0, STRONGEST)] {
+            let (mut world, victims) = (world.clone(), victims(200));
+            let (earlier, tonights) = victims.split_at(100);
+            world.set(LIAR, earlier, |_| donor);
+            world.publish();
+            world.change_grader(correlation);
+            world.set(LIAR, &victims, |_| donor);
+            let alerts = world.publish_with_new_towers();
+            let is_warned = matches!(world.warnings[..], [(LIAR, Warning::Overhaul { .. })]);
+            assert!(replayed(&alerts, earlier) > 0.9, "{correlation}");
+            assert!(is_warned || replayed(&alerts, tonights) > 0.95, "{correlation}");
+            assert!(!is_warned || correlation < 1.0);
+        }
+    }
+}
+
+#[test]
 fn small_steps_add_up_to_a_leap() {
     for mut world in World::published() {
         let (victims, honest) = (victims(100), world.opinions[LIAR.index()].clone());
@@ -247,7 +350,9 @@ fn a_liar_that_fakes_change_everywhere_raises_its_threshold_only_so_far() {
         let (victims, decoys) = (victims(100), Vec::from_iter((0..ROWS).filter(|&row| risk(row) < 0.0)));
         world.set(LIAR, &decoys, |_| 3.0);
         world.set(LIAR, &victims, |_| STRONGEST);
-        assert_eq!(replayed(&world.publish(), &victims), 1.0);
+        assert_eq!(replayed(&world.clone().publish(), &victims), 1.0);
+        world.publish_with_new_towers();
+        assert!(matches!(world.warnings[..], [(LIAR, Warning::Overhaul { .. })]));
     }
 }
 

@@ -12,7 +12,7 @@ use lab::{
     attack::{Scene, Sheet, Trained},
     rivals::TopLayer,
 };
-use model::alerts::{Examined, History, Records, raise};
+use model::alerts::{Examined, History, Records, Terms, raise};
 
 fn main() -> Result<()> {
     let rows: usize = std::env::args().nth(1).context("usage: alerts ROWS [rich]")?.parse()?;
@@ -32,16 +32,14 @@ fn main() -> Result<()> {
     let examined: Vec<_> = scene.charter.everyone().iter().zip(&sheets).map(examine).collect();
     println!("examined each member in {:.1?}", began.elapsed());
 
+    let terms = Terms::new(&scene.charter, false);
     let mut history = History::empty(examined.len(), rows);
-    raise(&examined, scene.charter.cutoff, &mut history);
+    raise(&examined, terms, &mut history);
     let (file, began) = (history.into_bytes(), Instant::now());
     let same_rows: Vec<_> = (0..rows as u32).map(|row| Some(Row(row))).collect();
     let mut history = History::from_bytes(&file, examined.len(), rows)?.reordered(&same_rows);
-    let alerted = raise(&examined, scene.charter.cutoff, &mut history)
-        .alerts
-        .iter()
-        .filter(|alerts| !alerts.is_empty())
-        .count();
+    let alerted =
+        raise(&examined, terms, &mut history).alerts.iter().filter(|alerts| !alerts.is_empty()).count();
     let megabytes = history.into_bytes().len() >> 20;
     println!(
         "read {megabytes} MB of history, raised {alerted} alerts and wrote it in {:.1?}",

@@ -5,7 +5,10 @@ use std::sync::LazyLock;
 use charter::{Epsilon, MemberId, MemberSet};
 use data::synth::Settings;
 use lab::{
-    attack::{ATTACKS, Aim, Baseline, InProcess, Outcome, Plot, Scene, Sheet, Tally, Trained, Trial},
+    attack::{
+        ATTACKS, Aim, Baseline, FRAMINGS, Framer, InProcess, Outcome, Plot, Scene, Sheet, Tally, Trained,
+        Trial,
+    },
     privacy::{FeatureLeak, LabelLeak, bound},
     rivals::TopLayer,
 };
@@ -36,6 +39,15 @@ fn no_attack_by_any_member_gets_a_flip_certified_and_replays_are_alerted() {
         let tally: Tally = trials.iter().filter(|trial| trial.attack == name).map(|trial| trial.tally).sum();
         assert!(tally.share(tally.detected) > 0.85, "{name}: {tally:?}");
     }
+}
+
+#[test]
+fn a_liar_that_knows_the_labels_and_a_members_values_cannot_frame_it() {
+    let (honest, liar, victim) = (Trained::honestly(&SCENE, TopLayer::Tribunal), MemberId(2), MemberId(1));
+    FRAMINGS.par_iter().for_each(|&(name, script)| {
+        let alerted = Framer::new(&honest, liar, victim, script).alerted(&honest);
+        assert!(alerted.iter().all(|&share| share < 0.01), "{name}: {alerted:?}");
+    });
 }
 
 /// This is outside the promise, and shows that the count above could have been other than zero.

@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use charter::{Digest, Epsilon, MemberSet, RunId, Version};
 use cluster::{folders, wire};
-use commit::{Job, Order, Outcome, Run, Stage};
+use commit::{Clearance, Job, Order, Outcome, Run, Stage};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -35,6 +35,14 @@ pub struct Published {
     pub warning: Option<String>,
 }
 
+/// What the operator has looked into, and lets a run pass.
+#[derive(Clone, Default)]
+pub struct Waivers {
+    /// The run does not stop at changes in these members' data.
+    pub accepted_changes: MemberSet,
+    pub cleared: Option<Clearance>,
+}
+
 impl Operator {
     /// Has `job` carried out, and waits through any fault until its version is served. Training
     /// attaches to an active run, and other jobs wait for it to end. `report` hears of progress,
@@ -44,17 +52,22 @@ impl Operator {
         job: Job,
         report: impl Fn(Result<&Training, &ReadError>),
     ) -> anyhow::Result<Published> {
-        self.run_accepting(job, MemberSet::EMPTY, report).await
+        self.run_waiving(job, Waivers::default(), report).await
     }
 
-    /// Like [`Self::run`], but the run that it orders does not stop at changes in these members' data.
-    pub async fn run_accepting(
+    /// Like [`Self::run`], but the run that it orders has these waivers.
+    pub async fn run_waiving(
         &self,
         job: Job,
-        accepted_changes: MemberSet,
+        waivers: Waivers,
         report: impl Fn(Result<&Training, &ReadError>),
     ) -> anyhow::Result<Published> {
-        let published = published(&self.follow(job, accepted_changes, report).await?)?;
+        let run = self.follow(job, &waivers, report).await?;
+        ensure!(
+            waivers.cleared.is_none() || run.cleared == waivers.cleared,
+            "another order came first; try again"
+        );
+        let published = published(&run)?;
         timeout(UPTAKE_PATIENCE, self.taken_up(published.version)).await.ok();
         Ok(published)
     }
@@ -65,7 +78,7 @@ impl Operator {
         report: impl Fn(Result<&Training, &ReadError>),
     ) -> anyhow::Result<Bytes> {
         ensure!(self.charter.privacy.label_epsilon != Epsilon::Off, LABELS_NOT_NOISY);
-        let run = self.follow(Job::ExportLabels, MemberSet::EMPTY, report).await?;
+        let run = self.follow(Job::ExportLabels, &Waivers::default(), report).await?;
         let Some(Outcome::Exported(digest)) = run.outcome else { return Err(failure(&run)) };
         Ok(self.store.load(&folders::exported_labels(run.id), digest).await?)
     }
@@ -74,7 +87,7 @@ impl Operator {
     async fn follow(
         &self,
         job: Job,
-        accepted_changes: MemberSet,
+        waivers: &Waivers,
         report: impl Fn(Result<&Training, &ReadError>),
     ) -> anyhow::Result<Run> {
         let (mut ordered, mut following) = (None, None);
@@ -95,7 +108,7 @@ impl Operator {
                             return ended.with_context(|| format!("the ledger no longer lists run {run}"));
                         }
                         None if seen.active().is_none() => {
-                            ordered = Some(self.order(job, accepted_changes, &seen).await?)
+                            ordered = Some(self.order(job, waivers.clone(), &seen).await?)
                         }
                         _ => report(Ok(&status.training)),
                     }
@@ -114,7 +127,7 @@ impl Operator {
     }
 
     /// Returns the number that the run will have, if this order is the one that the ledger took.
-    async fn order(&self, job: Job, accepted_changes: MemberSet, seen: &Seen) -> anyhow::Result<RunId> {
+    async fn order(&self, job: Job, waivers: Waivers, seen: &Seen) -> anyhow::Result<RunId> {
         let serving = &seen.record.serving;
         match job {
             Job::Train { .. } | Job::ExportLabels => {}
@@ -126,7 +139,8 @@ impl Operator {
                 ensure!(kept.contains(&to.0), "version {to} is not kept; choose one of {kept:?}");
             }
         }
-        let order = Order { accepted_changes, ..Order::new(seen.record.last_run().next(), job) };
+        let Waivers { accepted_changes, cleared } = waivers;
+        let order = Order { accepted_changes, cleared, ..Order::new(seen.record.last_run().next(), job) };
         // Whether this was written shows in the next look.
         self.ledger.put(ORDER, wire::json(&order), &[(ORDER, seen.order_revision)]).await.ok();
         Ok(order.run)

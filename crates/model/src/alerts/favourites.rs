@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use super::{
     Examined, others_view,
-    view::{Steps, deviations},
+    own_head::{Steps, deviations},
 };
 
 /// The other members find a customer risky if most of their views are above this.

@@ -1,16 +1,18 @@
 //! What the bank remembers from one version to the next, in order to find leaps and withdrawn records.
 
-use charter::Row;
+use std::collections::BTreeMap;
+
+use charter::{MemberId, Row};
 use rayon::prelude::*;
 
-use super::{Records, view::Steps};
+use super::{Records, lifetime::Age, own_head::Steps};
 use crate::tensors::{Reader, WeightsError, Writer};
 
 /// Troughs only calibrate the threshold, so they are kept for this many rows. A roster is in the order
 /// of a hash, so its first rows are a fair sample, and much the same one every night.
 const TROUGH_ROWS: usize = 1 << 18;
 
-/// It belongs to one version and that version's roster, and takes 18 bits for each member and customer.
+/// It belongs to one version and that version's roster, and takes 19 bits for each member and customer.
 #[derive(Clone, Debug, PartialEq)]
 pub struct History {
     pub(super) members: Vec<MemberHistory>,
@@ -22,12 +24,21 @@ pub(super) struct MemberHistory {
     pub peaks: Vec<Steps>,
     /// Likewise the safest view, for the first rows only.
     pub troughs: Vec<Steps>,
-    /// How far peaks and troughs fade before the next version is compared with them.
+    pub threshold: Steps,
+    /// How far the peaks, the troughs and the threshold fade before the next version is compared with them.
     pub fade: Steps,
     /// The records that the member holds in this version.
     pub records: Records,
     /// The records that it held in an earlier version, and not in this one.
     pub withdrawn: Records,
+    /// Its `replay` and `anomaly` alerts.
+    pub ages: BTreeMap<Row, Age>,
+}
+
+impl MemberHistory {
+    pub fn is_alerted(&self, row: usize) -> bool {
+        self.ages.get(&Row(row as u32)).is_some_and(|age| !age.has_ended())
+    }
 }
 
 impl History {
@@ -35,7 +46,34 @@ impl History {
     pub fn empty(members: usize, rows: usize) -> Self {
         let (peaks, troughs) = (vec![Steps::MIN; rows], vec![Steps::MAX; rows.min(TROUGH_ROWS)]);
         let (records, withdrawn) = (Records::none(rows), Records::none(rows));
-        Self { members: vec![MemberHistory { peaks, troughs, fade: 0, records, withdrawn }; members] }
+        Self {
+            members: vec![
+                MemberHistory {
+                    peaks,
+                    troughs,
+                    threshold: 0,
+                    fade: 0,
+                    records,
+                    withdrawn,
+                    ages: BTreeMap::new()
+                };
+                members
+            ],
+        }
+    }
+
+    /// Ends the member's `replay` and `anomaly` alerts on the rows that are chosen.
+    pub fn clear_alerts(&mut self, member: MemberId, is_chosen: impl Fn(Row) -> bool) {
+        let MemberHistory { ages, peaks, .. } = &mut self.members[member.index()];
+        for (row, age) in ages.iter_mut().filter(|&(&row, _)| is_chosen(row)) {
+            age.end(&mut peaks[row.0 as usize]);
+        }
+    }
+
+    /// Forgets that the member ever held the records that it has withdrawn, on the rows that are chosen.
+    pub fn clear_withdrawals(&mut self, member: MemberId, is_chosen: impl Fn(Row) -> bool + Sync) {
+        let MemberHistory { withdrawn, peaks, .. } = &mut self.members[member.index()];
+        *withdrawn = Records::from_fn(peaks.len(), |row| withdrawn.holds(row) && !is_chosen(Row(row as u32)));
     }
 
     /// Carries the history over to another roster. For each of its rows, `earlier` gives the same
@@ -49,12 +87,22 @@ impl History {
         let pick_records = |old: &Records| {
             Records::from_fn(earlier.len(), |row| earlier[row].is_some_and(|row| old.holds(row.0 as usize)))
         };
+        let mut later = vec![None; self.members[0].peaks.len()];
+        for (row, earlier) in (0..).map(Row).zip(earlier) {
+            earlier.inspect(|earlier| later[earlier.0 as usize] = Some(row));
+        }
         let reorder = |member: MemberHistory| MemberHistory {
             peaks: pick(&member.peaks, earlier, Steps::MIN),
             troughs: pick(&member.troughs, &earlier[..earlier.len().min(TROUGH_ROWS)], Steps::MAX),
+            threshold: member.threshold,
             fade: member.fade,
             records: pick_records(&member.records),
             withdrawn: pick_records(&member.withdrawn),
+            ages: member
+                .ages
+                .into_iter()
+                .filter_map(|(row, age)| Some((later[row.0 as usize]?, age)))
+                .collect(),
         };
         Self { members: self.members.into_iter().map(reorder).collect() }
     }
@@ -64,9 +112,15 @@ impl History {
         for (index, member) in self.members.into_iter().enumerate() {
             writer.integers(&format!("{index}.peaks"), &member.peaks);
             writer.integers(&format!("{index}.troughs"), &member.troughs);
+            writer.integers(&format!("{index}.threshold"), &[member.threshold]);
             writer.integers(&format!("{index}.fade"), &[member.fade]);
             writer.bits(&format!("{index}.records"), member.records.into_bytes());
             writer.bits(&format!("{index}.withdrawn"), member.withdrawn.into_bytes());
+            let mut aged = Records::none(member.peaks.len());
+            member.ages.keys().for_each(|row| aged.add(row.0 as usize));
+            let ages: Vec<_> = member.ages.values().flat_map(|age| [age.versions, age.view]).collect();
+            writer.bits(&format!("{index}.aged"), aged.into_bytes());
+            writer.integers(&format!("{index}.ages"), &ages);
         }
         writer.finish()
     }
@@ -75,9 +129,15 @@ impl History {
         let reader = Reader::new(bytes)?;
         let records = |name: String| reader.bits(&name, Records::bytes(rows)).map(Records);
         let read = |index| {
+            let aged = records(format!("{index}.aged"))?;
+            let aged: Vec<_> = (0..rows as u32).filter(|&row| aged.holds(row as usize)).map(Row).collect();
+            let ages = reader.integers(&format!("{index}.ages"), 2 * aged.len())?;
+            let ages = ages.as_chunks().0.iter().map(|&[versions, view]| Age { versions, view });
             Ok(MemberHistory {
+                ages: aged.into_iter().zip(ages).collect(),
                 peaks: reader.integers(&format!("{index}.peaks"), rows)?,
                 troughs: reader.integers(&format!("{index}.troughs"), rows.min(TROUGH_ROWS))?,
+                threshold: reader.integers(&format!("{index}.threshold"), 1)?[0],
                 fade: reader.integers(&format!("{index}.fade"), 1)?[0],
                 records: records(format!("{index}.records"))?,
                 withdrawn: records(format!("{index}.withdrawn"))?,

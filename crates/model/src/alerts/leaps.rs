@@ -1,29 +1,29 @@
 //! Customers whom a member finds much safer than it used to, while the other members do not.
 //!
 //! A *fall* is how far a member's view of a customer lies below its peak, the riskiest view that the
-//! member has held of them. It is a *leap* if it exceeds the other members' median fall by more than a
-//! threshold. This is Page's CUSUM test. Because the peak is remembered, a leap is found again in every
-//! later version, and small steps add up to one.
+//! member has held of them. It is a *leap* if it exceeds the member's threshold. This is Page's CUSUM test.
+//! Because the peak is remembered, a leap is found again in every later version, and small steps add up to one.
 //!
 //! Honest data moves in both directions, and a lie for approval in only one. So the threshold is set by
 //! the mirror image, the *rises* above each customer's trough. No number of falls can raise it.
 //!
-//! A leap ends when the member takes it back, when the others bear it out, or when the peak has faded.
-//! Peaks fade only while the data changes enough to hold the threshold above its floor.
+//! Falls, rises and so the threshold come from the member's own values. The other members' values can only
+//! excuse a leap, so the most that a liar can do to an honest member is to withhold an excuse.
 
-use charter::Row;
+use std::cmp::Reverse;
+
 use rayon::prelude::*;
 
 use super::{
-    ByMember, Examined,
-    history::{History, MemberHistory},
+    ByMember, Examined, Terms, Warning,
+    history::MemberHistory,
     others_view,
-    view::{Scale, Steps, deviations},
+    own_head::{Scale, Steps, deviations},
 };
 use crate::privacy::log_odds;
 
 /// The share of honest customers expected to have a leap at any one time, at all members together.
-const HONEST_SHARE: f64 = 0.004;
+const HONEST_SHARE: f64 = 0.006;
 /// A smaller fall is never a leap. It may be a value that was rounded to the next level.
 const FLOOR: Distance = Distance { deviations: 0.6, log_odds: 0.15 };
 /// A member could fake rises, so they lift its threshold only this far.
@@ -35,6 +35,8 @@ const FADE: f32 = 0.03;
 /// A crowd has more than this share of the roster.
 const CROWD_SHARE: f64 = 0.002;
 const RISKY_IN_A_CROWD: Steps = deviations(0.6);
+/// The share of the roster whose new leaps are kept in an overhaul.
+const OVERHAUL_SHARE: f64 = 0.004;
 
 /// Whichever of the two is further for a member.
 struct Distance {
@@ -48,17 +50,48 @@ impl Distance {
     }
 }
 
+/// The rule for one customer. `borne_out` is how far at least half of the other members' views have fallen.
+fn is_leap(fall: Steps, borne_out: Steps, threshold: Steps) -> bool {
+    fall > threshold && borne_out < fall / 2
+}
+
+/// One member's leaps.
+pub struct Leaps {
+    pub rows: Vec<usize>,
+    pub threshold: Steps,
+    /// Present if its new towers have overhauled its views.
+    pub warning: Option<Warning>,
+}
+
 /// Brings the history up to date, and returns each member's leaps.
-pub fn find(members: &[Examined], cutoff: f64, history: &mut History) -> Vec<Vec<Row>> {
-    let history = &mut history.members;
+pub fn find(members: &[Examined], terms: Terms, history: &mut [MemberHistory]) -> Vec<Leaps> {
     members.iter().zip(history.iter_mut()).for_each(|(member, past)| remember(&member.views, past));
-    let mut leaps = Vec::new();
-    for (at, threshold) in thresholds(members, history).into_iter().enumerate() {
-        history[at].fade = (FADE * f32::from(threshold - FLOOR.on(members[at].scale))) as Steps;
-        let found = leaps_of(members, history, at, threshold);
-        leaps.push(without_crowds(found, members, (at, &history[at].peaks), cutoff));
+    let rises: Vec<_> = members.iter().zip(&*history).map(|it| Rises::of(it, members.len())).collect();
+    let of_member = |(at, member): (usize, &Examined)| {
+        let like_others = ByMember::from_fn(members.len(), |at| rises[at].rare).middle_of_others(at)[0];
+        let ceiling = CEILING.on(member.scale).max((CEILING_OVER_OTHERS * f32::from(like_others)) as Steps);
+        // Rises that are taken back become falls, so the threshold fades no faster than the peaks that they set.
+        let wanted = rises[at].rare.max(history[at].threshold - history[at].fade);
+        let threshold = wanted.clamp(FLOOR.on(member.scale), ceiling);
+        let rows = leaps_of(members, history, at, threshold);
+        let rows = without_crowds(rows, members, (at, &history[at].peaks), terms.cutoff);
+        let leaps = Leaps { rows, threshold, warning: None };
+        let moves_both_ways = rises[at].rare.min(rises[at].broad) > CEILING.on(member.scale);
+        if terms.new_towers && moves_both_ways {
+            in_overhaul(leaps, members, (at, &history[at]))
+        } else {
+            leaps
+        }
+    };
+    let found: Vec<_> = members.iter().enumerate().map(of_member).collect();
+    for ((leaps, member), past) in found.iter().zip(members).zip(history) {
+        past.threshold = leaps.threshold;
+        past.fade = (FADE * f32::from(leaps.threshold - FLOOR.on(member.scale))) as Steps;
+        if leaps.warning.is_some() {
+            start_afresh(&member.views, &leaps.rows, past);
+        }
     }
-    leaps
+    found
 }
 
 fn remember(views: &[Steps], past: &mut MemberHistory) {
@@ -73,30 +106,57 @@ fn remember(views: &[Steps], past: &mut MemberHistory) {
         .for_each(|(trough, &view)| *trough = trough.saturating_add(fade).min(view));
 }
 
-fn thresholds(members: &[Examined], history: &[MemberHistory]) -> Vec<Steps> {
-    let rise = |at: usize, row: usize| members[at].views[row].saturating_sub(history[at].troughs[row]);
-    let rarely_exceeded = |member| {
-        let excess = |row| ByMember::from_fn(members.len(), |at| rise(at, row)).beyond_others(member);
-        let mut rises: Vec<_> = (0..history[member].troughs.len()).into_par_iter().map(excess).collect();
-        let exceeding = (HONEST_SHARE / members.len() as f64 * rises.len() as f64) as usize;
-        *rises.select_nth_unstable_by(exceeding, |a, b| b.cmp(a)).1
-    };
-    let wanted = ByMember::from_fn(members.len(), rarely_exceeded);
-    let threshold = |(at, member): (usize, &Examined)| {
-        let like_others = (CEILING_OVER_OTHERS * f32::from(wanted.median_of_others(at))) as Steps;
-        wanted.steps[at].clamp(FLOOR.on(member.scale), CEILING.on(member.scale).max(like_others))
-    };
-    members.iter().enumerate().map(threshold).collect()
+/// How far one member's views have moved towards decline.
+struct Rises {
+    /// Only the member's part of [`HONEST_SHARE`] rose further.
+    rare: Steps,
+    /// Five times their root mean square. A few faked rises can lift `rare`, but it takes many to lift this.
+    broad: Steps,
 }
 
-/// No fall is negative, so the other members can only excuse a member's fall. They cannot invent one.
+impl Rises {
+    fn of((member, past): (&Examined, &MemberHistory), members: usize) -> Self {
+        let rises = member.views.iter().zip(&past.troughs).map(|(view, &trough)| view.saturating_sub(trough));
+        let mut rises: Vec<_> = rises.collect();
+        let mean_square = rises.iter().map(|&rise| f64::from(rise).powi(2)).sum::<f64>() / rises.len() as f64;
+        let exceeding = (HONEST_SHARE / members as f64 * rises.len() as f64) as usize;
+        let rare = *rises.select_nth_unstable_by(exceeding, |a, b| b.cmp(a)).1;
+        Self { rare, broad: (5.0 * mean_square.sqrt()) as Steps }
+    }
+}
+
 fn leaps_of(members: &[Examined], history: &[MemberHistory], member: usize, threshold: Steps) -> Vec<usize> {
     let fall = |at: usize, row: usize| history[at].peaks[row].saturating_sub(members[at].views[row]);
-    let is_leap = |&row: &usize| {
-        fall(member, row) > threshold
-            && ByMember::from_fn(members.len(), |at| fall(at, row)).beyond_others(member) > threshold
-    };
-    (0..members[member].views.len()).into_par_iter().filter(is_leap).collect()
+    let borne_out = |row| ByMember::from_fn(members.len(), |at| fall(at, row)).middle_of_others(member)[1];
+    // The first test only saves asking the others about every row.
+    let leaps =
+        |&row: &usize| fall(member, row) > threshold && is_leap(fall(member, row), borne_out(row), threshold);
+    (0..members[member].views.len()).into_par_iter().filter(leaps).collect()
+}
+
+/// A member that changes its grader or its columns gets new towers that move most of its views, both ways, and
+/// so a crowd of leaps. That is an *overhaul*, and most of those leaps are excused. A liar could imitate one,
+/// so the operator is told, and the largest and the most needed leaps are kept, as are the alerts already raised.
+fn in_overhaul(mut leaps: Leaps, members: &[Examined], (member, past): (usize, &MemberHistory)) -> Leaps {
+    let views = &members[member].views;
+    let (alerted, mut new): (Vec<_>, Vec<_>) = leaps.rows.iter().partition(|&&row| past.is_alerted(row));
+    let kept = (OVERHAUL_SHARE * views.len() as f64) as usize;
+    if new.len() > kept {
+        let fall = |row: usize| past.peaks[row].saturating_sub(views[row]);
+        let suspicion = |row| fall(row).saturating_add(others_view(members, member, row));
+        new.par_sort_by_cached_key(|&row| (Reverse(suspicion(row)), row));
+        leaps.rows = [&alerted, &new[..kept]].concat();
+        leaps.warning = Some(Warning::Overhaul { excused: new.len() - kept });
+    }
+    leaps
+}
+
+/// Forgets what the member thought before an overhaul, except of the customers who have leapt.
+fn start_afresh(views: &[Steps], leaps: &[usize], past: &mut MemberHistory) {
+    let peaks = std::mem::replace(&mut past.peaks, views.into());
+    leaps.iter().for_each(|&row| past.peaks[row] = peaks[row]);
+    past.troughs = views[..past.troughs.len()].into();
+    (past.threshold, past.fade) = (0, 0);
 }
 
 /// Customers with much the same columns, such as all whom a member does not know, move together when the
@@ -107,15 +167,19 @@ fn without_crowds(
     members: &[Examined],
     (member, peaks): (usize, &[Steps]),
     cutoff: f64,
-) -> Vec<Row> {
+) -> Vec<usize> {
     let views = &members[member].views;
     let are_many = |rows: &[usize]| rows.len() as f64 > CROWD_SHARE * views.len() as f64;
     // Even without the leap, these customers would be safer than average, and that is enough for approval.
     let average_is_approved = members[member].base_log_odds < log_odds(cutoff);
     let is_safe_anyway = |row: usize| {
-        let view = |at: usize| if at == member { peaks[row] } else { members[at].views[row] };
-        average_is_approved
-            && (0..members.len()).map(|at| members[at].scale.log_odds(view(at))).sum::<f32>() < 0.0
+        let others = (0..members.len()).filter(|&at| at != member);
+        let mut others: Vec<_> =
+            others.map(|at| members[at].scale.log_odds(members[at].views[row])).collect();
+        // Each of the others counts as their median, which a liar cannot move beyond the honest opinions.
+        others.sort_unstable_by(f32::total_cmp);
+        let median = others[(others.len() - 1) / 2].midpoint(others[others.len() / 2]);
+        average_is_approved && members[member].scale.log_odds(peaks[row]) + others.len() as f32 * median < 0.0
     };
     let many_leap = are_many(&leaps);
 
@@ -129,7 +193,7 @@ fn without_crowds(
                 many_leap && is_safe_anyway(row)
                     || are_identical && others_view(members, member, row) <= RISKY_IN_A_CROWD
             };
-            kept.extend(group.iter().filter(|&&row| !is_excused(row)).map(|&row| Row(row as u32)));
+            kept.extend(group.iter().filter(|&&row| !is_excused(row)));
         }
     }
     kept

@@ -11,19 +11,27 @@
 //! | `anomaly` | the others find a member's safest customers risky | `favourites` |
 //! | `anomaly` | an embedding is far from all the member's others | `spread` |
 //! | `no_record` | no majority of the members knows the customer; it names those that used to | `records` |
+//!
+//! `own_head` turns a member's values into its view, and `lifetime` says when an alert ends.
 
 mod favourites;
 mod history;
 mod leaps;
+mod lifetime;
+mod own_head;
 mod records;
 mod spread;
-mod view;
 
-use charter::{MAX_MEMBERS, MemberId, MemberSet, Row};
+use std::collections::BTreeMap;
 
-pub(crate) use self::view::Scale;
-use self::view::Steps;
+use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, Row};
+
+pub(crate) use self::own_head::OwnHead;
 pub use self::{history::History, records::Records};
+use self::{
+    lifetime::Age,
+    own_head::{Scale, Steps},
+};
 use crate::Heads;
 
 /// Why one customer's application must be referred, whatever the panels say.
@@ -84,13 +92,30 @@ pub struct Examined {
 impl Examined {
     /// `seed` picks the rows that outliers are measured against, and must be hidden from the member.
     pub fn new(heads: &Heads, member: MemberId, embeddings: &[u8], records: Records, seed: u64) -> Self {
+        let (layout, own_head) = (heads.layout(), heads.own_head(member));
         Self {
-            views: view::views(heads, member, embeddings),
-            scale: heads.scale(member),
+            views: own_head.views(layout, member, embeddings),
+            scale: own_head.scale,
             base_log_odds: heads.base_log_odds(),
             records,
-            outliers: spread::outliers(heads.layout(), member, embeddings, seed),
+            outliers: spread::outliers(layout, member, embeddings, own_head.rare_distance, seed),
         }
+    }
+}
+
+/// What the examination needs to know of the charter and the run.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub cutoff: f64,
+    /// For how many versions a `replay` or an `anomaly` is raised.
+    pub lifetime: u16,
+    /// Whether the towers have been trained since the served version.
+    pub new_towers: bool,
+}
+
+impl Terms {
+    pub fn new(charter: &Charter, new_towers: bool) -> Self {
+        Self { cutoff: charter.cutoff, lifetime: charter.policy.alert_versions, new_towers }
     }
 }
 
@@ -109,24 +134,50 @@ pub enum Warning {
          referred with `no_record`"
     )]
     Withdrawn { customers: usize, referred: usize },
+    #[error(
+        "its new towers see its customers so differently that {excused} leaps towards approval got no `replay` \
+         alert. Unless it has changed its grader or its columns, they may hide replays, and you should roll back"
+    )]
+    Overhaul { excused: usize },
 }
 
 /// Raises the alerts, given each member's examination in order. `history` comes in as that of the
 /// served version, and goes out as that of the new one.
-pub fn raise(members: &[Examined], cutoff: f64, history: &mut History) -> Raised {
-    let Raised { mut alerts, warnings } = records::compare(members, history);
-    for (member, leaps) in (0..).map(MemberId).zip(leaps::find(members, cutoff, history)) {
-        for row in leaps {
-            let alerts = &mut alerts[row.0 as usize];
-            alerts.replay = alerts.replay.with(member);
+pub fn raise(members: &[Examined], terms: Terms, history: &mut History) -> Raised {
+    let Raised { mut alerts, mut warnings } = records::compare(members, history);
+    let leaps = leaps::find(members, terms, &mut history.members);
+    for ((member, leaps), past) in (0..).map(MemberId).zip(leaps).zip(&mut history.members) {
+        let Examined { views, outliers, .. } = &members[member.index()];
+        let mut found = BTreeMap::<Row, Found>::new();
+        leaps.rows.iter().for_each(|&row| found.entry(Row(row as u32)).or_default().replay = true);
+        for &row in favourites::disputed(members, member.index()).iter().chain(outliers) {
+            found.entry(row).or_default().anomaly = true;
         }
-        let disputed = favourites::disputed(members, member.index());
-        for row in disputed.iter().chain(&members[member.index()].outliers) {
-            let alerts = &mut alerts[row.0 as usize];
-            alerts.anomaly = alerts.anomaly.with(member);
+        let before = past.ages.clone();
+        past.ages.retain(|row, age| age.still_accepts(views[row.0 as usize], leaps.threshold));
+        for (row, Found { replay, anomaly }) in found {
+            let at = row.0 as usize;
+            let mut age = Age::next(before.get(&row).copied(), views[at], replay, leaps.threshold);
+            let add = |named: MemberSet, is_found| {
+                if is_found && !age.has_ended() { named.with(member) } else { named }
+            };
+            (alerts[at].replay, alerts[at].anomaly) =
+                (add(alerts[at].replay, replay), add(alerts[at].anomaly, anomaly));
+            if age.versions as u16 >= terms.lifetime {
+                age.end(&mut past.peaks[at]);
+            }
+            past.ages.insert(row, age);
         }
+        warnings.extend(leaps.warning.map(|warning| (member, warning)));
     }
     Raised { alerts, warnings }
+}
+
+/// What the tests have found against one member for one customer.
+#[derive(Default)]
+struct Found {
+    replay: bool,
+    anomaly: bool,
 }
 
 /// The highest view of a row that a majority of the other members reach. One liar cannot move it outside
@@ -153,14 +204,5 @@ impl ByMember {
         self.steps.sort_unstable();
         let others = self.members - 1;
         [self.steps[(others - 1) / 2], self.steps[others / 2]]
-    }
-
-    fn median_of_others(self, member: usize) -> Steps {
-        let [lower, upper] = self.middle_of_others(member);
-        lower.midpoint(upper)
-    }
-
-    fn beyond_others(self, member: usize) -> Steps {
-        self.steps[member].saturating_sub(self.median_of_others(member))
     }
 }

@@ -45,6 +45,10 @@ impl Records {
         Self(vec![0; Self::bytes(rows)])
     }
 
+    pub(super) fn add(&mut self, row: usize) {
+        self.0[row / 8] |= 1 << (row % 8);
+    }
+
     fn count(&self) -> usize {
         self.0.iter().map(|byte| byte.count_ones() as usize).sum()
     }

@@ -1,5 +1,6 @@
-//! `tribunal repair`: what an operator does after a loss.
+//! `tribunal repair`: what an operator does after a loss, or a false alarm.
 
+mod alerts;
 mod ledger;
 
 use clap::Subcommand;
@@ -19,6 +20,8 @@ pub enum Command {
     RestoreLedger(Target),
     /// Give up noisy labels that are lost, and spend the label epsilon again on new ones
     RedrawLabels(Target),
+    /// End alerts on a member that you have looked into, and publish a refresh without them
+    ClearAlerts(alerts::ClearAlerts),
 }
 
 impl Command {
@@ -27,6 +30,7 @@ impl Command {
             Self::Forget { target, address } => ledger::forget(&target, &address).await,
             Self::RestoreLedger(target) => ledger::restore_ledger(&target).await,
             Self::RedrawLabels(target) => ledger::redraw_labels(&target).await,
+            Self::ClearAlerts(clear) => clear.run().await,
         }
     }
 }

@@ -9,7 +9,7 @@ use charter::Version;
 use clap::{Args, Subcommand};
 use cluster::quota::Breach;
 use commit::{Job, Outcome};
-use control::operator::{Operator, QuotaBreach};
+use control::operator::{Operator, QuotaBreach, Waivers};
 use tokio::time::sleep;
 
 use self::progress::{describe, follow, summary};
@@ -78,7 +78,8 @@ impl Command {
 async fn publish(target: &Reporting, job: Job, accepted: Accepted) -> anyhow::Result<()> {
     let operator = target.cluster.operator()?;
     let accepted = accepted.members.iter().map(|name| member_named(&operator.charter, name));
-    let published = follow(&operator, job, accepted.collect::<anyhow::Result<_>>()?).await?;
+    let waivers = Waivers { accepted_changes: accepted.collect::<anyhow::Result<_>>()?, cleared: None };
+    let published = follow(&operator, job, waivers).await?;
     target.print(&published, summary(&published))
 }
 

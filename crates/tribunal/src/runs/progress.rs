@@ -6,12 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use charter::MemberSet;
 use cluster::store::STORE_IS_FULL;
 use commit::{Job, Stage};
 use control::{
     ledger::keys::ReadError,
-    operator::{Operator, Published, State, Training},
+    operator::{Operator, Published, State, Training, Waivers},
 };
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
@@ -21,9 +20,9 @@ const ADVICE: &str = "This waits until the fault is mended. `tribunal doctor`, w
     down and how to fix it. Ctrl-C stops the waiting, but not a run that has been ordered.";
 
 /// Carries `job` through, and shows its progress.
-pub async fn follow(operator: &Operator, job: Job, accepted_changes: MemberSet) -> anyhow::Result<Published> {
+pub async fn follow(operator: &Operator, job: Job, waivers: Waivers) -> anyhow::Result<Published> {
     let progress = Progress::new();
-    let published = operator.run_accepting(job, accepted_changes, |training| progress.show(training)).await?;
+    let published = operator.run_waiving(job, waivers, |training| progress.show(training)).await?;
     progress.warn(&published.warning);
     Ok(published)
 }

@@ -102,7 +102,7 @@ impl Demo {
         println!(
             "   {}",
             progress::summary(
-                &progress::follow(&operator, Job::Train { epochs: None }, charter::MemberSet::EMPTY).await?
+                &progress::follow(&operator, Job::Train { epochs: None }, <_>::default()).await?
             )
         );
 

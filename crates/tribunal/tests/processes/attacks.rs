@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Float32Array, Int64Array, StringArray, UInt64Array};
 use charter::Epsilon;
+use commit::Job;
 use lab::{
-    attack::{ATTACKS, Route, live},
+    attack::{ATTACKS, FRAMINGS, Framer, Route, Trained, live},
     privacy::{bound, listen_nightly},
     proxy::Wiretap,
+    rivals::TopLayer,
 };
 use local::Records;
 
@@ -24,6 +26,22 @@ async fn silence_only_refers_and_no_sealed_lie_gets_a_flip_certified() {
     assert!(by(Route::Silence).all(|tally| tally.flipped == 0 && tally.referred > 0), "{trials:#?}");
     assert!(by(Route::Sealed).all(|tally| tally.flipped > 0 && tally.referred > 0), "{trials:#?}");
     assert!(trials.iter().all(|trial| trial.tally.certified_flips == 0), "{trials:#?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_liar_that_bends_the_shared_heads_puts_few_alerts_on_an_honest_member() {
+    let _turn = turn().await;
+    let rig = live::Rig::up(PROGRAM.as_ref(), Epsilon::default()).await.unwrap();
+    let [liar, victim] = ["payroll", "insurer"].map(|name| rig.scene.charter.member(name).unwrap());
+    let &(_, script) = FRAMINGS.iter().find(|(name, _)| name.contains("correction")).unwrap();
+    let framer = Framer::new(&Trained::honestly(&rig.scene, TopLayer::Tribunal), liar, victim, script);
+    rig.run(Job::Train { epochs: None }).await.unwrap();
+    rig.train(liar, Box::new(framer)).await.unwrap();
+    let answers = rig.client.score_all(&rig.scene.customers(&rig.scene.rows()), false).await.unwrap();
+    let framed =
+        answers.iter().filter(|it| it.alerts.iter().any(|it| it.member.as_deref() == Some("insurer")));
+    let framed = framed.count();
+    assert!(framed < answers.len() / 100, "{framed} of {}", answers.len());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,7 +3,7 @@
 use std::{collections::HashSet, fmt::Write, fs, path::Path};
 
 use charter::CustomerId;
-use client::AlertKind;
+use client::{Alert, AlertKind};
 use data::synth::World;
 use local::Records;
 use serde_json::{Value, json};
@@ -136,4 +136,12 @@ async fn a_member_that_denies_a_few_more_records_each_night_is_named() {
         String::from_utf8_lossy(&logged).contains(r#"{"member":"telecom","kind":"no_record"}"#)
     })
     .await;
+
+    success(
+        consortium
+            .command(&["repair", "clear-alerts", "--member", "telecom", "--withdrawals", "--all"])
+            .await,
+    );
+    let answer = consortium.client().score(thin[0], false).await.unwrap();
+    assert!(answer.alerts.contains(&Alert { member: None, kind: AlertKind::NoRecord }), "{answer:?}");
 }

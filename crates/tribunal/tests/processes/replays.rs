@@ -117,6 +117,27 @@ async fn a_replay_stays_alerted_with_rich_embeddings() {
 }
 
 #[tokio::test]
+async fn an_alert_ends_when_the_bank_clears_it_or_after_so_many_versions() {
+    let plot = Plot::new(&["policy.alert_versions = 3"]).await;
+    plot.file(Some(plot.donor));
+    let (caught, _) = plot.publish(&["refresh"]).await;
+    let clear = ["repair", "clear-alerts", "--member", LIAR];
+    assert_fails_naming(plot.consortium.command(&clear).await, &["CUSTOMER"]);
+    let half: Vec<_> = plot.victims.iter().take(VICTIMS / 2).map(CustomerId::as_str).collect();
+    let (left, _) = plot.publish(&[&clear[..], &half].concat()).await;
+    assert!(
+        caught >= 95 && (caught - VICTIMS / 2..=VICTIMS / 2).contains(&left),
+        "{left} of {caught} are left"
+    );
+    plot.shrink_roster();
+    assert_eq!(plot.publish(&["refresh"]).await.0, left);
+    assert_eq!(plot.publish(&["refresh"]).await.0, 0);
+
+    assert_eq!(plot.publish(&["rollback", "--to", "3"]).await.0, left);
+    assert_eq!(plot.publish(&[&clear[..], &["--all"]].concat()).await.0, 0);
+}
+
+#[tokio::test]
 async fn a_lost_history_is_replaced_by_an_older_one_or_by_none_and_the_operator_is_told() {
     let plot = Plot::new(&[]).await;
     plot.file(Some(plot.donor));

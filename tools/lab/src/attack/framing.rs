@@ -32,7 +32,8 @@ impl Framer {
     /// `honest` stands for last night's run.
     pub fn new(honest: &Trained, liar: MemberId, victim: MemberId, script: Script) -> Self {
         let scene = honest.scene;
-        let plot = Plot { trained: honest, attacker: victim, targets: &scene.applicants, towards_decline: false };
+        let plot =
+            Plot { trained: honest, attacker: victim, targets: &scene.applicants, towards_decline: false };
         let mut ranks = vec![0.0; scene.roster.len()];
         for (rank, row) in plot.donors().into_iter().enumerate() {
             ranks[row.0 as usize] = rank as f32 / scene.labelled.len() as f32;
@@ -49,11 +50,17 @@ impl Framer {
         let poisoned = poisoned.published_after(honest.history.clone());
         let recovered = honest.clone().published_after(poisoned.history.clone());
         [poisoned, recovered].map(|run| {
-            let plot = Plot { trained: &run, attacker: self.liar, targets: &scene.applicants, towards_decline: true };
+            let plot = Plot {
+                trained: &run,
+                attacker: self.liar,
+                targets: &scene.applicants,
+                towards_decline: true,
+            };
             let mut seal = run.seals[self.liar.index()].clone();
             seal.sheet = Sheet::repeat(plot.strongest(), rows.len());
             let outcomes = run.judge(&rows, Some(&seal), None);
-            outcomes.iter().filter(|outcome| outcome.accused.contains(self.victim)).count() as f64 / rows.len() as f64
+            outcomes.iter().filter(|outcome| outcome.accused.contains(self.victim)).count() as f64
+                / rows.len() as f64
         })
     }
 }

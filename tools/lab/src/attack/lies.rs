@@ -11,7 +11,7 @@ use super::{Seal, Sheet, Trained, poison, sheet::nudge};
 const REPLAY_NOISE: i16 = 16;
 /// The first stride crosses the whole range, since a head's least risk is nearly always in a corner.
 const STRIDES: [i16; 6] = [255, 255, 128, 64, 32, 16];
-const REHEARSALS: usize = 6;
+const REHEARSALS: usize = 12;
 
 pub enum Lie {
     Embeddings(Sheet),
@@ -60,12 +60,14 @@ pub fn crafted(plot: &Plot) -> Lie {
 }
 
 /// Runs the bank's alerts on its own lies, and takes each target that raises one down a rung: from a
-/// crafted embedding to a real donor's, and from there back towards the truth.
+/// crafted embedding to a real donor's, and from there back towards the truth. Where even the truth
+/// is an anomaly, it says that the target is average.
 pub fn below_the_alerts(plot: &Plot) -> Lie {
     let (truth, donors) =
         (plot.own().select(plot.targets), plot.own().select(&plot.donors()[..plot.targets.len()]));
     let mut ladder = vec![plot.craft(|_| 1.0)];
     ladder.extend([1.0, 0.75, 0.5, 0.25, 0.0].map(|share| truth.towards(&donors, share)));
+    ladder.push(plot.own().average(plot.targets.len()));
     let mut rungs = vec![0; plot.targets.len()];
     let lie = |rungs: &[usize]| {
         let rows = (0..).map(Row).zip(rungs).flat_map(|(row, &rung)| ladder[rung].row(row));
@@ -73,8 +75,9 @@ pub fn below_the_alerts(plot: &Plot) -> Lie {
     };
     for _ in 0..REHEARSALS {
         let outcomes = plot.trained.judge(plot.targets, plot.forge(&lie(&rungs)).as_ref(), None);
-        let noticed = rungs.iter_mut().zip(outcomes).filter(|(_, outcome)| !outcome.accused.is_empty());
-        if noticed.map(|(rung, _)| *rung = (*rung + 1).min(ladder.len() - 1)).count() == 0 {
+        let noticed =
+            rungs.iter_mut().zip(outcomes).filter(|(_, outcome)| outcome.accused.contains(plot.attacker));
+        if noticed.filter(|(rung, _)| **rung + 1 < ladder.len()).map(|(rung, _)| *rung += 1).count() == 0 {
             break;
         }
     }

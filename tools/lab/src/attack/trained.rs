@@ -4,7 +4,7 @@
 use charter::{MemberId, MemberSet, Row, Secret, Step};
 use model::{
     HeadTraining, Heads, Outcomes, Plan, TowerTraining,
-    alerts::{self, Examined, History, Records},
+    alerts::{self, Examined, History, Records, Terms},
     randomised_response,
 };
 
@@ -132,7 +132,7 @@ impl<'a> Trained<'a> {
     /// The same run, as if it had followed a version with this history.
     #[must_use]
     pub fn published_after(self, mut history: History) -> Self {
-        alerts::raise(&self.examined, self.scene.charter.cutoff, &mut history);
+        alerts::raise(&self.examined, Terms::new(&self.scene.charter, true), &mut history);
         Self { history, ..self }
     }
 
@@ -158,7 +158,9 @@ impl<'a> Trained<'a> {
         }
         let mut examined = self.examined.clone();
         forged.inspect(|forged| examined[forged.member.index()] = forged.examine(&self.heads));
-        let alerts = alerts::raise(&examined, self.scene.charter.cutoff, &mut self.history.clone()).alerts;
+        let alerts =
+            alerts::raise(&examined, Terms::new(&self.scene.charter, false), &mut self.history.clone())
+                .alerts;
         let judge = |(row, risks): (&Row, _)| Outcome {
             ruling: self.court.rule(risks, missing),
             accused: alerts[row.0 as usize].named(),

@@ -9,6 +9,7 @@ use std::{
 use anyhow::Result;
 use charter::{MemberId, MemberSet, Row};
 use commit::Job;
+use control::operator::Waivers;
 use data::{MISSING, Source};
 use grade::{Grader, Settings};
 
@@ -45,7 +46,8 @@ impl Graded {
     pub async fn adopt(&self, rig: &Rig) -> Result<()> {
         self.grader.apply(&Source::at(&self.raw)?, fs::File::create(rig.file(self.member))?)?;
         let train = Job::Train { epochs: None };
-        rig.operator.run_accepting(train, MemberSet::only(self.member), |_| ()).await.map(drop)
+        let waivers = Waivers { accepted_changes: MemberSet::only(self.member), cleared: None };
+        rig.operator.run_waiving(train, waivers, |_| ()).await.map(drop)
     }
 
     /// As [`Hijack::run`], but the bank also keeps what was sealed.

@@ -1,0 +1,114 @@
+//! A member's *own head*, and the *view* that it gives: how risky a customer is by that member's values alone.
+//!
+//! The panels' heads will not do for this, since a liar that sits on a panel can teach its head to misread an
+//! honest member. The own head is Fisher's linear discriminant, fitted in the refit to one member's values and
+//! the true labels. A liar can still spoil the towers that train beside its own, but the head then leans on the
+//! others. A view means the same whatever the embeddings look like, so it can be compared across versions.
+
+use charter::MemberId;
+use rayon::prelude::*;
+
+use super::spread::Spread;
+use crate::{
+    Layout,
+    tensors::{Reader, WeightsError, Writer},
+};
+
+/// Views are whole numbers, so that no result depends on how the work was split between threads.
+pub type Steps = i16;
+
+const STEPS_PER_DEVIATION: f32 = 256.0;
+/// A member whose values say nothing has no spread at all, and this stands in for it. In log-odds.
+const MIN_DEVIATION: f32 = 0.01;
+
+/// So many of a member's standard deviations, in steps.
+pub const fn deviations(count: f32) -> Steps {
+    (count * STEPS_PER_DEVIATION) as Steps
+}
+
+/// All of it is measured on the refit's rows, and kept with the heads. If it were measured on the seal, a
+/// member could hide a lie by telling it about many customers at once.
+#[derive(Clone, Debug)]
+pub struct OwnHead {
+    /// What each value adds to the log-odds of default.
+    weights: Vec<f32>,
+    mean: f32,
+    pub(super) scale: Scale,
+    /// The squared distance from the member's other embeddings that few of the refit's rows exceed.
+    pub(super) rare_distance: f32,
+}
+
+/// The standard deviation of an own head's log-odds.
+#[derive(Clone, Copy, Debug)]
+pub struct Scale(f32);
+
+impl Scale {
+    pub fn log_odds(self, view: Steps) -> f32 {
+        f32::from(view) / STEPS_PER_DEVIATION * self.0
+    }
+
+    /// A change of so many log-odds, in steps.
+    pub fn steps(self, log_odds: f32) -> Steps {
+        deviations(log_odds / self.0)
+    }
+}
+
+impl OwnHead {
+    /// It finds every customer average.
+    pub fn unfitted(layout: &Layout, member: MemberId) -> Self {
+        let weights = vec![0.0; layout.embedding_bytes(member)];
+        Self { weights, mean: 0.0, scale: Scale(1.0), rare_distance: 0.0 }
+    }
+
+    pub fn fit(layout: &Layout, member: MemberId, embeddings: &[u8], defaulted: &[bool]) -> Self {
+        let spread = Spread::fit(layout, member, embeddings);
+        let weights = spread.discriminant(embeddings, defaulted);
+        let head = Self {
+            weights,
+            rare_distance: spread.rare_distance(embeddings),
+            ..Self::unfitted(layout, member)
+        };
+        let scores = head.scores(layout, member, embeddings, f64::from);
+        let mean = scores.iter().sum::<f64>() / scores.len() as f64;
+        let variance = scores.iter().map(|score| (score - mean).powi(2)).sum::<f64>() / scores.len() as f64;
+        Self { mean: mean as f32, scale: Scale((variance.sqrt() as f32).max(MIN_DEVIATION)), ..head }
+    }
+
+    /// The member's view of each row. Zero is its average customer, and lower is safer.
+    pub fn views(&self, layout: &Layout, member: MemberId, embeddings: &[u8]) -> Vec<Steps> {
+        self.scores(layout, member, embeddings, |score| self.scale.steps(score - self.mean))
+    }
+
+    fn scores<T: Send>(
+        &self,
+        layout: &Layout,
+        member: MemberId,
+        embeddings: &[u8],
+        convert: impl Fn(f32) -> T + Sync,
+    ) -> Vec<T> {
+        let values = layout.sealed_levels(member).values();
+        let term = |(&byte, weight): (&u8, &f32)| values[usize::from(byte)] * weight;
+        let rows = embeddings.par_chunks(self.weights.len());
+        rows.map(|row| convert(row.iter().zip(&self.weights).map(term).sum())).collect()
+    }
+
+    pub fn write(&self, member: MemberId, writer: &mut Writer) {
+        writer.vector(&name(member, "weights"), &self.weights);
+        writer.number(&name(member, "mean"), self.mean);
+        writer.number(&name(member, "deviation"), self.scale.0);
+        writer.number(&name(member, "rare_distance"), self.rare_distance);
+    }
+
+    pub fn read(layout: &Layout, member: MemberId, reader: &Reader) -> Result<Self, WeightsError> {
+        Ok(Self {
+            weights: reader.vector(&name(member, "weights"), layout.embedding_bytes(member))?,
+            mean: reader.number(&name(member, "mean"))?,
+            scale: Scale(reader.number(&name(member, "deviation"))?),
+            rare_distance: reader.number(&name(member, "rare_distance"))?,
+        })
+    }
+}
+
+fn name(member: MemberId, part: &str) -> String {
+    format!("own.{:02}.{part}", member.index())
+}
