@@ -125,7 +125,7 @@ function summary({ nodes, served, status }, members) {
   const named =
     down.length > MAX_NAMED + 1 ? [...down.slice(0, MAX_NAMED), `${down.length - MAX_NAMED} more`] : down;
   const training = status?.training;
-  const overQuota = Object.entries(Object.groupBy(status?.quota_breaches ?? [], (breach) => breach.member));
+  const overQuota = Object.entries(Object.groupBy(status?.quota_breaches ?? [], (breach) => breach.member ?? `Token ${breach.token}`));
   const resources = (breaches) => [...new Set(breaches.map((breach) => breach.resource.replaceAll("_", " ")))];
   const troubles = [
     !status &&

@@ -153,7 +153,7 @@ groups:
         expr: increase(tribunal_quota_breaches_total[15m]) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.member }} has exceeded its quota of {{ $labels.resource }} at {{ $labels.instance }}."
+          summary: "{{ $labels.member }}{{ $labels.token }} has exceeded its quota of {{ $labels.resource }} at {{ $labels.instance }}."
           runbook: docs/observability.md#quotaexceeded
 
       - alert: ChartersDiffer

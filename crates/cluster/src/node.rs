@@ -67,7 +67,7 @@ impl Node {
         registry.register("tribunal_ready", "1 while `/readyz` answers 200", ready_gauge.clone());
         registry.register(
             "tribunal_quota_breaches",
-            "Times that a member was refused or slowed down for exceeding its quota",
+            "Times that a member or a token was refused or slowed down for exceeding its quota",
             identity.accounts().counters.clone(),
         );
         let certificate_expiry = Gauge::default();

@@ -8,7 +8,10 @@
 //! in a queue. While the queue is short they take their turns in order. Once the oldest has waited for half
 //! of the deadline, the newest goes first, since it can still be on time. Ben Maurer calls this *adaptive
 //! LIFO* in "Fail at Scale" (ACM Queue, 2015). The older requests are answered as soon as there is room, so
-//! a burst or a pause loses none of them. Only a request that has waited for ten deadlines is refused.
+//! a burst or a pause loses none of them. Only a request that has waited for very long is refused.
+//!
+//! Each token has a queue of its own. A token that is alone may take every place, but any other may then
+//! take its even share at once, and the first gets no more until the thread has room again.
 
 use std::{
     collections::VecDeque,
@@ -22,43 +25,35 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::answer::Refusal;
-
-/// A call is scored this many applications at a time, and lets other calls go in between.
-pub const APPLICATIONS_PER_TURN: usize = 64;
-
-/// A thread works on this many applications at a time for each millisecond of the deadline. It need not suit
-/// the machine: any thread that answers 10,000 a second gets through them within the deadline, and they are
-/// enough to keep a fast thread busy while most of them wait for the disk.
-const PLACES_PER_MS: usize = 10;
-/// An application in a large call costs a fraction of a single one, so there are more places for them.
-const LARGE_CALL_PLACES_PER_MS: usize = 40;
-/// A call is refused once it has waited for this many deadlines.
-const MAX_WAIT_DEADLINES: u32 = 10;
+use crate::{
+    answer::Refusal,
+    limits::{LARGE_CALL_PLACES_PER_MS, MAX_WAIT_DEADLINES, PLACES_PER_MS, SMALL_CALL_APPLICATIONS},
+};
 
 pub struct Admission {
     deadline: Duration,
-    small_calls: ThreadLocal<Arc<Queue>>,
-    /// Calls of more than [`APPLICATIONS_PER_TURN`] queue apart, so that they cannot crowd out single ones.
-    large_calls: ThreadLocal<Arc<Queue>>,
+    small_calls: ThreadLocal<Arc<Room>>,
+    /// Large calls have places of their own, so that they cannot crowd out single ones.
+    large_calls: ThreadLocal<Arc<Room>>,
 }
 
-/// A call's places on its thread. They pass to waiting calls when this is dropped.
+/// A call's places on its thread. They pass to its token's waiting calls when this is dropped.
 pub struct Permit {
-    queue: Arc<Queue>,
+    room: Arc<Room>,
+    account: usize,
     applications: usize,
 }
 
-struct Queue {
+struct Room {
     places: usize,
     /// Calls go in order of arrival until the oldest has waited this long.
     short_wait: Duration,
-    /// Only one thread uses it, so the lock is never contended.
-    state: Mutex<State>,
+    /// One for each account, by its number. Only one thread uses them, so the lock is never contended.
+    queues: Mutex<Vec<Queue>>,
 }
 
 #[derive(Default)]
-struct State {
+struct Queue {
     /// A call needs only one free place, so a large one can bring this above the number of places.
     taken: usize,
     /// Oldest first.
@@ -76,63 +71,79 @@ impl Admission {
         Self { deadline, small_calls: ThreadLocal::new(), large_calls: ThreadLocal::new() }
     }
 
-    /// Waits until this thread has room for a call. Keep the permit until the answers are in the log.
-    pub async fn admit(&self, applications: usize) -> Result<Permit, Refusal> {
-        let (queues, places_per_ms) = match applications {
-            ..=APPLICATIONS_PER_TURN => (&self.small_calls, PLACES_PER_MS),
+    /// Waits until this thread has room for an account's call. Keep the permit until the answers are in the log.
+    pub async fn admit(&self, account: usize, applications: usize) -> Result<Permit, Refusal> {
+        let (rooms, places_per_ms) = match applications {
+            ..=SMALL_CALL_APPLICATIONS => (&self.small_calls, PLACES_PER_MS),
             _ => (&self.large_calls, LARGE_CALL_PLACES_PER_MS),
         };
-        let queue = queues.get_or(|| {
+        let room = rooms.get_or(|| {
             let places = places_per_ms.saturating_mul(self.deadline.as_millis() as usize);
-            Arc::new(Queue { places, short_wait: self.deadline / 2, state: Mutex::default() })
+            Arc::new(Room { places, short_wait: self.deadline / 2, queues: Mutex::default() })
         });
         let granted = {
-            let mut state = queue.state();
-            if state.taken < queue.places {
-                state.taken += applications;
-                return Ok(Permit { queue: queue.clone(), applications });
+            let mut queues = room.queues();
+            if queues.len() <= account {
+                queues.resize_with(account + 1, Queue::default);
+            }
+            if room.has_place_for(account, &queues) {
+                queues[account].taken += applications;
+                return Ok(Permit { room: room.clone(), account, applications });
             }
             let (turn, granted) = oneshot::channel();
-            state.forget_departed();
-            state.waiting.push_back(Waiter { since: Instant::now(), applications, turn });
+            queues[account].forget_departed();
+            queues[account].waiting.push_back(Waiter { since: Instant::now(), applications, turn });
             granted
         };
-        let waited = timeout(MAX_WAIT_DEADLINES * self.deadline, granted).await;
-        waited.ok().and_then(Result::ok).ok_or(Refusal::Overload)
+        timeout(MAX_WAIT_DEADLINES * self.deadline, granted)
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .ok_or(Refusal::Overload)
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.queue.state().taken -= self.applications;
-        while let Some(Waiter { applications, turn, .. }) = self.queue.admit_next() {
-            turn.send(Self { queue: self.queue.clone(), applications }).ok();
+        let Self { room, account, applications } = self;
+        room.queues()[*account].taken -= *applications;
+        while let Some(Waiter { applications, turn, .. }) = room.admit_next(*account) {
+            turn.send(Self { room: room.clone(), account: *account, applications }).ok();
         }
     }
 }
 
-impl Queue {
-    /// Gives places to the call whose turn it is, if there is room.
-    fn admit_next(&self) -> Option<Waiter> {
-        let mut state = self.state();
-        while state.taken < self.places {
-            state.forget_departed();
-            let is_short = state.waiting.front()?.since.elapsed() < self.short_wait;
-            let waiter = if is_short { state.waiting.pop_front() } else { state.waiting.pop_back() }?;
+impl Room {
+    /// An account that has no place always gets one. So a call only ever waits behind its own account's,
+    /// and one of those will let it in.
+    fn has_place_for(&self, account: usize, queues: &[Queue]) -> bool {
+        let taken = queues.iter().map(|queue| queue.taken);
+        taken.clone().sum::<usize>() < self.places
+            || queues[account].taken * taken.filter(|&taken| taken > 0).count() < self.places
+    }
+
+    /// Gives places to the account's call whose turn it is, if there is room.
+    fn admit_next(&self, account: usize) -> Option<Waiter> {
+        let mut queues = self.queues();
+        while !queues[account].waiting.is_empty() && self.has_place_for(account, &queues) {
+            let queue = &mut queues[account];
+            queue.forget_departed();
+            let is_short = queue.waiting.front()?.since.elapsed() < self.short_wait;
+            let waiter = if is_short { queue.waiting.pop_front() } else { queue.waiting.pop_back() }?;
             if !waiter.turn.is_closed() {
-                state.taken += waiter.applications;
+                queue.taken += waiter.applications;
                 return Some(waiter);
             }
         }
         None
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    fn queues(&self) -> MutexGuard<'_, Vec<Queue>> {
+        self.queues.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-impl State {
+impl Queue {
     /// Drops the oldest calls if they have been refused, or their clients have hung up.
     fn forget_departed(&mut self) {
         while self.waiting.pop_front_if(|waiter| waiter.turn.is_closed()).is_some() {}
@@ -152,11 +163,11 @@ mod tests {
 
     /// Takes every place for small calls.
     fn fill(admission: &Admission) -> Vec<Permit> {
-        std::iter::from_fn(|| admission.admit(1).now_or_never()?.ok()).collect()
+        std::iter::from_fn(|| admission.admit(0, 1).now_or_never()?.ok()).collect()
     }
 
     fn waiting_call(admission: &Admission) -> Call<'_> {
-        let mut call = admission.admit(1).boxed_local();
+        let mut call = admission.admit(0, 1).boxed_local();
         assert!((&mut call).now_or_never().is_none());
         call
     }
@@ -185,11 +196,11 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_call_that_finds_no_room_is_refused_after_ten_deadlines() {
+    async fn a_call_that_finds_no_room_is_refused_after_ten_seconds() {
         let admission = Admission::new(DEADLINE);
         let (_permits, began) = (fill(&admission), Instant::now());
-        assert_eq!(admission.admit(1).await.err(), Some(Refusal::Overload));
-        assert_eq!(began.elapsed(), 10 * DEADLINE);
+        assert_eq!(admission.admit(0, 1).await.err(), Some(Refusal::Overload));
+        assert_eq!(began.elapsed(), Duration::from_secs(10));
     }
 
     #[tokio::test(start_paused = true)]
@@ -206,10 +217,22 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_second_token_gets_half_of_the_places_at_once_and_the_first_gives_way() {
+        let admission = Admission::new(DEADLINE);
+        let (mut flood, mut waiting) = (fill(&admission), waiting_call(&admission));
+        let honest: Vec<_> = std::iter::from_fn(|| admission.admit(1, 1).now_or_never()?.ok()).collect();
+        assert_eq!((flood.len(), honest.len()), (1000, 500));
+        flood.truncate(500);
+        assert!((&mut waiting).now_or_never().is_none());
+        flood.pop();
+        assert_eq!(order(vec![waiting]), [0]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn large_calls_take_turns_and_leave_room_for_single_ones() {
         let admission = Admission::new(DEADLINE);
-        let _large = admission.admit(10_000).await.unwrap();
-        assert!(admission.admit(10_000).now_or_never().is_none());
+        let _large = admission.admit(0, 10_000).await.unwrap();
+        assert!(admission.admit(0, 10_000).now_or_never().is_none());
         assert_eq!(fill(&admission).len(), 1000);
     }
 }

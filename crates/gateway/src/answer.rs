@@ -208,6 +208,13 @@ impl Answer {
         })
     }
 
+    /// How much text of the client's own choosing the decision log keeps.
+    pub fn chosen_bytes(&self) -> usize {
+        let is_unknown = self.verdict.err() == Some(Refusal::UnknownCustomer);
+        let customer = if is_unknown { self.customer.as_str().len() } else { 0 };
+        self.version.as_ref().map_or(0, |_| customer + self.application_id.as_ref().map_or(0, String::len))
+    }
+
     /// A refusal gets none. It may take a second, so keep it off the threads that serve.
     pub fn add_receipt(&mut self) -> io::Result<()> {
         if let (Some(bundle), Ok(_)) = (&self.version, self.verdict)

@@ -1,18 +1,18 @@
 //! Answers clients. An application comes in at the [`edge`], passes [`admission`], gets its bundle from
 //! [`versions`] and its missing members from [`presence`], and is judged in [`scorer`]. Its answer is
-//! kept in the [`log`].
+//! kept in the [`log`]. All that bounds it on the way is in [`limits`].
 
 mod admission;
 mod answer;
 pub mod auditor;
 mod console;
-
 mod edge;
-
+mod limits;
 mod log;
 mod mark;
 mod metrics;
 mod presence;
+mod quota;
 #[cfg(test)]
 mod races;
 mod scorer;
@@ -34,7 +34,7 @@ use tokio::net::TcpListener;
 use self::{
     admission::Admission,
     console::Console,
-    edge::{Api, Edge, buffers::Buffers, listener, tokens::Tokens},
+    edge::{Api, Edge, listener, tokens::Tokens},
     log::Log,
     metrics::Metrics,
     presence::Members,
@@ -54,7 +54,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     );
     let deadline = Duration::from_millis(limits.deadline_ms);
     let listener = listener::open(socket, node.https.clone(), limits.max_connections)?;
-    let tokens = Arc::new(Tokens::read(config.tokens)?);
+    let tokens = Arc::new(Tokens::read(node.clone(), config.tokens)?);
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
     let cache = node.cache(&config.store)?;
     let (log, shipping) = Log::open(&node, &limits, cache.store().clone()).await?;
@@ -73,7 +73,6 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         tokens: tokens.clone(),
         admission: Admission::new(deadline),
         versions: versions.clone(),
-        buffers: Buffers::default(),
         log: log.clone(),
         metrics: metrics.clone(),
         console: console.clone(),

@@ -136,6 +136,7 @@ impl<'a> Founding<'a> {
                     name: "trial".into(),
                     token: token.clone(),
                     permissions: Permission::ALL.into(),
+                    quota_factor: None,
                 }],
             },
         )?;

@@ -101,10 +101,10 @@ pub struct GatewayConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// How soon the gateway tries to answer. A request waits this long for the ledger before it is refused.
-    /// In an overload it waits up to ten times as long for its turn, while newer requests go first.
+    /// In an overload it waits up to 100 times as long for its turn, while newer requests go first.
     pub deadline_ms: u64,
 
-    /// Beyond this, strangers and then the longest idle are closed. One of HTTP/2 counts as 32.
+    /// Beyond this, strangers' are closed, and then those of whichever token has most. One of HTTP/2 counts as 32.
     pub max_connections: usize,
     /// How often the decision log is sent to the store. A destroyed disk loses what was not sent yet.
     pub log_every_ms: u64,

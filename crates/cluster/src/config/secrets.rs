@@ -48,9 +48,13 @@ pub struct Token {
     pub token: String,
     #[serde(default = "only_scoring")]
     pub permissions: Vec<Permission>,
+    /// Multiplies the rates in `docs/quotas.md`. Tokens that share a name share a quota.
+    pub quota_factor: Option<f64>,
 }
 
-pub const MAX_TOKEN_NAME_BYTES: usize = 64;
+const MAX_TOKEN_NAME_BYTES: usize = 64;
+/// The name under which a gateway counts all clients that have no valid token.
+pub const NO_TOKEN: &str = "(none)";
 
 /// What the holder of a token may ask of a gateway. None implies another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,12 +103,18 @@ impl IdentityConfig {
 impl Tokens {
     pub fn read(file: &Path) -> anyhow::Result<Vec<Token>> {
         let Self { tokens } = read_private(file)?;
-        for (at, Token { name, token, .. }) in tokens.iter().enumerate() {
+        for (at, Token { name, token, quota_factor, .. }) in tokens.iter().enumerate() {
             let which = format!("token number {} in {}", at + 1, file.display());
             anyhow::ensure!(token.len() >= 16, "{which} must have at least 16 characters");
             anyhow::ensure!(
                 (1..=MAX_TOKEN_NAME_BYTES).contains(&name.len()) && !name.contains(token),
                 "{which} needs a `name` of 1 to {MAX_TOKEN_NAME_BYTES} bytes, which must not hold the token"
+            );
+            anyhow::ensure!(name != NO_TOKEN, "{which} needs another `name`, since {NO_TOKEN} is reserved");
+            anyhow::ensure!(
+                quota_factor.is_none_or(|factor| (0.001..=1000.0).contains(&factor))
+                    && tokens.iter().all(|other| other.name != *name || other.quota_factor == *quota_factor),
+                "{which} needs a `quota_factor` from 0.001 to 1000, and the same as any other token of its name"
             );
             anyhow::ensure!(
                 tokens[..at].iter().all(|earlier| earlier.token != *token),

@@ -1,21 +1,24 @@
 //! The open connections of a public listener, and which of them to close when there are too many.
 //!
 //! Nobody is turned away, and nothing is closed while there is room, since good clients keep
-//! thousands of idle connections too. When room runs out, strangers go first, and then whoever has
-//! been quiet longest. So holding connections gains an attacker nothing, however it is done.
+//! thousands of idle connections too. When room runs out, strangers go first, and then the token that
+//! holds the most loses those that have been quiet longest. So holding connections gains an attacker nothing.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     future::poll_fn,
     pin::pin,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::Poll,
+    time::{Duration, Instant},
 };
 
 use futures::task::AtomicWaker;
+
+use crate::quota::{Breaches, Resource};
 
 /// An HTTP/2 connection can hold about as much memory as this many of HTTP/1.1.
 const MULTIPLEXED_WEIGHT: usize = 32;
@@ -43,7 +46,9 @@ struct Entries {
 pub struct Caller {
     arrival: u64,
     last_heard: AtomicU64,
-    vouched_for: AtomicBool,
+    /// The first token that it showed. Without one, it is a stranger.
+    owner: OnceLock<Arc<Breaches>>,
+    resting_since: Mutex<Option<Instant>>,
     multiplexed: AtomicBool,
     pub(super) dismissed: Signal,
     /// The listener is stopping, so the connection should end after the requests under way.
@@ -77,8 +82,18 @@ impl Signal {
 
 impl Caller {
     /// The caller has proved who it is, and is no longer a stranger.
-    pub fn vouch_for(&self) {
-        self.vouched_for.store(true, Relaxed);
+    pub fn vouch_for(&self, owner: &Arc<Breaches>) {
+        self.owner.get_or_init(|| owner.clone());
+    }
+
+    pub(super) fn is_stranger(&self) -> bool {
+        self.owner.get().is_none()
+    }
+
+    /// How long it is since this was last called. The first time, that is for ever.
+    pub fn end_rest(&self) -> Duration {
+        let mut since = self.resting_since.lock().unwrap_or_else(PoisonError::into_inner);
+        since.replace(Instant::now()).map_or(Duration::MAX, |since| since.elapsed())
     }
 
     /// Closes the connection at once.
@@ -102,7 +117,8 @@ impl ConnectionTable {
         let caller = Arc::new(Caller {
             arrival,
             last_heard: arrival.into(),
-            vouched_for: false.into(),
+            owner: OnceLock::new(),
+            resting_since: Mutex::default(),
             multiplexed: false.into(),
             dismissed: Signal::default(),
             draining: Signal::default(),
@@ -148,23 +164,37 @@ impl Entries {
     }
 
     fn evict_down_to(&mut self, target: usize, kept_for_strangers: usize) {
-        let (mut clients, mut strangers): (Vec<_>, Vec<_>) =
-            self.callers.values().cloned().partition(|(caller, _)| caller.vouched_for.load(Relaxed));
-        clients.sort_by_cached_key(|(caller, _)| (caller.last_heard.load(Relaxed), caller.arrival));
-        // An unauthenticated connection keeps its place in the order, however much it sends. Otherwise it
-        // would outrank a newcomer that is yet to be read.
-        strangers.sort_by_key(|(caller, _)| caller.arrival);
-        let mut strangers_weight: usize = strangers.iter().map(|(_, weight)| weight).sum();
-        let mut strangers = strangers.into_iter();
-        let mut clients = clients.into_iter();
+        let mut by_owner: HashMap<_, Holding> = HashMap::new();
+        for (caller, weight) in self.callers.values() {
+            let owner = caller.owner.get();
+            // An unauthenticated connection keeps its place in the order, however much it sends. Otherwise it
+            // would outrank a newcomer that is yet to be read.
+            let last_heard = owner.map(|_| caller.last_heard.load(Relaxed));
+            let holding = by_owner.entry(owner.map(Arc::as_ptr)).or_default();
+            holding.callers.insert((last_heard, caller.arrival), (caller.clone(), *weight));
+            holding.weight += weight;
+        }
+        let mut strangers = by_owner.remove(&None).unwrap_or_default();
         while self.weight > target {
-            let client = if strangers_weight < kept_for_strangers { clients.next() } else { None };
-            let stranger = || strangers.next().inspect(|(_, weight)| strangers_weight -= weight);
-            let Some((caller, _)) = client.or_else(stranger).or_else(|| clients.next()) else { break };
+            let largest = by_owner.values_mut().max_by_key(|holding| holding.weight);
+            let loser = largest.filter(|it| it.weight > 0 && strangers.weight < kept_for_strangers.max(1));
+            let loser = loser.unwrap_or(&mut strangers);
+            let Some((_, (caller, weight))) = loser.callers.pop_first() else { break };
+            if let Some(owner) = caller.owner.get().filter(|_| loser.weight > target / 2) {
+                owner.record(Resource::Connections);
+            }
+            loser.weight -= weight;
             caller.dismiss();
             self.remove(&caller);
         }
     }
+}
+
+/// The connections of one token, or of all strangers, in the order in which they would be closed.
+#[derive(Default)]
+struct Holding {
+    callers: BTreeMap<(Option<u64>, u64), (Arc<Caller>, usize)>,
+    weight: usize,
 }
 
 #[cfg(test)]
@@ -172,7 +202,8 @@ mod tests {
     use super::*;
 
     fn clients(table: &ConnectionTable, count: usize) -> Vec<Arc<Caller>> {
-        (0..count).map(|_| table.enter()).inspect(|client| client.vouch_for()).collect()
+        let owner = Breaches::unreported("lender");
+        (0..count).map(|_| table.enter()).inspect(|client| client.vouch_for(&owner)).collect()
     }
 
     fn staying(callers: &[Arc<Caller>]) -> usize {
@@ -206,6 +237,15 @@ mod tests {
         table.hear(&clients[0], false);
         let newcomers: Vec<_> = (0..10).map(|_| table.enter()).collect();
         assert_eq!((staying(&newcomers), staying(&clients[..1]), staying(&clients[1..11])), (10, 1, 0));
+    }
+
+    #[test]
+    fn a_token_that_hoards_connections_loses_only_its_own_and_is_named() {
+        let table = ConnectionTable::new(100, usize::MAX);
+        let (idle, hoard) = (clients(&table, 30), clients(&table, 1000));
+        assert_eq!(staying(&idle), 30);
+        let is_named = |callers: &[Arc<Caller>]| !callers[0].owner.get().unwrap().recent().is_empty();
+        assert_eq!((is_named(&idle), is_named(&hoard)), (false, true));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! HTTP for callers who have no certificate: the gateway's clients, and whoever reads metrics.
 //! Each connection's memory is bounded here, and their number by the [`ConnectionTable`].
 
-use std::{convert::Infallible, pin::pin, sync::Arc};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use axum::{Router, body::Body, response::Response};
 use http::{Request, Version};
@@ -30,6 +30,7 @@ use super::{
     ACCEPT_PAUSE, DRAIN_TIMEOUT,
     connection_table::{Caller, ConnectionTable},
 };
+use crate::quota::meter::MeteredSocket;
 
 /// How many new connections may wait in one runtime's queue. An idle runtime takes them as fast as they
 /// come. A saturated one takes only this many each time its queue comes round, and the rest stay in the
@@ -40,6 +41,10 @@ const OWN_DESCRIPTORS: usize = 2048;
 const MAX_HEAD_BYTES: usize = 16 << 10;
 const MAX_STREAMS: u32 = 256;
 const WINDOW_BYTES: u32 = 256 << 10;
+/// A stranger is read at full speed for this many bytes, and then four times more slowly after each as many.
+const STRANGERS_BYTES: usize = 32 << 10;
+/// The time that each of a stranger's bytes takes, at first and at last.
+const STRANGERS_PACE: [Duration; 2] = [Duration::from_nanos(64), Duration::from_micros(128)];
 
 pub struct PublicListener {
     pub socket: TcpListener,
@@ -120,6 +125,7 @@ impl<S: Site> Server<S> {
         let conversation = async {
             let Ok(stream) = TcpStream::from_std(stream) else { return };
             stream.set_nodelay(true).ok();
+            let stream = MeteredSocket::paced_by(stream, Box::new(pace_while_a_stranger(caller.clone())));
             let Some(tls) = &self.tls else { return self.converse(stream, &caller).await };
             let handshake = AbortOnDropHandle::new(tls.runtime.spawn(tls.acceptor.accept(stream)));
             // Boxed, or every plain connection would carry the room for TLS.
@@ -154,5 +160,16 @@ impl<S: Site> Server<S> {
             connection.as_mut().graceful_shutdown();
             connection.await.ok();
         }
+    }
+}
+
+/// HTTP/2 has frames that belong to no request, such as pings, so only counting bytes stops a flood of them.
+/// The first pauses are short, because a client's token may have come already and be waiting to be looked at.
+fn pace_while_a_stranger(caller: Arc<Caller>) -> impl FnMut(usize) -> Option<Duration> {
+    let ([first, last], mut seen) = (STRANGERS_PACE, 0);
+    move |bytes| {
+        seen += bytes;
+        let slowdowns = (seen / STRANGERS_BYTES).checked_sub(1).filter(|_| caller.is_stranger())?;
+        Some(last.min(first * 4_u32.pow(slowdowns.min(8) as u32)) * bytes as u32)
     }
 }

@@ -1,7 +1,6 @@
-//! What each member has spent at this node, and which limits it has exceeded.
+//! What each member has spent at this node.
 
 use std::{
-    collections::BTreeMap,
     io,
     net::{SocketAddr, ToSocketAddrs},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
@@ -9,23 +8,18 @@ use std::{
 };
 
 use charter::{Charter, MemberId, Role};
-use prometheus_client::metrics::{counter::Counter, family::Family};
-use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::Instant,
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::{
+    ADDRESS_CHANGES, DIALS, NAME_LOOKUPS, OVERRUN_MS, Quota, Resource, TokenBucket,
+    breaches::{Breach, Breaches, Counters, Exceeded, Spender},
 };
-
-use super::{ADDRESS_CHANGES, DIALS, NAME_LOOKUPS, OVERRUN_MS, Quota, Resource, TokenBucket};
-
-/// A member that keeps exceeding one limit gets a line in the log this often.
-const LOG_EVERY: Duration = Duration::from_secs(10);
-
-type Counters = Family<[(&'static str, String); 2], Counter>;
 
 /// One account for each member of the charter.
 pub struct Accounts {
     by_member: Vec<Arc<Account>>,
+    /// A gateway counts for its clients itself, and only their breaches are kept here.
+    tokens: Mutex<Vec<Arc<Breaches>>>,
     pub(crate) counters: Counters,
 }
 
@@ -37,49 +31,28 @@ impl Accounts {
             let quota = Quota::at(role, member == charter.bank());
             Arc::new(Account::new(charter.name(member), quota, &counters))
         };
-        Self { by_member: charter.everyone().iter().map(open).collect(), counters }
+        Self { by_member: charter.everyone().iter().map(open).collect(), tokens: Mutex::default(), counters }
     }
 
     pub fn of(&self, member: MemberId) -> &Arc<Account> {
         &self.by_member[member.index()]
     }
 
-    /// The limits that any member has exceeded within [`Breach::REMEMBERED`].
-    pub fn breaches(&self) -> Vec<Breach> {
-        self.by_member.iter().flat_map(|account| account.breaches()).collect()
+    /// Begins the record of a token's breaches.
+    pub fn of_token(&self, name: &str) -> Arc<Breaches> {
+        let breaches = Arc::new(Breaches::new(Spender::Token(name.into()), &self.counters));
+        lock(&self.tokens).push(breaches.clone());
+        breaches
     }
-}
 
-/// One member has exceeded one limit.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Breach {
-    pub member: String,
-    pub resource: Resource,
-    /// How often it was refused or slowed down for this, since the node started.
-    pub count: u64,
-    pub seconds_ago: u64,
-}
-
-impl Breach {
-    /// How long a breach is reported after it last happened.
-    pub const REMEMBERED: Duration = Duration::from_mins(15);
-}
-
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{member} has exceeded its quota of {resource} (see docs/quotas.md)")]
-pub struct Exceeded {
-    member: Arc<str>,
-    resource: Resource,
-}
-
-impl From<Exceeded> for tonic::Status {
-    fn from(exceeded: Exceeded) -> Self {
-        Self::resource_exhausted(exceeded.to_string())
+    /// The limits that any member or token has exceeded within [`Breach::REMEMBERED`].
+    pub fn breaches(&self) -> Vec<Breach> {
+        let members = self.by_member.iter().flat_map(|account| account.breaches.recent());
+        members.chain(lock(&self.tokens).iter().flat_map(|token| token.recent())).collect()
     }
 }
 
 pub struct Account {
-    member: Arc<str>,
     pub(crate) quota: Quota,
     connections: Arc<Semaphore>,
     calls_in_flight: Arc<Semaphore>,
@@ -91,13 +64,7 @@ pub struct Account {
     dials: Mutex<TokenBucket>,
     address_changes: Mutex<TokenBucket>,
     overrun_ms: Mutex<TokenBucket>,
-    history: Mutex<BTreeMap<Resource, History>>,
-}
-
-struct History {
-    count: Counter,
-    latest: Option<Instant>,
-    logged: Option<Instant>,
+    breaches: Breaches,
 }
 
 /// Who opened a connection.
@@ -110,13 +77,7 @@ pub(crate) enum Opener {
 impl Account {
     fn new(member: &str, quota: Quota, counters: &Counters) -> Self {
         let bucket = |rate| Mutex::new(TokenBucket::new(rate));
-        // Every counter exists from the start, or Prometheus would miss its first increase.
-        let history = |resource: Resource| {
-            let labels = [("member", member.to_owned()), ("resource", resource.label())];
-            (resource, History { count: counters.get_or_create_owned(&labels), latest: None, logged: None })
-        };
         Self {
-            member: member.into(),
             quota,
             connections: Arc::new(Semaphore::new(quota.connections)),
             calls_in_flight: Arc::new(Semaphore::new(quota.calls_in_flight)),
@@ -128,7 +89,7 @@ impl Account {
             dials: bucket(DIALS),
             address_changes: bucket(ADDRESS_CHANGES),
             overrun_ms: bucket(OVERRUN_MS),
-            history: Mutex::new(Resource::ALL.map(history).into()),
+            breaches: Breaches::new(Spender::Member(member.into()), counters),
         }
     }
 
@@ -196,26 +157,7 @@ impl Account {
 
     /// Names the member in the metrics, in the log, and in what [`Accounts::breaches`] returns.
     pub fn breach(&self, resource: Resource) -> Exceeded {
-        let (exceeded, now) = (Exceeded { member: self.member.clone(), resource }, Instant::now());
-        let mut histories = lock(&self.history);
-        let history = histories.get_mut(&resource).expect("every resource has a history");
-        history.count.inc();
-        history.latest = Some(now);
-        if history.logged.is_none_or(|logged| now - logged >= LOG_EVERY) {
-            history.logged = Some(now);
-            let (member, count) = (&*self.member, history.count.get());
-            tracing::warn!(member, resource = resource.label(), count, "{exceeded}");
-        }
-        exceeded
-    }
-
-    fn breaches(&self) -> Vec<Breach> {
-        let recent = |(&resource, history): (_, &History)| {
-            let ago = Some(history.latest?.elapsed()).filter(|&ago| ago < Breach::REMEMBERED)?;
-            let member = self.member.to_string();
-            Some(Breach { member, resource, count: history.count.get(), seconds_ago: ago.as_secs() })
-        };
-        lock(&self.history).iter().filter_map(recent).collect()
+        self.breaches.record(resource)
     }
 }
 
@@ -238,7 +180,7 @@ mod tests {
         }
         advance(Duration::from_secs(6)).await;
         let backlog: Result<Vec<_>, _> = (0..64 * 16).map(|_| account.admit_call()).collect();
-        assert!(backlog.is_ok() && account.breaches().is_empty());
+        assert!(backlog.is_ok() && account.breaches.recent().is_empty());
     }
 
     #[tokio::test(start_paused = true)]
@@ -246,11 +188,11 @@ mod tests {
         let account = Account::new("telecom", Quota::ENLISTING, &Counters::default());
         let held: Vec<_> = (0..130).filter_map(|_| account.admit_connection().ok()).collect();
         advance(Duration::from_secs(60)).await;
-        let [breach] = &account.breaches()[..] else { panic!("one limit was exceeded") };
+        let [breach] = &account.breaches.recent()[..] else { panic!("one limit was exceeded") };
         assert_eq!((breach.resource, breach.count, breach.seconds_ago), (Resource::Connections, 2, 60));
 
         drop(held);
         advance(Breach::REMEMBERED).await;
-        assert!(account.admit_connection().is_ok() && account.breaches().is_empty());
+        assert!(account.admit_connection().is_ok() && account.breaches.recent().is_empty());
     }
 }

@@ -6,6 +6,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use futures::StreamExt;
@@ -23,11 +24,14 @@ use tower::ServiceExt;
 pub(crate) use super::account::Opener;
 use super::{Account, Resource};
 
-/// A socket that stops reading while its member has sent too much. TCP then holds the sender back,
+/// Is told how many bytes were read. If they were too many, says how long to wait before reading more.
+type Payer = Box<dyn FnMut(usize) -> Option<Duration> + Send + Sync>;
+
+/// A socket that stops reading while its peer has sent too much. TCP then holds the sender back,
 /// which costs this node nothing. It lies under TLS and HTTP/2, so it counts their own frames too.
 pub(crate) struct MeteredSocket {
     socket: TcpStream,
-    payer: Option<(Arc<Account>, Opener)>,
+    payer: Option<Payer>,
     pause: Option<Pin<Box<Sleep>>>,
 }
 
@@ -38,7 +42,11 @@ impl MeteredSocket {
     }
 
     pub fn charge_to(&mut self, account: Arc<Account>, opener: Opener) {
-        self.payer = Some((account, opener));
+        self.payer = Some(Box::new(move |bytes| account.charge_bytes(opener, bytes)));
+    }
+
+    pub fn paced_by(socket: TcpStream, payer: Payer) -> Self {
+        Self { socket, payer: Some(payer), pause: None }
     }
 }
 
@@ -50,8 +58,8 @@ impl AsyncRead for MeteredSocket {
         }
         let before = buf.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(cx, buf))?;
-        if let Some((account, opener)) = &self.payer {
-            self.pause = account.charge_bytes(*opener, buf.filled().len() - before).map(sleep).map(Box::pin);
+        if let Some(payer) = &mut self.payer {
+            self.pause = payer(buf.filled().len() - before).map(sleep).map(Box::pin);
         }
         Poll::Ready(Ok(()))
     }

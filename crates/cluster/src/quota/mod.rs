@@ -9,12 +9,14 @@
 //! and messages. `docs/quotas.md` describes the same for operators.
 
 mod account;
+mod breaches;
 pub(crate) mod meter;
 mod rate;
 
 use std::fmt;
 
-pub use account::{Account, Accounts, Breach, Exceeded};
+pub use account::{Account, Accounts};
+pub use breaches::{Breach, Breaches, Exceeded, Spender};
 use charter::Role;
 pub use rate::{Rate, TokenBucket};
 use serde::{Deserialize, Serialize};
@@ -118,7 +120,7 @@ const DIALS: Rate = Rate::per_second(100).with_burst(256);
 /// the member's name server answers. Waiting for a turn is no breach, since the resolver may be to blame.
 const NAME_LOOKUPS: usize = MAX_ADDRESSES;
 
-/// Something of which each member has a limited share.
+/// Something of which each member, or each of a gateway's tokens, has a limited share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Resource {
@@ -137,10 +139,26 @@ pub enum Resource {
     StoreSpace,
     /// How long a run waits for one member after all the others have answered.
     Time,
+    Applications,
+    LogBytes,
+    Receipts,
+    Reports,
+    BufferBytes,
+    /// Requests to a gateway that bring no decision.
+    Overhead,
 }
 
 impl Resource {
-    const ALL: [Self; 12] = [
+    const OF_TOKENS: [Self; 7] = [
+        Self::Connections,
+        Self::Applications,
+        Self::LogBytes,
+        Self::Receipts,
+        Self::Reports,
+        Self::BufferBytes,
+        Self::Overhead,
+    ];
+    const OF_MEMBERS: [Self; 12] = [
         Self::Handshakes,
         Self::Connections,
         Self::CallsInFlight,

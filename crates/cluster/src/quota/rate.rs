@@ -23,6 +23,11 @@ impl Rate {
     pub const fn with_burst(self, burst: u64) -> Self {
         Self { burst, ..self }
     }
+
+    pub fn times(self, factor: f64) -> Self {
+        let [per_second, burst] = [self.per_second, self.burst].map(|it| (it as f64 * factor).ceil() as u64);
+        Self { per_second, burst }
+    }
 }
 
 pub struct TokenBucket {
@@ -40,8 +45,13 @@ impl TokenBucket {
 
     /// Takes one token, if there is one.
     pub fn take(&mut self) -> bool {
+        self.spend(1)
+    }
+
+    /// Takes these tokens if there is at least one, and goes into debt for the rest.
+    pub fn spend(&mut self, tokens: usize) -> bool {
         let has_one = self.has_token();
-        self.tokens -= f64::from(u8::from(has_one));
+        self.tokens -= if has_one { tokens as f64 } else { 0.0 };
         has_one
     }
 
@@ -51,7 +61,7 @@ impl TokenBucket {
     }
 
     /// Takes tokens whether or not there are enough. If not, returns how long the debt will last.
-    pub(super) fn charge(&mut self, tokens: usize) -> Option<Duration> {
+    pub fn charge(&mut self, tokens: usize) -> Option<Duration> {
         self.refill();
         self.tokens = (self.tokens - tokens as f64).max(-(self.rate.burst as f64));
         (self.tokens < 0.0).then(|| Duration::from_secs_f64(-self.tokens / self.rate.per_second as f64))

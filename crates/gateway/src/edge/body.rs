@@ -1,26 +1,69 @@
-//! Receiving a request's body, within bounds of size, memory and time.
+//! Receiving a request's body and sending a batch's reply, within bounds of size, memory and time.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use axum::body::Body;
+use bytes::Bytes;
+use cluster::{net::Caller, quota::Resource};
 use http_body_util::BodyExt;
-use tokio::time::timeout;
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
 
-use super::{buffers::Share, request::Rejection};
+use super::{request::Rejection, visit::Visit};
+use crate::{
+    limits::{
+        BODY_EXTRA_TIME, BODY_TIMEOUT, BUFFER_BYTES, DISCARDED_BYTES_DISCOUNT, LEAST_CHUNK_BYTES,
+        MAX_BATCH_BYTES, MAX_DISCARDED_BYTES, MAX_SINGLE_BYTES, REPLY_TIMEOUT,
+    },
+    quota::Account,
+};
 
-pub const MAX_BATCH_BYTES: usize = 512 << 10;
-/// How much of a body that is too large is read and thrown away.
-const MAX_DISCARDED_BYTES: usize = 128 << 20;
-const BODY_PATIENCE: Duration = Duration::from_secs(5);
-/// A gateway that was itself frozen wakes to a timer that has run out, and a body that it has yet to read.
-const BODY_LAST_CALL: Duration = Duration::from_millis(500);
+static ALL_BUFFER_BYTES: Semaphore = Semaphore::const_new(BUFFER_BYTES);
+
+/// The memory that one batch call holds, for its body and its reply.
+pub struct Share {
+    account: &'static Account,
+    bytes: usize,
+}
+
+struct Unsent {
+    reply: Vec<u8>,
+    _share: Share,
+    _timeout: AbortOnDropHandle<()>,
+}
+
+pub async fn read_small(visit: &Visit, body: Body) -> Result<Vec<u8>, Rejection> {
+    read(visit, body, MAX_SINGLE_BYTES, |_| Ok(())).await
+}
+
+/// Reads the body of a batch call, and has `parse` make sense of it.
+pub async fn read_batch<T: Send + 'static, E: From<Rejection> + Send + 'static>(
+    visit: &Visit,
+    body: Body,
+    parse: impl FnOnce(&[u8]) -> Result<T, E> + Send + 'static,
+) -> Result<(T, Share), E> {
+    let account = visit.account();
+    let mut share = Share { account, bytes: 0 };
+    let body = read(visit, body, MAX_BATCH_BYTES, |bytes| share.grow(bytes)).await?;
+    let is_large = body.len() > MAX_SINGLE_BYTES;
+    let parsed = account.work(is_large, move || {
+        // Holding replies back does not stop a client that hangs up on them, so this must be refused.
+        account.spend(Resource::Overhead, 0).map_err(Rejection::from)?;
+        parse(&body)
+    });
+    Ok((parsed.await?, share))
+}
 
 /// Reads on past the limit without keeping anything: a client that is cut off while it is still
 /// sending sees a broken pipe instead of the reason.
-pub async fn read(
+async fn read(
+    visit: &Visit,
     mut body: Body,
     max_bytes: usize,
-    mut share: Option<&mut Share>,
+    mut reserve: impl FnMut(usize) -> Result<(), Rejection>,
 ) -> Result<Vec<u8>, Rejection> {
     let (mut kept, mut seen) = (Ok(Vec::new()), 0);
     let reading = async {
@@ -29,20 +72,59 @@ pub async fn read(
         {
             let data = frame.map_err(|_| Rejection::SlowBody)?.into_data().unwrap_or_default();
             seen += data.len();
-            match &mut kept {
-                _ if seen > max_bytes => kept = Err(Rejection::TooLarge { max_bytes }),
-                Ok(_) if share.as_mut().is_some_and(|share| share.grow(data.len()).is_err()) => {
-                    kept = Err(Rejection::Busy)
+            if seen > max_bytes {
+                let cost = (data.len() / DISCARDED_BYTES_DISCOUNT).max(LEAST_CHUNK_BYTES);
+                visit.account().spend(Resource::Overhead, cost)?;
+                kept = Err(Rejection::TooLarge { max_bytes });
+                continue;
+            }
+            visit.note_read(data.len().max(LEAST_CHUNK_BYTES));
+            if let Ok(bytes) = &mut kept {
+                match reserve(data.len()) {
+                    Ok(()) => bytes.extend_from_slice(&data),
+                    Err(rejection) => kept = Err(rejection),
                 }
-                Ok(kept) => kept.extend_from_slice(&data),
-                Err(_) => {}
             }
         }
         kept
     };
     tokio::pin!(reading);
-    match timeout(BODY_PATIENCE, &mut reading).await {
+    match timeout(BODY_TIMEOUT, &mut reading).await {
         Ok(read) => read,
-        Err(_) => timeout(BODY_LAST_CALL, reading).await.map_err(|_| Rejection::SlowBody)?,
+        Err(_) => timeout(BODY_EXTRA_TIME, reading).await.map_err(|_| Rejection::SlowBody)?,
+    }
+}
+
+impl Share {
+    pub fn grow(&mut self, bytes: usize) -> Result<(), Rejection> {
+        let permits = u32::try_from(bytes).unwrap_or(u32::MAX);
+        let own = self.account.buffer_bytes.try_acquire_many(permits);
+        let own = own.map_err(|_| self.account.breaches.record(Resource::BufferBytes))?;
+        ALL_BUFFER_BYTES.try_acquire_many(permits).map_err(|_| Rejection::Busy)?.forget();
+        own.forget();
+        self.bytes += bytes;
+        Ok(())
+    }
+
+    /// Gives the share back only when the last of `reply` has left for the client.
+    pub fn hold_until_sent(self, reply: Vec<u8>, caller: Arc<Caller>) -> Bytes {
+        let timeout = tokio::spawn(async move {
+            sleep(REPLY_TIMEOUT).await;
+            caller.dismiss();
+        });
+        Bytes::from_owner(Unsent { reply, _share: self, _timeout: AbortOnDropHandle::new(timeout) })
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.account.buffer_bytes.add_permits(self.bytes);
+        ALL_BUFFER_BYTES.add_permits(self.bytes);
+    }
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.reply
     }
 }

@@ -1,11 +1,11 @@
 //! `/console/` over HTTP. The page's files are public and hold no data. All data needs a token.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::{
     Extension, Router,
-    body::{Body, to_bytes},
-    extract::{Path, Request, State},
+    body::Body,
+    extract::{Path, State},
     http::{
         StatusCode,
         header::{self, HeaderName},
@@ -14,10 +14,9 @@ use axum::{
     routing::{get, post},
 };
 use charter::RunId;
-use cluster::{config::Permission, net::Caller};
-use tokio::time::timeout;
+use cluster::{config::Permission, quota::Resource};
 
-use super::{Edge, request::Rejection};
+use super::{Edge, body, request::Rejection, visit::Visit};
 
 /// Trusted types with no policy make the browser itself refuse to treat any string as HTML.
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
@@ -25,8 +24,6 @@ const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'sel
     require-trusted-types-for 'script'; trusted-types 'none'";
 /// A report brings its own styles. It gets no script, no requests, and an origin of its own.
 const REPORT_POLICY: &str = "sandbox; default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
-const MAX_FORM_BYTES: usize = 1 << 10;
-const FORM_PATIENCE: Duration = Duration::from_secs(5);
 
 macro_rules! files {
     ($($name:literal),*) => {
@@ -72,35 +69,31 @@ fn file(name: &str) -> Result<Response, Rejection> {
     Ok((headers(media_type, PAGE_POLICY), text).into_response())
 }
 
-async fn session(
-    State(edge): State<Arc<Edge>>,
-    Extension(caller): Extension<Arc<Caller>>,
-    request: Request,
-) -> Result<Response, Rejection> {
-    let (holder, _) = edge.admit(request, &caller, Permission::Overview)?;
+async fn session(Extension(visit): Extension<Arc<Visit>>) -> Result<Response, Rejection> {
+    let holder = visit.authorize(Permission::Overview)?;
     let granted: Vec<_> = Permission::ALL.into_iter().filter(|&it| holder.permissions.has(it)).collect();
-    let session = serde_json::json!({ "name": holder.name.as_str(), "permissions": granted }).to_string();
+    let session = serde_json::json!({ "name": holder.account.name, "permissions": granted }).to_string();
     Ok((headers("application/json", PAGE_POLICY), session).into_response())
 }
 
 async fn overview(
     State(edge): State<Arc<Edge>>,
-    Extension(caller): Extension<Arc<Caller>>,
-    request: Request,
+    Extension(visit): Extension<Arc<Visit>>,
 ) -> Result<Response, Rejection> {
-    drop(edge.admit(request, &caller, Permission::Overview)?);
+    visit.authorize(Permission::Overview)?;
     Ok((headers("application/json", PAGE_POLICY), edge.console.overview().await).into_response())
 }
 
 /// A browser cannot put a header on a page that it opens, so here the token comes in a plain-text form.
 async fn report(
     State(edge): State<Arc<Edge>>,
+    Extension(visit): Extension<Arc<Visit>>,
     Path(run): Path<RunId>,
     form: Body,
 ) -> Result<Response, Rejection> {
-    let form = timeout(FORM_PATIENCE, to_bytes(form, MAX_FORM_BYTES)).await.ok().and_then(Result::ok);
-    let token = form.as_ref().and_then(|form| form.trim_ascii_end().strip_prefix(b"token="));
-    edge.tokens.authorize(token, Permission::Reports)?;
+    let form = body::read_small(&visit, form).await.unwrap_or_default();
+    visit.identify(&edge.tokens, form.trim_ascii_end().strip_prefix(b"token="));
+    visit.authorize(Permission::Reports)?.account.spend(Resource::Reports, 1)?;
     let complain = |status, text: String| {
         (status, headers("text/plain; charset=utf-8", REPORT_POLICY), text).into_response()
     };

@@ -2,7 +2,6 @@
 //! folder and [`super::answer`] know how a client spells things.
 
 mod body;
-pub mod buffers;
 mod console;
 mod inference;
 pub mod listener;
@@ -11,12 +10,12 @@ mod reply;
 pub mod request;
 pub mod tokens;
 mod v1;
+mod visit;
 
 use std::{sync::Arc, time::Instant};
 
 use axum::{
     Router,
-    body::Body,
     extract::{Request, State},
     http::{StatusCode, header},
     response::{IntoResponse, Response},
@@ -24,22 +23,25 @@ use axum::{
 };
 use cluster::{
     Node,
-    config::Permission,
     net::{Caller, Site},
+    quota::{Exceeded, Resource},
 };
+use tracing::{Instrument, field::Empty};
 
 use self::{
-    buffers::Buffers,
     reply::json,
     request::{Application, Rejection},
-    tokens::{Holder, Tokens},
+    tokens::Tokens,
+    visit::Visit,
 };
 use super::{
-    admission::{APPLICATIONS_PER_TURN, Admission},
+    admission::Admission,
     answer::{Answer, Refusal},
     console::Console,
+    limits::{EXPLANATION_WEIGHT, SMALL_CALL_APPLICATIONS},
     log::Log,
     metrics::Metrics,
+    quota::Account,
     scorer::Scorer,
     versions::Versions,
 };
@@ -49,7 +51,6 @@ pub struct Edge {
     pub tokens: Arc<Tokens>,
     pub admission: Admission,
     pub versions: Arc<Versions>,
-    pub buffers: Buffers,
     pub log: Arc<Log>,
     pub metrics: Arc<Metrics>,
     pub console: Arc<Console>,
@@ -61,13 +62,9 @@ pub struct Api {
 }
 
 impl Site for Api {
-    async fn respond(&self, mut request: Request, caller: &Arc<Caller>) -> Response {
-        // Nearly every request is this one, and the router would add a tenth to its cost.
-        if request.uri().path() == "/v1/score" {
-            return v1::score(&self.edge, request, caller).await.into_response();
-        }
-        request.extensions_mut().insert(caller.clone());
-        Box::pin(self.routes.respond(request, caller)).await
+    fn respond(&self, request: Request, caller: &Arc<Caller>) -> impl Future<Output = Response> {
+        let span = tracing::debug_span!("request", path = request.uri().path(), token = Empty);
+        self.attend(request, caller).instrument(span)
     }
 }
 
@@ -75,6 +72,23 @@ impl Api {
     pub fn new(edge: Edge) -> Self {
         let edge = Arc::new(edge);
         Self { routes: routes().with_state(edge.clone()), edge }
+    }
+
+    /// Every request passes here, so none can cost anything that its token is not charged for.
+    async fn attend(&self, mut request: Request, caller: &Arc<Caller>) -> Response {
+        let visit = Arc::new(Visit::new(caller.clone(), &self.edge.tokens));
+        let credentials = request.headers().get(header::AUTHORIZATION);
+        visit.identify(&self.edge.tokens, credentials.and_then(|value| request::token(value.as_bytes())));
+        // Nearly every request is this one, and the router would add a tenth to its cost.
+        let mut reply = if request.uri().path() == "/v1/score" {
+            v1::score(&self.edge, &visit, request).await.into_response()
+        } else {
+            request.extensions_mut().insert(visit.clone());
+            Box::pin(self.routes.respond(request, caller)).await
+        };
+        visit.settle(&mut reply).await;
+        tracing::debug!(status = reply.status().as_u16(), "replied");
+        reply
     }
 }
 
@@ -91,87 +105,80 @@ fn routes() -> Router<Arc<Edge>> {
         .fallback(async || Rejection::NoSuchPath)
 }
 
-/// Why none of a call's applications was scored.
-#[derive(Debug, thiserror::Error)]
-enum Unanswered {
-    #[error("{}", .0.reason())]
-    Refused(Refusal),
-    #[error(transparent)]
-    Rejected(#[from] Rejection),
+/// How much work a call is, in plain applications.
+fn weight(applications: &[Application]) -> usize {
+    applications.iter().map(|application| if application.explain { EXPLANATION_WEIGHT } else { 1 }).sum()
 }
 
-impl From<Refusal> for Unanswered {
-    fn from(refusal: Refusal) -> Self {
-        Self::Refused(refusal)
-    }
+/// Whether a call is too much work for a thread that serves clients.
+fn is_large(applications: &[Application]) -> bool {
+    weight(applications) > SMALL_CALL_APPLICATIONS
 }
 
 impl Edge {
-    /// Checks the token and its permission, before any of the body is read.
-    pub fn admit(
+    /// Every protocol gets its answers here, so none can send one that is not in the decision log.
+    pub async fn score(
         &self,
-        request: Request,
-        caller: &Caller,
-        needed: Permission,
-    ) -> Result<(Holder, Body), Rejection> {
-        let token =
-            request.headers().get(header::AUTHORIZATION).and_then(|value| request::token(value.as_bytes()));
-        let holder = self.tokens.authorize(token, needed)?;
-        caller.vouch_for();
-        Ok((holder, request.into_body()))
+        applications: Vec<Application>,
+        visit: &Visit,
+    ) -> Result<Vec<Answer>, Rejection> {
+        let (began, account) = (Instant::now(), visit.account());
+        visit.note_applications(applications.len());
+        let permit = self.admission.admit(account.number, weight(&applications)).await;
+        let scorer = match permit {
+            Err(refusal) => Err(refusal),
+            Ok(_) if pay_for(&applications, account).is_err() => {
+                visit.note_applications(0);
+                Err(Refusal::Overload)
+            }
+            Ok(_) => Scorer::pin(&self.versions).await,
+        };
+        if let Ok(scorer) = &scorer {
+            self.check_fields(&applications, scorer).inspect_err(|_| visit.note_applications(0))?;
+        }
+        let wants_receipt = scorer.is_ok() && applications.iter().any(|application| application.receipt);
+        let mut answers = account.work(is_large(&applications), move || judge(applications, scorer)).await;
+        tracing::debug!(applications = answers.len(), elapsed = ?began.elapsed(), "scored");
+        account.charge(Resource::LogBytes, answers.iter().map(Answer::chosen_bytes).sum());
+        self.log.record(&mut answers, &account.name).await;
+        tracing::debug!(elapsed = ?began.elapsed(), "logged");
+        self.metrics.note_request(&answers, began.elapsed());
+        if wants_receipt {
+            let add = move || answers.iter_mut().try_for_each(Answer::add_receipt).map(|()| answers);
+            return account.work(true, add).await.map_err(|_| Rejection::Unwritable);
+        }
+        Ok(answers)
     }
 
-    async fn judge(&self, applications: &[Application]) -> Result<Vec<Answer>, Unanswered> {
-        let (scorer, mut answers) =
-            (Scorer::pin(&self.versions).await?, Vec::with_capacity(applications.len()));
-        for (at, application) in applications.iter().enumerate() {
+    fn check_fields(&self, applications: &[Application], scorer: &Scorer) -> Result<(), Rejection> {
+        applications.iter().enumerate().try_for_each(|(at, application)| {
             application.check_fields(scorer.charter(), &self.node.charter).map_err(|rejection| {
                 match applications {
                     [_] => rejection,
                     _ => Rejection::InApplication(at, rejection.into()),
                 }
-            })?;
-        }
-        for some in applications.chunks(APPLICATIONS_PER_TURN) {
-            if !answers.is_empty() {
-                tokio::task::yield_now().await;
-            }
-            answers.extend(some.iter().map(|application| {
-                scorer.score(
-                    application.customer,
-                    application.field_values(scorer.charter()),
-                    application.explain,
-                )
-            }));
-        }
-        Ok(answers)
+            })
+        })
     }
+}
 
-    /// Every protocol gets its answers here, so none can send one that is not in the decision log.
-    pub async fn score(
-        &self,
-        applications: &mut [Application],
-        holder: &Holder,
-    ) -> Result<Vec<Answer>, Rejection> {
-        let began = Instant::now();
-        let permit = self.admission.admit(applications.len()).await;
-        let judged = match permit {
-            Ok(_) => self.judge(applications).await,
-            Err(refusal) => Err(refusal.into()),
-        };
-        let mut answers = match judged {
-            Ok(answers) => answers,
-            Err(Unanswered::Refused(refusal)) => applications
-                .iter()
-                .map(|application| Answer::refused(application.customer, refusal))
-                .collect(),
-            Err(Unanswered::Rejected(rejection)) => return Err(rejection),
-        };
-        for (answer, application) in answers.iter_mut().zip(applications) {
-            answer.application_id = application.id.take();
-        }
-        self.log.record(&mut answers, &holder.name).await;
-        self.metrics.note_request(&answers, began.elapsed());
-        Ok(answers)
+/// The log's bytes are charged once they are known, so here it is enough that they are not in debt.
+fn pay_for(applications: &[Application], account: &Account) -> Result<(), Exceeded> {
+    account.spend(Resource::LogBytes, 0)?;
+    if applications.iter().any(|application| application.receipt) {
+        account.spend(Resource::Receipts, 1)?;
     }
+    account.spend(Resource::Applications, applications.len())
+}
+
+fn judge(applications: Vec<Application>, scorer: Result<Scorer, Refusal>) -> Vec<Answer> {
+    let answer = |application: Application| {
+        let Application { customer, explain, .. } = application;
+        let answer = match &scorer {
+            Ok(scorer) => scorer.score(customer, application.field_values(scorer.charter()), explain),
+            Err(refusal) => Answer::refused(customer, *refusal),
+        };
+        Answer { application_id: application.id, ..answer }
+    };
+    applications.into_iter().map(answer).collect()
 }

@@ -12,16 +12,18 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, generate::SchemaSettings};
 use serde_json::{Map, Value, json};
 
 use super::{
-    body::MAX_BATCH_BYTES,
     inference::{
         self,
         rest::{InferRequest, InferResponse, JSON_LENGTH, ModelMetadata, ServerMetadata},
     },
     reply::ErrorJson,
-    request::{Batch, MAX_BATCH_CUSTOMERS, Rejection, Single},
-    v1::{Answers, MAX_SINGLE_BYTES},
+    request::{Batch, Rejection, Single},
+    v1::Answers,
 };
-use crate::answer::{AnswerJson, Refusal};
+use crate::{
+    answer::{AnswerJson, Refusal},
+    limits::{MAX_BATCH_BYTES, MAX_BATCH_CUSTOMERS, MAX_SINGLE_BYTES},
+};
 
 pub static DOCUMENT: LazyLock<String> = LazyLock::new(|| format!("{:#}", document()));
 
@@ -151,7 +153,7 @@ impl Operation {
 
     fn takes_a_batch(self) -> Self {
         self.takes_at_most(&format!("{MAX_BATCH_BYTES} bytes or {MAX_BATCH_CUSTOMERS} customers"))
-            .fails(Rejection::Busy.status(), "Overload. Try another gateway.")
+            .fails(Rejection::Busy.status(), "Overload, or the token is over its quota. Try another gateway.")
     }
 
     fn allows_raw_tensors(self) -> Self {

@@ -51,7 +51,7 @@ impl Rejection {
             Self::NoSuchPath => StatusCode::NOT_FOUND,
             Self::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             Self::TooLarge { .. } | Self::TooManyCustomers => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Self::Busy | Self::OverQuota(_) => StatusCode::TOO_MANY_REQUESTS,
             Self::InApplication(_, rejection) => rejection.status(),
             Self::Unwritable => StatusCode::INTERNAL_SERVER_ERROR,
             _ => StatusCode::BAD_REQUEST,

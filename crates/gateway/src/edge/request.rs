@@ -3,13 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use charter::{Charter, CustomerId, FieldValues, MAX_FIELD_NAME_BYTES};
-use cluster::config::Permission;
+use cluster::{config::Permission, quota::Exceeded};
 use schemars::{JsonSchema, Schema};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-pub const MAX_BATCH_CUSTOMERS: usize = 10_000;
-pub const MAX_APPLICATION_ID_CHARS: usize = 128;
+use crate::limits::{MAX_APPLICATION_ID_CHARS, MAX_BATCH_CUSTOMERS};
 
 // The fields are read loosely and checked by hand, so that every error can name its field.
 #[derive(Deserialize, JsonSchema)]
@@ -244,6 +243,8 @@ pub enum Rejection {
     SlowBody,
     #[error("too many batch calls are under way; try again shortly")]
     Busy,
+    #[error(transparent)]
+    OverQuota(#[from] Exceeded),
     #[error("the answer cannot be written as JSON")]
     Unwritable,
     #[error("the body may have at most {max_bytes} bytes")]

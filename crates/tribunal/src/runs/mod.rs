@@ -145,8 +145,8 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
     lines.extend(status.label_privacy.map(|privacy| format!("Label privacy: {privacy}")));
     lines.extend(status.next_night.map(|night| format!("The next scheduled run is due at {night}.")));
     lines.extend(status.quota_breaches.iter().map(|QuotaBreach { node, breach }| {
-        let Breach { member, resource, count, seconds_ago } = breach;
-        format!("{member} has exceeded its quota of {resource} at {node}: {count} times, last {seconds_ago} s ago.")
+        let Breach { spender, resource, count, seconds_ago } = breach;
+        format!("{spender} has exceeded its quota of {resource} at {node}: {count} times, last {seconds_ago} s ago.")
     }));
     lines.retain(|line| !line.trim().is_empty());
     target.print(&status, lines.join("\n"))

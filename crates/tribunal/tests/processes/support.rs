@@ -51,7 +51,7 @@ pub struct Consortium {
     pub world: World,
     pub settings: Settings,
     pub cluster: LocalCluster,
-    /// The only member that may be named for exceeding a quota.
+    /// The only member or token that may be named for exceeding a quota, or several joined by `or`.
     pub flooder: Option<&'static str>,
     _folder: TempDir,
     _turn: SemaphorePermit<'static>,
@@ -225,10 +225,12 @@ impl Drop for Consortium {
         // Whatever faults a test has caused, they must not make an honest member look greedy.
         let logs: String = self.cluster.nodes.iter().map(LocalNode::log).collect();
         let mut breaches = logs.lines().filter(|line| line.contains(r#""resource":"#));
-        let is_flooder =
-            |line: &str| self.flooder.is_some_and(|it| line.contains(&format!("{it} has exceeded")));
+        let is_flooder = |line: &str| {
+            self.flooder
+                .is_some_and(|it| it.split(" or ").any(|it| line.contains(&format!("{it} has exceeded"))))
+        };
         let unjust = breaches.find(|line| !is_flooder(line));
-        assert!(std::thread::panicking() || unjust.is_none(), "an honest member was named: {unjust:?}");
+        assert!(std::thread::panicking() || unjust.is_none(), "somebody honest was named: {unjust:?}");
     }
 }
 

@@ -15,7 +15,6 @@ use bytes::Bytes;
 use charter::CustomerId;
 use cluster::{
     config::Permission,
-    net::Caller,
     wire::inference::{
         Health, ModelInferRequest, ModelInferResponse, ModelMetadataResponse, ModelRequest,
         ServerMetadataResponse, TensorContents, TensorMetadata,
@@ -32,9 +31,8 @@ use super::{
 };
 use crate::edge::{
     Edge,
-    body::{self, MAX_BATCH_BYTES},
-    buffers::Share,
-    tokens::Holder,
+    body::{self, Share},
+    visit::Visit,
 };
 
 const SERVICE: &str = "/inference.GRPCInferenceService/";
@@ -45,16 +43,16 @@ pub fn routes() -> Router<Arc<Edge>> {
 
 async fn respond(
     State(edge): State<Arc<Edge>>,
-    Extension(caller): Extension<Arc<Caller>>,
+    Extension(visit): Extension<Arc<Visit>>,
     request: Request,
 ) -> Response {
     let message = match request.uri().path().strip_prefix(SERVICE).unwrap_or_default() {
         "ServerLive" => Ok(health(true)),
         "ServerReady" => Ok(health(edge.node.readiness().is_success())),
-        "ServerMetadata" => receive(&edge, request, &caller).await.map(|((), ..)| server_metadata()),
-        "ModelReady" => model_ready(&edge, request, &caller).await,
-        "ModelMetadata" => model_metadata(&edge, request, &caller).await,
-        "ModelInfer" => infer(&edge, request, caller).await,
+        "ServerMetadata" => receive(&visit, request, Ok).await.map(|((), _)| server_metadata()),
+        "ModelReady" => model_ready(&edge, &visit, request).await,
+        "ModelMetadata" => model_metadata(&edge, &visit, request).await,
+        "ModelInfer" => infer(&edge, &visit, request).await,
         _ => return Status::unimplemented("that method is not in the Open Inference Protocol").into_http(),
     };
     message.map_or_else(|failure| Status::from(failure).into_http(), send)
@@ -69,13 +67,13 @@ fn server_metadata() -> Bytes {
     frame(&ServerMetadataResponse { name: NAME.into(), version: RELEASE.into(), extensions }).into()
 }
 
-async fn model_ready(edge: &Edge, request: Request, caller: &Caller) -> Result<Bytes, Failure> {
-    let (ModelRequest { name, version }, ..) = receive(edge, request, caller).await?;
+async fn model_ready(edge: &Edge, visit: &Visit, request: Request) -> Result<Bytes, Failure> {
+    let (ModelRequest { name, version }, _) = receive(visit, request, Ok).await?;
     Ok(health(Model { name, version }.resolve(edge).await.is_ok()))
 }
 
-async fn model_metadata(edge: &Edge, request: Request, caller: &Caller) -> Result<Bytes, Failure> {
-    let (ModelRequest { name, version }, ..) = receive(edge, request, caller).await?;
+async fn model_metadata(edge: &Edge, visit: &Visit, request: Request) -> Result<Bytes, Failure> {
+    let (ModelRequest { name, version }, _) = receive(visit, request, Ok).await?;
     let served = Model { name, version }.resolve(edge).await?;
     let (version, (inputs, outputs)) = (served.version(), output::signature(&served.charter));
     let metadata = ModelMetadataResponse {
@@ -88,16 +86,15 @@ async fn model_metadata(edge: &Edge, request: Request, caller: &Caller) -> Resul
     Ok(frame(&metadata).into())
 }
 
-async fn infer(edge: &Edge, request: Request, caller: Arc<Caller>) -> Result<Bytes, Failure> {
-    let (request, holder, share) = receive(edge, request, &caller).await?;
-    let (call, id) = call(request)?;
+async fn infer(edge: &Edge, visit: &Visit, request: Request) -> Result<Bytes, Failure> {
+    let ((call, id), share) = receive(visit, request, call).await?;
     let encode = move |Reply { version, tensors }| {
         let (outputs, raw_output_contents) =
             tensors.into_iter().map(|tensor| (tensor.metadata.into(), tensor.elements.raw().into())).unzip();
         let (model_name, model_version) = (NAME.into(), version.to_string());
         Ok(((), frame(&ModelInferResponse { model_name, model_version, id, outputs, raw_output_contents })))
     };
-    Ok(call.answer((edge, caller, holder), share, encode).await?.1)
+    Ok(call.answer(edge, visit, share, encode).await?.1)
 }
 
 /// The call, and the ID that the client gave it.
@@ -150,18 +147,20 @@ fn call(request: ModelInferRequest) -> Result<(Call, String), Failure> {
     Ok((Call { model, applications, outputs }, request.id))
 }
 
-async fn receive<M: Message + Default>(
-    edge: &Edge,
+/// Decodes the request's one message, and has `check` make sense of it.
+async fn receive<M: Message + Default, T: Send + 'static>(
+    visit: &Visit,
     request: Request,
-    caller: &Caller,
-) -> Result<(M, Holder, Share), Failure> {
-    let ((holder, body), mut share) = (edge.admit(request, caller, Permission::Score)?, edge.buffers.share());
-    match body::read(body, MAX_BATCH_BYTES, Some(&mut share)).await?.split_first_chunk() {
-        Some((&prefix, message)) if prefix == prefix_of(message.len()) => M::decode(message)
-            .map(|message| (message, holder, share))
-            .map_err(|error| Failure::malformed(error.to_string())),
+    check: impl FnOnce(M) -> Result<T, Failure> + Send + 'static,
+) -> Result<(T, Share), Failure> {
+    visit.authorize(Permission::Score)?;
+    let parse = |body: &[u8]| match body.split_first_chunk() {
+        Some((&prefix, message)) if prefix == prefix_of(message.len()) => {
+            check(M::decode(message).map_err(|error| Failure::malformed(error.to_string()))?)
+        }
         _ => Err(Failure::malformed("send exactly one message, without compression")),
-    }
+    };
+    body::read_batch(visit, request.into_body(), parse).await
 }
 
 fn send(message: Bytes) -> Response {

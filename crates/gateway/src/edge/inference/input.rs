@@ -5,7 +5,10 @@ use std::sync::Arc;
 use charter::{CustomerId, MAX_FIELDS};
 
 use super::Failure;
-use crate::edge::request::{self, Application, MAX_BATCH_CUSTOMERS, Rejection};
+use crate::{
+    edge::request::{self, Application, Rejection},
+    limits::MAX_BATCH_CUSTOMERS,
+};
 
 pub const NAME: &str = "customer_id";
 pub const APPLICATION_ID: &str = "application_id";

@@ -12,16 +12,16 @@ use axum::http::StatusCode;
 use bundle::Bundle;
 use bytes::Bytes;
 use charter::Version;
-use cluster::net::Caller;
 
 use self::output::{Output, Tensor};
 use super::{
     Edge,
-    buffers::Share,
+    body::Share,
+    is_large,
     request::{Application, Rejection},
-    tokens::Holder,
+    visit::Visit,
 };
-use crate::{admission::APPLICATIONS_PER_TURN, answer::Refusal};
+use crate::answer::Refusal;
 
 /// Of the server, its one model, and that model's platform.
 pub const NAME: &str = "tribunal";
@@ -100,15 +100,22 @@ impl Call {
     /// Scores the customers, and has `encode` write the reply, which holds `share` until it is sent.
     async fn answer<T: Send + 'static>(
         self,
-        (edge, caller, holder): (&Edge, Arc<Caller>, Holder),
+        edge: &Edge,
+        visit: &Visit,
         mut share: Share,
         encode: impl FnOnce(Reply) -> Result<(T, Vec<u8>), Failure> + Send + 'static,
     ) -> Result<(T, Bytes), Failure> {
-        let Self { model, mut applications, outputs } = self;
-        let resolved = model.resolve(edge).await?.version();
+        let Self { model, applications, outputs } = self;
+        let resolved = model.resolve(edge).await.inspect_err(|failure| {
+            // The client is not to blame for a gateway that has no version.
+            if matches!(failure, Failure::Refused(_)) {
+                visit.note_applications(applications.len());
+            }
+        });
+        let (resolved, is_large) = (resolved?.version(), is_large(&applications));
         let id_bytes: usize = applications.iter().flat_map(|it| &it.id).map(|id| 2 * id.len()).sum();
-        share.grow(applications.len() * ANSWER_BYTES + id_bytes).map_err(|_| Rejection::Busy)?;
-        let answers = edge.score(&mut applications, &holder).await?;
+        share.grow(applications.len() * ANSWER_BYTES + id_bytes)?;
+        let answers = edge.score(applications, visit).await?;
         // A roll-out may have come between. All of a call's answers are from one version.
         let version = match answers.first().map(|answer| (&answer.version, answer.verdict)) {
             Some((Some(loaded), _)) => model.accept(loaded.publication.version)?,
@@ -118,11 +125,7 @@ impl Call {
         let write = move || {
             encode(Reply { version, tensors: outputs.iter().map(|output| output.of(&answers)).collect() })
         };
-        let (head, body) = if applications.len() <= APPLICATIONS_PER_TURN {
-            write()
-        } else {
-            cluster::blocking(write).await
-        }?;
-        Ok((head, share.hold_until_sent(body, caller)))
+        let (head, body) = visit.account().work(is_large, write).await?;
+        Ok((head, share.hold_until_sent(body, visit.caller.clone())))
     }
 }

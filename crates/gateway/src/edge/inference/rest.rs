@@ -10,7 +10,7 @@ use axum::{
     routing::{get, post},
 };
 use charter::{CustomerId, MAX_FIELDS};
-use cluster::{config::Permission, net::Caller};
+use cluster::config::Permission;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -20,11 +20,13 @@ use super::{
     input::{self, Datatype, Input, Sorted},
     output::{self, Elements, Metadata, Tensor},
 };
-use crate::edge::{
-    Edge,
-    body::{self, MAX_BATCH_BYTES},
-    reply,
-    request::{self, Application, MAX_BATCH_CUSTOMERS, Rejection},
+use crate::{
+    edge::{
+        Edge, body, reply,
+        request::{self, Application, Rejection},
+        visit::Visit,
+    },
+    limits::MAX_BATCH_CUSTOMERS,
 };
 
 /// Where the JSON ends and the raw tensors begin.
@@ -135,56 +137,45 @@ pub struct ModelMetadata {
 }
 
 type Shared = State<Arc<Edge>>;
-type Connection = Extension<Arc<Caller>>;
+type Visiting = Extension<Arc<Visit>>;
 
-async fn server_metadata(
-    State(edge): Shared,
-    Extension(caller): Connection,
-    request: Request,
-) -> Result<Json<ServerMetadata>, Failure> {
-    edge.admit(request, &caller, Permission::Score).map(drop)?;
+async fn server_metadata(Extension(visit): Visiting) -> Result<Json<ServerMetadata>, Failure> {
+    visit.authorize(Permission::Score)?;
     Ok(Json(ServerMetadata { name: NAME, version: RELEASE, extensions: &EXTENSIONS }))
 }
 
 async fn model_metadata(
     State(edge): Shared,
-    Extension(caller): Connection,
+    Extension(visit): Visiting,
     model: Model,
-    request: Request,
 ) -> Result<Json<ModelMetadata>, Failure> {
-    edge.admit(request, &caller, Permission::Score).map(drop)?;
+    visit.authorize(Permission::Score)?;
     let served = model.resolve(&edge).await?;
     let (versions, (inputs, outputs)) = ([served.version().to_string()], output::signature(&served.charter));
     Ok(Json(ModelMetadata { name: NAME, versions, platform: NAME, inputs, outputs }))
 }
 
-async fn model_ready(
-    edge: Shared,
-    caller: Connection,
-    model: Model,
-    request: Request,
-) -> Result<(), Failure> {
-    model_metadata(edge, caller, model, request).await.map(drop)
+async fn model_ready(edge: Shared, visit: Visiting, model: Model) -> Result<(), Failure> {
+    model_metadata(edge, visit, model).await.map(drop)
 }
 
 async fn infer(
     State(edge): Shared,
-    Extension(caller): Connection,
+    Extension(visit): Visiting,
     model: Model,
     request: Request,
 ) -> Result<Response, Failure> {
+    visit.authorize(Permission::Score)?;
     let json_length = request.headers().get(JSON_LENGTH).cloned();
-    let ((holder, body), mut share) =
-        (edge.admit(request, &caller, Permission::Score)?, edge.buffers.share());
-    let body = body::read(body, MAX_BATCH_BYTES, Some(&mut share)).await?;
-    let (json, raw) = split(&body, json_length)?;
-    let mut request: InferRequest = request::parse(json)?;
-    let applications = applications(std::mem::take(&mut request.inputs), raw)?;
-    let outputs = output::requested(request.outputs.iter().flatten().map(|output| output.name.as_str()))?;
-
-    let call = Call { model, applications, outputs };
-    let (json_length, body) =
-        call.answer((&edge, caller, holder), share, move |reply| request.encode(reply)).await?;
+    let parse = move |body: &[u8]| {
+        let (json, raw) = split(body, json_length)?;
+        let mut request: InferRequest = request::parse(json)?;
+        let applications = applications(std::mem::take(&mut request.inputs), raw)?;
+        let outputs = output::requested(request.outputs.iter().flatten().map(|output| output.name.as_str()))?;
+        Ok::<_, Failure>((Call { model, applications, outputs }, request))
+    };
+    let ((call, request), share) = body::read_batch(&visit, request.into_body(), parse).await?;
+    let (json_length, body) = call.answer(&edge, &visit, share, move |reply| request.encode(reply)).await?;
     let Some(length) = json_length else { return Ok(reply::json(StatusCode::OK, body)) };
     let mixed = HeaderValue::from_static("application/octet-stream");
     Ok(([(header::CONTENT_TYPE, mixed), (JSON_LENGTH, length.into())], body).into_response())

@@ -47,7 +47,8 @@ async fn exchange(stream: &mut TcpStream, request: &[u8]) -> String {
 
 #[tokio::test]
 async fn loiterers_displace_neither_newcomers_nor_the_idle_connections_of_clients() {
-    let consortium = serving(|limits| limits.max_connections = MAX_CONNECTIONS).await;
+    let mut consortium = serving(|limits| limits.max_connections = MAX_CONNECTIONS).await;
+    consortium.flooder = Some("token trial or token (none)");
     let (gateway, token) = (address(&consortium, "gateway"), &consortium.cluster.token);
     let body = single(consortium.customers()[0], false);
     let unknown = post("/v1/score", token, &single(CustomerId::from(1), false));
@@ -115,7 +116,8 @@ async fn unfinished_handshakes_block_no_port() {
 
 #[tokio::test]
 async fn answers_that_nobody_reads_hold_bounded_memory_for_a_bounded_time() {
-    let consortium = serving(|_| ()).await;
+    let mut consortium = serving(|_| ()).await;
+    consortium.flooder = Some("token trial");
     let (customers, client) = (consortium.customers().repeat(2), consortium.client());
     let large = post("/v1/score/batch", &consortium.cluster.token, &batch(&customers[..10_000], true));
     // Their answers would take 380 MB.

@@ -6,6 +6,7 @@ mod mutations;
 mod overload;
 mod prying;
 mod security;
+mod tokens;
 
 use bytes::Bytes;
 use charter::CustomerId;

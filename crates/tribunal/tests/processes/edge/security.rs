@@ -90,6 +90,7 @@ async fn tokens_rotate_without_a_restart() {
             name: "branch".into(),
             token: token.into(),
             permissions: vec![Permission::Score],
+            quota_factor: None,
         }],
     };
     fs::write(&file, toml::to_string(&tokens).unwrap()).unwrap();
@@ -112,6 +113,7 @@ async fn each_route_needs_its_own_permissions_and_no_others() {
         name: format!("set {set}"),
         token: format!("the token of the set {set:02}"),
         permissions: Permission::ALL.into_iter().filter(|&one| set >> one as usize & 1 == 1).collect(),
+        quota_factor: None,
     };
     let tokens = Tokens { tokens: (0..1 << Permission::ALL.len()).map(token).collect() };
     fs::write(consortium.cluster.dir.join("tokens.toml"), toml::to_string(&tokens).unwrap()).unwrap();

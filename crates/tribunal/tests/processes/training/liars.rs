@@ -113,7 +113,9 @@ async fn a_trainer_that_dawdles_over_every_step_is_named() {
     let train = trial.order();
     let is_named = async || {
         let breaches = trial.status().await.quota_breaches;
-        breaches.iter().any(|it| it.breach.member == "telecom" && it.breach.resource.label() == "time")
+        breaches
+            .iter()
+            .any(|it| it.breach.spender.to_string() == "telecom" && it.breach.resource.label() == "time")
     };
     trial.until("status names it", is_named).await;
     let counter = r#"tribunal_quota_breaches_total{member="telecom",resource="time"}"#;
@@ -230,6 +232,8 @@ async fn a_trainer_that_floods_its_stream_with_repeats_loses_the_term_and_is_nam
     trial.paused_for("telecom", "quota of training messages").await;
     trial.finish(train).await;
     let breaches = async || trial.status().await.quota_breaches;
-    eventually("status names it", async || breaches().await.iter().any(|it| it.breach.member == "telecom"))
-        .await;
+    eventually("status names it", async || {
+        breaches().await.iter().any(|it| it.breach.spender.to_string() == "telecom")
+    })
+    .await;
 }

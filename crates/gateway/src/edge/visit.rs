@@ -1,0 +1,95 @@
+//! One request, from its first byte to its reply: whose it is, and what it has cost beyond its decisions.
+//!
+//! Refusing a flood at once cures nothing, because a refusal costs nearly as much as an answer and the next
+//! request follows straight away. So when a token's requests that bring no decision exceed its quota, their
+//! replies are held back. A request that is held costs nothing, and keeps its connection or its stream from
+//! bringing another.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use axum::{body::HttpBody, response::Response};
+use cluster::{config::Permission, net::Caller, quota::Resource};
+use tokio::time::sleep;
+
+use super::{
+    request::Rejection,
+    tokens::{Holder, Tokens},
+};
+use crate::{
+    limits::{MAX_SINGLE_BYTES, PROBE_INTERVAL, REQUEST_OVERHEAD_BYTES},
+    quota::Account,
+};
+
+pub struct Visit {
+    pub caller: Arc<Caller>,
+    holder: OnceLock<Holder>,
+    strangers: &'static Account,
+    /// The bytes of the body that have been read and not yet paid for.
+    body_bytes: AtomicUsize,
+    applications: AtomicUsize,
+}
+
+impl Visit {
+    pub fn new(caller: Arc<Caller>, tokens: &Tokens) -> Self {
+        let (holder, body_bytes, applications) = Default::default();
+        Self { caller, holder, strangers: tokens.strangers, body_bytes, applications }
+    }
+
+    /// Makes the request and its connection the token's, if the token is valid.
+    pub fn identify(&self, tokens: &Tokens, token: Option<&[u8]>) {
+        if let Some(holder) = token.and_then(|token| tokens.holder(token)) {
+            self.caller.vouch_for(&holder.account.breaches);
+            self.holder.get_or_init(|| holder);
+            tracing::Span::current().record("token", &holder.account.name);
+        }
+    }
+
+    /// Call it before any of the body is read.
+    pub fn authorize(&self, needed: Permission) -> Result<Holder, Rejection> {
+        let holder = *self.holder.get().ok_or(Rejection::BadToken)?;
+        holder.permissions.require(needed).map(|()| holder)
+    }
+
+    pub fn account(&self) -> &'static Account {
+        self.holder.get().map_or(self.strangers, |holder| holder.account)
+    }
+
+    pub fn note_read(&self, bytes: usize) {
+        self.body_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Says how many applications the request has brought. They account for its cost, whether they are
+    /// answered or not, unless the client is to blame.
+    pub fn note_applications(&self, count: usize) {
+        self.applications.store(count, Relaxed);
+    }
+
+    /// Charges the request's overhead, and returns once its reply may leave.
+    pub async fn settle(&self, reply: &mut Response) {
+        let mut overhead = self.take_excess_bytes();
+        if self.applications.load(Relaxed) == 0 {
+            overhead += REQUEST_OVERHEAD_BYTES + reply.body().size_hint().lower() as usize;
+        }
+        let debt = self.account().charge(Resource::Overhead, overhead);
+        let is_probe = self.holder.get().is_none() && self.caller.end_rest() >= PROBE_INTERVAL;
+        if let Some(debt) = debt.filter(|_| !is_probe) {
+            sleep(debt).await;
+            self.caller.end_rest();
+        }
+    }
+
+    /// A body that is padded far beyond what its applications need is overhead too.
+    fn take_excess_bytes(&self) -> usize {
+        self.body_bytes.swap(0, Relaxed).saturating_sub(self.applications.load(Relaxed) * MAX_SINGLE_BYTES)
+    }
+}
+
+/// A client that hangs up before its reply still pays for what it sent.
+impl Drop for Visit {
+    fn drop(&mut self) {
+        self.account().charge(Resource::Overhead, self.take_excess_bytes());
+    }
+}

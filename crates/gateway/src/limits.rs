@@ -1,0 +1,90 @@
+//! Every limit and timer of a gateway, in the order in which a request meets them.
+//!
+//! | layer | bounds | beyond it | in |
+//! |---|---|---|---|
+//! | connections | their number, and each one's streams and head | whoever holds the most loses some | `cluster::net` |
+//! | the body | its size, its memory, and the time that it takes to come | 413, 429 or 400 | `edge::body` |
+//! | workers | the cores that one token's large calls take | the call waits | `quota` |
+//! | admission | the applications in progress, shared evenly among tokens | the call waits, and then 429 | `admission` |
+//! | rates | one token's applications, log bytes, receipts and reports | 429 | `quota` |
+//! | the reply | its memory, and the time that it takes to be read | 429, or the connection is closed | `edge::body` |
+//! | overhead | one token's requests that bring no decision | their replies are held back | `edge::visit` |
+//!
+//! What an operator may set is in [`cluster::config::Limits`], and `docs/quotas.md` says the same for operators.
+
+use std::time::Duration;
+
+use cluster::quota::Rate;
+
+// The body.
+
+pub const MAX_SINGLE_BYTES: usize = 2 << 10;
+pub const MAX_BATCH_BYTES: usize = 512 << 10;
+pub const MAX_BATCH_CUSTOMERS: usize = 10_000;
+pub const MAX_APPLICATION_ID_CHARS: usize = 128;
+/// How much of a body that is too large is read and thrown away.
+pub const MAX_DISCARDED_BYTES: usize = 128 << 20;
+pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A gateway that was itself frozen wakes to a timer that has run out, and a body that it has yet to read.
+pub const BODY_EXTRA_TIME: Duration = Duration::from_millis(500);
+/// What one token's batch calls may hold: their bodies as they come, and their answers until they are sent.
+pub const BUFFER_BYTES_PER_TOKEN: usize = 256 << 20;
+/// The same for all tokens together.
+pub const BUFFER_BYTES: usize = 2 * BUFFER_BYTES_PER_TOKEN;
+
+// Workers. A token has one for each of the gateway's threads.
+
+/// A call of more applications than this is large. A worker scores it and writes its reply, so that the
+/// threads that serve clients never work on one call for long. A worker also parses any body that is
+/// larger than a single request's, and makes every receipt.
+pub const SMALL_CALL_APPLICATIONS: usize = 64;
+/// An application that asks for an explanation counts as this many, here and in admission.
+pub const EXPLANATION_WEIGHT: usize = 4;
+
+// Admission.
+
+/// A thread works on this many applications at a time for each millisecond of the deadline. It need not suit
+/// the machine: any thread that answers 10,000 a second gets through them within the deadline, and they are
+/// enough to keep a fast thread busy while most of them wait for the disk.
+pub const PLACES_PER_MS: usize = 10;
+/// An application in a large call costs a fraction of a single one, so there are more places for them.
+pub const LARGE_CALL_PLACES_PER_MS: usize = 40;
+/// A call is refused once it has waited for this many deadlines, which is 10 s by default.
+pub const MAX_WAIT_DEADLINES: u32 = 100;
+
+// The rates of one token at one gateway. A token's `quota_factor` multiplies them.
+
+/// Eight times the consortium's peak. The burst lets a lender score 40 million customers ten times over,
+/// as fast as the gateway can.
+pub const APPLICATIONS: Rate = Rate::per_second(250_000).with_burst(400_000_000);
+/// The text that a client chooses and the decision log keeps: application IDs, and the IDs of unknown
+/// customers. It is enough for 230,000 UUIDs a second.
+pub const LOG_BYTES: Rate = Rate::per_second(8 << 20).with_burst(16 << 20);
+pub const RECEIPTS: Rate = Rate::per_second(500);
+pub const REPORTS: Rate = Rate::per_second(5);
+
+// The reply.
+
+/// A client that has not taken a batch's answers by then loses its connection, and so its memory.
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+
+// Overhead.
+
+/// The bytes of requests that bring no decision, such as malformed ones and the console's, and of their
+/// replies. It is enough for 1,000 small requests a second, or 8 of the largest. Clients with no valid
+/// token share one such quota.
+pub const OVERHEAD_BYTES: Rate = Rate::per_second(4 << 20);
+/// Reading and answering any request costs about as much as parsing this many bytes.
+pub const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
+/// Bytes that are thrown away unparsed are this many times cheaper.
+pub const DISCARDED_BYTES_DISCOUNT: usize = 16;
+/// However small a piece of a body is, it counts as this many bytes.
+pub const LEAST_CHUNK_BYTES: usize = 64;
+/// A connection with no valid token is never held back if it has rested for this long since its last reply.
+/// So a flood cannot make a gateway fail its health checks.
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(900);
+
+// Timers that no request meets.
+
+/// How often the file of tokens is read again.
+pub const TOKENS_REFRESH: Duration = Duration::from_secs(1);

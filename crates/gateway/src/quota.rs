@@ -1,0 +1,151 @@
+//! What one token may make this gateway spend. The figures are in [`crate::limits`].
+//!
+//! The processor has no fixed quota, because a lender that is alone may use all of it. It is shared instead:
+//! small calls by [`crate::admission`], and large ones by [`Account::work`].
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use cluster::quota::{Breaches, Exceeded, Rate, Resource, TokenBucket};
+use tokio::sync::Semaphore;
+
+use crate::limits::{APPLICATIONS, BUFFER_BYTES_PER_TOKEN, LOG_BYTES, OVERHEAD_BYTES, RECEIPTS, REPORTS};
+
+const RATES: [(Resource, Rate); 5] = [
+    (Resource::Applications, APPLICATIONS),
+    (Resource::LogBytes, LOG_BYTES),
+    (Resource::Receipts, RECEIPTS),
+    (Resource::Reports, REPORTS),
+    (Resource::Overhead, OVERHEAD_BYTES),
+];
+
+/// There is one for each name in the file of tokens, and one for all clients with no valid token.
+pub struct Account {
+    /// Accounts are numbered from 0, in the order in which they were opened.
+    pub number: usize,
+    pub name: String,
+    pub breaches: Arc<Breaches>,
+    pub buffer_bytes: Semaphore,
+    workers: Semaphore,
+    buckets: Mutex<Buckets>,
+}
+
+struct Buckets {
+    factor: f64,
+    by_resource: [(Resource, TokenBucket); RATES.len()],
+}
+
+impl Account {
+    /// An account lasts as long as the process, so that requests count no references to it. Only the
+    /// operator's file of tokens can add one.
+    pub fn open(number: usize, name: &str, breaches: Arc<Breaches>, workers: usize) -> &'static Self {
+        Box::leak(Box::new(Self {
+            number,
+            name: name.into(),
+            breaches,
+            buffer_bytes: Semaphore::new(BUFFER_BYTES_PER_TOKEN),
+            workers: Semaphore::new(workers),
+            buckets: Mutex::new(Buckets::new(1.0)),
+        }))
+    }
+
+    pub fn set_factor(&self, factor: f64) {
+        let mut buckets = self.buckets();
+        if buckets.factor != factor {
+            *buckets = Buckets::new(factor);
+        }
+    }
+
+    /// Spends the amount, unless the account is already in debt for this resource. To spend 0 only asks.
+    pub fn spend(&self, resource: Resource, amount: usize) -> Result<(), Exceeded> {
+        let allowed = self.buckets().of(resource).spend(amount);
+        if allowed { Ok(()) } else { Err(self.breaches.record(resource)) }
+    }
+
+    /// For a cost that has already been incurred. If it leaves a debt, returns how long that will last.
+    pub fn charge(&self, resource: Resource, amount: usize) -> Option<Duration> {
+        let debt = (amount > 0).then(|| self.buckets().of(resource).charge(amount)).flatten();
+        debt.inspect(|_| drop(self.breaches.record(resource)))
+    }
+
+    /// Does a small job here, and a large one on a worker. One token's jobs wait only for each other, and the
+    /// operating system shares the cores among different tokens' workers and the threads that serve clients.
+    pub async fn work<T: Send + 'static>(
+        &'static self,
+        is_large: bool,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if !is_large {
+            return job();
+        }
+        let worker = self.workers.acquire().await;
+        cluster::blocking(move || {
+            // It stays taken until the job ends, even if the client hangs up.
+            let _worker = worker;
+            job()
+        })
+        .await
+    }
+
+    fn buckets(&self) -> MutexGuard<'_, Buckets> {
+        self.buckets.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Buckets {
+    fn new(factor: f64) -> Self {
+        Self {
+            factor,
+            by_resource: RATES.map(|(resource, rate)| (resource, TokenBucket::new(rate.times(factor)))),
+        }
+    }
+
+    fn of(&mut self, resource: Resource) -> &mut TokenBucket {
+        let found = self.by_resource.iter_mut().find(|(each, _)| *each == resource);
+        &mut found.expect("the resource has a rate").1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    fn account() -> &'static Account {
+        Account::open(0, "lender", Breaches::unreported("lender"), 1)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_day_at_the_peak_with_long_ids_and_a_rescoring_of_everyone_fit_the_quota() {
+        let account = account();
+        for second in 0..86_400 {
+            let rescored = if second < 20 { 2_000_000 } else { 0 };
+            account.spend(Resource::Applications, 30_000 + rescored).unwrap();
+            assert_eq!(account.charge(Resource::LogBytes, 30_000 * 128), None);
+            advance(Duration::from_secs(1)).await;
+        }
+        assert!(account.breaches.recent().is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_factor_scales_a_rate_and_reading_it_again_refills_nothing() {
+        let account = account();
+        let reports = || (0..1000).filter(|_| account.spend(Resource::Reports, 1).is_ok()).count();
+        account.set_factor(2.0);
+        assert_eq!(reports(), 100);
+        account.set_factor(2.0);
+        assert_eq!(reports(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_client_that_hangs_up_does_not_free_its_worker() {
+        let (account, (finish, finished)) = (account(), std::sync::mpsc::channel::<()>());
+        assert!(futures::FutureExt::now_or_never(account.work(true, move || finished.recv())).is_none());
+        assert_eq!(account.workers.available_permits(), 0);
+        drop(finish);
+        account.work(true, || ()).await;
+    }
+}

@@ -1,0 +1,92 @@
+//! One token floods a gateway, and another is served as before.
+
+use std::fs;
+
+use client::Gateways;
+use cluster::config::{self, Permission, Token, Tokens};
+use futures::future::join_all;
+use serde_json::Value;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use super::*;
+
+/// Each flood has a token of its own, named for the resource that it exhausts.
+fn token(resource: &str) -> Token {
+    Token {
+        name: format!("{resource} greedy"),
+        token: format!("the token that wants {resource}"),
+        permissions: Permission::ALL.into(),
+        // So that even a busy machine can exceed it.
+        quota_factor: Some(0.01),
+    }
+}
+
+/// Our client would give up on a reply that is held back.
+async fn exchange(address: &str, request: &str) -> String {
+    let (mut stream, mut reply) = (TcpStream::connect(address).await.unwrap(), String::new());
+    stream.write_all(request.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes()).await.unwrap();
+    stream.read_to_string(&mut reply).await.unwrap();
+    reply
+}
+
+#[tokio::test]
+async fn a_token_that_floods_is_refused_and_named_and_another_is_answered() {
+    let mut consortium = serving(|_| ()).await;
+    consortium.flooder = Some("greedy");
+    let (honest, customer) = (consortium.client(), consortium.customers()[0]);
+    let receipt = json!({"customer_id": customer.to_string(), "receipt": true}).to_string();
+    let long_ids = json!({"customer_ids": vec!["x".repeat(128); 1400]}).to_string();
+    let malformed = format!("{{\"id\": \"{}", "x".repeat(425_000));
+    // Each with how many are sent at once, and what the reply says once the quota is spent.
+    let floods = [
+        ("receipts", "/v1/score", receipt, 60, "overload"),
+        (
+            "reports",
+            "/console/reports/1000",
+            format!("token={}", token("reports").token),
+            15,
+            "quota of reports",
+        ),
+        ("log_bytes", "/v1/score/batch", long_ids, 1, "overload"),
+        ("overhead", "/v2/models/tribunal/infer", malformed, 20, "quota of overhead"),
+    ];
+    let file = consortium.cluster.dir.join("tokens.toml");
+    let mut tokens: Tokens = config::read(&file).unwrap();
+    tokens.tokens.extend(floods.iter().map(|flood| token(flood.0)));
+    fs::write(&file, toml::to_string(&tokens).unwrap()).unwrap();
+
+    let gateway = &consortium.nodes("gateway")[0];
+    let withstand = async |(resource, path, body, at_once, refusal): (&str, &str, String, usize, &str)| {
+        let Token { name, token, .. } = token(resource);
+        let request = String::from_utf8(post(path, &token, body.as_bytes())).unwrap();
+        let greedy = Client::new(Gateways { token, ..consortium.gateways() }).unwrap();
+        let is_known = async || status(&greedy, "/v1/score", single(customer, false)).await == 200;
+        eventually("the file is read", is_known).await;
+        eventually(&format!("{name} is refused"), async || {
+            let flood = join_all((0..at_once).map(|_| exchange(&gateway.address, &request)));
+            let (replies, answer) = tokio::join!(flood, honest.score(customer, false));
+            assert!(answer.unwrap().status.is_full());
+            replies.iter().any(|reply| reply.contains(refusal))
+        })
+        .await;
+        eventually(&format!("{name} is named"), async || {
+            let status: Value = consortium.json(&["status"]).await;
+            let breaches = status["quota_breaches"].as_array().cloned().unwrap_or_default();
+            breaches.iter().any(|breach| breach["token"] == name && breach["resource"] == resource)
+        })
+        .await;
+        for (token, breached) in [(name.as_str(), true), ("trial", false)] {
+            let metric = format!(r#"tribunal_quota_breaches_total{{token="{token}",resource="{resource}"}}"#);
+            assert_eq!(gateway.metric(&metric).await.unwrap() > 0.0, breached, "{metric}");
+        }
+    };
+    join_all(floods.map(withstand)).await;
+    let said = success(consortium.command(&["status"]).await);
+    assert!(
+        said.contains("token receipts greedy has exceeded its quota of receipts at bank-gateway-0"),
+        "{said}"
+    );
+}
