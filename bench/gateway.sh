@@ -1,16 +1,17 @@
 #!/usr/bin/env bash
 # What a gateway serves, and what it does with more than that. Needs Linux, curl, jq, wrk and nginx.
 #
-#     bench/gateway.sh [PART...]      parts: efficiency peak batches overload (the default), and stock
+#     bench/gateway.sh [PART...]      parts: efficiency peak batches overload (the default), floods, stock and proxy
 #
 # The gateway gets THREADS (2) cores from FIRST_CORE (0), and everything else the rest up to LAST_CORE.
 # Each run lasts RUN_SECONDS (5). RATES replaces the rates of `efficiency`. HTTP ("1.1 2") lists the versions
 # of HTTP for `overload` and `stock`, which search for the best rate on time unless BEST gives it.
 # CUSTOMERS (1000000) is the size of the world. TRIBUNAL names a binary to use instead of building one.
-# The part `stock` needs oha (cargo install oha --version 1.10.0 --locked).
+# With FIELDS=1 the charter has application fields and the `offer` policy, and `peak` sends the fields.
+# The parts `stock` and `proxy` need oha (cargo install oha --version 1.10.0 --locked).
 set -euo pipefail
 cd "$(dirname "$0")/.."
-: "${THREADS:=2}" "${FIRST_CORE:=0}" "${RUN_SECONDS:=5}" "${HTTP:=1.1 2}" "${BEST:=}" "${CUSTOMERS:=1000000}" "${TRIBUNAL:=}"
+: "${THREADS:=2}" "${FIRST_CORE:=0}" "${RUN_SECONDS:=5}" "${HTTP:=1.1 2}" "${BEST:=}" "${CUSTOMERS:=1000000}" "${TRIBUNAL:=}" "${FIELDS:=}"
 : "${LAST_CORE:=$(($(nproc --all) - 1))}"
 
 [ -n "$TRIBUNAL" ] || cargo build --release --quiet --bin tribunal
@@ -29,8 +30,9 @@ ticks() { for pid; do cat "/proc/$pid/stat"; done | awk '{ sum += $14 + $15 } EN
 micros_since() { echo $((($(ticks "${@:2}") - $1) * 1000000 / $(getconf CLK_TCK))); }
 
 start() {
-  $tribunal synth --out "$work/data" --customers "$CUSTOMERS" --features 50
-  $tribunal up --dir "$dir" --data "$work/data" --replicas 1 --seed 1 --detach
+  $tribunal synth --out "$work/data" --customers "$CUSTOMERS" --features 50 ${FIELDS:+--application 0.2}
+  $tribunal up --dir "$dir" --data "$work/data" --replicas 1 --seed 1 --detach \
+    ${FIELDS:+--set 'application=["amount","term"]' --set 'policy.flagged="offer"'}
   $tribunal train --dir "$dir" --epochs 1
   url=$(cluster '.gateways[0]') token=$(cluster .token)
   mapfile -t embedders < <(cluster '.nodes[] | select(.role == "embedder") | .pid')
@@ -79,10 +81,10 @@ load() {
   done
 }
 
-# Closed-loop load from an outside tool: NAME URL CONNECTIONS CUSTOMERS_PER_CALL PID...
+# Closed-loop load from an outside tool: NAME URL CONNECTIONS CUSTOMERS_PER_CALL PID... KIND may name one of the kinds of call in gateway.lua.
 hammer() {
   local before=$(ticks "${@:5}")
-  wrk -t$((2 * THREADS)) -c"$3" -d"$RUN_SECONDS" -s bench/gateway.lua "$2" -- "$token" "$work/customers" "$4" | tail -1 |
+  wrk -t$((2 * THREADS)) -c"$3" -d"$RUN_SECONDS" -s bench/gateway.lua "$2" -- "$token" "$work/customers" "$4" ${KIND:-} | tail -1 |
     { read -r calls failed p99_ms && echo "$1 $(((calls - failed) * $4 / RUN_SECONDS)) $failed $p99_ms" \
       "$(((calls - failed) * $4 * 1000000 / $(micros_since "$before" "${@:5}")))"; }
 }
@@ -160,8 +162,10 @@ peak() {
   echo "server answers/s failed p99_ms answers/core-second"
   for _ in 1 2 3; do
     hammer nginx "$nginx_url" $((256 * THREADS)) 1 $(pgrep -P "$nginx")
-    hammer gateway "$url" $((256 * THREADS)) 1 "$gateway"
+    KIND=${FIELDS:+fields} hammer gateway "$url" $((256 * THREADS)) 1 "$gateway"
   done
+  hammer batches "$url" 8 1000 "$gateway"
+  kill "$nginx" && nginx=
 }
 
 # Single requests beside eight clients that send 1,000 customers a call without a rest.
@@ -169,6 +173,54 @@ batches() {
   hammer batches "$url" 8 1000 "$gateway" >"$work/batches" &
   load 5000
   wait $! && cat "$work/batches"
+}
+
+# An honest lender sends 10,000 requests a second, while another token, or a client with none, floods the gateway.
+floods() {
+  echo "flood connections honest_on_time p99_ms flood_calls/s log_MB threads named"
+  cp "$dir/tokens.toml" "$work/tokens.toml"
+  while read -r name kind connections per_call; do
+    local secret=the-secret-of-$name logged=$(du -sm "$dir/stores/bank" | cut -f1)
+    [ "$name" = strangers ] || printf '[[tokens]]\nname = "%s"\ntoken = "%s"\npermissions = ["score", "explain", "receipts"]\n' \
+      "$name" "$secret" >>"$dir/tokens.toml"
+    sleep 1.5
+    wrk -t4 -c"$connections" -d$((RUN_SECONDS + 1)) --timeout 20 -s bench/gateway.lua "$url" -- "$secret" "$work/customers" "$per_call" "$kind" |
+      tail -1 >"$work/flood" &
+    sleep 0.5
+    offer 1.1 10000 "$RUN_SECONDS" >"$work/honest"
+    local threads=$(ls "/proc/$gateway/task" | wc -l)
+    wait $! && sleep 3
+    echo "$name $connections $(jq -r '"\(.on_time / .sent * 1000 | floor / 10)% \(.p99_ms | round)"' "$work/honest")" \
+      "$(($(cut -d' ' -f1 "$work/flood") / (RUN_SECONDS + 1))) $(($(du -sm "$dir/stores/bank" | cut -f1) - logged)) $threads" \
+      "$($tribunal status --dir "$dir" --json | jq -r --arg name "${name/strangers/(none)}" \
+        '[.quota_breaches[] | select(.token == $name or .token == "trial") | "\(.token):\(.resource)"] | join(",")')"
+  done <<END
+malformed malformed 32 1
+long_ids long_ids 32 1600
+receipts receipt 1000 1
+explained explain 32 10000
+singles plain 12000 1
+strangers plain 12000 1
+END
+  cat "$work/tokens.toml" >"$dir/tokens.toml"
+}
+
+# oha at twice the gateway's capacity, straight and through deploy/nginx.conf, which here speaks plain HTTP.
+proxy() {
+  local best=$(best_rate 1.1) port=$((20000 + RANDOM % 10000)) straight=$url
+  sed "s/gateway-0.bank.example:7004/${url#http://}/; /gateway-1/d; /ssl_/d; s/https:/http:/; s|/run/|$work/|
+    s/listen 443 ssl http2/listen 127.0.0.1:$port/; s/worker_processes auto/worker_processes $((5 * THREADS))/
+    s/limit_conn tokens 1024/limit_conn tokens $((256 * THREADS))/" deploy/nginx.conf >"$work/proxy.conf"
+  nginx -e stderr -g 'daemon off;' -c "$work/proxy.conf" &
+  nginx=$!
+  echo "way capacity/s connections offered/s from_sent:on_time/s refused/s from_due:on_time/s refused/s"
+  for way in nginx nginx nginx straight; do
+    for lanes in ${LANES:-2048}; do
+      [ $way = nginx ] && url=http://127.0.0.1:$port || url=$straight
+      sleep 1 && echo "$way $best $lanes $((2 * best))$(oha_on_time 1.1 $((2 * best)) "$lanes")"
+    done
+  done
+  kill "$nginx" && nginx=
 }
 
 start >"$work/log" 2>&1 || { cat "$work/log"; exit 1; }

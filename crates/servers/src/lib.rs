@@ -1,5 +1,5 @@
 //! Real etcd and S3 clusters on loopback, for tests, set up as `docs/etcd-and-s3.md` describes,
-//! Prometheus's `promtool`, and a browser.
+//! Prometheus's `promtool`, nginx and a browser.
 //!
 //! The programs are fetched on first use. Every call blocks. Dropping a cluster ends its servers,
 //! and so does the death of the test.
@@ -8,6 +8,7 @@ mod browser;
 mod certificates;
 mod etcd;
 mod fetch;
+mod nginx;
 mod port;
 mod process;
 mod python;
@@ -19,6 +20,7 @@ use anyhow::{Context, Result};
 pub use browser::Browser;
 pub use etcd::Etcd;
 pub use fetch::promtool;
+pub use nginx::Nginx;
 pub use python::Python;
 pub use s3::S3;
 

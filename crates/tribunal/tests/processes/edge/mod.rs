@@ -4,6 +4,7 @@ mod connections;
 mod floods;
 mod mutations;
 mod overload;
+mod proxy;
 mod prying;
 mod security;
 mod tokens;
