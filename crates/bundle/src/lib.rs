@@ -13,7 +13,7 @@ use arrayvec::ArrayVec;
 use charter::{Charter, CharterError, MAX_MEMBERS, MemberId, Publication, Row, RunId, Unsigned, Version};
 use cluster::{cache::Cache, folders, store::StoreError};
 use data::{DataError, Roster};
-use model::{Heads, Layout, WeightsError, alerts::Alerts, offer::OfferRule, verdict::Rule};
+use model::{Heads, Layout, WeightsError, alerts::Alerts, scoring::Recipe};
 
 pub use self::{
     receipt::{Proven, Receipt, Unproven},
@@ -33,8 +33,7 @@ pub struct Bundle {
     pub layout: Layout,
     pub roster: Roster,
     pub heads: Heads,
-    pub rule: Rule,
-    pub offer_rule: OfferRule,
+    pub recipe: Recipe,
     /// One entry for each member, in the charter's order.
     members: Vec<SealedRows>,
     alerts: SealedRows,
@@ -96,8 +95,8 @@ impl Bundle {
             members.push(sealed);
         }
 
-        let (rule, offer_rule) = (Rule::new(charter.everyone(), charter.cutoff), OfferRule::of(&charter));
-        Ok(Self { publication, charter, layout, roster, heads, rule, offer_rule, members, alerts })
+        let recipe = Recipe::of(&charter);
+        Ok(Self { publication, charter, layout, roster, heads, recipe, members, alerts })
     }
 
     pub fn version(&self) -> Version {

@@ -9,7 +9,7 @@ use arrow_array::{
     },
 };
 use arrow_schema::{ArrowError, DataType, Field};
-use charter::{MAX_FIELDS, MemberSet, Version};
+use charter::{MemberSet, Version};
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
     file::properties::{EnabledStatistics, WriterProperties},
@@ -28,7 +28,7 @@ pub const APPLICATION_ID: &str = "application_id";
 ///
 /// A segment holds this as a MessagePack array, and may be recovered by a later release. So a new
 /// field goes at the end, with `#[serde(default)]`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Decision<'a> {
     /// The name of the token that asked.
     pub token: &'a str,
@@ -56,7 +56,7 @@ pub struct Decision<'a> {
     pub within_grace: bool,
     /// The application fields that the request gave, by name.
     #[serde(default, borrow)]
-    pub application: [Option<(&'a str, f64)>; MAX_FIELDS],
+    pub application: Vec<(&'a str, f64)>,
     /// Whether the application left a field out, and whether one was out of range. These alerts name no member.
     #[serde(default)]
     pub incomplete: bool,
@@ -123,11 +123,11 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
     });
     let mut applications = MapBuilder::new(None, StringBuilder::new(), Float64Builder::new());
     for decision in decisions {
-        for &(name, value) in decision.application.iter().flatten() {
+        for &(name, value) in &decision.application {
             applications.keys().append_value(name);
             applications.values().append_value(value);
         }
-        applications.append(decision.application[0].is_some())?;
+        applications.append(!decision.application.is_empty())?;
     }
 
     let (required, nullable) = (false, true);

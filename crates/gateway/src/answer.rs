@@ -6,9 +6,10 @@ use bundle::{Bundle, Receipt};
 use charter::{Charter, CustomerId, FieldMap, FieldValues, MemberId, MemberSet, Version};
 use decisions::Decision;
 use model::{
-    Drivers, Layout,
+    Layout,
     alerts::Alerts,
     offer::{Action, Advice, Offer},
+    scoring::{Explanation, Ruling},
     verdict::{Prediction, Standing, Verdict, widen},
 };
 use schemars::JsonSchema;
@@ -35,12 +36,6 @@ pub struct Answer {
     /// Present if the client asked.
     pub explanation: Option<Box<Explanation>>,
     pub receipt: Option<Box<Receipt>>,
-}
-
-pub struct Explanation {
-    /// Each panel's risk, and then the bench's.
-    pub risks: Vec<f32>,
-    pub drivers: Drivers,
 }
 
 /// As much of a version as it takes to write an answer down.
@@ -122,6 +117,12 @@ impl Answer {
         }
     }
 
+    pub fn ruled(customer: CustomerId, ruling: Option<Ruling>) -> Self {
+        let refused = Self::refused(customer, Refusal::TooFewMembers);
+        let Some(Ruling { verdict, advice, alerts, explanation }) = ruling else { return refused };
+        Self { verdict: Ok(verdict), advice: Some(advice), alerts, explanation, ..refused }
+    }
+
     pub fn status(&self) -> Status {
         match self.verdict.map(|verdict| verdict.standing) {
             Ok(Standing::Certified(_)) => Status::Certified,
@@ -182,7 +183,6 @@ impl Answer {
     /// What the decision log keeps of an answer that has a version.
     pub fn decision<'a>(&'a self, token: &'a str) -> Option<Decision<'a>> {
         let verdict = self.verdict.ok();
-        let mut fields = self.application.named(&self.version.as_ref()?.charter);
         Some(Decision {
             token,
             application_id: self.application_id.as_deref(),
@@ -201,7 +201,7 @@ impl Answer {
             reason: self.verdict.err().map(Refusal::reason),
             offer: self.offer().map(|offer| [offer.risk, offer.limit]),
             within_grace: self.is_within_grace(),
-            application: std::array::from_fn(|_| fields.next()),
+            application: self.application.named(&self.version.as_ref()?.charter).collect(),
             incomplete: self.alerts.incomplete,
             out_of_range: self.alerts.out_of_range,
             withdrawn: self.alerts.withdrawn,

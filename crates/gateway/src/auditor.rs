@@ -2,11 +2,14 @@
 
 use bundle::{Proven, Receipt, Unproven};
 use charter::{Charter, CustomerId, Digest, FieldValues, MemberSet};
-use model::{Heads, Layout, WeightsError, offer::OfferRule, verdict::Rule};
+use model::{
+    Heads, Layout, WeightsError,
+    scoring::{Case, Recipe},
+};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::answer::{Answer, Explanation, Refusal, Terms};
+use crate::answer::{Answer, Terms};
 
 /// Trusts one charter, and nothing else: the heads must be those that its members signed for.
 pub struct Auditor {
@@ -91,19 +94,9 @@ impl Auditor {
         }
 
         let fields = application.of(&self.charter);
-        let (risks, alerts) =
-            (self.heads.risks_with(&embeddings, fields, 1), self.heads.alerts_with(alerts, fields));
-        let verdict = Rule::new(self.charter.everyone(), self.charter.cutoff).judge(missing, alerts, &risks);
-        let verdict = verdict.ok_or(Forgery::TooFewMembers)?;
-        let drivers = self.heads.drivers(&embeddings, fields, verdict.risk);
-        Ok(Answer {
-            application,
-            verdict: Ok(verdict),
-            advice: Some(OfferRule::of(&self.charter).advise(&verdict, alerts, recently_present, &risks)),
-            missing,
-            alerts,
-            explanation: Some(Box::new(Explanation { risks, drivers })),
-            ..Answer::refused(customer, Refusal::TooFewMembers)
-        })
+        let case = Case { embeddings: &embeddings, alerts, fields, missing, recently_present };
+        let ruling =
+            Recipe::of(&self.charter).apply(&self.heads, &case, true).ok_or(Forgery::TooFewMembers)?;
+        Ok(Answer { application, missing, ..Answer::ruled(customer, Some(ruling)) })
     }
 }

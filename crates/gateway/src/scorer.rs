@@ -1,19 +1,16 @@
 //! From customers to their answers: pin a version, see who is present, look each customer up in the
-//! bundle, run the heads, and apply the verdict rule and the charter's policy. All of it happens in this
-//! process's memory.
+//! bundle, and follow [`model::scoring`]'s recipe. All of it happens in this process's memory.
 
 use std::sync::Arc;
 
 use bundle::Bundle;
-use charter::{Charter, CustomerId, FieldValues, MAX_MEMBERS, MemberSet};
+use charter::{Charter, CustomerId, FieldValues, MemberSet};
+use model::scoring::Case;
 
 use crate::{
-    answer::{Answer, Explanation, Refusal},
+    answer::{Answer, Refusal},
     versions::{Served, Versions},
 };
-
-/// There is a panel for each pair of members, and the bench.
-const MAX_RISKS: usize = MAX_MEMBERS * (MAX_MEMBERS - 1) / 2 + 1;
 
 /// One version, and who was missing for it at one moment. All the answers of a call come from one.
 pub struct Scorer {
@@ -37,37 +34,14 @@ impl Scorer {
     }
 
     pub fn score(&self, customer: CustomerId, application: FieldValues, explain: bool) -> Answer {
-        let (bundle, missing) = (&self.bundle, self.missing);
-        let refused = |refusal| Answer {
-            version: Some(bundle.clone()),
-            application,
-            ..Answer::refused(customer, refusal)
+        let Self { ref bundle, missing, recently_present } = *self;
+        let version = Some(bundle.clone());
+        let Some(row) = bundle.roster.row(customer) else {
+            return Answer { version, application, ..Answer::refused(customer, Refusal::UnknownCustomer) };
         };
-        let Some(row) = bundle.roster.row(customer) else { return refused(Refusal::UnknownCustomer) };
-
-        let (embeddings, fields, mut room) =
-            (bundle.embeddings(row), application.of(&bundle.charter), [0.0; MAX_RISKS]);
-        let alerts = bundle.heads.alerts_with(bundle.alerts(row), fields);
-        let risks = &mut room[..bundle.layout.panels().len()];
-        bundle.heads.customer_risks_with(&embeddings, fields, risks);
-        let Some(verdict) = bundle.rule.judge(missing, alerts, risks) else {
-            return Answer { missing, ..refused(Refusal::TooFewMembers) };
-        };
-        let explain = explain.then(|| Explanation {
-            drivers: bundle.heads.drivers(&embeddings, fields, verdict.risk),
-            risks: risks.to_vec(),
-        });
-        Answer {
-            customer,
-            application_id: None,
-            application,
-            version: Some(bundle.clone()),
-            verdict: Ok(verdict),
-            advice: Some(bundle.offer_rule.advise(&verdict, alerts, self.recently_present, risks)),
-            missing,
-            alerts,
-            explanation: explain.map(Box::new),
-            receipt: None,
-        }
+        let (embeddings, fields) = (&bundle.embeddings(row), application.of(&bundle.charter));
+        let case = Case { embeddings, alerts: bundle.alerts(row), fields, missing, recently_present };
+        let ruling = bundle.recipe.apply(&bundle.heads, &case, explain);
+        Answer { version, application, missing, ..Answer::ruled(customer, ruling) }
     }
 }

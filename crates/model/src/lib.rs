@@ -26,6 +26,7 @@ mod privacy;
 mod rates;
 mod rng;
 mod schedule;
+pub mod scoring;
 
 pub mod slopes;
 mod sum_head;
