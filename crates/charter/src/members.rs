@@ -73,7 +73,12 @@ impl MemberSet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = MemberId> + Clone {
-        (0..MAX_MEMBERS as u8).map(MemberId).filter(move |&member| self.contains(member))
+        let mut left = self;
+        std::iter::from_fn(move || {
+            let first = (!left.is_empty()).then(|| MemberId(left.0.trailing_zeros() as u8))?;
+            left = left.without(first);
+            Some(first)
+        })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use charter::{Charter, MemberId};
+use charter::{Charter, MAX_MEMBERS, MemberId};
 use cluster::Node;
 use control::traffic::{Latencies, Traffic};
 use model::offer::Action;
@@ -80,26 +80,14 @@ impl Metrics {
         let latency = if answers.len() == 1 { &self.request_seconds } else { &self.batch_request_seconds };
         latency.observe(took.as_secs_f64());
         self.latencies.note(took, answers.len());
-        answers.iter().for_each(|answer| self.count(answer));
-    }
-
-    fn count(&self, answer: &Answer) {
-        let status = answer.status();
-        self.answers[status as usize].inc();
-        self.actions[answer.action() as usize].inc();
-        if let Err(refusal) = answer.verdict {
-            self.refusals[refusal as usize].inc();
-        }
-        if answer.alerts.no_record {
-            self.no_record.inc();
-        }
-        if status != Status::Certified {
-            for mark in Mark::ALL {
-                for member in answer.marked(mark).iter() {
-                    self.of(member).tally[mark as usize].inc();
-                }
-            }
-        }
+        // Every thread shares the counters, so a batch adds to each only once.
+        let mut counts = Counts::default();
+        answers.iter().for_each(|answer| counts.add(answer));
+        add_to(&self.answers, &counts.answers);
+        add_to(&self.actions, &counts.actions);
+        add_to(&self.refusals, &counts.refusals);
+        add_to(std::slice::from_ref(&self.no_record), &[counts.no_record]);
+        self.members.iter().zip(&counts.marks).for_each(|(member, marks)| add_to(&member.tally, marks));
     }
 
     pub fn totals(&self, charter: &Charter) -> Traffic {
@@ -119,5 +107,38 @@ impl Metrics {
 
     pub fn of(&self, member: MemberId) -> &MemberMetrics {
         &self.members[member.index()]
+    }
+}
+
+/// What one request adds to the counters.
+#[derive(Default)]
+struct Counts {
+    answers: [u32; Status::ALL.len()],
+    actions: [u32; Action::ALL.len()],
+    refusals: [u32; Refusal::ALL.len()],
+    no_record: u32,
+    marks: [[u32; Mark::ALL.len()]; MAX_MEMBERS],
+}
+
+impl Counts {
+    fn add(&mut self, answer: &Answer) {
+        let status = answer.status();
+        self.answers[status as usize] += 1;
+        self.actions[answer.action() as usize] += 1;
+        if let Err(refusal) = answer.verdict {
+            self.refusals[refusal as usize] += 1;
+        }
+        self.no_record += u32::from(answer.alerts.no_record);
+        if status != Status::Certified {
+            for mark in Mark::ALL {
+                answer.marked(mark).iter().for_each(|member| self.marks[member.index()][mark as usize] += 1);
+            }
+        }
+    }
+}
+
+fn add_to(counters: &[Counter], counts: &[u32]) {
+    for (counter, &count) in counters.iter().zip(counts).filter(|&(_, &count)| count > 0) {
+        counter.inc_by(count.into());
     }
 }
