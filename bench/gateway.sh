@@ -184,14 +184,14 @@ floods() {
     [ "$name" = strangers ] || printf '[[tokens]]\nname = "%s"\ntoken = "%s"\npermissions = ["score", "explain", "receipts"]\n' \
       "$name" "$secret" >>"$dir/tokens.toml"
     sleep 1.5
-    wrk -t4 -c"$connections" -d$((RUN_SECONDS + 1)) --timeout 20 -s bench/gateway.lua "$url" -- "$secret" "$work/customers" "$per_call" "$kind" |
+    wrk -t4 -c"$connections" -d$((RUN_SECONDS + 4)) --timeout 20 -s bench/gateway.lua "$url" -- "$secret" "$work/customers" "$per_call" "$kind" |
       tail -1 >"$work/flood" &
-    sleep 0.5
+    sleep 3
     offer 1.1 10000 "$RUN_SECONDS" >"$work/honest"
     local threads=$(ls "/proc/$gateway/task" | wc -l)
     wait $! && sleep 3
     echo "$name $connections $(jq -r '"\(.on_time / .sent * 1000 | floor / 10)% \(.p99_ms | round)"' "$work/honest")" \
-      "$(($(cut -d' ' -f1 "$work/flood") / (RUN_SECONDS + 1))) $(($(du -sm "$dir/stores/bank" | cut -f1) - logged)) $threads" \
+      "$(($(cut -d' ' -f1 "$work/flood") / (RUN_SECONDS + 4))) $(($(du -sm "$dir/stores/bank" | cut -f1) - logged)) $threads" \
       "$($tribunal status --dir "$dir" --json | jq -r --arg name "${name/strangers/(none)}" \
         '[.quota_breaches[] | select(.token == $name or .token == "trial") | "\(.token):\(.resource)"] | join(",")')"
   done <<END
