@@ -149,7 +149,7 @@ export function drawMembers(answer, members) {
     ["Could flip", { class: "number" }],
   ];
   return [
-    title("Who drove it", `from a base rate of ${percent(answer.base_risk)}`),
+    title("Who drove it", `from a typical customer's ${percent(answer.base_risk)}`),
     table("drivers", columns, answer.drivers.map(row)),
   ];
 }

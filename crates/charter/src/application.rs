@@ -57,7 +57,7 @@ impl Serialize for FieldMap<'_> {
     }
 }
 
-pub(crate) fn validate(fields: &[String]) -> Result<(), CharterError> {
+pub(crate) fn validate(fields: &[String], rising: &[String]) -> Result<(), CharterError> {
     require(fields.len() <= MAX_FIELDS, "application", format!("may list at most {MAX_FIELDS} fields"))?;
     for (index, name) in fields.iter().enumerate() {
         let plain = name.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-' || c == b'_');
@@ -71,5 +71,8 @@ pub(crate) fn validate(fields: &[String]) -> Result<(), CharterError> {
         require(!RESERVED.contains(&name.as_str()), "application", format!("cannot list `{name}`"))?;
         require(!fields[..index].contains(name), "application", format!("lists `{name}` twice"))?;
     }
-    Ok(())
+    rising.iter().try_for_each(|name| {
+        let rule = format!("may list only fields that `application` lists, and `{name}` is not one");
+        require(fields.contains(name), "risk_rises_with", rule)
+    })
 }

@@ -31,6 +31,9 @@ pub struct Charter {
     /// terms that bind the loan, such as its amount, since no panel is free of them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub application: Vec<String>,
+    /// The application fields of which a larger value never lowers any panel's risk.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub risk_rises_with: Vec<String>,
     /// No member's towers may read a column with one of these names, in upper or lower case.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub banned_columns: Vec<String>,
@@ -157,6 +160,7 @@ impl Charter {
             keep_versions: default_keep_versions(),
             held_out: default_held_out(),
             application: Vec::new(),
+            risk_rises_with: Vec::new(),
             banned_columns: Vec::new(),
             policy: Policy::default(),
             privacy: Privacy::default(),
@@ -235,7 +239,7 @@ impl Charter {
         require((0.0..=0.5).contains(&self.held_out), "held_out", "must be from 0 to 0.5")?;
         self.schedule.iter().try_for_each(Schedule::validate)?;
         self.gates.iter().try_for_each(|gates| gates.validate(self.held_out))?;
-        crate::application::validate(&self.application)?;
+        crate::application::validate(&self.application, &self.risk_rises_with)?;
         for needed in self.application.iter().map(String::as_str).chain(["customer_id", "default"]) {
             require(
                 !self.bans(needed),
@@ -360,6 +364,7 @@ mod tests {
             ("held_out = 0.05", "held_out = 0\ngates.min_auc = 0.7", "held_out"),
             ("held_out = 0.05", "application = ['default']", "`application` cannot list `default`"),
             ("held_out = 0.05", "application = ['term', 'term']", "`application` lists `term` twice"),
+            ("held_out = 0.05", "risk_rises_with = ['amount']", "`risk_rises_with` may list only fields"),
             ("held_out = 0.05", "application = ['loan amount']", "application"),
             ("held_out = 0.05", "gates.min_auc = 70", "gates.min_auc"),
             ("held_out = 0.05", "schedule.at_utc = \"25:00\"", "schedule.at_utc"),

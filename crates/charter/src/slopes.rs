@@ -11,6 +11,8 @@ pub struct Slopes {
     pub version: Version,
     /// How the log-odds of default move with each value of the member's embedding.
     pub slopes: Vec<f32>,
+    /// The mean of each of those values, among the customers that the heads were fitted to.
+    pub typical: Vec<f32>,
     /// The one that the version was made under, as TOML.
     pub charter: String,
 }

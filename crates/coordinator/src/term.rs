@@ -145,11 +145,7 @@ impl Attempt<'_> {
             self.reach(Stage::Refit).await;
             let charter = self.leader.hub.charter();
             let plan = Plan::new(charter, pinned.labelled.count(), None);
-            heads = self
-                .refit(served_heads.for_another_refit(charter.seed), pinned, &plan)
-                .await?
-                .to_bytes()
-                .into();
+            heads = self.refit(served_heads, pinned, &plan).await?.to_bytes().into();
         }
         self.seal(pinned, &ingested, towers, heads).await
     }

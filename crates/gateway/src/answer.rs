@@ -339,7 +339,7 @@ pub struct AnswerJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Vec<PanelJson>")]
     panels: Option<Vec<PanelJson<'a>>>,
-    /// With `explain`. The default rate that the drivers start from.
+    /// With `explain`. The risk of a typical customer, which the drivers start from.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "f64", range(min = 0, max = 1))]
     base_risk: Option<f64>,

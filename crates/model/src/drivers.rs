@@ -1,20 +1,27 @@
-//! Which members drove a risk. The panels are the same model trained with and without each member, so
-//! comparing them needs no made-up "average" embedding.
+//! Which members and which fields drove a risk.
 //!
-//! The drivers are the sum over members that fits the panels' log-odds best, in least squares, among
-//! those that lead from the base rate exactly to the served risk. If members' effects add up, they are
-//! those effects. Members that know the same thing share it.
+//! A member's effect is how far the panels' log-odds would fall, on average, if it found the customer typical.
+//! With `scores` the heads are monotone, so the effect is adverse just when the member's scores are worse than
+//! its typical ones. The member can see that for itself, which is why its reasons agree with the drivers.
+//!
+//! The effects do not quite add up to the served risk, because heads bend and the clamp discounts a member that
+//! stands alone. So they are scaled until they do, in a way that changes no sign.
 
-use charter::{MemberId, MemberSet, Panel};
+use charter::{Disclosure, MemberId};
 
-use crate::privacy::log_odds;
+use crate::{
+    Heads,
+    encoding::decode_embedding,
+    privacy::{log_odds, sigmoid},
+    slopes,
+};
 
 /// Keeps the log-odds of a risk of 0 or 1 finite.
 const LEAST_RISK: f64 = 1e-9;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Drivers {
-    /// The default rate among the customers that the heads were fitted to.
+    /// The bench's risk for a customer whom every member finds typical, with the median loan.
     pub base_risk: f64,
     /// What each member added to the log-odds of default, greatest first.
     pub log_odds: Vec<(MemberId, f64)>,
@@ -22,43 +29,85 @@ pub struct Drivers {
     pub fields: Vec<f64>,
 }
 
-/// `panels` are all but the bench, each with its log-odds.
-pub fn share(
-    everyone: MemberSet,
-    panels: &[(Panel, f32)],
-    base_log_odds: f32,
-    risk: f64,
-) -> Vec<(MemberId, f64)> {
-    let whole = log_odds(risk.clamp(LEAST_RISK, 1.0 - LEAST_RISK)) - base_log_odds;
-    let members = everyone.len() as f32;
-    let mean = |member, seated| {
-        let scores = panels.iter().filter(|(panel, _)| panel.contains(member) == seated);
-        scores.clone().map(|(_, score)| score).sum::<f32>() / scores.count() as f32
-    };
-    let part = |member| (whole + (members - 1.0) * (mean(member, true) - mean(member, false))) / members;
-    let mut parts: Vec<_> = everyone.iter().map(|member| (member, f64::from(part(member)))).collect();
-    parts.sort_by(|a, b| b.1.total_cmp(&a.1));
-    parts
+impl Heads {
+    /// Which members and which fields drove one application's served `risk`.
+    pub fn drivers(&self, embeddings: &[&[u8]], application: &[f64], risk: f64) -> Drivers {
+        let layout = self.layout();
+        let said = |member: MemberId, at: usize| {
+            decode_embedding(layout.sealed_levels(member).nearest(embeddings[member.index()][at]))
+        };
+        let asked = self.scores_of(said, application);
+        let fall_to = |other: Vec<f32>| {
+            let falls = asked.iter().zip(other).map(|(asked, other)| f64::from(asked - other));
+            falls.sum::<f64>() / asked.len() as f64
+        };
+        let of_field = |field: usize| {
+            let mut median = application.to_vec();
+            median[field] = f64::NAN;
+            fall_to(self.scores_of(said, &median))
+        };
+        let of_member = |member: MemberId| {
+            let (slopes, typical) = (self.slopes(member), self.typical(member));
+            let push = slopes::push(slopes, typical, &embeddings[member.index()][..slopes.len()]);
+            let if_typical = |other: MemberId, at: usize| match layout.disclosure() {
+                _ if other != member => said(other, at),
+                // All of its scores move the same way, or their effects could differ in sign from their mean.
+                Disclosure::Scores => said(member, at) - push / slopes.iter().sum::<f32>(),
+                Disclosure::Rich => typical[at],
+            };
+            fall_to(self.scores_of(if_typical, application))
+        };
+        let fields: Vec<_> = (0..application.len()).map(of_field).collect();
+        let mut effects: Vec<_> = layout.members().iter().map(of_member).collect();
+
+        let base = self.scores_of(|member, at| self.typical(member)[at], &[])[layout.panels().len() - 1];
+        let whole = f64::from(log_odds(risk.clamp(LEAST_RISK, 1.0 - LEAST_RISK)) - base);
+        let left_over = scale_to(&mut effects, whole - fields.iter().sum::<f64>());
+        let mut log_odds: Vec<_> = layout.members().iter().zip(effects).collect();
+        log_odds.sort_by(|a, b| b.1.total_cmp(&a.1));
+        Drivers { base_risk: sigmoid(base + left_over as f32).into(), log_odds, fields }
+    }
+}
+
+/// Multiplies the adverse effects by a factor, and divides the others by it, so that they add up to `total`.
+/// That cannot be done if none has the total's sign. They then stay as they are, and this returns the shortfall.
+fn scale_to(effects: &mut [f64], total: f64) -> f64 {
+    let size = |sign: f64| effects.iter().map(|effect| (sign * effect).max(0.0)).sum::<f64>();
+    let (adverse, favourable) = (size(1.0), size(-1.0));
+    if !effects.iter().any(|effect| effect * total > 0.0) {
+        return total - (adverse - favourable);
+    }
+    let scaled_size = (total * total + 4.0 * adverse * favourable).sqrt();
+    for effect in effects {
+        if *effect > 0.0 {
+            *effect *= (scaled_size + total) / (2.0 * adverse);
+        } else if *effect < 0.0 {
+            *effect *= (scaled_size - total) / (2.0 * favourable);
+        }
+    }
+    0.0
 }
 
 #[cfg(test)]
 mod tests {
-    use charter::{MAX_MEMBERS, MIN_MEMBERS};
-
     use super::*;
-    use crate::privacy::sigmoid;
 
     #[test]
-    fn effects_that_add_up_are_recovered() {
-        let (base, effects) = (-2.4, [0.3, -1.1, 2.0, 0.0, 0.6, -0.2, 0.9, -0.7]);
-        let score = |members: MemberSet| base + members.iter().map(|m| effects[m.index()]).sum::<f32>();
-        for everyone in (MIN_MEMBERS..=MAX_MEMBERS).map(MemberSet::all) {
-            let panels = everyone.panels().into_iter();
-            let panels: Vec<_> = panels.map(|panel| (panel, score(panel))).collect();
-            let parts = share(everyone, &panels, base, sigmoid(score(everyone)).into());
-            assert_eq!(parts.len(), everyone.len());
-            assert!(parts.iter().all(|(member, part)| (*part as f32 - effects[member.index()]).abs() < 1e-4));
-            assert!(parts.is_sorted_by(|a, b| a.1 >= b.1));
+    fn effects_are_scaled_to_any_total_and_keep_their_signs() {
+        for before in [[0.3, -1.1, 2.0, 0.0], [0.3, 1.1, 2.0, 0.0], [-0.3, -1e-9, 0.0, 0.0], [0.0; 4]] {
+            for total in [-4.0, -0.01, 0.0, 0.01, 4.0] {
+                let mut after = before;
+                let left_over = scale_to(&mut after, total);
+                assert!((after.iter().sum::<f64>() + left_over - total).abs() < 1e-12);
+                assert_eq!(after.map(|it| it.total_cmp(&0.0)), before.map(|it| it.total_cmp(&0.0)));
+                assert!(left_over == 0.0 || before.iter().all(|effect| effect * total <= 0.0));
+            }
         }
+    }
+
+    #[test]
+    fn effects_that_add_up_are_left_as_they_are() {
+        let mut effects = [0.25, -1.0, 2.0, 0.0];
+        assert_eq!((scale_to(&mut effects, 1.25), effects), (0.0, [0.25, -1.0, 2.0, 0.0]));
     }
 }

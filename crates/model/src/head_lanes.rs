@@ -5,7 +5,7 @@
 //! [`Network::forward`], and so gives the same bits. No operation mixes two lanes.
 
 use bytemuck::{Pod, Zeroable};
-use charter::{MAX_EMBEDDING_WIDTH, MAX_FIELDS, MAX_MEMBERS};
+use charter::{MAX_EMBEDDING_WIDTH, MAX_FIELDS, MAX_MEMBERS, MemberId};
 
 use crate::{Layout, encoding::decode_embedding, fields::FieldInputs, kernel::widely, network::Network};
 
@@ -66,10 +66,23 @@ impl HeadLanes {
     /// Writes each panel's log-odds, given each member's embedding of one customer, and the inputs for the
     /// application fields.
     pub fn score(&self, layout: &Layout, embeddings: &[&[u8]], fields: &FieldInputs, scores: &mut [f32]) {
+        let value = |member: MemberId, at: usize| {
+            decode_embedding(layout.sealed_levels(member).nearest(embeddings[member.index()][at]))
+        };
+        self.score_values(value, fields, scores);
+    }
+
+    /// The same, if `value` gives what lies at each place in each member's embedding.
+    pub fn score_values(
+        &self,
+        value: impl Fn(MemberId, usize) -> f32,
+        fields: &FieldInputs,
+        scores: &mut [f32],
+    ) {
         for (group, scores) in self.0.iter().zip(scores.chunks_mut(LANES)) {
             let lanes = match group.inputs {
-                ..=USUAL_INPUTS => group.score::<USUAL_INPUTS>(layout, embeddings, fields),
-                _ => group.score::<MAX_INPUTS>(layout, embeddings, fields),
+                ..=USUAL_INPUTS => group.score::<USUAL_INPUTS>(&value, fields),
+                _ => group.score::<MAX_INPUTS>(&value, fields),
             };
             scores.copy_from_slice(&lanes.0[..scores.len()]);
         }
@@ -107,12 +120,15 @@ impl Group {
         group
     }
 
-    fn score<const ROOM: usize>(&self, layout: &Layout, embeddings: &[&[u8]], fields: &FieldInputs) -> Lanes {
+    fn score<const ROOM: usize>(
+        &self,
+        value: impl Fn(MemberId, usize) -> f32,
+        fields: &FieldInputs,
+    ) -> Lanes {
         let mut inputs = [Lanes::zeroed(); ROOM];
-        for ((member, routes), embedding) in layout.members().iter().zip(&self.routes).zip(embeddings) {
-            let levels = layout.sealed_levels(member);
+        for (member, routes) in (0..).map(MemberId).zip(&self.routes) {
             for route in routes {
-                inputs[route.input].0[route.lane] = decode_embedding(levels.nearest(embedding[route.from]));
+                inputs[route.input].0[route.lane] = value(member, route.from);
             }
         }
         for (input, &field) in inputs[self.inputs - self.fields..self.inputs].iter_mut().zip(fields) {
@@ -164,7 +180,7 @@ mod tests {
                 Network { shape, weights }
             };
             let heads: Vec<_> = layout.panels().iter().map(random_head).collect();
-            let width = layout.embedding_bytes(charter::MemberId(0));
+            let width = layout.embedding_bytes(MemberId(0));
             let tables: Vec<Vec<u8>> =
                 (0..members).map(|_| (0..ROWS * width).map(|_| rng.below(256) as u8).collect()).collect();
             let tables: Vec<_> = tables.iter().map(Vec::as_slice).collect();

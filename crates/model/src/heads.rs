@@ -14,16 +14,17 @@ use rayon::prelude::*;
 use crate::{
     Layout, Plan, Schedule,
     alerts::{Alerts, OwnHead},
-    drivers::{self, Drivers},
     embeddings::{Embeddings, Replies},
     fields::{Applications, FieldInputs, Fields},
     head_lanes::HeadLanes,
     layout::seed_name,
     learner::{Learner, TASK_WEIGHTS, shard_rows},
     matrix::cut,
+    monotone::Monotone,
     network::{BLOCK_ROWS, Block, Gradient, Network},
     privacy::{Noise, log_odds, sigmoid},
     rates::LearningRates,
+    refit::Refit,
     rng::SeededRng,
     slopes,
     sum_head::{self, GradientRounding},
@@ -34,6 +35,8 @@ use crate::{
 const FIRST_LOG_ODDS: f32 = -2.0;
 
 const BASE_LOG_ODDS: &str = "base_log_odds";
+const SLOPES: &str = "slopes";
+const TYPICAL: &str = "typical";
 
 /// Customers whose true outcomes the bank knows. Every part is row by row.
 #[derive(Clone, Copy)]
@@ -57,12 +60,16 @@ impl<'a> Outcomes<'a> {
 pub struct Heads {
     layout: Layout,
     networks: Vec<Network>,
+    /// What every refit over these towers starts from, so that the same data always gives the same heads.
+    starts: Vec<Network>,
     /// The same weights, arranged for scoring.
     lanes: HeadLanes,
     /// The log-odds of default among the refit's labels. No member has a hand in it.
     base_log_odds: f32,
     /// By member. They describe the heads that the towers trained through, and the refit leaves them alone.
     slopes: Vec<Vec<f32>>,
+    /// By member, the mean of each of its values on the refit's rows.
+    typical: Vec<Vec<f32>>,
     /// For each member, a head that hears nobody else. Only the alerts use them.
     own_heads: Vec<OwnHead>,
     /// There are none before the refit.
@@ -74,35 +81,42 @@ impl Heads {
         let slopes = slopes::of_sum_head(&layout);
         let own_heads = layout.members().iter().map(|member| OwnHead::unfitted(&layout, member)).collect();
         let (lanes, fields) = (HeadLanes::new(&layout, &networks), Fields::default());
-        Self { lanes, layout, networks, base_log_odds, slopes, own_heads, fields }
+        let typical = slopes.iter().map(|slopes| vec![0.0; slopes.len()]).collect();
+        Self {
+            lanes,
+            layout,
+            starts: networks.clone(),
+            networks,
+            base_log_odds,
+            slopes,
+            typical,
+            own_heads,
+            fields,
+        }
     }
 
     /// Heads that have learned nothing yet.
     pub fn seeded(layout: &Layout, seed: u64) -> Self {
         let seeded = |&panel| {
             let rng = SeededRng::new(seed, &format!("head of {}", seed_name(panel)));
-            at_first_guess(Network::seeded(layout.head_shape(panel), [rng]))
+            let mut head = at_first_guess(Network::seeded(layout.head_shape(panel), [rng]));
+            Monotone::of(&head, &layout.rises(panel, &[])).reflect(&mut head);
+            head
         };
         Self::new(layout.clone(), layout.panels().iter().map(seeded).collect(), FIRST_LOG_ODDS)
-    }
-
-    /// What a refit over the same towers starts from, in place of [`HeadTraining::heads`].
-    #[must_use]
-    pub fn for_another_refit(self, seed: u64) -> Self {
-        match self.layout.disclosure() {
-            Disclosure::Scores => Self::seeded(&self.layout, seed),
-            // A refit is too short to find products of members' values from nothing.
-            Disclosure::Rich => self,
-        }
     }
 
     pub fn layout(&self) -> &Layout {
         &self.layout
     }
 
-    /// All that a member may be told about the heads. No true label has a part in it.
+    /// This and [`Self::typical`] are all that a member may be told about the heads. No true label has a part in them.
     pub fn slopes(&self, member: MemberId) -> &[f32] {
         &self.slopes[member.index()]
+    }
+
+    pub fn typical(&self, member: MemberId) -> &[f32] {
+        &self.typical[member.index()]
     }
 
     /// Writes each panel's probability of default for one customer, with the bench's last. It allocates
@@ -145,29 +159,11 @@ impl Heads {
         self.scores_with(embeddings, applications, rows).into_iter().map(sigmoid).collect()
     }
 
-    /// Which members and which fields drove one application's served `risk`.
-    pub fn drivers(&self, embeddings: &[&[u8]], application: &[f64], risk: f64) -> Drivers {
-        let everyone = self.layout.members();
-        let panels_at = |application: &[f64]| {
-            let panels =
-                self.layout.panels().iter().copied().zip(self.scores_with(embeddings, application, 1));
-            panels.filter(|&(panel, _)| panel != everyone).collect::<Vec<_>>()
-        };
-        let panels = panels_at(application);
-        let effect = |field: usize| {
-            let mut median = application.to_vec();
-            median[field] = f64::NAN;
-            let changes = panels.iter().zip(panels_at(&median)).map(|(asked, median)| asked.1 - median.1);
-            changes.sum::<f32>() / panels.len() as f32
-        };
-        let fields: Vec<_> = (0..application.len()).map(effect).collect();
-        // The members share what the fields leave unexplained.
-        let start = fields.iter().fold(self.base_log_odds, |sum, effect| sum + effect);
-        Drivers {
-            base_risk: sigmoid(self.base_log_odds).into(),
-            log_odds: drivers::share(everyone, &panels, start, risk),
-            fields: fields.into_iter().map(f64::from).collect(),
-        }
+    /// Each panel's log-odds for one customer, if `value` gives what lies at each place in each member's embedding.
+    pub(crate) fn scores_of(&self, value: impl Fn(MemberId, usize) -> f32, application: &[f64]) -> Vec<f32> {
+        let mut scores = vec![0.0; self.networks.len()];
+        self.lanes.score_values(value, &self.fields.inputs(application), &mut scores);
+        scores
     }
 
     /// Each panel's log-odds of default, row by row.
@@ -210,49 +206,40 @@ impl Heads {
             .with_fields(fields.len(), &field_inputs);
         let plan = Plan::refit(true_labels.len());
         let mut schedule = Schedule::new(&plan, seed, customers.iter().copied());
-        let steps: Vec<_> = (0..plan.steps).map(|step| schedule.positions(Step(step))).collect();
+        let steps = (0..plan.steps).map(|step| schedule.positions(Step(step))).collect();
         let defaults = true_labels.iter().filter(|&&defaulted| defaulted).count();
         let base_log_odds = log_odds((defaults + 1) as f64 / (true_labels.len() + 2) as f64);
-        let refit = |(panel, head): (usize, Network)| {
-            let seated = self.layout.panels()[panel];
-            let rng = SeededRng::new(seed, &format!("fields of {}", seed_name(seated)));
-            let mut head = head.widened(self.layout.head_shape(seated).inputs + fields.len(), rng);
+        let refit =
+            Refit { layout: &self.layout, embeddings, defaulted: true_labels, base_log_odds, plan, steps };
+        let fit = |(panel, start): (usize, &Network)| {
+            let mut head = start.with_more_inputs(fields.len());
             if self.layout.disclosure() == Disclosure::Scores {
                 // These heads are fresh, and the true base rate is a better start than a guess.
                 head.weights[head.shape.ranges().output_bias].fill(base_log_odds);
             }
-            let mut learner = Learner::new(head, LearningRates::of_heads(&plan));
-            let (mut block, mut gradient) = (Block::default(), Gradient::default());
-            for step in &steps {
-                gradient.clear(learner.network.shape);
-                for positions in step.chunks(BLOCK_ROWS) {
-                    let rows = positions.iter().map(|&position| position as usize);
-                    let head = &learner.network;
-                    head.forward(&mut block, rows.len(), |inputs| {
-                        embeddings.gather(panel, rows.clone(), inputs)
-                    });
-                    learn(head, &mut block, Noise::NONE, rows.map(|row| true_labels[row]), &mut gradient);
-                }
-                learner.update(&[&gradient], plan.step_rows);
-            }
-            learner.network
+            refit.fit(panel, head, &self.layout.rises(self.layout.panels()[panel], applications.fields))
         };
-        let networks = self.networks.into_par_iter().enumerate().map(refit).collect();
-        let heads = Self { slopes: self.slopes, fields, ..Self::new(self.layout, networks, base_log_odds) };
-        let fit =
-            |(at, table): (_, &&[u8])| OwnHead::fit(&heads.layout, MemberId(at as u8), table, true_labels);
-        Self { own_heads: tables.par_iter().enumerate().map(fit).collect(), ..heads }
+        let networks: Vec<_> = self.starts.par_iter().enumerate().map(fit).collect();
+        let describe = |(at, table): (_, &&[u8])| {
+            let (layout, member) = (&self.layout, MemberId(at as u8));
+            (slopes::typical(layout, member, table), OwnHead::fit(layout, member, table, true_labels))
+        };
+        let (typical, own_heads) = tables.par_iter().enumerate().map(describe).unzip();
+        let lanes = HeadLanes::new(&self.layout, &networks);
+        Self { networks, lanes, base_log_odds, typical, own_heads, fields, ..self }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut writer = Writer::default();
-        for (panel, head) in self.networks.iter().enumerate() {
+        for (panel, (head, start)) in self.networks.iter().zip(&self.starts).enumerate() {
             writer.weights(&prefix(panel), head.shape, &head.weights);
+            writer.weights(&start_prefix(panel), start.shape, &start.weights);
         }
         writer.number(BASE_LOG_ODDS, self.base_log_odds);
         self.fields.write(&mut writer);
         for member in self.layout.members().iter() {
-            writer.vector(&slopes_name(member), self.slopes(member));
+            writer.vector(&member_name(SLOPES, member), self.slopes(member));
+            writer.vector(&member_name(TYPICAL, member), self.typical(member));
             self.own_head(member).write(member, &mut writer);
         }
         writer.finish()
@@ -261,17 +248,28 @@ impl Heads {
     pub fn from_bytes(layout: &Layout, bytes: &[u8]) -> Result<Self, WeightsError> {
         let reader = Reader::new(bytes)?;
         let fields = Fields::read(layout.fields(), &reader)?;
-        let shape = |&panel| layout.head_shape(panel).with_more_inputs(fields.len());
-        let shapes = layout.panels().iter().map(shape).enumerate();
-        let networks = shapes
-            .map(|(panel, shape)| Ok(Network { shape, weights: reader.weights(&prefix(panel), shape)? }));
-        let networks = networks.collect::<Result<_, WeightsError>>()?;
-        let slopes = |member| reader.vector(&slopes_name(member), layout.embedding_bytes(member));
-        let slopes = layout.members().iter().map(slopes).collect::<Result<_, _>>()?;
+        let (mut networks, mut starts) = (Vec::new(), Vec::new());
+        for (at, &panel) in layout.panels().iter().enumerate() {
+            let read = |prefix: String, shape| {
+                reader.weights(&prefix, shape).map(|weights| Network { shape, weights })
+            };
+            let head = read(prefix(at), layout.head_shape(panel).with_more_inputs(fields.len()))?;
+            if !Monotone::of(&head, &layout.rises(panel, layout.fields())).holds(&head) {
+                return Err(WeightsError::NotMonotone);
+            }
+            networks.push(head);
+            starts.push(read(start_prefix(at), layout.head_shape(panel))?);
+        }
+        let by_member = |part| {
+            let read = |member| reader.vector(&member_name(part, member), layout.embedding_bytes(member));
+            layout.members().iter().map(read).collect::<Result<_, _>>()
+        };
         let own_heads = layout.members().iter().map(|member| OwnHead::read(layout, member, &reader));
         let own_heads = own_heads.collect::<Result<_, _>>()?;
         Ok(Self {
-            slopes,
+            starts,
+            slopes: by_member(SLOPES)?,
+            typical: by_member(TYPICAL)?,
             own_heads,
             fields,
             ..Self::new(layout.clone(), networks, reader.number(BASE_LOG_ODDS)?)
@@ -370,7 +368,7 @@ impl HeadTraining {
             for within in cut(rows.len(), BLOCK_ROWS) {
                 let rows = rows.start + within.start..rows.start + within.end;
                 head.forward(&mut block, rows.len(), |inputs| embeddings.gather(panel, rows.clone(), inputs));
-                learn(head, &mut block, self.noise, labels[rows].iter().copied(), &mut gradient);
+                head.learn(&mut block, self.noise, labels[rows].iter().copied(), &mut gradient);
                 replies.scatter(panel, within, &head.input_gradient(&gradient));
             }
             gradient
@@ -414,24 +412,14 @@ fn at_first_guess(mut head: Network) -> Network {
     head
 }
 
-/// Sends a block that has gone forward back through its head.
-fn learn(
-    head: &Network,
-    block: &mut Block,
-    noise: Noise,
-    labels: impl Iterator<Item = bool>,
-    gradient: &mut Gradient,
-) {
-    for (output, label) in block.outputs.iter_mut().zip(labels) {
-        *output = noise.loss_slope(*output, label);
-    }
-    head.backward(block, gradient);
-}
-
 fn prefix(panel: usize) -> String {
     format!("head.{panel:02}")
 }
 
-fn slopes_name(member: MemberId) -> String {
-    format!("slopes.{:02}", member.index())
+fn start_prefix(panel: usize) -> String {
+    format!("start.{panel:02}")
+}
+
+fn member_name(part: &str, member: MemberId) -> String {
+    format!("{part}.{:02}", member.index())
 }

@@ -1,3 +1,5 @@
+use std::iter;
+
 use charter::{Charter, Disclosure, Learning, MemberId, MemberSet, Panel};
 
 use crate::{Levels, encoding::GRADIENT_BYTES, network::Shape};
@@ -27,6 +29,8 @@ pub struct Layout {
     levels: Vec<[Levels; 2]>,
     /// The application fields, which the heads read once they have been refitted.
     fields: Vec<String>,
+    /// Those of them that may never lower a risk by rising.
+    rising_fields: Vec<String>,
 }
 
 /// Where one of a panel's towers lies in its member's rows, counted in values.
@@ -49,7 +53,8 @@ impl Layout {
         let counts = |member| if member == bank { [Levels::FINEST; 2] } else { level_counts(disclosure) };
         let levels = everyone.iter().map(|member| counts(member).map(Levels::new)).collect();
         let plain = Self::new([everyone.panels(), vec![everyone]].concat(), &learning);
-        Self { disclosure, bank: Some(bank), levels, fields: charter.application.clone(), ..plain }
+        let (fields, rising_fields) = (charter.application.clone(), charter.risk_rises_with.clone());
+        Self { disclosure, bank: Some(bank), levels, fields, rising_fields, ..plain }
     }
 
     /// Plain split networks that hide nothing, to compare ours with. Any panels will do, as long as none
@@ -77,6 +82,7 @@ impl Layout {
             bank: None,
             levels: vec![[Levels::FINEST; 2].map(Levels::new); members.len()],
             fields: Vec::new(),
+            rising_fields: Vec::new(),
         }
     }
 
@@ -124,6 +130,13 @@ impl Layout {
 
     pub(crate) fn fields(&self) -> &[String] {
         &self.fields
+    }
+
+    /// For each input of a head that reads these fields, whether the risk must never fall as that input rises.
+    /// A score has a direction, and a `rich` value has none.
+    pub(crate) fn rises(&self, panel: Panel, fields: &[String]) -> Vec<bool> {
+        let values = iter::repeat_n(self.disclosure == Disclosure::Scores, self.head_shape(panel).inputs);
+        values.chain(fields.iter().map(|field| self.rising_fields.contains(field))).collect()
     }
 
     pub(crate) fn bank(&self) -> Option<MemberId> {

@@ -16,14 +16,17 @@ mod kernel;
 mod layout;
 mod learner;
 mod levels;
+mod logistic;
 mod lone_tower;
 mod matrix;
+mod monotone;
 mod network;
 pub mod offer;
 
 mod plan;
 mod privacy;
 mod rates;
+mod refit;
 mod rng;
 mod schedule;
 pub mod scoring;

@@ -8,6 +8,7 @@ use std::ops::Range;
 use crate::{
     kernel::{add_product, add_transposed_product},
     matrix::{Floats, View, ViewMut, view, view_mut},
+    privacy::Noise,
     rng::SeededRng,
 };
 
@@ -114,14 +115,12 @@ impl Network {
         Self { shape, weights }
     }
 
-    /// Adds inputs after the others until there are this many, with first weights as [`Self::seeded`] draws them.
+    /// Adds so many inputs after the others, with no weight yet.
     #[must_use]
-    pub fn widened(self, inputs: usize, mut rng: SeededRng) -> Self {
+    pub fn with_more_inputs(&self, more: usize) -> Self {
         let (from_inputs, rest) = self.weights.split_at(self.shape.ranges().hidden_weight.end);
-        let added = (self.shape.inputs * self.shape.all_hidden()..inputs * self.shape.all_hidden())
-            .map(|_| rng.within(1.0 / (inputs as f32).sqrt()));
-        let weights: Vec<_> = from_inputs.iter().copied().chain(added).chain(rest.iter().copied()).collect();
-        Self { shape: Shape { inputs, ..self.shape }, weights: Floats::from(weights.as_slice()) }
+        let weights = [from_inputs, &vec![0.0; more * self.shape.all_hidden()], rest].concat();
+        Self { shape: self.shape.with_more_inputs(more), weights: Floats::from(weights.as_slice()) }
     }
 
     pub fn hidden_weight(&self) -> View<'_> {
@@ -152,6 +151,20 @@ impl Network {
                 view(&self.weights[weight], shape.hidden, shape.outputs),
             );
         }
+    }
+
+    /// Sends a block that has gone forward back again, if the outputs are the log-odds of these labels.
+    pub fn learn(
+        &self,
+        block: &mut Block,
+        noise: Noise,
+        labels: impl Iterator<Item = bool>,
+        gradient: &mut Gradient,
+    ) {
+        for (output, label) in block.outputs.iter_mut().zip(labels) {
+            *output = noise.loss_slope(*output, label);
+        }
+        self.backward(block, gradient);
     }
 
     /// Adds the block's share to the weights' gradient.
@@ -239,10 +252,7 @@ fn repeat<'a>(out: &'a mut Floats, rows: usize, row: &[f32]) -> &'a mut [f32] {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        encoding::{squash, squash_slope},
-        privacy::Noise,
-    };
+    use crate::encoding::{squash, squash_slope};
 
     const ROWS: usize = 9;
 

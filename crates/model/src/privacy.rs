@@ -79,6 +79,7 @@ impl Noise {
     }
 }
 
+/// It never falls as the logit rises, not even by a rounding. A test below tries every number.
 pub fn sigmoid(logit: f32) -> f32 {
     1.0 / (1.0 + libm::expf(-logit))
 }
@@ -90,6 +91,7 @@ pub fn log_odds(risk: f64) -> f32 {
 #[cfg(test)]
 mod tests {
     use charter::CustomerId;
+    use rayon::prelude::*;
 
     use super::*;
 
@@ -107,6 +109,13 @@ mod tests {
                 assert!((rate - promised).abs() < 0.005, "{rate} at {epsilon}");
             }
         }
+    }
+
+    #[test]
+    #[ignore = "it takes a minute of processor time; run it after updating `libm`"]
+    fn the_sigmoid_never_falls() {
+        let rises_from = |logit: f32| logit.is_nan() || sigmoid(logit) <= sigmoid(logit.next_up());
+        assert_eq!((0..=u32::MAX).into_par_iter().map(f32::from_bits).find_any(|&it| !rises_from(it)), None);
     }
 
     #[test]

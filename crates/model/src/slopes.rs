@@ -51,9 +51,21 @@ pub(crate) fn measure(heads: &Heads, member: MemberId) -> Vec<f32> {
         .collect()
 }
 
-/// How far some embeddings push the log-odds on average, up to a constant.
-pub fn push(slopes: &[f32], embeddings: &[u8]) -> f32 {
-    let pushes =
-        embeddings.iter().zip(slopes.iter().cycle()).map(|(&byte, slope)| decode_embedding(byte) * slope);
+/// The mean of each of a member's values, as the heads read them.
+pub(crate) fn typical(layout: &Layout, member: MemberId, embeddings: &[u8]) -> Vec<f32> {
+    let (levels, mut sums) = (layout.sealed_levels(member), vec![0.0; layout.embedding_bytes(member)]);
+    for row in embeddings.chunks_exact(sums.len()) {
+        for (sum, &byte) in sums.iter_mut().zip(row) {
+            *sum += f64::from(decode_embedding(levels.nearest(byte)));
+        }
+    }
+    let rows = embeddings.len() / sums.len();
+    sums.into_iter().map(|sum| (sum / rows as f64) as f32).collect()
+}
+
+/// How far some embeddings push the log-odds on average, beside typical ones.
+pub fn push(slopes: &[f32], typical: &[f32], embeddings: &[u8]) -> f32 {
+    let values = embeddings.iter().zip(slopes.iter().zip(typical).cycle());
+    let pushes = values.map(|(&byte, (slope, typical))| (decode_embedding(byte) - typical) * slope);
     pushes.sum::<f32>() / (embeddings.len() / slopes.len()) as f32
 }

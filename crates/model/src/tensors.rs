@@ -20,6 +20,7 @@
 //! With `n` sealed levels on each side of zero, a tower's value is `round(n * z / sqrt(1 + z * z)) / n`,
 //! and is sent as the nearest number of 127ths. A head's `x` is its members' values side by side, and its
 //! `z` is log-odds. A checkpoint adds the optimiser's tensors. Towers also have a `salt`, which is no weight.
+//! `start.00` and so on are what a refit begins from, and play no part in a risk.
 //!
 //! With application fields, a head's `x` ends with each field's rank among the `application.*.quantiles`.
 
@@ -37,6 +38,8 @@ pub enum WeightsError {
     Shape { name: String, found: String, expected: String },
     #[error("the heads were fitted to other application fields than the charter lists; train afresh")]
     OtherFields,
+    #[error("the heads were not fitted under the charter's `risk_rises_with`; train afresh")]
+    NotMonotone,
 }
 
 #[derive(Default)]

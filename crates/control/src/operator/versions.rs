@@ -74,8 +74,15 @@ impl Operator {
             (self.charter_of(&publication).await?, self.heads(Some(publication.version)).await?);
         let id =
             charter.member(member).with_context(|| format!("the charter has no member called {member}"))?;
-        let slopes = Heads::from_bytes(&Layout::of(&charter), &heads)?.slopes(id).to_vec();
-        Ok(Slopes { member: member.into(), version: publication.version, slopes, charter: charter.to_toml() })
+        let heads = Heads::from_bytes(&Layout::of(&charter), &heads)?;
+        let (slopes, typical) = (heads.slopes(id).to_vec(), heads.typical(id).to_vec());
+        Ok(Slopes {
+            member: member.into(),
+            version: publication.version,
+            slopes,
+            typical,
+            charter: charter.to_toml(),
+        })
     }
 
     /// The charter that a version was made under.

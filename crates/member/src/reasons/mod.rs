@@ -31,7 +31,8 @@ pub struct Notice {
     pub customer_id: String,
     pub version: Version,
     pub member: String,
-    /// What all the member's columns together add to the log-odds of default, beside the peers'.
+    /// What the member's sealed values add to the log-odds of default, beside a typical customer's. With `scores`
+    /// it has the sign of the member's driver in the answer.
     pub log_odds: f32,
     /// Greatest first. There are fewer than four if fewer count against the customer.
     pub reasons: Vec<Reason>,
@@ -62,18 +63,16 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
     let name = charter.name(member);
     ensure!(slopes.member == name, "these slopes are for {}; ask the bank for {name}'s", slopes.member);
     let snapshot = Snapshot::load(Store::open(&trainer.store)?, member, slopes.version).await?;
-    let towers = snapshot.towers(&signed).await?.unrounded();
-    ensure!(
-        slopes.slopes.len() == Layout::of(&signed).embedding_bytes(member),
-        "the slopes do not fit the towers"
-    );
+    let towers = snapshot.towers(&signed).await?;
+    let values = Layout::of(&signed).embedding_bytes(member);
+    ensure!([slopes.slopes.len(), slopes.typical.len()] == [values; 2], "the slopes do not fit the towers");
     let rows: Vec<_> = customers.iter().map(|&customer| snapshot.row(customer)).collect::<Result<_>>()?;
     let (sealed, peers) =
         (snapshot.cells(&rows).await?, snapshot.cells(&snapshot.spread(PEERS, PEER_SHARDS)).await?);
     Ok(blocking(move || {
         let records = Source::find(&trainer.data, &slopes.member)
             .and_then(|source| Record::find(&source, &snapshot.preprocessing, &customers));
-        let scales = Scales { snapshot, towers, slopes, peers };
+        let scales = Scales { snapshot, unrounded: towers.clone().unrounded(), towers, slopes, peers };
         let notice = |(&customer, cells): (&CustomerId, Vec<u8>)| match &records {
             Ok(records) => scales.notice(customer, &cells, records.get(&customer)),
             Err(error) => Notice {
@@ -88,15 +87,17 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
 
 struct Scales {
     snapshot: Snapshot,
-    /// Unrounded, since a column can count against a customer without moving them to another level.
     towers: Towers,
+    /// Columns are weighed on these, since one can count against a customer without moving them to another level.
+    unrounded: Towers,
     slopes: Slopes,
     peers: Vec<Vec<u8>>,
 }
 
 impl Scales {
     fn notice(&self, customer: CustomerId, cells: &[u8], record: Option<&Record>) -> Notice {
-        let (preprocessing, own) = (&self.snapshot.preprocessing, self.push(&[cells.to_vec()]));
+        let (preprocessing, own) =
+            (&self.snapshot.preprocessing, self.push(&self.unrounded, &[cells.to_vec()]));
         let names: Vec<_> = preprocessing.columns().collect();
         let no_record = cells.iter().all(|&cell| cell == MISSING);
         let agrees = |column: usize| record.map_or(MISSING, |record| record.cells[column]) == cells[column];
@@ -104,7 +105,7 @@ impl Scales {
         let swapped = |column: usize| {
             let with =
                 |peer: &Vec<u8>| [&cells[..column], &peer[column..=column], &cells[column + 1..]].concat();
-            self.push(&self.peers.iter().map(with).collect::<Vec<_>>())
+            self.push(&self.unrounded, &self.peers.iter().map(with).collect::<Vec<_>>())
         };
         let mut effects: Vec<_> = (0..cells.len()).map(|column| (column, own - swapped(column))).collect();
         effects.retain(|&(_, effect)| effect > NEGLIGIBLE_LOG_ODDS && !no_record);
@@ -123,7 +124,7 @@ impl Scales {
             customer_id: customer.to_string(),
             version: self.slopes.version,
             member: self.slopes.member.clone(),
-            log_odds: own - self.push(&self.peers),
+            log_odds: self.push(&self.towers, &[cells.to_vec()]),
             reasons: effects.into_iter().take(REASONS).map(reason).collect(),
             no_record,
             changed: (!changed.is_empty()).then(|| match record {
@@ -133,10 +134,10 @@ impl Scales {
         }
     }
 
-    /// How far these rows of cells push the log-odds on average, up to a constant.
-    fn push(&self, rows: &[Vec<u8>]) -> f32 {
-        let (towers, preprocessing) = (&self.towers, &self.snapshot.preprocessing);
+    /// How far these rows of cells push the log-odds on average, beside a typical customer's.
+    fn push(&self, towers: &Towers, rows: &[Vec<u8>]) -> f32 {
+        let preprocessing = &self.snapshot.preprocessing;
         let embeddings = towers.embed(rows.len(), |range, inputs| preprocessing.decode(&rows[range], inputs));
-        model::slopes::push(&self.slopes.slopes, &embeddings)
+        model::slopes::push(&self.slopes.slopes, &self.slopes.typical, &embeddings)
     }
 }

@@ -54,7 +54,7 @@ impl fmt::Display for InWords<'_> {
         let Answer { customer_id, status, action, could_flip, missing, alerts, .. } = self.0;
         let [risk, base] = [self.0.risk, self.0.base_risk].map(|risk| 100.0 * risk.unwrap_or_default());
         writeln!(f, "customer {customer_id}, version {}: {action} ({status})", self.0.version.unwrap_or(0))?;
-        writeln!(f, "risk {risk:.1}%, from a base rate of {base:.1}%")?;
+        writeln!(f, "risk {risk:.1}%, from a typical customer's {base:.1}%")?;
         if let Some(offer) = self.0.offer {
             let [risk, limit] = [offer.risk, offer.limit].map(|share| 100.0 * share);
             writeln!(f, "offer: {limit:.0}% of the amount, at a cautious risk of {risk:.1}%")?;

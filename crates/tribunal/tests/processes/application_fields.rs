@@ -40,8 +40,9 @@ fn has_nameless(answer: &Answer, kind: AlertKind) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_terms_of_a_loan_move_its_risk_and_are_repeated_wherever_it_is_recorded() {
-    let consortium = with_loans(&[FIELDS]).await;
+    let consortium = with_loans(&[FIELDS, "risk_rises_with = ['amount']"]).await;
     consortium.train().await;
+    a_larger_loan_is_never_safer(&consortium).await;
     every_panel_reads_the_terms(&consortium).await;
     bad_terms_are_rejected_by_name(&consortium).await;
     the_inference_protocol_agrees(&consortium).await;
@@ -49,6 +50,20 @@ async fn the_terms_of_a_loan_move_its_risk_and_are_repeated_wherever_it_is_recor
     check_holds_answers_to_the_terms_that_were_sent(&consortium).await;
     assert!(!towers_read_the_terms(&consortium).await);
     the_console_asks_for_the_terms(&consortium).unwrap();
+}
+
+async fn a_larger_loan_is_never_safer(consortium: &Consortium) {
+    let mut least = vec![0.0; 200 * 11];
+    for amount in [1, 2000, 4500, 4501, 9000, 15_000, 30_000, 60_869] {
+        let answers = answers_on(consortium, json!({"amount": amount, "term": 36})).await;
+        let risks: Vec<_> =
+            answers.iter().flat_map(|it| it.panels.iter().flatten()).map(|it| it.risk).collect();
+        assert!(
+            risks.len() == least.len() && risks.iter().zip(&least).all(|(risk, least)| risk >= least),
+            "{amount}"
+        );
+        least = risks;
+    }
 }
 
 async fn every_panel_reads_the_terms(consortium: &Consortium) {

@@ -19,6 +19,7 @@ async fn decisions_are_traced_to_their_members_and_columns() {
     for command in ["train", "refresh", "refresh", "refresh"] {
         success(consortium.command(&[command]).await);
     }
+    reasons::agree_with_the_drivers(&consortium, &planted).await;
     reasons::check(&consortium, &planted).await;
     drivers::check(&consortium, &planted).await;
 }

@@ -6,11 +6,35 @@ use member::reasons::Notice;
 use serde::Deserialize;
 
 use super::planted::{Customer, Planted};
-use crate::support::{Consortium, assert_fails_naming, success, text, tribunal};
+use crate::support::{Consortium, assert_fails_naming, eventually, success, text, tribunal};
 
 #[derive(Deserialize)]
 struct Notices {
     notices: Vec<Notice>,
+}
+
+pub async fn agree_with_the_drivers(consortium: &Consortium, planted: &Planted) {
+    let customers: Vec<_> = planted.0[..200].iter().map(|customer| customer.id).collect();
+    let ids: Vec<_> = customers.iter().map(ToString::to_string).collect();
+    let Notices { notices } =
+        consortium.json(&Vec::from_iter(["reasons"].into_iter().chain(ids.iter().map(String::as_str)))).await;
+    let client = consortium.client();
+    eventually("every member answers", async || {
+        client.score(customers[0], false).await.unwrap().missing.is_empty()
+    })
+    .await;
+    for (id, answer) in ids.iter().zip(client.score_all(&customers, true).await.unwrap()) {
+        for driver in answer.drivers.unwrap() {
+            let notice =
+                notices.iter().find(|it| it.customer_id == *id && it.member == driver.member).unwrap();
+            // A member whose data tells nothing may get no weight at all.
+            let is_ignored = driver.log_odds == 0.0 && driver.member != "telecom";
+            assert!(
+                is_ignored || (driver.log_odds > 0.0) == (notice.log_odds > 0.0),
+                "{driver:?}, {notice:?}"
+            );
+        }
+    }
 }
 
 pub async fn check(consortium: &Consortium, planted: &Planted) {

@@ -268,10 +268,11 @@ async fn true_labels_change_no_bit_of_the_slopes() {
             bank.label_newcomers(|_| Some(label));
             let model = consortium.train_accepting(&["bank"]).await.model_digest;
             success(consortium.command(&["refresh"]).await);
-            nights.push((model, consortium.operator().slopes(None, "telecom").await.unwrap().slopes));
+            let handed_over = consortium.operator().slopes(None, "telecom").await.unwrap();
+            nights.push((model, handed_over.slopes, handed_over.typical));
         }
         assert_ne!(nights[0].0, nights[1].0);
-        assert_eq!(nights[0].1, nights[1].1);
+        assert_eq!((&nights[0].1, &nights[0].2), (&nights[1].1, &nights[1].2));
         assert!(nights[0].1.iter().all(|&slope| slope != 0.0));
     }
 }
