@@ -175,7 +175,7 @@ batches() {
   wait $! && cat "$work/batches"
 }
 
-# An honest lender sends 10,000 requests a second, while another token, or a client with none, floods the gateway.
+# An honest lender sends 10,000 requests a second, and after 2 s another token, or a client with none, floods the gateway.
 floods() {
   echo "flood connections honest_on_time p99_ms flood_calls/s log_MB threads named"
   cp "$dir/tokens.toml" "$work/tokens.toml"
@@ -183,15 +183,14 @@ floods() {
     local secret=the-secret-of-$name logged=$(du -sm "$dir/stores/bank" | cut -f1)
     [ "$name" = strangers ] || printf '[[tokens]]\nname = "%s"\ntoken = "%s"\npermissions = ["score", "explain", "receipts"]\n' \
       "$name" "$secret" >>"$dir/tokens.toml"
-    sleep 1.5
-    wrk -t4 -c"$connections" -d$((RUN_SECONDS + 4)) --timeout 20 -s bench/gateway.lua "$url" -- "$secret" "$work/customers" "$per_call" "$kind" |
-      tail -1 >"$work/flood" &
-    sleep 3
-    offer 1.1 10000 "$RUN_SECONDS" >"$work/honest"
+    offer 2 10000 $((RUN_SECONDS + 2)) >"$work/honest" &
+    sleep 2
+    wrk -t4 -c"$connections" -d"$RUN_SECONDS" --timeout 20 -s bench/gateway.lua "$url" -- "$secret" "$work/customers" "$per_call" "$kind" |
+      tail -1 >"$work/flood"
     local threads=$(ls "/proc/$gateway/task" | wc -l)
     wait $! && sleep 3
     echo "$name $connections $(jq -r '"\(.on_time / .sent * 1000 | floor / 10)% \(.p99_ms | round)"' "$work/honest")" \
-      "$(($(cut -d' ' -f1 "$work/flood") / (RUN_SECONDS + 4))) $(($(du -sm "$dir/stores/bank" | cut -f1) - logged)) $threads" \
+      "$(($(cut -d' ' -f1 "$work/flood") / RUN_SECONDS)) $(($(du -sm "$dir/stores/bank" | cut -f1) - logged)) $threads" \
       "$($tribunal status --dir "$dir" --json | jq -r --arg name "${name/strangers/(none)}" \
         '[.quota_breaches[] | select(.token == $name or .token == "trial") | "\(.token):\(.resource)"] | join(",")')"
   done <<END

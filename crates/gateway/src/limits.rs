@@ -84,7 +84,64 @@ pub const LEAST_CHUNK_BYTES: usize = 64;
 /// So a flood cannot make a gateway fail its health checks.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(900);
 
-// Timers that no request meets.
+// The rest runs in the background. First the lease, which `commit::rollout` says how often to renew.
 
-/// How often the file of tokens is read again.
+/// A leader with a slow disk takes seconds over every call, and a renewal that slow still leaves most of a lease.
+pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
+pub const LEDGER_RETRY: Duration = Duration::from_millis(100);
+/// Between reads of the ledger, once a switch may come. A switch lasts until the last gateway has heard of it.
+pub const LEDGER_POLL_BEFORE_SWITCH: Duration = Duration::from_millis(25);
+/// For this long after a read, the gateway takes the ledger to be answering.
+pub const LEDGER_READ_FRESH_FOR: Duration = Duration::from_millis(750);
+
+// Loading a version.
+
+/// The gateway warns if the bank's store takes this long to give its copy of the ledger's record.
+pub const SLOW_STORE_WARNING: Duration = Duration::from_secs(2);
+pub const LOAD_RETRY: Duration = Duration::from_millis(500);
+/// A gateway that has just started gives the embedders this long before it answers without some.
+pub const FIRST_PING_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a loaded version is checked for whether every member stands by it yet.
+pub const PRESENCE_POLL: Duration = Duration::from_millis(25);
+
+// Pings. How often they are sent follows from the charter, in `commit::presence`.
+
+pub const DIRECTORY_REFRESH: Duration = Duration::from_millis(250);
+/// An embedder that has left the directory may come back while there is no coordinator to tell.
+pub const EMBEDDER_REMEMBERED_FOR: Duration = Duration::from_hours(2);
+/// If more of a member's embedders than this have answered, those that have left the directory are
+/// forgotten at once.
+pub const MAX_EMBEDDERS: usize = 16;
+/// However many embedders a member lists, together they get the pings of this many, and one dial in
+/// each [`DIAL_SPACING`]. That is the most that a member can make a gateway spend.
+pub const FULLY_PINGED_EMBEDDERS: u32 = 4;
+pub const DIAL_SPACING: Duration = Duration::from_millis(40);
+/// Between dials of an address that refuses them.
+pub const REDIAL_AFTER: Duration = Duration::from_millis(200);
+pub const MAX_DIALS_IN_FLIGHT: usize = 4;
+pub const MAX_PINGS_IN_FLIGHT: usize = 16;
+/// A member may be hostile, so no longer reply is read.
+pub const MAX_PING_REPLY_BYTES: usize = 1024;
+
+// The decision log.
+
+/// How often the log's stream is announced in the ledger and the store, and how soon after a failure.
+pub const ANNOUNCE_EVERY: Duration = Duration::from_secs(60);
+pub const ANNOUNCE_RETRY: Duration = Duration::from_secs(1);
+/// How long a gateway that is stopping tries to store its last decisions.
+pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+// The file of tokens, and the console.
+
 pub const TOKENS_REFRESH: Duration = Duration::from_secs(1);
+pub const OVERVIEW_REFRESH: Duration = Duration::from_secs(1);
+/// An overview is handed out for this long. A reader that finds an older one waits for the next.
+pub const OVERVIEW_MAX_AGE: Duration = Duration::from_millis(1500);
+/// Whatever has not answered by then is left out of an overview, so that nothing can hang the page.
+pub const OVERVIEW_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A node that has given no sign of life for this long is shown as down.
+pub const NODE_DOWN_AFTER: Duration = Duration::from_secs(3);
+pub const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A report that was lost may be restored, so the store is asked for its headline again, ever less often.
+pub const HEADLINES_FIRST_RETRY: Duration = Duration::from_secs(1);
+pub const HEADLINES_LONGEST_RETRY: Duration = Duration::from_secs(600);

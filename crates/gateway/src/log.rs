@@ -8,11 +8,7 @@ use decisions::{Counts, Origin, Settings, Stream};
 use tokio::{task::JoinHandle, time::timeout};
 
 use super::answer::{Answer, Refusal};
-
-/// How long a gateway that is stopping tries to store its last decisions.
-const LAST_CALL: Duration = Duration::from_secs(5);
-const RETRY: Duration = Duration::from_secs(1);
-const ANNOUNCE_EVERY: Duration = Duration::from_secs(60);
+use crate::limits;
 
 pub struct Log {
     log: Arc<decisions::Log>,
@@ -70,12 +66,12 @@ impl Log {
     pub async fn keep_announcing(&self, ledger: &Ledger) -> Infallible {
         let mut streams = self.log.stream();
         loop {
-            let (stream, mut pause) = (streams.borrow_and_update().clone(), ANNOUNCE_EVERY);
+            let (stream, mut pause) = (streams.borrow_and_update().clone(), limits::ANNOUNCE_EVERY);
             if let Some(stream) = stream
                 && let Err(error) = self.announce(ledger, &stream).await
             {
                 tracing::warn!(%stream, "cannot announce the decision log's stream yet: {error:#}");
-                pause = RETRY;
+                pause = limits::ANNOUNCE_RETRY;
             }
             timeout(pause, streams.changed()).await.ok();
         }
@@ -92,7 +88,7 @@ impl Log {
 
     pub async fn close(&self, shipping: JoinHandle<()>) {
         self.log.close();
-        if timeout(LAST_CALL, shipping).await.is_err() {
+        if timeout(limits::LOG_FLUSH_TIMEOUT, shipping).await.is_err() {
             tracing::warn!("decisions stay on this node's disk until it starts again");
         }
     }

@@ -34,17 +34,7 @@ use super::{
     metrics::Metrics,
     presence::{Members, Presence},
 };
-
-const RETRY: Duration = Duration::from_millis(100);
-/// A leader with a slow disk takes seconds over every call, and a renewal that slow still leaves most of a lease.
-const SLOW_LEDGER: Duration = Duration::from_secs(3);
-/// Between reads, once a switch may come. It lasts until the last gateway has heard of it.
-const ON_WATCH: Duration = Duration::from_millis(25);
-/// How long a read of the ledger counts as news.
-const NEWS: Duration = Duration::from_millis(750);
-/// A gateway that has just started gives the embedders this long before it answers without some.
-const FIRST_CONTACT: Duration = Duration::from_secs(2);
-const SLOW_STORE: Duration = Duration::from_secs(2);
+use crate::limits;
 
 pub struct Versions {
     node: Arc<Node>,
@@ -93,12 +83,16 @@ impl Known {
 
     /// During a switch the lease covers nothing ahead, and it is enough that the ledger is answering.
     fn is_ready(&self, now: Moment) -> bool {
-        let moment = if self.has_news(now) { Moment(now.0.saturating_sub(NEWS)) } else { now };
+        let moment = if self.has_news(now) {
+            Moment(now.0.saturating_sub(limits::LEDGER_READ_FRESH_FOR))
+        } else {
+            now
+        };
         !matches!(self.pin(moment), Err(Refusal::CatchingUp))
     }
 
     fn has_news(&self, now: Moment) -> bool {
-        self.read.is_some_and(|read| now.since(read) < NEWS)
+        self.read.is_some_and(|read| now.since(read) < limits::LEDGER_READ_FRESH_FOR)
     }
 
     fn expects_a_switch(&self) -> bool {
@@ -142,7 +136,7 @@ impl Versions {
         Ok(Self {
             node,
             key,
-            ledger: ledger.patient(SLOW_LEDGER),
+            ledger: ledger.patient(limits::LEDGER_TIMEOUT),
             cache,
             members,
             metrics,
@@ -203,10 +197,14 @@ impl Versions {
                 tracing::warn!("{trouble}");
             }
             logged = trouble;
-            let rest = if self.known.borrow().expects_a_switch() { ON_WATCH } else { RENEWAL };
+            let rest = if self.known.borrow().expects_a_switch() {
+                limits::LEDGER_POLL_BEFORE_SWITCH
+            } else {
+                RENEWAL
+            };
             match read {
                 Ok(_) => drop(timeout(rest, self.wanted_now.notified()).await),
-                Err(_) => sleep(RETRY).await,
+                Err(_) => sleep(limits::LEDGER_RETRY).await,
             }
         }
     }
@@ -238,7 +236,7 @@ impl Versions {
 
     async fn copy_of_record(&self) -> Result<StoredCopy, StoreError> {
         let (asked, mut copy) = (clock::now(), pin!(mirror::newest(self.cache.store())));
-        let record = match timeout(SLOW_STORE, &mut copy).await {
+        let record = match timeout(limits::SLOW_STORE_WARNING, &mut copy).await {
             Ok(record) => record,
             Err(_) => {
                 tracing::warn!("not serving until the bank's store gives its copy of the ledger's record");
@@ -314,14 +312,14 @@ impl Versions {
                 Ok(bundle) => break Arc::new(bundle),
                 Err(error) => tracing::warn!("cannot load a version yet: {error}"),
             }
-            sleep(5 * RETRY).await;
+            sleep(limits::LOAD_RETRY).await;
         };
         let all_present = async || {
             while !presence.missing(clock::now()).is_empty() {
-                sleep(RETRY / 4).await;
+                sleep(limits::PRESENCE_POLL).await;
             }
         };
-        timeout(FIRST_CONTACT, all_present()).await.ok();
+        timeout(limits::FIRST_PING_TIMEOUT, all_present()).await.ok();
         let served = Served { bundle, presence: presence.clone() };
         self.known.send_modify(|known| drop(known.loaded.insert(version, served)));
         all_present().await;

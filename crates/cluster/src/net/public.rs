@@ -173,3 +173,20 @@ fn pace_while_a_stranger(caller: Arc<Caller>) -> impl FnMut(usize) -> Option<Dur
         Some(last.min(first * 4_u32.pow(slowdowns.min(8) as u32)) * bytes as u32)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::quota::Breaches;
+
+    #[test]
+    fn a_stranger_is_read_ever_more_slowly_until_it_shows_a_token() {
+        let caller = ConnectionTable::new(8, 8).enter();
+        let mut pace = pace_while_a_stranger(caller.clone());
+        let mut time_to_read = |kib| (0..kib).filter_map(|_| pace(1 << 10)).sum::<Duration>();
+        assert!(time_to_read(64) < Duration::from_millis(5));
+        assert!(time_to_read(1024) > Duration::from_secs(60));
+        caller.vouch_for(&Breaches::unreported("lender"));
+        assert_eq!(time_to_read(1024), Duration::ZERO);
+    }
+}

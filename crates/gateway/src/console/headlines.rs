@@ -9,10 +9,9 @@ use futures::FutureExt;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::limits;
+
 const MAX_SHOWN: usize = 8;
-/// A report that was lost may be restored, so the store is asked again, ever less often.
-const FIRST_REST: Duration = Duration::from_secs(1);
-const LONGEST_REST: Duration = Duration::from_secs(600);
 
 pub struct Headlines {
     reports: Reports,
@@ -30,7 +29,7 @@ impl Headlines {
             known: Vec::new(),
             last_ended: None,
             due: Instant::now(),
-            rest: FIRST_REST,
+            rest: limits::HEADLINES_FIRST_RETRY,
             listing: None,
         }
     }
@@ -41,13 +40,13 @@ impl Headlines {
             self.listing = None;
             if let Ok(Some(headlines)) = listed {
                 self.known = headlines.into_iter().take(MAX_SHOWN).collect();
-                self.rest = LONGEST_REST.min(2 * self.rest);
+                self.rest = limits::HEADLINES_LONGEST_RETRY.min(2 * self.rest);
             }
             self.due = Instant::now() + self.rest;
         }
         let last_ended = record.runs.iter().rfind(|run| run.outcome.is_some()).map(|run| run.id);
         if std::mem::replace(&mut self.last_ended, last_ended) != last_ended {
-            (self.due, self.rest, self.listing) = (Instant::now(), FIRST_REST, None);
+            (self.due, self.rest, self.listing) = (Instant::now(), limits::HEADLINES_FIRST_RETRY, None);
         }
         if self.listing.is_none() && self.due <= Instant::now() {
             let reports = self.reports.clone();

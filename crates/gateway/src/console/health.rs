@@ -1,7 +1,7 @@
 //! Which nodes are alive. It asks no member anything: gateways already ping the embedders, trainers
 //! already report to the coordinators, and the hub's own nodes leave heartbeats in the ledger.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use charter::{Charter, Role};
 use cluster::ledger::{LedgerError, Revision};
@@ -17,10 +17,8 @@ use control::{
 };
 use serde::Serialize;
 
+use crate::limits;
 use crate::presence::Members;
-
-/// A node that has given no sign of life for this long is down.
-const SILENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -73,9 +71,9 @@ impl Heart {
 
     /// Its wall clock can bring a node the benefit of the doubt, but only ours condemns it.
     fn condition(&self, now: Moment) -> Condition {
-        if now.since(self.since) >= SILENCE {
+        if now.since(self.since) >= limits::NODE_DOWN_AFTER {
             Condition::Down
-        } else if self.has_moved || self.beat.age() < SILENCE {
+        } else if self.has_moved || self.beat.age() < limits::NODE_DOWN_AFTER {
             Condition::Up
         } else {
             Condition::Unknown
@@ -126,8 +124,9 @@ impl Roll {
 
     /// The last second at each gateway that has just reported. A dead one's clients count elsewhere by now.
     pub fn traffic(&self) -> impl Iterator<Item = &Traffic> {
-        let recent =
-            self.living().filter(|heart| self.taken.is_some_and(|now| now.since(heart.since) < SILENCE / 2));
+        let recent = self.living().filter(|heart| {
+            self.taken.is_some_and(|now| now.since(heart.since) < limits::NODE_DOWN_AFTER / 2)
+        });
         recent.filter_map(|heart| match &heart.beat.news {
             News::Gateway { traffic, .. } => Some(traffic),
             News::Coordinator(_) => None,
@@ -167,7 +166,7 @@ impl Roll {
     }
 
     fn is_fresh(&self, now: Moment) -> bool {
-        self.taken.is_some_and(|taken| now.since(taken) < SILENCE)
+        self.taken.is_some_and(|taken| now.since(taken) < limits::NODE_DOWN_AFTER)
     }
 }
 
@@ -181,6 +180,8 @@ fn embedder(listing: &Listing, members: &Members) -> Condition {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]

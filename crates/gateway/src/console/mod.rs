@@ -5,7 +5,7 @@ mod headlines;
 mod health;
 mod overview;
 
-use std::{convert::Infallible, time::Duration};
+use std::convert::Infallible;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -19,11 +19,7 @@ use tokio::{
 
 use self::overview::Observer;
 pub use self::overview::Sources;
-
-const REFRESH: Duration = Duration::from_secs(1);
-/// An overview is handed out for this long. A reader that finds an older one waits for the next.
-const SHELF_LIFE: Duration = Duration::from_millis(1500);
-const REPORT_PATIENCE: Duration = Duration::from_secs(10);
+use crate::limits;
 
 pub struct Console {
     /// Locked for a whole rendering, so that readers take at most one core from scoring.
@@ -45,7 +41,7 @@ impl Console {
             let began = Instant::now();
             let overview = wire::json(&observer.look().await);
             self.latest.send_replace(Some((overview, Instant::now())));
-            sleep_until(began + REFRESH).await;
+            sleep_until(began + limits::OVERVIEW_REFRESH).await;
         }
     }
 
@@ -57,7 +53,7 @@ impl Console {
             cluster::blocking(move || report.map(|report| report.page(Assumptions::default())).transpose())
                 .await
         };
-        timeout(REPORT_PATIENCE, render).await.context("the bank's store is not answering")?
+        timeout(limits::REPORT_TIMEOUT, render).await.context("the bank's store is not answering")?
     }
 
     pub async fn overview(&self) -> Bytes {
@@ -65,7 +61,7 @@ impl Console {
         let mut latest = self.latest.subscribe();
         loop {
             if let Some((overview, made)) = &*latest.borrow_and_update()
-                && made.elapsed() < SHELF_LIFE
+                && made.elapsed() < limits::OVERVIEW_MAX_AGE
             {
                 return overview.clone();
             }

@@ -1,6 +1,6 @@
 //! All that the console shows of the cluster, as one document.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use charter::{Role, RunId, Version};
 use cluster::Node;
@@ -19,10 +19,7 @@ use super::{
     headlines::Headlines,
     health::{Condition, NodeHealth, Roll},
 };
-use crate::{metrics::Metrics, presence::Members, versions::Versions};
-
-/// Whatever has not answered by then is left out, so that nothing can hang the page.
-const PATIENCE: Duration = Duration::from_millis(1500);
+use crate::{limits, metrics::Metrics, presence::Members, versions::Versions};
 
 /// Where an overview comes from.
 pub struct Sources {
@@ -140,7 +137,7 @@ impl Observer {
 }
 
 async fn promptly<T, E>(call: impl Future<Output = Result<T, E>>) -> Option<T> {
-    timeout(PATIENCE, call).await.ok()?.ok()
+    timeout(limits::OVERVIEW_TIMEOUT, call).await.ok()?.ok()
 }
 
 impl Rates {

@@ -24,14 +24,7 @@ use tokio::{sync::watch, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::pings::{Allowance, ticks};
-use crate::{answer::Refusal, metrics::Metrics};
-
-const DISCOVER_EVERY: Duration = Duration::from_millis(250);
-/// An embedder that has left the directory may come back while there is no coordinator to tell.
-const REMEMBERED: Duration = Duration::from_hours(2);
-/// If more of a member's embedders than this have answered, those that have left the directory are
-/// forgotten at once.
-const MAX_EMBEDDERS: usize = 16;
+use crate::{answer::Refusal, limits, metrics::Metrics};
 
 /// Who is present for one version.
 pub struct Presence {
@@ -141,11 +134,12 @@ impl Members {
     /// Pings every embedder in the directory. While the ledger is away, those last seen there are kept.
     pub async fn keep_pinging(self: &Arc<Self>, directory: Directory) -> Infallible {
         let mut listed = vec![Vec::new(); self.pools.len()];
-        let (mut listing, mut ticks) = (Box::pin(directory.addresses(Role::Embedder)), ticks(DISCOVER_EVERY));
+        let (mut listing, mut ticks) =
+            (Box::pin(directory.addresses(Role::Embedder)), ticks(limits::DIRECTORY_REFRESH));
         loop {
             ticks.tick().await;
             // The gauges must go on moving while a listing hangs.
-            if let Ok(found) = timeout(DISCOVER_EVERY, &mut listing).await {
+            if let Ok(found) = timeout(limits::DIRECTORY_REFRESH, &mut listing).await {
                 listed = found.unwrap_or(listed);
                 listing = Box::pin(directory.addresses(Role::Embedder));
             }
@@ -169,9 +163,10 @@ impl Members {
             |span| pinging.keys().filter(|address| self.replied_within(member, address, span)).count();
         self.metrics.of(member).embedders_up.set(count(self.timers.silence) as i64);
         // Addresses that never answered do not count, or listing made-up ones would displace the real ones.
-        let has_room = count(REMEMBERED) <= MAX_EMBEDDERS;
+        let has_room = count(limits::EMBEDDER_REMEMBERED_FOR) <= limits::MAX_EMBEDDERS;
         let is_kept = |address: &String| {
-            listed.contains(address) || has_room && self.replied_within(member, address, REMEMBERED)
+            listed.contains(address)
+                || has_room && self.replied_within(member, address, limits::EMBEDDER_REMEMBERED_FOR)
         };
         pinging.retain(|address, _| is_kept(address));
         self.machine.send_modify(|machine| machine.retain(member, |address| pinging.contains_key(address)));

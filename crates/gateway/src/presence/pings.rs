@@ -23,18 +23,7 @@ use tokio::{
 use tonic::transport::Channel;
 
 use super::Members;
-
-const MAX_PINGS_IN_FLIGHT: usize = 16;
-const MAX_DIALS_IN_FLIGHT: usize = 4;
-/// A member may be hostile, so no longer reply is read.
-const MAX_REPLY_BYTES: usize = 1024;
-/// Between dials of an address that refuses them.
-const REDIAL_AFTER: Duration = Duration::from_millis(200);
-
-/// However many embedders a member lists, together they get the pings of this many, and one dial in
-/// each [`DIAL_SPACING`]. That is the most that a member can make a gateway spend.
-const FULLY_PINGED_EMBEDDERS: u32 = 4;
-const DIAL_SPACING: Duration = Duration::from_millis(40);
+use crate::limits;
 
 type Connection = EmbedderClient<Channel>;
 
@@ -46,7 +35,10 @@ pub struct Allowance {
 
 impl Allowance {
     pub fn new(timers: Timers) -> Self {
-        Self { pings: ticks(timers.ping / FULLY_PINGED_EMBEDDERS).into(), dials: ticks(DIAL_SPACING).into() }
+        Self {
+            pings: ticks(timers.ping / limits::FULLY_PINGED_EMBEDDERS).into(),
+            dials: ticks(limits::DIAL_SPACING).into(),
+        }
     }
 }
 
@@ -57,7 +49,8 @@ pub async fn keep_pinging(members: Arc<Members>, member: MemberId, address: Stri
     let dial = async || {
         allowance.dials.lock().await.tick().await;
         let channel = net::channel(&members.node.identity, &address, Peer { member, role: Role::Embedder });
-        let connection = EmbedderClient::new(channel.ok()?).max_decoding_message_size(MAX_REPLY_BYTES);
+        let connection =
+            EmbedderClient::new(channel.ok()?).max_decoding_message_size(limits::MAX_PING_REPLY_BYTES);
         timeout(timers.recovery, ping(connection.clone())).await.ok()?.map(|()| connection)
     };
     let mut turns = pin!(futures::stream::unfold(ticks(timers.ping), async |mut ticks| {
@@ -71,9 +64,12 @@ pub async fn keep_pinging(members: Arc<Members>, member: MemberId, address: Stri
     dials.push(dial());
     loop {
         let is_waiting = !pings.is_empty() || !dials.is_empty();
-        let next_dial =
-            if is_waiting { dialled.max(quiet_since) + timers.silence } else { dialled + REDIAL_AFTER };
-        let may_dial = (is_waiting || connection.is_none()) && dials.len() < MAX_DIALS_IN_FLIGHT;
+        let next_dial = if is_waiting {
+            dialled.max(quiet_since) + timers.silence
+        } else {
+            dialled + limits::REDIAL_AFTER
+        };
+        let may_dial = (is_waiting || connection.is_none()) && dials.len() < limits::MAX_DIALS_IN_FLIGHT;
         tokio::select! {
             biased;
             Some(answered) = pings.next() => match answered {
@@ -91,7 +87,7 @@ pub async fn keep_pinging(members: Arc<Members>, member: MemberId, address: Stri
                 pings.clear();
                 dials.clear();
             },
-            _ = turns.next(), if connection.is_some() && pings.len() < MAX_PINGS_IN_FLIGHT => {
+            _ = turns.next(), if connection.is_some() && pings.len() < limits::MAX_PINGS_IN_FLIGHT => {
                 if pings.is_empty() {
                     quiet_since = Instant::now();
                 }
