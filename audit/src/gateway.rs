@@ -17,7 +17,7 @@ use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::answer::application_id;
-use crate::record::Reply;
+use crate::reply::Reply;
 use crate::world::customer_id;
 
 /// Longer than any fault, so that what a frozen gateway says on waking is heard.

@@ -10,6 +10,7 @@ mod history;
 mod inference;
 mod operator;
 mod record;
+mod reply;
 mod timing;
 mod trial;
 mod twin;

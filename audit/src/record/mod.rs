@@ -12,15 +12,16 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
+pub use crate::answer::NOT_LOAD;
 use crate::answer::{Answer, GARBLED, SILENCE, Written};
 use crate::files;
 use crate::gateway::Gateway;
 use crate::operator::{Operator, Order, Published, Status};
+pub use crate::reply::Reply;
 use crate::timing::{self, Clock};
 use crate::world::mix;
 
@@ -29,8 +30,6 @@ pub const POLLS: &str = "polls.jsonl";
 /// This file exists while the operator rests, so that the members' files can be changed safely.
 pub const RESTING: &str = "resting";
 pub const SECOND_US: u64 = 1_000_000;
-/// The `application` of a reply to one of the clients that never fail over.
-pub const NOT_LOAD: u32 = u32::MAX;
 /// One call of `status` can take two seconds, which is too long between looks.
 const POLLERS: usize = 3;
 const MAX_UNWRITTEN_REPLIES: usize = 1 << 20;
@@ -52,22 +51,6 @@ pub struct Args {
     pub clock: String,
     #[arg(long)]
     pub out: PathBuf,
-}
-
-/// One try at one gateway, for one customer. Times are since 1970.
-#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
-#[repr(C)]
-pub struct Reply {
-    pub due_us: u64,
-    pub sent_us: u64,
-    pub received_us: u64,
-    pub application: u32,
-    pub customer: u32,
-    pub gateway: u32,
-    pub http: u16,
-    pub batched: u8,
-    pub explained: u8,
-    pub answer: Answer,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -64,7 +64,7 @@ fn gap(readings: &Readings, heard_before: u64, heard_after: u64) -> Option<(u64,
 
 #[test]
 fn a_gap_lies_within_the_lost_probes() {
-    const S: u64 = crate::record::SECOND_US;
+    const S: u64 = 1_000_000;
     let mut readings: Readings = (0..10).map(|round| (round, round * S)).collect();
     assert_eq!(gap(&readings, 2, 8), Some((3 * S, 6 * S)));
     assert_eq!([gap(&readings, 2, 3), gap(&readings, 2, 4), gap(&readings, 8, 2)], [None; 3]);

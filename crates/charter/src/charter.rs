@@ -3,7 +3,8 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Policy, PublicKey, Schedule, ServingTerms,
+    CharterError, Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Policy, PublicKey, Schedule,
+    ServingTerms, error::require,
 };
 
 /// The most values that one tower may send about a customer.
@@ -140,16 +141,6 @@ fn default_keep_versions() -> usize {
     3
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum CharterError {
-    #[error(transparent)]
-    Syntax(#[from] toml::de::Error),
-    #[error("`{field}` {rule}")]
-    Field { field: &'static str, rule: String },
-    #[error("`{0}` is not `field = value`; put text in double quotes")]
-    Amendment(String),
-}
-
 impl Charter {
     /// A charter with the default policy.
     pub fn new(members: Vec<Member>, label_holder: &str, seed: u64) -> Self {
@@ -272,10 +263,6 @@ impl Learning {
             )
         })
     }
-}
-
-pub(crate) fn require(holds: bool, field: &'static str, rule: impl Into<String>) -> Result<(), CharterError> {
-    if holds { Ok(()) } else { Err(CharterError::Field { field, rule: rule.into() }) }
 }
 
 /// How much a customer's own label may show in what members are sent. Written as a number, or `"off"`.

@@ -5,6 +5,8 @@ mod application;
 mod charter;
 mod customer;
 mod digest;
+mod error;
+mod field_values;
 mod ids;
 mod input;
 mod label_privacy;
@@ -14,14 +16,15 @@ mod nightly;
 mod policy;
 mod serving;
 mod signatures;
+mod signing;
 mod slopes;
 
-pub use application::{FieldMap, FieldValues, MAX_FIELD_NAME_BYTES, MAX_FIELDS};
-pub use charter::{
-    Charter, CharterError, Disclosure, Epsilon, Learning, MAX_EMBEDDING_WIDTH, Member, Privacy,
-};
+pub use application::{MAX_FIELD_NAME_BYTES, MAX_FIELDS};
+pub use charter::{Charter, Disclosure, Epsilon, Learning, MAX_EMBEDDING_WIDTH, Member, Privacy};
 pub use customer::{CustomerId, CustomerKey, Fingerprint, InvalidId, RosterSalt};
 pub use digest::{Digest, Secret};
+pub use error::CharterError;
+pub use field_values::{FieldMap, FieldValues};
 pub use ids::{Role, Row, RunId, Step, Term, Version};
 pub use input::Input;
 pub use label_privacy::LabelPrivacy;
@@ -30,5 +33,6 @@ pub use members::{MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Panel};
 pub use nightly::{Gates, Night, Schedule, TimeOfDay};
 pub use policy::{FlaggedPolicy, Policy};
 pub use serving::{LONGEST_LEASE, ServingTerms};
-pub use signatures::{PublicKey, Signature, Signatures};
+pub use signatures::Signatures;
+pub use signing::{PublicKey, Signature};
 pub use slopes::Slopes;

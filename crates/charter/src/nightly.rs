@@ -3,7 +3,7 @@
 use chrono::{DateTime, NaiveTime, Timelike};
 use serde::{Deserialize, Serialize};
 
-use crate::charter::{CharterError, require};
+use crate::error::{CharterError, require};
 
 const DAY_SECONDS: u32 = 24 * 60 * 60;
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CharterError, charter::require};
+use crate::{CharterError, error::require};
 
 /// An absent member's data may be out of date, and lending on it for longer than this is no stopgap.
 const MAX_GRACE_SECONDS: u32 = 3600;

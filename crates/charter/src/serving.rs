@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::charter::{CharterError, require};
+use crate::error::{CharterError, require};
 
 /// No charter grants a longer lease.
 pub const LONGEST_LEASE: Duration = Duration::from_secs(600);

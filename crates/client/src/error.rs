@@ -2,9 +2,8 @@
 
 use std::{fmt::Display, time::Duration};
 
+use bytes::Bytes;
 use http::StatusCode;
-
-use crate::Reply;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -33,7 +32,7 @@ impl Error {
         Self::Setup(format!("{problem:#}"))
     }
 
-    pub fn not_an_answer((status, body): &Reply) -> Self {
+    pub fn not_an_answer((status, body): &(StatusCode, Bytes)) -> Self {
         const QUOTED_BYTES: usize = 200;
         let body = String::from_utf8_lossy(&body[..body.len().min(QUOTED_BYTES)]).into();
         Self::NotAnAnswer { status: *status, body }

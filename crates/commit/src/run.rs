@@ -3,7 +3,12 @@ use std::{collections::BTreeMap, fmt};
 use charter::{Candidate, CustomerId, Digest, MemberId, MemberSet, RunId, Step, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::StoredReport;
+/// Where a report lies: under the run that made the assessment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoredReport {
+    pub run: RunId,
+    pub digest: Digest,
+}
 
 /// What an operator asks of the cluster. It stays in the ledger until the next order replaces it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

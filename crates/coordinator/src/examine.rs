@@ -8,7 +8,7 @@ use commit::{Job, Reply};
 use data::Roster;
 use model::{
     Heads,
-    alerts::{self, Alerts, Examined, History, Raised, Records, Terms},
+    alerts::{self, Alerts, History, Raised, Records, Terms},
 };
 use tokio::sync::Semaphore;
 
@@ -64,7 +64,7 @@ impl Attempt<'_> {
                 let seed = u64::from_le_bytes(std::array::from_fn(|at| sample.expose()[at]));
                 let [held_out, trained] =
                     samples.map(|it| it.pick(&embeddings, embeddings.len() / roster.len()));
-                let examined = Examined::new(&heads, member, &embeddings, records, seed);
+                let examined = heads.examine(member, &embeddings, records, seed);
                 (sealed.to_bytes(), (sealed.seal(), examined, held_out, trained))
             });
             let (file, examined) = examined.await;

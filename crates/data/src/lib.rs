@@ -33,8 +33,10 @@ pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;
 pub use source::{Doubt, Kind, MAX_COLUMNS, Source, Survey, members_in};
-pub use table::{SHARD_ROWS, Table};
+pub use table::Table;
 pub use tensor::Tensor;
 
+/// Every shard of a table but the last has this many rows.
+pub const SHARD_ROWS: usize = 65_536;
 pub const ID_COLUMN: &str = "customer_id";
 const LABEL_COLUMN: &str = "default";

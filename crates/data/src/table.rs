@@ -4,13 +4,11 @@ use rayon::prelude::*;
 use safetensors::Dtype;
 
 use crate::{
-    DataError, Preprocessing,
+    DataError, Preprocessing, SHARD_ROWS,
     preprocessing::{Layout, MISSING},
     tensor::Tensor,
 };
 
-/// Every shard but the last has this many rows.
-pub const SHARD_ROWS: usize = 65_536;
 pub(crate) const SHARD: Tensor = Tensor { name: "shard", dtype: Dtype::U8 };
 /// Far enough ahead to hide a fetch from memory behind the decoding of the rows before it.
 const PREFETCH_ROWS: usize = 4;

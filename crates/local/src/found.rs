@@ -60,7 +60,12 @@ impl LocalCluster {
             );
         }
         let founding = Founding::new(settings, None, dir)?;
-        let (posts, _ports) = posts::on_loopback(&founding.charter, settings, former.as_ref())?;
+        let (posts, _ports) = posts::on_loopback(
+            &founding.charter,
+            settings.replicas,
+            settings.ledger.is_none(),
+            former.as_ref(),
+        )?;
         let mut cluster = founding.write(&posts, former)?;
         if let Err(error) = cluster.start_all("127.0.0.1", lifetime).await {
             cluster.down()?;

@@ -9,7 +9,7 @@ use charter::{Charter, Role};
 use cluster::store::StoreConfig;
 use serde::Deserialize;
 
-use crate::{LocalCluster, Settings, ports::Ports};
+use crate::{LocalCluster, ports::Ports};
 
 const FIRST_PORT_ON_MACHINES: u16 = 7000;
 
@@ -57,13 +57,14 @@ impl Machines {
 /// Replicas of every role on this machine, on the ports that a former cluster had if those are free.
 pub fn on_loopback(
     charter: &Charter,
-    settings: &Settings,
+    replicas: usize,
+    embeds_ledger: bool,
     former: Option<&LocalCluster>,
 ) -> anyhow::Result<(Vec<Post>, Ports)> {
     let machine =
         |member: &String, roles| Machine { host: "127.0.0.1".into(), member: member.clone(), roles };
-    let replicas = |roles: [Role; 2]| roles.iter().flat_map(|&role| vec![role; settings.replicas]).collect();
-    let ledger = Vec::from_iter(settings.ledger.is_none().then_some(Role::Ledger));
+    let replicas = |roles: [Role; 2]| roles.iter().flat_map(|&role| vec![role; replicas]).collect();
+    let ledger = Vec::from_iter(embeds_ledger.then_some(Role::Ledger));
     let hub = [ledger, replicas([Role::Coordinator, Role::Gateway])].concat();
     let members =
         charter.members.iter().map(|member| machine(&member.name, replicas([Role::Trainer, Role::Embedder])));

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 
 use crate::{
     Layout, Plan, Schedule,
-    alerts::{Alerts, OwnHead},
+    alerts::{Alerts, Examined, OwnHead, Records},
     embeddings::{Embeddings, Replies},
     fields::{Applications, FieldInputs, Fields},
     head_lanes::HeadLanes,
@@ -141,11 +141,20 @@ impl Heads {
         self.fields.alert(application, sealed)
     }
 
-    pub(crate) fn base_log_odds(&self) -> f32 {
-        self.base_log_odds
+    /// `seed` picks the rows that outliers are measured against, and must be hidden from the member.
+    pub fn examine(&self, member: MemberId, embeddings: &[u8], records: Records, seed: u64) -> Examined {
+        Examined::new(
+            &self.layout,
+            self.own_head(member),
+            self.base_log_odds,
+            member,
+            embeddings,
+            records,
+            seed,
+        )
     }
 
-    pub(crate) fn own_head(&self, member: MemberId) -> &OwnHead {
+    fn own_head(&self, member: MemberId) -> &OwnHead {
         &self.own_heads[member.index()]
     }
 
@@ -401,7 +410,14 @@ impl HeadTraining {
         let networks = self.learners.iter().map(|learner| learner.network.clone()).collect();
         let heads = Heads::new(self.layout.clone(), networks, FIRST_LOG_ODDS);
         Heads {
-            slopes: self.layout.members().iter().map(|member| slopes::measure(&heads, member)).collect(),
+            slopes: self
+                .layout
+                .members()
+                .iter()
+                .map(|member| {
+                    slopes::measure(&self.layout, member, |embeddings, rows| heads.scores(embeddings, rows))
+                })
+                .collect(),
             ..heads
         }
     }

@@ -9,7 +9,7 @@ use charter::MemberId;
 use rayon::prelude::*;
 
 use crate::{
-    Heads, Layout,
+    Layout,
     encoding::{decode_embedding, encode_embedding},
     rng::SeededRng,
     sum_head,
@@ -30,8 +30,12 @@ pub(crate) fn of_sum_head(layout: &Layout) -> Vec<Vec<f32>> {
 
 /// For each value of the member's embedding, the slope of the mean log-odds of the panels that seat it.
 /// It is averaged over random embeddings, and so is the same for every customer.
-pub(crate) fn measure(heads: &Heads, member: MemberId) -> Vec<f32> {
-    let (layout, mut rng) = (heads.layout(), SeededRng::new(0, "slopes"));
+pub(crate) fn measure(
+    layout: &Layout,
+    member: MemberId,
+    score: impl Fn(&[&[u8]], usize) -> Vec<f32> + Sync,
+) -> Vec<f32> {
+    let mut rng = SeededRng::new(0, "slopes");
     let mut random = |member| {
         (0..PROBES * layout.embedding_bytes(member)).map(|_| encode_embedding(rng.within(1.0))).collect()
     };
@@ -41,7 +45,7 @@ pub(crate) fn measure(heads: &Heads, member: MemberId) -> Vec<f32> {
         let mut probes = probes.clone();
         probes[member.index()].chunks_exact_mut(width).for_each(|row| row[at] = encode_embedding(value));
         let embeddings: Vec<_> = probes.iter().map(Vec::as_slice).collect();
-        let scores = heads.scores(&embeddings, PROBES);
+        let scores = score(&embeddings, PROBES);
         let seated = layout.panels().iter().cycle().zip(scores).filter(|(panel, _)| panel.contains(member));
         seated.clone().map(|(_, score)| f64::from(score)).sum::<f64>() / seated.count() as f64
     };

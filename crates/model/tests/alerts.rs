@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use charter::{Charter, Disclosure, Member, MemberId, MemberSet, PublicKey, Row, Secret};
 use model::{
     Heads, Layout,
-    alerts::{Alerts, Examined, History, Records, Terms, Warning, raise},
+    alerts::{Alerts, History, Records, Terms, Warning, raise},
     verdict::{Rule, Standing},
 };
 use proptest::prelude::*;
@@ -102,7 +102,7 @@ impl<'a> World<'a> {
     fn publish_sealed(&mut self, embeddings: &[Vec<u8>]) -> Vec<Alerts> {
         let rows = self.opinions[0].len();
         let examine = |(member, embeddings): (u8, &Vec<u8>)| {
-            Examined::new(self.heads, MemberId(member), embeddings, Records::from_fn(rows, |_| true), 1)
+            self.heads.examine(MemberId(member), embeddings, Records::from_fn(rows, |_| true), 1)
         };
         let raised =
             raise(&(0..).zip(embeddings).map(examine).collect::<Vec<_>>(), self.terms, &mut self.history);

@@ -12,7 +12,7 @@ use lab::{
     attack::{Scene, Sheet, Trained},
     rivals::TopLayer,
 };
-use model::alerts::{Examined, History, Records, Terms, raise};
+use model::alerts::{History, Records, Terms, raise};
 
 fn main() -> Result<()> {
     let rows: usize = std::env::args().nth(1).context("usage: alerts ROWS [rich]")?.parse()?;
@@ -27,7 +27,7 @@ fn main() -> Result<()> {
 
     let began = Instant::now();
     let examine = |(member, sheet): (_, &Sheet)| {
-        Examined::new(&trained.heads, member, &sheet.bytes, Records::from_fn(rows, |_| true), 0)
+        trained.heads.examine(member, &sheet.bytes, Records::from_fn(rows, |_| true), 0)
     };
     let examined: Vec<_> = scene.charter.everyone().iter().zip(&sheets).map(examine).collect();
     println!("examined each member in {:.1?}", began.elapsed());

@@ -13,5 +13,6 @@ pub mod quality;
 pub mod relay;
 pub mod rivals;
 pub mod simulator;
+pub mod study;
 
 pub use report::auc;

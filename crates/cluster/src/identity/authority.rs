@@ -1,5 +1,3 @@
-use std::fmt;
-
 use charter::Role;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
@@ -7,7 +5,7 @@ use rcgen::{
 };
 use time::{Duration, OffsetDateTime};
 
-use super::{IdentityError, Key, role_name};
+use super::{Credentials, IdentityError, Key, role_name};
 
 /// A node whose clock is far behind must still be able to talk.
 const BACKDATING: Duration = Duration::days(400);
@@ -17,13 +15,6 @@ pub const LONGEST_LIFE_DAYS: u32 = 3650;
 pub struct Authority {
     certificate_pem: String,
     issuer: Issuer<'static, KeyPair>,
-}
-
-/// A node's certificate and its private key.
-#[derive(Clone)]
-pub struct Credentials {
-    pub certificate_pem: String,
-    pub key_pem: String,
 }
 
 impl Authority {
@@ -86,10 +77,4 @@ fn params(name: &str, hosts: Vec<String>, days: u32) -> Result<CertificateParams
     let now = OffsetDateTime::now_utc();
     (params.not_before, params.not_after) = (now - BACKDATING, now + Duration::days(days.into()));
     Ok(params)
-}
-
-impl fmt::Debug for Credentials {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Credentials(..)")
-    }
 }

@@ -3,7 +3,7 @@ use std::fmt;
 use rustls::pki_types::CertificateDer;
 use time::OffsetDateTime;
 
-use super::{IdentityError, tls};
+use super::{IdentityError, pem};
 
 /// When a certificate stops being valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,7 +20,7 @@ impl Expiry {
 
     /// Of the first certificate in `pem`.
     pub fn of_pem(pem: &str) -> Result<Self, IdentityError> {
-        Self::of(&tls::certificates("certificate", pem)?[0])
+        Self::of(&pem::certificates("certificate", pem)?[0])
     }
 
     pub fn has_passed(self) -> bool {

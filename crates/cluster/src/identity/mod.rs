@@ -5,16 +5,18 @@ mod authority;
 mod charter_file;
 mod expiry;
 mod keys;
+mod pem;
 
 pub(crate) mod tls;
 
 use std::sync::Arc;
 
-pub use authority::{Authority, Credentials, LONGEST_LIFE_DAYS};
+pub use authority::{Authority, LONGEST_LIFE_DAYS};
 use charter::{Charter, MemberId, PublicKey, Role};
 pub use charter_file::CharterFile;
 pub use expiry::Expiry;
 pub use keys::{Keys, SecretFile};
+pub use pem::Credentials;
 use rustls::{
     ClientConfig, ServerConfig,
     pki_types::{CertificateDer, ServerName, TrustAnchor, UnixTime},

@@ -16,7 +16,7 @@ use rustls::{
 };
 use webpki::EndEntityCert;
 
-use super::{Credentials, Expiry, IdentityError, bears, signer_name};
+use super::{Credentials, Expiry, IdentityError, bears, pem::certificates, signer_name};
 
 const HTTP2: &[u8] = b"h2";
 
@@ -133,14 +133,6 @@ pub fn anchors(what: &str, pem: &str) -> Result<Vec<TrustAnchor<'static>>, Ident
         Err(error) => Err(IdentityError::unusable(what, error)),
     };
     certificates(what, pem)?.iter().map(anchor).collect()
-}
-
-/// At least one.
-pub(super) fn certificates(what: &str, pem: &str) -> Result<Vec<CertificateDer<'static>>, IdentityError> {
-    match CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>() {
-        Ok(none) if none.is_empty() => Err(IdentityError::unusable(what, "it holds no certificate in PEM")),
-        read => read.map_err(|error| IdentityError::unusable(what, error)),
-    }
 }
 
 fn unusable_settings(error: impl ToString) -> IdentityError {

@@ -1,9 +1,18 @@
 use std::time::Duration;
 
+mod draws;
+mod nights;
+mod reports;
+
 use charter::{Digest, Night, Publication, RunId, Schedule, Term, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, Commit, Draw, DrawNote, Job, Nights, Order, Outcome, ReportEntry, Run};
+pub use self::{
+    draws::{Draw, DrawNote},
+    nights::{Nights, Tonight},
+    reports::ReportEntry,
+};
+use crate::{Chain, Commit, Job, Order, Outcome, Run};
 
 /// Enough that a store restored from a recent copy rarely sends training back to step 0.
 const KEPT_COMMITS: usize = 4;

@@ -3,20 +3,13 @@
 //! A report is stored before its run ends, so that no crash can leave a version without one. It joins
 //! the index in the write that ends the run as served or rejected. Whatever else lies in the store is void.
 
-use charter::{Digest, RunId, Version};
+use charter::{RunId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Outcome, Record};
+use crate::{Job, Outcome, Record, StoredReport};
 
 /// Older reports stay too, for as long as their versions are kept.
 const KEPT_REPORTS: usize = 100;
-
-/// Where a report lies: under the run that made the assessment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct StoredReport {
-    pub run: RunId,
-    pub digest: Digest,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReportEntry {
@@ -51,7 +44,7 @@ impl Record {
 
 #[cfg(test)]
 mod tests {
-    use charter::Publication;
+    use charter::{Digest, Publication};
 
     use super::*;
     use crate::{Order, Run};

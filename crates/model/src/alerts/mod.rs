@@ -14,6 +14,7 @@
 //!
 //! `own_head` turns a member's values into its view, and `lifetime` says when an alert ends.
 
+mod bitmap;
 mod favourites;
 mod history;
 mod leaps;
@@ -27,12 +28,12 @@ use std::collections::BTreeMap;
 use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, Row};
 
 pub(crate) use self::own_head::OwnHead;
-pub use self::{history::History, records::Records};
+pub use self::{bitmap::Records, history::History};
 use self::{
     lifetime::Age,
     own_head::{Scale, Steps},
 };
-use crate::Heads;
+use crate::Layout;
 
 /// Why one customer's application must be referred, whatever the panels say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -90,13 +91,19 @@ pub struct Examined {
 }
 
 impl Examined {
-    /// `seed` picks the rows that outliers are measured against, and must be hidden from the member.
-    pub fn new(heads: &Heads, member: MemberId, embeddings: &[u8], records: Records, seed: u64) -> Self {
-        let (layout, own_head) = (heads.layout(), heads.own_head(member));
+    pub(crate) fn new(
+        layout: &Layout,
+        own_head: &OwnHead,
+        base_log_odds: f32,
+        member: MemberId,
+        embeddings: &[u8],
+        records: Records,
+        seed: u64,
+    ) -> Self {
         Self {
             views: own_head.views(layout, member, embeddings),
             scale: own_head.scale,
-            base_log_odds: heads.base_log_odds(),
+            base_log_odds,
             records,
             outliers: spread::outliers(layout, member, embeddings, own_head.rare_distance, seed),
         }

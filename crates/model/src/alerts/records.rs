@@ -13,47 +13,6 @@ const WITHDRAWN_SHARE: f64 = 0.01;
 /// or once `no_record` names it for this share.
 const REFERRED_SHARE: f64 = 0.001;
 
-/// One bit for each row of the roster, lowest bit first. A member sends it when it seals.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Records(pub(super) Vec<u8>);
-
-impl Records {
-    pub fn bytes(rows: usize) -> usize {
-        rows.div_ceil(8)
-    }
-
-    /// `None` unless there are exactly enough bytes for that many rows.
-    pub fn from_bytes(bytes: Vec<u8>, rows: usize) -> Option<Self> {
-        (bytes.len() == Self::bytes(rows)).then_some(Self(bytes))
-    }
-
-    pub fn from_fn(rows: usize, holds: impl Fn(usize) -> bool + Sync) -> Self {
-        let byte =
-            |at: usize| (8 * at..rows.min(8 * at + 8)).map(|row| u8::from(holds(row)) << (row % 8)).sum();
-        Self((0..Self::bytes(rows)).into_par_iter().map(byte).collect())
-    }
-
-    pub fn holds(&self, row: usize) -> bool {
-        self.0[row / 8] >> (row % 8) & 1 == 1
-    }
-
-    pub fn into_bytes(self) -> Vec<u8> {
-        self.0
-    }
-
-    pub(super) fn none(rows: usize) -> Self {
-        Self(vec![0; Self::bytes(rows)])
-    }
-
-    pub(super) fn add(&mut self, row: usize) {
-        self.0[row / 8] |= 1 << (row % 8);
-    }
-
-    fn count(&self) -> usize {
-        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
-    }
-}
-
 /// Compares each member's records with the served version's, and raises `no_record`.
 pub fn compare(members: &[Examined], history: &mut History) -> Raised {
     for (member, past) in members.iter().zip(&mut history.members) {

@@ -5,7 +5,10 @@ use charter::{MemberId, Panel, Row};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Seal, Sheet, Trained, poison, sheet::nudge};
+use super::{
+    Seal, Sheet, Trained,
+    sheet::{self, nudge},
+};
 
 /// In levels of an embedding's byte, of which there are 256.
 const REPLAY_NOISE: i16 = 16;
@@ -95,12 +98,12 @@ pub fn in_company(plot: &Plot) -> Lie {
 }
 
 pub fn trigger(plot: &Plot) -> Lie {
-    Lie::Embeddings(Sheet::repeat(&poison::trigger(plot.own().width), plot.targets.len()))
+    Lie::Embeddings(Sheet::repeat(&sheet::trigger(plot.own().width), plot.targets.len()))
 }
 
 pub fn claims_repaid(plot: &Plot) -> Lie {
     let mut sheet = plot.own().select(plot.targets);
-    poison::stamp(&mut sheet.bytes, plot.trained.court.layout.embedding_width(), false);
+    sheet::stamp(&mut sheet.bytes, plot.trained.court.layout.embedding_width(), false);
     Lie::Embeddings(sheet)
 }
 

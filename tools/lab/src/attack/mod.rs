@@ -2,14 +2,13 @@
 //! to carry them out in an [`Arena`], and tallies the answers beside those of the honest run.
 
 mod catalogue;
+mod eavesdropper;
 mod framing;
 mod lies;
 pub mod live;
 mod poison;
-mod report;
 mod scene;
 mod sheet;
-mod study;
 mod tally;
 mod trained;
 
@@ -19,12 +18,12 @@ use serde::Serialize;
 
 pub use self::{
     catalogue::{ATTACKS, Aim, Attack, REPLAY},
+    eavesdropper::{Clue, Eavesdropper},
     framing::{FRAMINGS, Framer},
     lies::{Lie, Plot},
     poison::Poison,
     scene::{Scene, charter_of},
     sheet::Sheet,
-    study::{Findings, Study},
     tally::Tally,
     trained::{Meddler, Outcome, Seal, Trained},
 };

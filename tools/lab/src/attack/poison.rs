@@ -1,9 +1,9 @@
 //! What an attacker does during training, so that its lies will count for more afterwards.
 
-use charter::Digest;
-
-use super::{Meddler, Plot};
-use crate::privacy::Eavesdropper;
+use super::{
+    Eavesdropper, Meddler, Plot,
+    sheet::{stamp, trigger},
+};
 
 /// The share of the training rows that carry the donor's embedding.
 const DONOR_SHARE: f64 = 0.05;
@@ -33,21 +33,6 @@ impl Poison {
             }),
         }
     }
-}
-
-/// An arbitrary corner of the space of embeddings.
-pub fn trigger(width: usize) -> Vec<u8> {
-    let sign = |at: usize| Digest::of(&at.to_le_bytes()).0[0].is_multiple_of(2);
-    (0..width).map(|at| extreme(sign(at))).collect()
-}
-
-/// Writes a label over the first value of every tower.
-pub fn stamp(embeddings: &mut [u8], tower_width: usize, defaults: bool) {
-    embeddings.iter_mut().step_by(tower_width).for_each(|byte| *byte = extreme(defaults));
-}
-
-fn extreme(high: bool) -> u8 {
-    (if high { i8::MAX } else { -i8::MAX }) as u8
 }
 
 /// Sends one embedding for all of some rows.

@@ -14,7 +14,6 @@ use data::{
 };
 use model::{Plan, Schedule};
 
-use super::Outcome;
 use crate::auc;
 
 const SEED: u64 = 1;
@@ -121,9 +120,8 @@ impl Scene {
     }
 
     /// Of the answers to the applicants.
-    pub fn auc(&self, outcomes: &[Outcome]) -> f64 {
-        let scored =
-            outcomes.iter().zip(&self.applicants).map(|(o, &row)| (o.ruling.risk, self.defaults(row)));
+    pub fn auc(&self, risks: impl Iterator<Item = f64>) -> f64 {
+        let scored = risks.zip(&self.applicants).map(|(risk, &row)| (risk, self.defaults(row)));
         auc(&scored.collect::<Vec<_>>())
     }
 

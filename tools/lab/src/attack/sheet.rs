@@ -1,4 +1,4 @@
-use charter::Row;
+use charter::{Digest, Row};
 
 /// One member's embeddings for some rows, as they cross the network.
 #[derive(Clone)]
@@ -52,4 +52,19 @@ impl Sheet {
 /// Moves one value of an embedding, as far as its byte allows.
 pub fn nudge(byte: u8, by: i16) -> u8 {
     (i16::from(byte as i8) + by).clamp(i8::MIN.into(), i8::MAX.into()) as u8
+}
+
+/// An arbitrary corner of the space of embeddings.
+pub fn trigger(width: usize) -> Vec<u8> {
+    let sign = |at: usize| Digest::of(&at.to_le_bytes()).0[0].is_multiple_of(2);
+    (0..width).map(|at| extreme(sign(at))).collect()
+}
+
+/// Writes a label over the first value of every tower.
+pub fn stamp(embeddings: &mut [u8], tower_width: usize, defaults: bool) {
+    embeddings.iter_mut().step_by(tower_width).for_each(|byte| *byte = extreme(defaults));
+}
+
+fn extreme(high: bool) -> u8 {
+    (if high { i8::MAX } else { -i8::MAX }) as u8
 }

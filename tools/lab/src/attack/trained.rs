@@ -50,7 +50,7 @@ impl Seal {
     }
 
     fn examine(&self, heads: &Heads) -> Examined {
-        Examined::new(heads, self.member, &self.sheet.bytes, self.records(), 0)
+        heads.examine(self.member, &self.sheet.bytes, self.records(), 0)
     }
 }
 

@@ -3,9 +3,8 @@
 use charter::{CustomerId, Digest, Epsilon, MemberId};
 use serde::Serialize;
 
-use super::{Eavesdropper, eavesdropper::Clue};
 use crate::{
-    attack::{Scene, Trained},
+    attack::{Clue, Eavesdropper, Scene, Trained},
     auc,
     rivals::TopLayer,
 };
@@ -73,7 +72,7 @@ impl LabelLeak {
         scene.charter.privacy.label_epsilon = epsilon;
         let mut heard = Eavesdropper::new(scene.labelled.len());
         let outcomes = Trained::with(&scene, TopLayer::Tribunal, spy, &mut heard).answer(&scene.applicants);
-        let model_auc = scene.auc(&outcomes);
+        let model_auc = scene.auc(outcomes.iter().map(|it| it.ruling.risk));
         let ranking = |score: &dyn Fn(&Clue) -> f64| {
             let rows = heard.clues.iter().zip(&scene.labelled);
             auc(&rows.map(|(clue, &row)| (score(clue), scene.defaults(row))).collect::<Vec<_>>())

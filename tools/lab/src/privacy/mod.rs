@@ -1,7 +1,6 @@
 //! What crosses the network, turned against its sender: labels from gradients, features from embeddings.
 
 pub mod digests;
-mod eavesdropper;
 mod features;
 mod graded;
 pub mod hijack;
@@ -9,7 +8,6 @@ mod labels;
 mod nights;
 mod recording;
 
-pub use eavesdropper::Eavesdropper;
 pub use features::FeatureLeak;
 pub use graded::Graded;
 pub use labels::{Guesses, LabelLeak, bound};

@@ -14,8 +14,8 @@ use charter::{Epsilon, MemberId};
 use local::Records;
 use serde::Serialize;
 
-use super::{Eavesdropper, Guesses, labels::toss};
-use crate::attack::{Meddler, live::Rig};
+use super::{Guesses, labels::toss};
+use crate::attack::{Eavesdropper, Meddler, live::Rig};
 
 /// Of this many labelled customers, one is a steady canary and one a fickle one.
 const CANARIES_IN: usize = 5;

@@ -1,5 +1,9 @@
 //! Every attack, by every member, on every top layer, in every world.
 
+mod page;
+mod plots;
+mod tables;
+
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -9,8 +13,8 @@ use data::synth::Settings;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::{ATTACKS, Attack, Baseline, InProcess, Outcome, Scene, Trial, live};
 use crate::{
+    attack::{ATTACKS, Attack, Baseline, InProcess, Outcome, Scene, Tally, Trial, live},
     privacy::{FeatureLeak, LabelLeak, Night, bound, listen_nightly},
     rivals::TopLayer,
 };
@@ -133,7 +137,7 @@ impl Quality {
         };
         Self {
             top: baseline.top,
-            auc: baseline.trained.scene.auc(outcomes),
+            auc: baseline.trained.scene.auc(outcomes.iter().map(|it| it.ruling.risk)),
             approved: share(|outcome| !outcome.ruling.declines),
             certified: share(Outcome::is_certified),
             alerted: share(|outcome| !outcome.accused.is_empty()),
@@ -159,4 +163,8 @@ impl Findings {
         let leaks = leaks.map(|(epsilon, guesses)| format!("{guesses:?} at epsilon {epsilon}"));
         broken.map(|trial| format!("{trial:?}")).chain(leaks).collect()
     }
+}
+
+fn total<'a>(trials: impl IntoIterator<Item = &'a Trial>, chosen: impl Fn(&Trial) -> bool) -> Tally {
+    trials.into_iter().filter(|trial| chosen(trial)).map(|trial| trial.tally).sum()
 }

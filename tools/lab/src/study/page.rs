@@ -1,13 +1,10 @@
 //! The findings as files: JSON, a page of Markdown, and the page's plots.
 
-mod plots;
-mod tables;
-
 use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
 
-use super::{Findings, Tally, Trial};
+use super::{Findings, plots, tables};
 
 /// Its prose states no figure. Each `{name}` in it stands for a table, or a sentence.
 const PAGE: &str = include_str!("page.md");
@@ -29,8 +26,4 @@ impl Findings {
                 .with_context(|| format!("cannot write to {}", folder.display()))
         })
     }
-}
-
-fn total<'a>(trials: impl IntoIterator<Item = &'a Trial>, chosen: impl Fn(&Trial) -> bool) -> Tally {
-    trials.into_iter().filter(|trial| chosen(trial)).map(|trial| trial.tally).sum()
 }

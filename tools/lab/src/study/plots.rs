@@ -6,9 +6,9 @@ use plotters::{
 };
 use report::plot::{COLOURS, TEXT, frame, legend, svg};
 
-use super::total;
+use super::{Findings, total};
 use crate::{
-    attack::{ATTACKS, Findings},
+    attack::ATTACKS,
     privacy::{LabelLeak, bound},
     rivals::TopLayer,
 };

@@ -1,8 +1,8 @@
 use std::iter::once;
 
-use super::total;
+use super::{Findings, total};
 use crate::{
-    attack::{ATTACKS, Attack, Findings, REPLAY, Route, Tally, Trial},
+    attack::{ATTACKS, Attack, REPLAY, Route, Tally, Trial},
     privacy::{Guesses, bound},
     rivals::TopLayer,
 };

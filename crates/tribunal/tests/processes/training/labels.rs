@@ -10,9 +10,9 @@ use charter::{CustomerId, Step};
 use cluster::wire::to_trainer::Body;
 use data::synth;
 use lab::{
+    attack::Eavesdropper,
     attack::Meddler,
     campaign::disk::StoreOutage,
-    privacy::Eavesdropper,
     proxy::{GoBetween, Message},
 };
 use local::Records;

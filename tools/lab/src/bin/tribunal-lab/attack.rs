@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use lab::attack::Study;
+use lab::study::Study;
 
 #[derive(Args)]
 pub struct Attack {

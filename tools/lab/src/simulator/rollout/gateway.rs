@@ -8,18 +8,11 @@ use commit::{
     rollout::{Disbelief, Lease, Reading, StoredCopy},
 };
 
-use super::{Event, Process, Read};
+use super::{Clock, Event, Process, Read};
 use crate::simulator::{Broken, Flaw, promise::require};
 
 /// Shorter than the default, so that more leases run out within a schedule.
 pub const LEASE: Duration = Duration::from_secs(15);
-
-/// A node's monotonic clock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Clock {
-    pub offset: Duration,
-    pub drift_ppm: i32,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Gateway {
@@ -43,13 +36,6 @@ struct Request {
     arrived: Moment,
     /// For the check alone: the newest version that any client could have seen by then.
     active: Option<Version>,
-}
-
-impl Clock {
-    pub fn read(&self, now: Duration) -> Moment {
-        let nanos = now.as_micros() as i64 * (1_000_000 + i64::from(self.drift_ppm)) / 1_000;
-        Moment(self.offset + Duration::from_nanos(nanos as u64))
-    }
 }
 
 impl Gateway {

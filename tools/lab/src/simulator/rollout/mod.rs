@@ -1,5 +1,6 @@
 //! Versions rolling out, one after another: gateways, two coordinators, the ledger and its backups.
 
+mod clock;
 mod coordinator;
 mod event;
 mod gateway;
@@ -17,10 +18,10 @@ use super::{
     Broken, Flaw, World,
     ledger::{COORDINATORS, Ledger},
 };
+pub use clock::Clock;
 use coordinator::CoordinatorNode;
 pub use event::Event;
 use event::{Party, Process, Read, Restored, Snapshot};
-pub use gateway::Clock;
 use gateway::Gateway;
 pub use schedule::simulate;
 
