@@ -25,6 +25,9 @@ pub struct Charter {
     /// How many past versions stay in the stores, for rollbacks.
     #[serde(default = "default_keep_versions")]
     pub keep_versions: usize,
+    /// For how many days more each member can give its reasons under a version that is no longer kept.
+    #[serde(default = "default_explain_days")]
+    pub explain_days: u32,
     /// The share of customers that is never trained on, so that each candidate can be measured on them.
     #[serde(default = "default_held_out")]
     pub held_out: f64,
@@ -137,6 +140,10 @@ fn default_held_out() -> f64 {
     0.05
 }
 
+fn default_explain_days() -> u32 {
+    90
+}
+
 fn default_keep_versions() -> usize {
     3
 }
@@ -149,6 +156,7 @@ impl Charter {
             cutoff: 0.12,
             seed,
             keep_versions: default_keep_versions(),
+            explain_days: default_explain_days(),
             held_out: default_held_out(),
             application: Vec::new(),
             risk_rises_with: Vec::new(),

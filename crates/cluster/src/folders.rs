@@ -30,6 +30,10 @@ pub fn exported_labels(run: RunId) -> String {
     format!("draws/{run}/export")
 }
 
+/// The kinds of [`sealed`] objects that a member gives its reasons from. They outlast their run's
+/// [`Retirement`], and the member deletes them in its own time.
+pub const ARCHIVED_KINDS: [&str; 6] = ["listing", "patch", "preprocessing", "roster", "table", "towers"];
+
 /// One party's checkpoints of a run.
 #[derive(Clone)]
 pub struct Checkpoints {
@@ -93,12 +97,15 @@ pub struct Retirement {
 }
 
 impl Retirement {
-    fn has_ended(&self, name: &str) -> Option<RunId> {
+    /// The run that an object belongs to, if that has ended.
+    pub fn has_ended(&self, name: &str) -> Option<RunId> {
         number_at(name, 1).map(RunId).filter(|&run| run <= self.through)
     }
 
     fn covers(&self, name: &str) -> bool {
-        self.has_ended(name).is_some_and(|run| !(name.starts_with("sealed/") && self.kept.contains(&run)))
+        let is_archived = name.split('/').nth(2).is_some_and(|kind| ARCHIVED_KINDS.contains(&kind));
+        let is_kept = |run| name.starts_with("sealed/") && (is_archived || self.kept.contains(&run));
+        self.has_ended(name).is_some_and(|run| !is_kept(run))
     }
 
     /// What a kept version needs stays in the store, but not on the node's disk.

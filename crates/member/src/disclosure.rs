@@ -1,7 +1,10 @@
 //! What the values that a member has sealed tell the bank of each of its columns. The member works this
 //! out on its own machine, to decide whether to grade. It is a report, and limits nothing.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use anyhow::{Result, ensure};
 use charter::{Digest, MemberId, Row, Version};
@@ -15,7 +18,7 @@ use model::{Regression, decode_embedding};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{signed, snapshot::Snapshot};
+use crate::{archive::Snapshot, signed};
 
 /// It counts against the store's quota, but belongs to no run: the bank does not forget a retired version.
 const VIEWS: &str = "sealed/views";
@@ -70,20 +73,18 @@ pub async fn report(store: Store, member: MemberId) -> Result<Report> {
         views.extend(store.get(&name).await?.map(|json| wire::document(&json)).transpose()?);
     }
     let snapshot = Snapshot::load(store, member, version).await?;
-    let is_sampled = |&row: &Row| {
-        let customer = snapshot.roster.fingerprint(row).stable();
-        views.iter().any(|view| view.0.contains_key(&customer))
-    };
-    let rows: Vec<_> =
-        (0..snapshot.roster.len() as u32).map(Row).filter(is_sampled).take(SAMPLE_ROWS).collect();
+    let keys: BTreeSet<_> = views.iter().flat_map(|view| view.0.keys().copied()).collect();
+    let keys: Vec<_> = keys.into_iter().take(SAMPLE_ROWS).collect();
+    let sample = snapshot.sample(&keys).await?;
+    let (customers, cells): (Vec<_>, Vec<_>) =
+        keys.into_iter().filter_map(|key| Some((key, sample.cells(key)?.to_vec()))).unzip();
     ensure!(
-        !rows.is_empty(),
+        !cells.is_empty(),
         "the store has lost its samples of what was sealed; the next version leaves one"
     );
-    let cells = snapshot.cells(&rows).await?;
 
     Ok(blocking(move || {
-        let (customers, preprocessing) = (snapshot.roster.stable_keys(&rows), &snapshot.preprocessing);
+        let preprocessing = &snapshot.preprocessing;
         let guess =
             Regression::on(&views.iter().flat_map(|view| view.values(&customers)).collect::<Vec<_>>());
         let kinds = preprocessing.kinds().collect::<Vec<_>>().into_par_iter().enumerate();
@@ -95,7 +96,7 @@ pub async fn report(store: Store, member: MemberId) -> Result<Report> {
         Report {
             version,
             trainings: views.len(),
-            customers: rows.len(),
+            customers: customers.len(),
             should_grade: is_exposed && exposures.len() > 1,
             exposure: preprocessing.columns().map(String::from).zip(exposures).collect(),
         }

@@ -1,10 +1,10 @@
-//! A member's own record of the manifests that it has signed. It covers the versions that are kept and
-//! the highest that was ever signed, below which the member signs nothing more.
+//! A member's own record of the manifests that it has signed. It covers the versions that it can still
+//! explain, and the highest that was ever signed, below which the member signs nothing more.
 
 use anyhow::bail;
 use charter::{Digest, Manifest, Version};
 use cluster::{
-    store::{Store, StoreError},
+    store::{Store, StoreError, unless_lost},
     wire,
 };
 
@@ -16,6 +16,21 @@ pub async fn highest(store: &Store) -> Result<Version, StoreError> {
     Ok(Version(store.series(SIGNED).list().await?.last().map_or(0, |&(version, _)| version)))
 }
 
+/// In rising order.
+pub async fn versions(store: &Store) -> Result<Vec<Version>, StoreError> {
+    Ok(store.series(SIGNED).list().await?.into_iter().map(|(version, _)| Version(version)).collect())
+}
+
+/// All that are intact.
+pub async fn manifests(store: &Store) -> anyhow::Result<Vec<Manifest>> {
+    let (series, mut manifests) = (store.series(SIGNED), Vec::new());
+    for (number, digest) in series.list().await? {
+        let json = unless_lost(series.load(number, digest).await)?;
+        manifests.extend(json.map(|json| wire::document::<Manifest>(&json)).transpose()?);
+    }
+    Ok(manifests)
+}
+
 pub async fn manifest(store: &Store, version: Version) -> anyhow::Result<Manifest> {
     let series = store.series(SIGNED);
     let mut signed = series.list().await?;
@@ -23,7 +38,7 @@ pub async fn manifest(store: &Store, version: Version) -> anyhow::Result<Manifes
     match signed[..] {
         [(number, digest)] => Ok(wire::document(&series.load(number, digest).await?)?),
         [] => bail!(
-            "this member has not signed version {version}, or it is not kept; `tribunal status` shows the served one"
+            "this member has not signed version {version}, or it is not kept: see the charter's `explain_days`"
         ),
         _ => bail!("the bank proposed several manifests as version {version}"),
     }
@@ -43,12 +58,12 @@ pub async fn claim(store: &Store, version: Version, manifest: &Manifest) -> Resu
     unrivalled().await
 }
 
-/// Forgets the versions up to `through`, except for the kept ones and the highest.
-pub async fn prune(store: &Store, through: Version, kept: &[Version]) -> Result<(), StoreError> {
+/// The highest is never forgotten.
+pub async fn forget(store: &Store, versions: &[Version]) -> Result<(), StoreError> {
     let (series, highest) = (store.series(SIGNED), highest(store).await?);
     for (number, digest) in series.list().await? {
         let version = Version(number);
-        if version <= through && version < highest && !kept.contains(&version) {
+        if version < highest && versions.contains(&version) {
             series.delete(number, digest).await?;
         }
     }
@@ -84,7 +99,7 @@ mod tests {
         for version in 1..=9 {
             assert!(sign(version, "a").await);
         }
-        prune(&store, Version(9), &[Version(2)]).await.unwrap();
+        forget(&store, &[1, 3, 4, 5, 6, 7, 8, 9].map(Version)).await.unwrap();
         assert_eq!(
             (store.list(SIGNED).await.unwrap().len(), highest(&store).await.unwrap()),
             (2, Version(9))

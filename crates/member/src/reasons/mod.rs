@@ -16,14 +16,11 @@ use data::{MISSING, Record, Source};
 use model::{Layout, Towers};
 use serde::{Deserialize, Serialize};
 
-use crate::snapshot::Snapshot;
+use crate::archive::Snapshot;
 
 const REASONS: usize = 4;
 /// Anything less is printed as +0.00, and is no reason to give a customer.
 const NEGLIGIBLE_LOG_ODDS: f32 = 0.005;
-const PEERS: usize = 256;
-/// Peers come from several shards, since the roster's order may mean something.
-const PEER_SHARDS: usize = 4;
 
 /// What one member holds against one customer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,9 +63,10 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
     let towers = snapshot.towers(&signed).await?;
     let values = Layout::of(&signed).embedding_bytes(member);
     ensure!([slopes.slopes.len(), slopes.typical.len()] == [values; 2], "the slopes do not fit the towers");
-    let rows: Vec<_> = customers.iter().map(|&customer| snapshot.row(customer)).collect::<Result<_>>()?;
-    let (sealed, peers) =
-        (snapshot.cells(&rows).await?, snapshot.cells(&snapshot.spread(PEERS, PEER_SHARDS)).await?);
+    let sample = snapshot.sample(&customers.iter().map(|it| it.key().prefix()).collect::<Vec<_>>()).await?;
+    let sealed: Vec<_> =
+        customers.iter().map(|&it| Ok(sample.cells_of(it)?.to_vec())).collect::<Result<_>>()?;
+    let peers = sample.peers();
     Ok(blocking(move || {
         let records = Source::find(&trainer.data, &slopes.member)
             .and_then(|source| Record::find(&source, &snapshot.preprocessing, &customers));

@@ -10,6 +10,7 @@ mod steps;
 use std::{
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::SystemTime,
 };
 
 use charter::{Role, RunId, Secret, Term, Version};
@@ -18,7 +19,7 @@ use cluster::{
     cache::Cache,
     config::{self, SecretFile, TrainerConfig},
     folders::Retirement,
-    net,
+    net, on_own_thread,
     store::Store,
     wire::{self, trainer_server},
 };
@@ -26,12 +27,19 @@ use futures::{StreamExt, TryFutureExt, stream, stream::BoxStream};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::{
     net::TcpListener,
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{OwnedSemaphorePermit, Semaphore, watch},
 };
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
 use self::session::Session;
-use crate::{draw_notes, enlist::Enlistment, error::TrainerError, signed, witness::Witness};
+use crate::{
+    archive::{Archive, Kept},
+    draw_notes,
+    enlist::Enlistment,
+    error::TrainerError,
+    signed,
+    witness::Witness,
+};
 
 /// Fits a roster of 250 million customers.
 const MAX_INPUT_BYTES: usize = 2 << 30;
@@ -51,7 +59,11 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         node: node.clone(),
     };
     let witness = Witness::new(home.cache.store().clone());
+    let (store, member) = (home.cache.store().clone(), node.identity.peer().member);
+    let (archive, (kept, told)) =
+        (Archive { store, member, days: node.charter.explain_days }, watch::channel(None));
     let trainer = Trainer {
+        kept,
         home: Arc::new(home),
         witness,
         session: Mutex::default(),
@@ -67,8 +79,22 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         enlistment.keep(&node, || node.note_contact()).await;
         Ok(())
     };
-    tokio::try_join!(serve, enlist)?;
+    let tidy = async {
+        node.stopping.run_until_cancelled(on_own_thread(keep_tidy(archive, told))).await;
+        Ok(())
+    };
+    tokio::try_join!(serve, enlist, tidy)?;
     Ok(())
+}
+
+/// Tidying reads two tables, so no call waits for it. Whatever it misses is done after a later run.
+async fn keep_tidy(archive: Archive, mut told: watch::Receiver<Option<Kept>>) {
+    while told.changed().await.is_ok() {
+        let Some(kept) = told.borrow_and_update().clone() else { continue };
+        if let Err(error) = archive.tidy(&kept, SystemTime::now()).await {
+            tracing::warn!("cannot tidy the tables of past versions yet: {error:#}");
+        }
+    }
 }
 
 /// What belongs to the member, whichever term it is.
@@ -83,6 +109,7 @@ struct Home {
 struct Trainer {
     home: Arc<Home>,
     witness: Witness,
+    kept: watch::Sender<Option<Kept>>,
     session: Mutex<Option<Arc<Session>>>,
     long_replies: Arc<Semaphore>,
 }
@@ -276,9 +303,10 @@ impl trainer_server::Trainer for Trainer {
         if let Some(ended) = self.current().take_if(|session| session.run <= retirement.through) {
             ended.ended.cancel();
         }
-        let kept: Vec<_> = request.kept_versions.into_iter().map(Version).collect();
-        let pruned = signed::prune(self.home.cache.store(), Version(request.through_version), &kept).await;
-        pruned.and(retirement.apply(&self.home.cache).await).map_err(TrainerError::from)?;
+        let versions = request.kept_versions.into_iter().map(Version).collect();
+        let through = Version(request.through_version);
+        self.kept.send_replace(Some(Kept { runs: retirement.clone(), through, versions }));
+        retirement.apply(&self.home.cache).await.map_err(TrainerError::from)?;
         Ok(Response::new(wire::Empty {}))
     }
 }

@@ -17,14 +17,18 @@ use rustix::process::Signal;
 use super::scene::{BOTH, Scene};
 use crate::support::{assert_fails_naming, eventually, success};
 
-/// The runs whose sealed objects are below this folder.
+/// The runs whose sealed objects are below this folder. A run's patch stays while an older table leans on it.
 fn sealed_runs(folder: &Path) -> Vec<u64> {
-    (1..10).filter(|run| !files(&folder.join(format!("sealed/{run}"))).unwrap().is_empty()).collect()
+    let count = |name: String| files(&folder.join(name)).unwrap().len();
+    (1..10).filter(|run| count(format!("sealed/{run}")) > count(format!("sealed/{run}/patch"))).collect()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn retrains_refreshes_and_rollbacks_cost_no_answer_and_old_versions_are_retired() {
-    let mut scene = Scene::up_with(|settings| settings.amendments.push("keep_versions = 1".into())).await;
+    let mut scene = Scene::up_with(|settings| {
+        settings.amendments.extend(["keep_versions = 1", "explain_days = 0"].map(String::from))
+    })
+    .await;
     let (first, watch) = (scene.answers().await, scene.watch(BOTH));
     scene.sample(BOTH).await;
     let retrained = scene.publish(&["train", "--epochs", "5"]).await;

@@ -13,7 +13,7 @@ use crate::support::*;
 async fn trained() -> Consortium {
     let consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
         settings.replicas = 1;
-        settings.amendments.push("keep_versions = 2".into());
+        settings.amendments.extend(["keep_versions = 2", "explain_days = 0"].map(String::from));
     })
     .await;
     consortium.train().await;

@@ -1,0 +1,130 @@
+//! What a member keeps of past versions, so that it can give its reasons for their decisions.
+//!
+//! Each run stores its table whole. Afterwards, in the background, the table before it is replaced by a
+//! [`patch`] that holds only the rows that differ. So the newest table is whole, each older one leans on
+//! the next, and the oldest can be deleted with no work.
+
+mod patch;
+mod snapshot;
+mod whole;
+
+use std::{
+    collections::BTreeSet,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Result;
+use charter::{MemberId, Version};
+use cluster::{
+    folders::{ARCHIVED_KINDS, Retirement, delete_where, number_at},
+    store::{Store, StoreError},
+    wire,
+};
+
+pub use self::snapshot::Snapshot;
+use self::{patch::Patch, whole::TableId};
+use crate::signed;
+
+/// For each version that the bank no longer keeps, the time at which this member first heard so.
+const RETIRED: &str = "retired";
+/// A clock that has jumped ahead then costs the two oldest versions a night, and not all of them at once.
+const MAX_EXPIRED_AT_ONCE: usize = 2;
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// What the bank has said that it still keeps.
+#[derive(Clone)]
+pub struct Kept {
+    pub runs: Retirement,
+    /// Later versions have yet to be served or given up.
+    pub through: Version,
+    pub versions: Vec<Version>,
+}
+
+/// Several of a member's trainers may tidy it at once, and any may die at any point. That is safe, because
+/// a table is deleted only once its patch is durable, and a patch only ever leans on a later table.
+pub struct Archive {
+    pub store: Store,
+    pub member: MemberId,
+    /// The charter's `explain_days`.
+    pub days: u32,
+}
+
+impl Archive {
+    pub async fn tidy(&self, kept: &Kept, now: SystemTime) -> Result<()> {
+        self.expire(kept, now).await?;
+        let mut tables = BTreeSet::new();
+        for manifest in signed::manifests(&self.store).await? {
+            tables.insert(TableId::of(&manifest.contents, self.member));
+        }
+        // What has expired goes first, in case the store needs that room for a patch.
+        let whole = self.sweep(kept, tables.clone()).await?;
+        let whole: Vec<_> = whole.into_iter().filter(|table| table.run <= kept.runs.through).collect();
+        for pair in whole.windows(2) {
+            match Patch::make(&self.store, pair[0], pair[1]).await {
+                Err(error) if is_lost(&error) => tracing::debug!(run = pair[0].run.0, %error, "no patch"),
+                made => made?,
+            }
+        }
+        self.sweep(kept, tables).await.map(drop)
+    }
+
+    /// Forgets having signed the versions that the bank retired more than [`Self::days`] ago.
+    async fn expire(&self, kept: &Kept, now: SystemTime) -> Result<()> {
+        let (mut versions, mut expired) = (signed::versions(&self.store).await?, Vec::new());
+        // The highest is never forgotten.
+        versions.pop();
+        for &version in versions.iter().filter(|&it| *it <= kept.through && !kept.versions.contains(it)) {
+            let name = format!("{RETIRED}/{version}");
+            let since = self.store.get(&name).await?.and_then(|json| wire::document(&json).ok());
+            if since.is_none() && self.days > 0 {
+                self.store.put(&name, wire::json(&now)).await?;
+            }
+            let is_due =
+                since.is_some_and(|it| now.duration_since(it).is_ok_and(|age| age > DAY * self.days));
+            if self.days == 0 || (is_due && expired.len() < MAX_EXPIRED_AT_ONCE) {
+                expired.push(version);
+            }
+        }
+        signed::forget(&self.store, &expired).await?;
+        versions.retain(|version| !expired.contains(version));
+        let is_spent = |name: &str| number_at(name, 1).is_some_and(|it| !versions.contains(&Version(it)));
+        Ok(delete_where(&self.store, RETIRED, is_spent).await?)
+    }
+
+    /// Deletes what neither these tables need, nor those that they lean on. Returns the whole ones, oldest first.
+    async fn sweep(&self, kept: &Kept, mut tables: BTreeSet<TableId>) -> Result<Vec<TableId>> {
+        let signed =
+            tables.iter().flat_map(|table| ["preprocessing", "towers"].map(|kind| (table.run, kind)));
+        let (mut needed, mut whole) = (BTreeSet::from_iter(signed), Vec::new());
+        while let Some(table) = tables.pop_first() {
+            if let Some(patch) = Patch::load(&self.store, table).await? {
+                needed.insert((table.run, "patch"));
+                tables.insert(patch.next);
+            } else {
+                // Another trainer may be writing its patch.
+                needed.extend(ARCHIVED_KINDS.map(|kind| (table.run, kind)));
+                whole.push(table);
+            }
+        }
+        for &run in &kept.runs.kept {
+            // Its signature may be lost, or missing from a listing that is out of date.
+            if !needed.contains(&(run, "towers")) {
+                needed.extend(ARCHIVED_KINDS.map(|kind| (run, kind)));
+            }
+        }
+        let is_needless = |name: &str| {
+            let object = kept.runs.has_ended(name).zip(name.split('/').nth(2));
+            object.is_some_and(|object| ARCHIVED_KINDS.contains(&object.1) && !needed.contains(&object))
+        };
+        delete_where(&self.store, "sealed", is_needless).await?;
+        Ok(whole)
+    }
+}
+
+/// Another trainer may have just replaced the object by a patch.
+fn is_lost(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(StoreError::is_lost)
+}
+
+#[cfg(test)]
+mod tests;

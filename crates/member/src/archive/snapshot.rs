@@ -1,0 +1,111 @@
+//! One version as its member sealed it, found through the manifest that the member signed.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use charter::{Charter, Contents, CustomerId, Digest, MemberId, Version};
+use cluster::{store::Store, wire};
+use data::Preprocessing;
+use model::{Layout, Towers};
+
+use super::{
+    is_lost,
+    patch::Patch,
+    whole::{TableId, Whole},
+};
+use crate::signed;
+
+pub struct Snapshot {
+    pub preprocessing: Preprocessing,
+    store: Store,
+    member: MemberId,
+    version: Version,
+    contents: Contents,
+}
+
+/// Some customers' rows of a version's table, by their stable keys.
+pub struct Sample {
+    version: Version,
+    entries: BTreeMap<u64, Vec<u8>>,
+    peers: Vec<u64>,
+}
+
+impl Snapshot {
+    pub async fn load(store: Store, member: MemberId, version: Version) -> Result<Self> {
+        let contents = signed::manifest(&store, version).await?.contents;
+        let preprocessing = own(&store, &contents, member, "preprocessing", &contents.preprocessing).await?;
+        Ok(Self { preprocessing: wire::document(&preprocessing)?, store, member, version, contents })
+    }
+
+    /// `charter` must be the one that the version was made under, which says what shape the towers have.
+    pub async fn towers(&self, charter: &Charter) -> Result<Towers> {
+        let Self { store, member, version, contents, .. } = self;
+        ensure!(
+            charter.digest() == contents.charter,
+            "the charter with the slopes is not version {version}'s"
+        );
+        let bytes = own(store, contents, *member, "towers", &contents.towers).await?;
+        Ok(Towers::from_bytes(&Layout::of(charter), *member, &bytes)?)
+    }
+
+    /// The rows of these customers, and of the version's peers.
+    pub async fn sample(&self, keys: &[u64]) -> Result<Sample> {
+        match self.try_sample(keys).await {
+            Err(error) if is_lost(&error) => self.try_sample(keys).await,
+            sample => sample,
+        }
+        .with_context(|| format!("cannot read the table of version {}", self.version))
+    }
+
+    async fn try_sample(&self, keys: &[u64]) -> Result<Sample> {
+        let (mut table, mut patches) = (TableId::of(&self.contents, self.member), Vec::new());
+        while let Some(patch) = Patch::load(&self.store, table).await? {
+            patches.push((std::mem::replace(&mut table, patch.next), patch));
+        }
+        let mut whole = Whole::open(&self.store, table).await?;
+        let peers = patches.first().map_or_else(|| whole.peers(), |(_, patch)| patch.peers.clone());
+        let mut entries: BTreeMap<_, _> = keys.iter().chain(&peers).map(|&key| (key, Vec::new())).collect();
+        for (&key, entry) in &mut entries {
+            whole.skip_to(key);
+            whole.read(key, entry).await?;
+        }
+        for (table, patch) in patches.iter().rev() {
+            patch.apply(&self.store, *table, &mut entries).await?;
+        }
+        Ok(Sample { version: self.version, entries, peers })
+    }
+}
+
+/// Takes every member's digest, as a manifest lists them.
+async fn own(
+    store: &Store,
+    contents: &Contents,
+    member: MemberId,
+    kind: &str,
+    digests: &[Digest],
+) -> Result<bytes::Bytes> {
+    let digest = digests.get(member.index()).copied().unwrap_or_default();
+    Ok(TableId::of(contents, member).load(store, kind, digest).await?)
+}
+
+impl Sample {
+    /// `None` unless exactly one customer on the roster has this key.
+    pub fn cells(&self, key: u64) -> Option<&[u8]> {
+        self.entries.get(&key)?.strip_prefix(&[1])
+    }
+
+    pub fn cells_of(&self, customer: CustomerId) -> Result<&[u8]> {
+        let version = self.version;
+        match &self.entries[&customer.key().prefix()][..] {
+            [1, cells @ ..] => Ok(cells),
+            [0, ..] => bail!("customer {customer} is not on version {version}'s roster"),
+            _ => bail!(
+                "the hash of the ID {customer} begins as another's does, so their rows cannot be told apart"
+            ),
+        }
+    }
+
+    pub fn peers(&self) -> Vec<Vec<u8>> {
+        self.peers.iter().filter_map(|&key| self.cells(key)).map(<[u8]>::to_vec).collect()
+    }
+}

@@ -1,0 +1,145 @@
+use std::{fs, ops::Range, sync::atomic::AtomicBool};
+
+use charter::{Contents, CustomerId, Digest, Manifest, RunId, Secret};
+use cluster::{folders, store::StoreConfig};
+use data::{CustomerList, Preprocessing, Roster, Source, Table};
+use tempfile::TempDir;
+
+use super::*;
+use crate::listing::Listing;
+
+/// A member's store, and what each version really held.
+struct Nights {
+    folder: TempDir,
+    archive: Archive,
+    tables: Vec<(Roster, Table)>,
+}
+
+impl Nights {
+    fn new() -> Self {
+        let folder = TempDir::new().unwrap();
+        let store = Store::open(&StoreConfig::folder(&folder.path().join("store"))).unwrap();
+        Self { folder, archive: Archive { store, member: MemberId(0), days: 90 }, tables: Vec::new() }
+    }
+
+    /// Stores and signs the next version, as a run would.
+    async fn seal(&mut self, customers: Range<u64>, header: &str, cells: impl Fn(u64) -> String) {
+        let (dir, store, number) = (self.folder.path(), &self.archive.store, self.tables.len() as u64 + 1);
+        let rows: String = customers.clone().map(|id| format!("{id},{}\n", cells(id))).collect();
+        fs::write(dir.join("a.csv"), format!("customer_id,{header}\n{rows}")).unwrap();
+        let list = CustomerList::sorted(customers.map(CustomerId::from));
+        let (source, roster) =
+            (Source::find(dir, "a").unwrap(), Roster::new(&list, &Secret::new([0; 32])).unwrap());
+        let (bins, mut shards) = (Preprocessing::fit(&source, false).unwrap(), Vec::new());
+        let keep = |shard| {
+            shards.push(shard);
+            Ok(())
+        };
+        let (profile, _) = data::ingest(&source, &roster, &bins, dir, &AtomicBool::new(false), keep).unwrap();
+
+        let run = RunId(number);
+        let save = async |kind, bytes| store.save(&folders::sealed(run, kind), bytes).await.unwrap();
+        let preprocessing = save("preprocessing", wire::json(&bins)).await;
+        let listing = Listing {
+            roster: save("roster", roster.to_bytes()).await,
+            preprocessing,
+            shards: futures::future::join_all(shards.iter().map(|shard| save("table", shard.clone()))).await,
+            profile,
+            salt: Digest::default(),
+        };
+        let (preprocessing, tables) =
+            (vec![preprocessing], vec![save("listing", wire::json(&listing)).await]);
+        let contents = Contents { run, preprocessing, tables, ..Contents::default() };
+        assert!(
+            signed::claim(store, Version(number), &Manifest { contents, ..Manifest::default() })
+                .await
+                .unwrap()
+        );
+        self.tables.push((roster, Table::new(bins, shards).unwrap()));
+    }
+
+    /// The bank keeps only these versions. Two trainers hear so.
+    async fn tidy(&self, versions: &[u64], day: u32) {
+        let last = self.tables.len() as u64;
+        let kept = Kept {
+            runs: Retirement { through: RunId(last), kept: versions.iter().copied().map(RunId).collect() },
+            through: Version(last),
+            versions: versions.iter().copied().map(Version).collect(),
+        };
+        let tidy = || self.archive.tidy(&kept, SystemTime::UNIX_EPOCH + DAY * day);
+        tokio::try_join!(tidy(), tidy()).unwrap();
+    }
+
+    /// Whether the version can still be read. If so, it must be exactly as it was sealed.
+    async fn has(&self, version: u64) -> bool {
+        let snapshot = Snapshot::load(self.archive.store.clone(), MemberId(0), Version(version)).await;
+        let Ok(snapshot) = snapshot else { return false };
+        let customers: Vec<_> = (0..80_000).step_by(7).map(CustomerId::from).collect();
+        let keys: Vec<_> = customers.iter().map(|customer| customer.key().prefix()).collect();
+        let (sample, (roster, table)) =
+            (snapshot.sample(&keys).await.unwrap(), &self.tables[version as usize - 1]);
+        for customer in customers {
+            assert_eq!(sample.cells_of(customer).ok(), roster.row(customer).map(|row| table.cells(row)));
+        }
+        assert_eq!(sample.peers()[5], table.cells(charter::Row(5)));
+        true
+    }
+
+    async fn bytes(&self, run: u64) -> usize {
+        let (store, mut bytes) = (&self.archive.store, 0);
+        for name in store.list(&format!("sealed/{run}")).await.unwrap() {
+            bytes += store.get(&name).await.unwrap().unwrap().len();
+        }
+        bytes
+    }
+}
+
+#[tokio::test]
+async fn every_version_reads_as_it_was_sealed_and_only_its_changes_are_stored() {
+    let mut nights = Nights::new();
+    let first = |id: u64| format!("{},{}", id % 50, id % 3);
+    nights.seal(0..70_000, "b,c", first).await;
+    let whole = nights.bytes(1).await;
+    nights.seal(0..70_000, "b,c", first).await;
+    nights.seal(100..70_200, "b,c", |id| first(id + u64::from(id % 100 == 0))).await;
+    // Every row changes, which takes two pieces. A column goes, and another comes before the one that stays.
+    nights.seal(100..70_200, "a,b", |id| format!("{},{}", id % 11, (id + 1) % 50)).await;
+    nights.seal(69_000..80_000, "b,c", first).await;
+    nights.tidy(&[5], 0).await;
+    for version in 1..=5 {
+        assert!(nights.has(version).await);
+    }
+    let sizes = [nights.bytes(1).await, nights.bytes(2).await];
+    assert!(sizes[0] < whole / 100 && sizes[1] < whole / 20, "{sizes:?} of {whole}");
+}
+
+#[tokio::test]
+async fn a_version_lasts_for_its_days_once_retired_and_longer_if_another_leans_on_it() {
+    let mut nights = Nights::new();
+    for night in 1..=9 {
+        nights.seal(0..50, "a", |id| ((id + night) % 50).to_string()).await;
+    }
+    let left = async || {
+        let has = futures::future::join_all((1..=9).map(|version| nights.has(version))).await;
+        (1..).zip(has).filter_map(|(version, has)| has.then_some(version)).collect::<Vec<_>>()
+    };
+    for day in [1000, 0, 1090] {
+        nights.tidy(&[2, 9], day).await;
+        assert_eq!(left().await, [1, 2, 3, 4, 5, 6, 7, 8, 9]);
+    }
+    nights.tidy(&[2, 9], 1091).await;
+    assert!(!nights.has(1).await && nights.bytes(1).await == 0 && nights.has(8).await);
+    for _ in 0..3 {
+        nights.tidy(&[2, 9], 1091).await;
+    }
+    assert_eq!(left().await, [2, 9]);
+
+    nights.tidy(&[9], 1091).await;
+    nights.tidy(&[9], 1182).await;
+    assert_eq!(left().await, [9]);
+    let names = nights.archive.store.list("").await.unwrap();
+    assert!(
+        names.iter().all(|name| name.starts_with("sealed/9/") || name.starts_with("signed/9-")),
+        "{names:?}"
+    );
+}
