@@ -6,6 +6,7 @@ import ssl
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from importlib.resources import files
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -24,14 +25,20 @@ def patient(cluster, **options):
     return Client.from_cluster(cluster.file, timeout_s=PATIENCE_S, batch_timeout_s=PATIENCE_S, **options)
 
 
+def connections(url):
+    """The sockets that this process has open to a gateway."""
+    own = {path.resolve().name for path in Path("/proc/self/fd").iterdir()}
+    sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+    port = f":{urllib3.util.parse_url(url).port:04X}"
+    return {row[9] for row in sockets if row[2].endswith(port) and f"socket:[{row[9]}]" in own}
+
+
 @pytest.fixture
-def connections(monkeypatch):
-    """The port of each connection that is opened."""
-    ports, connect = [], urllib3.connection.HTTPSConnection.connect
-    monkeypatch.setattr(
-        urllib3.connection.HTTPSConnection, "connect", lambda self: ports.append(self.port) or connect(self)
-    )
-    return ports
+def attempts(monkeypatch):
+    """The gateway of each request that is sent."""
+    urls, post = [], gateways.Gateway.post
+    monkeypatch.setattr(gateways.Gateway, "post", lambda self, *rest: urls.append(self.url) or post(self, *rest))
+    return urls
 
 
 def test_the_package_says_that_it_is_typed():
@@ -110,7 +117,7 @@ def test_a_frame_with_alerts_can_be_saved(cluster, tmp_path):
 def test_tokens_and_authorities(cluster):
     with pytest.raises(Rejected, match="401"):
         Client(cluster.urls, "wrong", authority=cluster.authority, timeout_s=PATIENCE_S).score(1)
-    with pytest.raises(Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
+    with pytest.raises(Unavailable, match="certificate"):
         Client(cluster.urls, cluster.token, timeout_s=PATIENCE_S).score(1)
     with pytest.raises(ValueError, match="https"):
         Client(["http://gateway.example"], cluster.token)
@@ -120,38 +127,41 @@ def test_tokens_and_authorities(cluster):
     assert urllib3.PoolManager(ssl_context=strict).request("GET", f"{cluster.urls[0]}/healthz").status == 200
 
 
-def test_a_gateway_is_killed_under_many_threads(alone, cluster, connections):
+def test_a_gateway_is_killed_under_many_threads(alone, cluster):
     customers = cluster.customers[:600]
     answers = expected(cluster, customers)
-    connections.clear()
+    others, opened = connections(cluster.urls[1]), set()
 
     def score(row):
         if row == 200:
             cluster.gateways[0].kill()
+        if row % 50 == 0:
+            opened.update(connections(cluster.urls[1]) - others)
         return client.score(customers[row])
 
     with patient(cluster, connections=3) as client, ThreadPoolExecutor(32) as threads:
         assert list(threads.map(score, range(len(customers)))) == answers
-        assert 1 <= connections.count(urllib3.util.parse_url(cluster.urls[1]).port) <= 3
+        assert len(opened) == 1
         cluster.gateways[1].kill()
         with pytest.raises(Unavailable, match="refused"):
             client.score(1)
 
 
-def test_a_paused_gateway_is_passed_over_until_it_has_rested(cluster, connections, monkeypatch):
-    customers, paused = cluster.customers[:20], urllib3.util.parse_url(cluster.urls[0]).port
+def test_a_paused_gateway_is_passed_over_until_it_has_rested(cluster, attempts, monkeypatch):
+    customers, paused = cluster.customers[:20], cluster.urls[0]
     answers, now = expected(cluster, customers), [0.0]
     monkeypatch.setattr(gateways, "monotonic", lambda: now[0])
     with Client.from_cluster(cluster.file, timeout_s=2) as client:
         assert [client.score(customer) for customer in customers] == answers
         cluster.gateways[0].pause()
+        attempts.clear()
         assert [client.score(customer) for customer in customers] == answers
-        assert connections.count(paused) == 1
+        assert attempts.count(paused) == 1
 
         cluster.gateways[0].resume()
         now[0] += gateways.REST_S + 1
         assert [client.score(customer) for customer in customers] == answers
-        assert connections.count(paused) == 2
+        assert attempts.count(paused) == 1 + len(customers) // 2
 
 
 @pytest.mark.parametrize("trouble, reason", [({"hasty": True}, "overload"), ({"ledger": False}, "no version")])

@@ -34,7 +34,7 @@ def troubled():
 def test_when_every_call_fails_one_in_ten_is_tried_again(troubled, monkeypatch):
     monkeypatch.setattr(client, "BACKOFF_S", 0)
     troubled.awake.set()
-    with Client(troubled.urls, "token", connections=2, timeout_s=60) as scorer:
+    with Client(troubled.urls, "token", connections=2, http2=False, timeout_s=60) as scorer:
         for customer in range(100):
             with pytest.raises(Unavailable, match="503"):
                 scorer.score(customer)
@@ -42,7 +42,7 @@ def test_when_every_call_fails_one_in_ten_is_tried_again(troubled, monkeypatch):
 
 
 def test_the_deadline_ends_calls_that_wait_for_a_gateway_or_for_a_connection(troubled):
-    scorer = Client(troubled.urls, "token", connections=1, timeout_s=3600, deadline_s=0.5)
+    scorer = Client(troubled.urls, "token", connections=1, http2=False, timeout_s=3600, deadline_s=0.5)
     with scorer, ThreadPoolExecutor(8) as threads:
         calls = [threads.submit(scorer.score, customer) for customer in range(8)]
         assert all(isinstance(call.exception(60), Unavailable) for call in calls)

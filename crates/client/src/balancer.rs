@@ -106,7 +106,7 @@ impl Balancer {
     /// Takes note of how the attempt that was `sent` to this gateway ended. It stays in flight until
     /// it is released.
     pub fn observe(&mut self, at: usize, ending: Ending, sent: Instant, now: Instant) {
-        let (is_silent, options) = (self.is_silent(at, now), self.options);
+        let (is_silent, options) = (self.silences(at, now) > 0, self.options);
         let gateway = &mut self.gateways[at];
         match ending {
             Ending::Abandoned if !is_silent => {}
@@ -160,7 +160,10 @@ impl Balancer {
         let untried = (self.turn..self.turn + count).map(|at| at % count).filter(|at| !tried.contains(at));
         // Floats that are not negative have the same order as their bits.
         let fullness = |gateway: &Gateway| (gateway.in_flight as f64 / gateway.limit).to_bits();
-        untried.min_by_key(|&at| (!self.is_healthy(at, now), fullness(&self.gateways[at])))
+        // A survivor that stalls for a moment is a better hope than a gateway that died a second ago.
+        untried.min_by_key(|&at| {
+            (self.gateways[at].state != State::Up, self.silences(at, now), fullness(&self.gateways[at]))
+        })
     }
 
     fn occupy(&mut self, at: usize, now: Instant) -> usize {
@@ -172,15 +175,18 @@ impl Balancer {
         at
     }
 
-    fn is_healthy(&self, at: usize, now: Instant) -> bool {
-        self.gateways[at].state == State::Up && !self.is_silent(at, now)
+    pub fn is_healthy(&self, at: usize, now: Instant) -> bool {
+        self.gateways[at].state == State::Up && self.silences(at, now) == 0
     }
 
-    /// The time that even its fastest reply takes does not count, or a distant gateway would often seem silent.
-    fn is_silent(&self, at: usize, now: Instant) -> bool {
+    /// How many times over a gateway has been quiet for long enough to count as silent. The time that even its
+    /// fastest reply takes does not count, or a distant gateway would often seem silent.
+    fn silences(&self, at: usize, now: Instant) -> u32 {
         let gateway = &self.gateways[at];
         let reply_due = gateway.quiet_since + gateway.fastest_reply.unwrap_or_default();
-        gateway.in_flight > 0 && now >= reply_due + self.options.silence()
+        let overdue =
+            if gateway.in_flight > 0 { now.saturating_duration_since(reply_due) } else { Duration::ZERO };
+        overdue.div_duration_f64(self.options.silence()) as u32
     }
 }
 
@@ -288,6 +294,16 @@ mod tests {
         assert!(within(&simulation.run(30, &[0, 40]), MS) > 29_900);
         let Simulation { mut balancer, now, .. } = simulation;
         assert_eq!((balancer.hedge(&[0], now), balancer.hedge(&[1], now)), (Some(1), None));
+    }
+
+    #[test]
+    fn a_stall_of_the_survivor_sends_nothing_to_the_gateway_that_died() {
+        let mut simulation = Simulation::new(2);
+        simulation.run(30, &[40, 40]);
+        simulation.run(30, &[0, 40]);
+        let stranded = simulation.queues[0].len();
+        simulation.run_for(80, 30, &[0, 0]);
+        assert_eq!(simulation.queues[0].len(), stranded);
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! silent, as a gateway does when it is paused, is cut off or loses power.
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
     time::{Duration, Instant},
 };
 
@@ -25,6 +25,7 @@ use crate::{
 
 const MAX_ATTEMPTS: usize = 4;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const REWARM_EVERY: Duration = Duration::from_millis(500);
 /// Dropping an HTTP/1.1 request closes its connection, and opening another costs the gateway more than the
 /// request did. So an attempt that nobody waits for gets this long to finish.
 const LINGER: Duration = Duration::from_secs(2);
@@ -49,7 +50,7 @@ impl Exchange {
 
 impl Options {
     pub(crate) fn silence(&self) -> Duration {
-        self.deadline / 3
+        self.deadline / 4
     }
 }
 
@@ -128,7 +129,7 @@ impl Shared {
                     next = self.another_slot(&tried, Balancer::hedge);
                     exchange.hedges += u32::from(next.is_some());
                     // Ever more rarely, or a long stall's timers would keep the thread busy.
-                    review = now + (now - began) / 4;
+                    review = now + (now - began) / 8;
                 }
             }
         }
@@ -139,9 +140,9 @@ impl Shared {
     }
 
     /// Asks a gateway whether it is ready, and takes it into use if it is.
-    pub async fn probe(&self, gateway: usize) -> Result<bool, Error> {
+    pub async fn probe(&self, gateway: usize, patience: Duration) -> Result<bool, Error> {
         let (pool, path) = (&self.pools[gateway], PathAndQuery::from_static("/readyz"));
-        let reply = pool.send_within(PROBE_TIMEOUT, Method::GET, path, Bytes::new()).await;
+        let reply = pool.send_within(patience, Method::GET, path, Bytes::new()).await;
         if reply.is_err() {
             // A machine that lost power closed none of its connections, and each would cost a probe.
             pool.close_idle();
@@ -150,6 +151,17 @@ impl Shared {
         self.balancer().probed(gateway, matches!(is_ready, Ok(true)), Instant::now());
         self.room.notify_last();
         is_ready
+    }
+
+    /// Keeps this many lanes open to a gateway while it is healthy, until the client is dropped.
+    pub async fn keep_warm(client: Weak<Self>, gateway: usize, lanes: usize) {
+        loop {
+            sleep(REWARM_EVERY).await;
+            let Some(shared) = client.upgrade() else { return };
+            if shared.balancer().is_healthy(gateway, Instant::now()) {
+                shared.pools[gateway].warm(lanes).await.ok();
+            }
+        }
     }
 
     async fn wait_for_room(self: &Arc<Self>, began: Instant) -> Option<Slot> {
@@ -174,7 +186,7 @@ impl Shared {
         drop(balancer);
         if let Some(gateway) = to_probe {
             let shared = self.clone();
-            tokio::spawn(async move { shared.probe(gateway).await });
+            tokio::spawn(async move { shared.probe(gateway, PROBE_TIMEOUT).await });
         }
         Some(Slot { shared: self.clone(), gateway: chosen?, sent: now, has_ended: false })
     }

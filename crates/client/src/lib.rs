@@ -57,19 +57,20 @@ pub struct Gateways {
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// How long a call may take, with all its attempts. The client's other times follow from it. A gateway
-    /// whose replies are overdue by a third of it is silent. A call that has queued for two thirds of it is shed.
+    /// whose replies are overdue by a quarter of it is silent. A call that has queued for two thirds of it is shed.
     /// A reply that is slower than the gateway's best by a fifth of it is a sign of overload.
     pub deadline: Duration,
     /// How long after the deadline a late answer is still wanted.
     pub grace: Duration,
-    /// The most connections to each gateway. Over HTTP/2 this counts streams, 64 to a connection.
+    /// The most requests in flight to each gateway. Over HTTP/2, 64 of them share a connection. Allow for a
+    /// tenth of a second of the traffic that a gateway gets once another has failed.
     pub connections: usize,
     pub http: Http,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { deadline: Duration::from_secs(15), grace: Duration::ZERO, connections: 256, http: Http::One }
+        Self { deadline: Duration::from_secs(15), grace: Duration::ZERO, connections: 256, http: Http::Two }
     }
 }
 
@@ -109,17 +110,22 @@ impl Client {
         Ok(Self(Arc::new(Shared::new(gateways, options)?)))
     }
 
-    /// Opens this many connections to each gateway that is ready, so that the first calls need not. It
-    /// fails only if no gateway can be reached.
+    /// Opens connections for this many requests in flight to each gateway that is ready, and from then on
+    /// replaces those that close. Neither the first calls nor a failover then waits for a handshake. It fails
+    /// only if no gateway can be reached.
     pub async fn connect(&self, connections: usize) -> Result<(), Error> {
         let connect = async |gateway: usize| {
-            if self.0.probe(gateway).await? {
+            if self.0.probe(gateway, DIRECT_TIMEOUT).await? {
                 // Connections that are not open by then are opened by the calls that need them.
                 let _ = timeout(DIRECT_TIMEOUT, self.0.pools[gateway].warm(connections)).await;
             }
             Ok(())
         };
-        join_all((0..self.0.pools.len()).map(connect)).await.into_iter().reduce(Result::or).unwrap_or(Ok(()))
+        let reached = join_all((0..self.0.pools.len()).map(connect)).await;
+        for gateway in 0..self.0.pools.len() {
+            tokio::spawn(Shared::keep_warm(Arc::downgrade(&self.0), gateway, connections));
+        }
+        reached.into_iter().reduce(Result::or).unwrap_or(Ok(()))
     }
 
     /// A refusal is an answer. An error means that no gateway gave one.

@@ -44,9 +44,11 @@ type Numbered = (u64, Lane);
 
 pub struct Pool {
     endpoint: Endpoint,
-    /// The lowest number is used first. That keeps requests on few connections, even after a burst has opened
-    /// many, so that streams of HTTP/2 share their packets and system calls.
     idle: Mutex<BTreeMap<u64, Lane>>,
+    /// The next request takes the first idle lane from this number on. Streams of HTTP/2 go round in order, so
+    /// that neighbours share a connection's packets, and yet each of the gateway's threads gets its part.
+    /// Over HTTP/1.1 it stays at zero, which keeps requests on few connections after a burst has opened many.
+    next: AtomicU64,
     opened: AtomicU64,
     /// Counts `idle`, and serves those who wait for one in order.
     available: Semaphore,
@@ -64,6 +66,7 @@ impl Pool {
         Self {
             endpoint,
             idle: Mutex::default(),
+            next: AtomicU64::new(0),
             opened: AtomicU64::new(0),
             available,
             opening,
@@ -112,6 +115,7 @@ impl Pool {
 
     /// Opens connections until there are `count` lanes.
     pub async fn warm(&self, count: usize) -> io::Result<()> {
+        self.forget_closed();
         let open_enough = async || {
             while self.available.available_permits() + self.under_way() < count.min(self.max_lanes) {
                 self.give_back(self.open(self.opening.acquire().await).await?);
@@ -119,6 +123,11 @@ impl Pool {
             Ok(())
         };
         try_join_all((0..OPENED_AT_ONCE).map(|_| open_enough())).await.map(drop)
+    }
+
+    fn forget_closed(&self) {
+        // A lane whose permit has gone belongs to the request that is about to take it.
+        self.idle().retain(|_, lane| !lane.is_closed() || self.available.forget_permits(1) == 0);
     }
 
     fn under_way(&self) -> usize {
@@ -154,8 +163,16 @@ impl Pool {
     async fn take_idle(&self) -> Numbered {
         loop {
             self.available.acquire().await.map(SemaphorePermit::forget).ok();
-            if let Some(lane) = self.idle().pop_first().filter(|(_, lane)| !lane.is_closed()) {
-                return lane;
+            let mut idle = self.idle();
+            let next = idle.range(self.next.load(Relaxed)..).chain(&*idle).next().map(|(&number, _)| number);
+            match next.and_then(|number| idle.remove_entry(&number)) {
+                Some((number, lane)) if !lane.is_closed() => {
+                    if matches!(lane, Lane::Stream(_)) {
+                        self.next.store(number + 1, Relaxed);
+                    }
+                    return (number, lane);
+                }
+                _ => {}
             }
         }
     }

@@ -54,7 +54,7 @@ pub struct Load {
 impl Load {
     /// Blocks until every request is answered or given up.
     pub fn run(self) -> Result<Report> {
-        self.run_over(Http::One, None)
+        self.run_over(Http::Two, None)
     }
 
     /// Every request gives the same `application` fields.

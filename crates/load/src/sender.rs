@@ -29,10 +29,10 @@ const BATCH: usize = 256;
 const MAX_QUEUED_ROUNDS: usize = 1 << 12;
 /// A sender that is fewer requests behind than this sends them all, however late they are.
 const SHORT_BACKLOG: f64 = 1000.0;
-/// By default there are connections for every answer to take this long.
-const LONGEST_LATENCY_S: f64 = 0.05;
-/// Enough are opened beforehand for every answer to take this long.
-const USUAL_LATENCY_S: f64 = 0.015;
+/// With one gateway lost, there is still room for every answer to take this long.
+const LONGEST_LATENCY_S: f64 = 0.1;
+/// Enough connections are kept open for every answer to take this long, likewise with one gateway lost.
+const WARM_LATENCY_S: f64 = 0.025;
 
 type Round = Vec<Request>;
 
@@ -50,8 +50,8 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(per_second: f64, threads: usize, gateways: usize, http: Http) -> Self {
-        let pools = threads * gateways.max(1);
-        let in_flight = |latency_s: f64| (per_second * latency_s / pools as f64).ceil() as usize;
+        let (pools, surviving_pools) = (threads * gateways.max(1), threads * (gateways.max(2) - 1));
+        let in_flight = |latency_s: f64| (per_second * latency_s / surviving_pools as f64).ceil() as usize;
         let affordable =
             if http == Http::One { (raise_file_limit() / 8 * 7) as usize / pools } else { usize::MAX };
         let connections =
@@ -62,7 +62,7 @@ impl Plan {
             explain: false,
             keeps_history: false,
             options: Options { deadline: DEADLINE, grace: PATIENCE - DEADLINE, connections, http },
-            warm_connections: in_flight(USUAL_LATENCY_S) + 4,
+            warm_connections: in_flight(WARM_LATENCY_S) + 4,
             max_lag: short_backlog.clamp(DEADLINE / 2, PATIENCE),
         }
     }

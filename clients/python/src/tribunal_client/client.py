@@ -12,8 +12,6 @@ from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Self, SupportsFloat, SupportsIndex, TypedDict, Unpack
 
-import urllib3
-
 from .answer import Answer
 from .errors import Rejected, Unavailable
 from .gateways import Balancer, Gateway
@@ -36,6 +34,7 @@ TIMEOUTS_PER_DEADLINE = 3
 
 class Options(TypedDict, total=False):
     connections: int
+    http2: bool
     timeout_s: float
     batch_timeout_s: float
     deadline_s: float
@@ -58,7 +57,8 @@ class Client:
     """One client serves any number of threads. Make one, and keep it.
 
     `authority` is a PEM file, trusted instead of the system's authorities. `connections` is the most
-    that are open to each gateway. A gateway that is silent for `timeout_s`, or `batch_timeout_s` in
+    requests in flight to each gateway. They share one connection, unless `http2` is turned off for a
+    proxy that lacks it. A gateway that is silent for `timeout_s`, or `batch_timeout_s` in
     a call for many customers, is passed over for the next. With all its attempts, and any wait for a
     connection, a call gets `deadline_s` or `batch_deadline_s`, by default three timeouts. When most
     calls fail, only one in ten is tried again, so that retries cannot swamp the gateways.
@@ -73,7 +73,8 @@ class Client:
         token: str,
         *,
         authority: str | PathLike[str] | None = None,
-        connections: int = 8,
+        connections: int = 64,
+        http2: bool = True,
         timeout_s: float = 0.5,
         batch_timeout_s: float = 5.0,
         deadline_s: float | None = None,
@@ -81,7 +82,7 @@ class Client:
     ) -> None:
         if connections < 1:
             raise ValueError("`connections` must be at least 1")
-        self._balancer = Balancer([Gateway(url, authority, connections) for url in gateways])
+        self._balancer = Balancer([Gateway(url, authority, connections, http2) for url in gateways])
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._single = _Patience.of(timeout_s, deadline_s)
         self._batch = _Patience.of(batch_timeout_s, batch_deadline_s)
@@ -174,7 +175,7 @@ class Client:
                 if all(answer.is_final for answer in answers):
                     return answers
                 refused = answers
-            except (urllib3.exceptions.HTTPError, Unavailable) as failure:
+            except Unavailable as failure:
                 failures[gateway.url] = failure
                 # A gateway is not to blame if the call had little of its time left to give it.
                 well = len(tried) > 1 and not left_s()
@@ -192,10 +193,9 @@ class Client:
         raise Unavailable(problems or f"no connection was free within {patience.deadline_s} s")
 
     def _post(self, gateway: Gateway, path: str, body: bytes, timeout_s: float) -> list[Answer]:
-        timeout = urllib3.Timeout(total=timeout_s)
-        response = gateway.pool.urlopen("POST", gateway.prefix + path, body, self._headers, timeout=timeout)
+        status, content = gateway.post(path, self._headers, body, timeout_s)
         try:
-            reply = json.loads(response.data)
+            reply = json.loads(content)
         except ValueError:
             reply = None
         match reply:
@@ -203,9 +203,9 @@ class Client:
                 return [Answer.from_json(answer) for answer in answers]
             case {"customer_id": _}:
                 return [Answer.from_json(reply)]
-            case {"error": message} if response.status != 429 and response.status < 500:
-                raise Rejected(response.status, message)
-        raise Unavailable(f"HTTP {response.status}: {response.data[:200].decode(errors='replace')}")
+            case {"error": message} if status != 429 and status < 500:
+                raise Rejected(status, message)
+        raise Unavailable(f"HTTP {status}: {content[:200].decode(errors='replace')}")
 
 
 def _application(customer: CustomerId, application_id: str | None, fields: Fields | None) -> dict[str, Any]:

@@ -2,30 +2,65 @@
 
 import ipaddress
 import threading
-from collections.abc import Collection, Sequence
-from os import PathLike, fspath
+from collections.abc import Collection, Mapping, Sequence
+from os import PathLike
+from pathlib import Path
 from time import monotonic
+from urllib.parse import urlsplit
 
-import urllib3
+import pyqwest
+
+from .errors import Unavailable
 
 # How long a gateway that was silent, or could not serve, is tried only after all the others.
 REST_S = 5.0
 # The retry budget: once its reserve is spent, only one call in this many may be tried again.
 CALLS_PER_RETRY = 10
+_FAILURES = (ConnectionError, pyqwest.ReadError, pyqwest.WriteError, pyqwest.RemoteProtocolError, pyqwest.StreamError)
 
 
 class Gateway:
-    def __init__(self, url: str, authority: str | PathLike[str] | None, connections: int) -> None:
-        address = urllib3.util.parse_url(url)
-        if address.scheme != "https" and not (address.scheme == "http" and _is_loopback(address.host or "")):
+    """Over HTTP/2, all requests share one connection, which stays open for as long as it works."""
+
+    def __init__(self, url: str, authority: str | PathLike[str] | None, connections: int, http2: bool) -> None:
+        address = urlsplit(url)
+        if address.scheme != "https" and not (address.scheme == "http" and _is_loopback(address.hostname or "")):
             raise ValueError(f"{url} must begin with https://, or with http:// on loopback")
-        trust = {"ca_certs": fspath(authority)} if authority and address.scheme == "https" else {}
         self.url = url
-        self.prefix = (address.path or "").rstrip("/")
-        self.pool = urllib3.connection_from_url(url, maxsize=connections, block=True, retries=False, **trust)
         self.connections = connections
         self.in_flight = 0
         self.rests_until: float | None = None
+        self._authority = Path(authority).read_bytes() if authority and address.scheme == "https" else None
+        self._version = pyqwest.HTTPVersion.HTTP2 if http2 else pyqwest.HTTPVersion.HTTP1
+        self._transport = self._new_transport()
+
+    def post(self, path: str, headers: Mapping[str, str], body: bytes, timeout_s: float) -> tuple[int, bytes]:
+        transport = self._transport
+        try:
+            reply = pyqwest.SyncClient(transport).post(self.url.rstrip("/") + path, headers, body, timeout=timeout_s)
+        except TimeoutError as failure:
+            # A machine that lost power closed no connection, so later calls must not use this one.
+            if transport is self._transport:
+                self._transport = self._new_transport()
+            raise Unavailable(f"no reply within {timeout_s:.3g} s") from failure
+        except _FAILURES as failure:
+            raise Unavailable(str(failure)) from failure
+        return reply.status, reply.content
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def _new_transport(self) -> pyqwest.SyncHTTPTransport:
+        return pyqwest.SyncHTTPTransport(
+            tls_ca_cert=self._authority,
+            tls_include_system_certs=self._authority is None,
+            http_version=self._version,
+            pool_idle_timeout=None,
+            pool_max_idle_per_host=self.connections,
+            max_connections_per_address=1 if self._version == pyqwest.HTTPVersion.HTTP2 else None,
+            follow_redirects=False,
+            enable_otel=False,
+        )
 
 
 class Balancer:
@@ -41,10 +76,9 @@ class Balancer:
         self._credit = self._most_credit
 
     def acquire(self, tried: Collection[Gateway], wait_s: float) -> Gateway | None:
-        """A gateway with a free connection, or None if there is none in time. Give it back to `release`.
+        """A gateway with room for a request, or None if there is none in time. Give it back to `release`.
 
-        A caller that finds every connection busy waits for one. If it opened its own, one gateway's death
-        would bury the others in handshakes.
+        Because equals take turns, the connection to every healthy gateway is open before a failover needs it.
         """
         with self._room:
             gateway = self._room.wait_for(lambda: self._best(tried), wait_s)
@@ -77,7 +111,7 @@ class Balancer:
     def close(self) -> None:
         with self._room:
             for gateway in self.gateways:
-                gateway.pool.close()
+                gateway.close()
 
     def _best(self, tried: Collection[Gateway]) -> Gateway | None:
         now = monotonic()

@@ -39,7 +39,7 @@ pub struct Load {
     #[arg(long)]
     threads: Option<usize>,
     /// The version of HTTP
-    #[arg(long, value_enum, default_value = "1.1")]
+    #[arg(long, value_enum, default_value = "2")]
     http: Http,
     /// Ask only this gateway. May be repeated [default: all of the cluster's]
     #[arg(long = "gateway", value_name = "URL")]
