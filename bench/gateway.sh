@@ -72,7 +72,7 @@ load() {
   echo "offered/s on_time/s refused/s degraded p50_ms p99_ms p999_ms send_lag_p99_ms gateway_cores embedder_cores peak_MB"
   for rate; do
     local own=$(ticks "$gateway") others=$(ticks "${embedders[@]}")
-    $tribunal load --dir "$dir" --rate "$rate" --seconds "$RUN_SECONDS" --keys uniform --json >"$work/report"
+    $tribunal load --dir "$dir" --rate "$rate" --seconds "$RUN_SECONDS" --keys uniform --http 1.1 --json >"$work/report"
     jq -r --argjson s "$RUN_SECONDS" --argjson own "$(micros_since "$own" "$gateway")" \
       --argjson others "$(micros_since "$others" "${embedders[@]}")" \
       --argjson kb "$(awk '/VmHWM/ { print $2 }' "/proc/$gateway/status")" \
