@@ -133,7 +133,7 @@ def measure(args, seed, scratch):
     def write_labels(training):
         to_come = int((max(args.trainings) - training) * NEW_LABELS * len(trained))
         given = trained.iloc[: len(trained) - to_come]
-        bank_file.assign(default=given.astype("Int8")).reset_index().to_parquet(data / f"{BANK}.parquet")
+        bank_file.assign(default=given.astype("Int8")).copy().reset_index().to_parquet(data / f"{BANK}.parquet")
         return given
 
     data.mkdir()

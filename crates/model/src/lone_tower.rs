@@ -39,7 +39,7 @@ impl LoneTower {
 
         let mut network = Network::seeded(shape, [SeededRng::new(0, "lone tower")]);
         network.weights[shape.ranges().output_weight].fill(0.0);
-        let mut learner = Learner::new(network, LearningRates::of_towers(&plan, inputs));
+        let mut learner = Learner::new(network, LearningRates::of_lone_tower(&plan, inputs));
         let mut schedule = Schedule::new(&plan, 0, customers.iter().copied());
         for step in (0..plan.steps).map(|step| schedule.positions(Step(step))) {
             let (network, rounded) = (&learner.network, Rounded::of(learner.network.hidden_weight()));

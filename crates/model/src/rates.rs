@@ -55,6 +55,13 @@ impl LearningRates {
         }
     }
 
+    /// A tower that drops its weak inputs predicts as well on its own, but adds less to the other members' data.
+    /// `journal/grading.md` has the measurements.
+    pub fn of_lone_tower(plan: &Plan, inputs: usize) -> Self {
+        let usual = Self::of_towers(plan, inputs);
+        Self { input_decay: usual.input_decay / 2.0, selection: 0.0, ..usual }
+    }
+
     pub fn of_heads(plan: &Plan) -> Self {
         let decay = decay(plan, PRIOR);
         Self {
