@@ -17,6 +17,7 @@ pub const BROKEN_NIGHT: u8 = 2;
 const COLUMNS: u64 = 40;
 
 #[derive(clap::Args, Clone, Copy)]
+#[group(skip)]
 pub struct World {
     #[arg(long)]
     pub customers: u32,
