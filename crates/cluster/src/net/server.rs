@@ -7,6 +7,7 @@ use std::{
     net::{IpAddr, SocketAddr},
     pin::pin,
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use futures::{
@@ -39,8 +40,10 @@ use crate::{
 const BACKLOG: u32 = 4096;
 /// Sockets that have not yet proved who they are, and so cannot be charged to any member.
 const MAX_HANDSHAKES: usize = 256;
+/// On a busy machine, a node that was killed may keep its ports for a while after it seems to be gone.
+const FORERUNNER_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Binds an address, even one that a killed node held a moment ago. Call this inside the runtime.
+/// Binds an address, even one that a killed node held a moment ago. Call this inside the runtime, as the node starts.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -48,7 +51,14 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
-    bind().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
+    let (began, mut bound) = (Instant::now(), bind());
+    while bound.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
+        && began.elapsed() < FORERUNNER_PATIENCE
+    {
+        std::thread::sleep(Duration::from_millis(10));
+        bound = bind();
+    }
+    bound.map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
 }
 
 /// Serves the peers that `admit` accepts until `shutdown`, and then lets calls in flight finish.

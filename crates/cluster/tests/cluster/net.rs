@@ -78,3 +78,14 @@ async fn errors_name_the_address() {
     let error = net::channel(&Consortium::new().identity(GATEWAY), "portless", EMBEDDER).unwrap_err();
     assert!(error.to_string().contains("portless"));
 }
+
+#[tokio::test]
+async fn a_node_waits_for_a_port_that_its_forerunner_still_holds() {
+    let forerunner = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = forerunner.local_addr().unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        drop(forerunner);
+    });
+    cluster::net::listen(address).unwrap();
+}
