@@ -1,6 +1,6 @@
 """Of the AUC that a loan's amount and term add to pooled LightGBM, how much do they add to Tribunal?
 
-    pip install lightgbm pandas pyarrow scikit-learn
+    pip install lightgbm pandas pyarrow requests scikit-learn
     python bench/application_fields.py TRIBUNAL SCRATCH [--interactions 0.8] [--set 'privacy.disclosure="rich"']
 
 Each model is trained twice on the same world, with the two columns and without them. Tribunal runs as a real
@@ -14,7 +14,9 @@ import subprocess
 from pathlib import Path
 
 import lightgbm
+import pandas
 import pyarrow.parquet
+import requests
 from pooled import SETTINGS, TREES, pool, read
 from sklearn.metrics import roc_auc_score
 
@@ -46,6 +48,16 @@ def pooled_auc(data, outcomes, threads):
     return roc_auc_score(truth[~known], model.predict(columns[~known], num_threads=threads))
 
 
+def score(cluster, applicants):
+    """Each customer applies for the loan whose terms are in their row."""
+    cluster, answers = json.loads((cluster / "cluster.json").read_text()), []
+    bodies = [{"customer_id": str(id), "application": terms.dropna().to_dict()} for id, terms in applicants.iterrows()]
+    for start in range(0, len(bodies), 1000):
+        url, headers = f"{cluster['gateways'][0]}/v1/score/batch", {"Authorization": f"Bearer {cluster['token']}"}
+        answers += requests.post(url, json={"applications": bodies[start : start + 1000]}, headers=headers).json()["answers"]
+    return pandas.DataFrame(answers)
+
+
 def served_quality(arguments, data, outcomes, terms):
     cluster = arguments.scratch / f"{data.name}-cluster"
     # A busy machine must not make a member absent, or a request late.
@@ -54,8 +66,12 @@ def served_quality(arguments, data, outcomes, terms):
     tribunal(arguments, "up", "--dir", cluster, "--data", data, *options, *(f"--set={term}" for term in terms))
     try:
         tribunal(arguments, "train", "--dir", cluster)
-        evaluate = ["evaluate", "--dir", cluster, "--data", data, "--outcomes", outcomes, "--json"]
-        return json.loads(tribunal(arguments, *evaluate))
+        bank = pandas.read_parquet(data / "bank.parquet")
+        applicants = bank[bank["default"].isna()].set_index("customer_id")
+        answers = score(cluster, applicants[[field for field in FIELDS if field in applicants]])
+        truth = pandas.read_parquet(outcomes / "bank.parquet").set_index("customer_id")["default"]
+        auc = roc_auc_score(truth[applicants.index].astype(int), answers["risk"])
+        return {"auc": auc, "certified": (answers["status"] == "certified").mean()}
     finally:
         tribunal(arguments, "down", "--dir", cluster)
         shutil.rmtree(cluster)

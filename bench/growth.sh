@@ -19,22 +19,22 @@ processor_ms() {
 
 measure() {
     local world=(--customers "${1%x*}" --members "${1#*x}" --features "$FEATURES")
-    $TRIBUNAL synth --out "$work/data" "${world[@]}" --unlabelled 0.05 $SYNTH
-    $TRIBUNAL synth --out "$work/outcomes" "${world[@]}" --streamed
+    $TRIBUNAL synth --out "$work/data" "${world[@]}" $SYNTH
     $TRIBUNAL up --dir "$dir" --data "$work/data" --replicas 1 --seed 1 --detach
     $TRIBUNAL train --dir "$dir" --json >"$work/run"
     local run_ms=$(processor_ms .) before_ms=$(processor_ms gateway)
     $TRIBUNAL load --dir "$dir" --rate 10000 --seconds 5 --keys uniform --json >"$work/load"
     local gateway_ms=$(($(processor_ms gateway) - before_ms))
-    $TRIBUNAL evaluate --dir "$dir" --data "$work/data" --outcomes "$work/outcomes" --json >"$work/quality"
+    $TRIBUNAL report --dir "$dir" --json | jq .figures >"$work/quality"
     jq -sc --arg world "$1" --argjson run_ms "$run_ms" --argjson gateway_ms "$gateway_ms" \
         --argjson data "$(megabytes "$work/data")" --argjson stores "$(megabytes "$dir/stores")" \
         '. as [$run, $load, $quality] | { $world, steps: $run.steps, seconds: $run.stage_seconds,
            processor_s: ($run_ms / 1000), data_MiB: $data, stores_MiB: $stores, gateway_us: ($gateway_ms * 1000 / $load.sent),
-           held_out: $quality.applicants, auc: $quality.auc, certified: $quality.certified }
+           held_out: $quality.customers, auc: $quality.served.auc,
+           certified: ($quality.at_cutoff | .certified_approvals + .certified_declines) }
          | walk(if type == "number" then . * 1e4 | round / 1e4 else . end)' "$work"/{run,load,quality}
     $TRIBUNAL down --dir "$dir"
-    rm -rf "$dir" "$work/data" "$work/outcomes"
+    rm -rf "$dir" "$work/data"
 }
 
 for world in ${*:-1000000x5 2000000x5 4200000x5 1000000x3 1000000x8}; do

@@ -1,7 +1,7 @@
 //! The reports in the bank's store: one for each version, and one for each rejected candidate.
 //! The ledger's record says which stand, so finding one never takes a listing.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use charter::{RunId, Version};
 use cluster::{
@@ -12,12 +12,14 @@ use cluster::{
 };
 use commit::{Job, Record, ReportEntry, StoredReport};
 use futures::{StreamExt, TryStreamExt, stream};
-pub use report::{Assumptions, Headline, Report};
+pub use report::{Assumptions, Baseline, Headline, Report};
 
 use crate::ledger::keys;
 
 /// Followed by `<run>/<digest>`.
 const FOLDER: &str = "reports";
+/// Followed by a version: its [`Baseline`]. These are tiny, and are never deleted, so that they last as long as the log.
+const BASELINES: &str = "baselines";
 const PARALLEL_READS: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
@@ -67,6 +69,22 @@ impl Reports {
         }
     }
 
+    /// Of every version that held customers out.
+    pub async fn baselines(&self) -> anyhow::Result<BTreeMap<Version, Baseline>> {
+        let mut baselines = BTreeMap::new();
+        for name in self.store.list(BASELINES).await? {
+            let baseline = self.store.get(&name).await?.and_then(|json| wire::document(&json).ok());
+            baselines.extend(number_at(&name, 1).map(Version).zip(baseline));
+        }
+        // The latest may not have been copied yet.
+        for entry in keys::record(&self.ledger).await?.0.reports {
+            if entry.version.is_some_and(|version| !baselines.contains_key(&version)) {
+                baselines.extend(entry.version.zip(baseline(&self.store, entry.stored).await?));
+            }
+        }
+        Ok(baselines)
+    }
+
     async fn read(&self, entry: ReportEntry) -> anyhow::Result<Option<Report>> {
         let ReportEntry { run, job, version, stored } = entry;
         let json = unless_lost(self.store.load(&folder(stored.run), stored.digest).await)?;
@@ -85,8 +103,21 @@ pub async fn save(store: &Store, report: &Report) -> Result<StoredReport, StoreE
     Ok(StoredReport { run: report.run, digest: store.save(&folder(report.run), wire::json(report)).await? })
 }
 
-/// Deletes whatever the runs up to the record's last have stored, unless its index names it.
+async fn baseline(store: &Store, report: StoredReport) -> Result<Option<Baseline>, StoreError> {
+    let json = unless_lost(store.load(&folder(report.run), report.digest).await)?;
+    Ok(json.and_then(|json| serde_json::from_slice::<Report>(&json).ok()?.figures?.baseline))
+}
+
+/// Deletes whatever the runs up to the record's last have stored, unless its index names it. The served
+/// version's baseline is first copied out of its report.
 pub async fn prune(store: &Store, record: &Record) -> Result<(), StoreError> {
+    if let Some(version) = record.serving.version()
+        && let Some(entry) = record.report_on(version)
+        && let Some(baseline) = baseline(store, entry.stored).await?
+    {
+        // A store that is too full for this needs the rest all the more.
+        store.put(&format!("{BASELINES}/{version}"), wire::json(&baseline)).await.ok();
+    }
     let name = |entry: &ReportEntry| format!("{}/{}", folder(entry.stored.run), entry.stored.digest);
     let indexed: Vec<_> = record.reports.iter().map(name).collect();
     let has_ended = |name: &str| number_at(name, 1).is_some_and(|run| run <= record.last_run().0);

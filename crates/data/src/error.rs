@@ -66,7 +66,7 @@ pub enum Problem {
     TooMany { what: &'static str, limit: usize },
     #[error("has no `customer_id` column; add one (a CSV file needs a header, commas and UTF-8)")]
     NoIds,
-    #[error("has no `default` column; the label holder's file needs one, holding 0, 1 or null")]
+    #[error("has no `default` column; a file of labels or outcomes needs one, holding 0, 1 or null")]
     NoLabels,
     #[error("has no column `{0}`, which the charter lists under `application`; add it, or amend the charter")]
     NoField(String),

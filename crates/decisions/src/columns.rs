@@ -3,13 +3,17 @@
 use std::sync::Arc;
 
 use arrow_array::{
-    ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array,
+    Array, ArrayRef, BooleanArray, Float64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
+    UInt64Array,
     builder::{
         ArrayBuilder, BooleanBuilder, Float64Builder, ListBuilder, MapBuilder, StringBuilder, StructBuilder,
     },
+    cast::AsArray,
 };
 use arrow_schema::{ArrowError, DataType, Field};
+use arrow_select::filter::filter_record_batch;
 use charter::{MemberSet, Version};
+use cluster::config::OPERATOR_TOKEN;
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
     file::properties::{EnabledStatistics, WriterProperties},
@@ -20,8 +24,6 @@ use serde::{Deserialize, Serialize};
 use crate::stream::{Origin, Stream};
 
 pub const CUSTOMER_ID: &str = "customer_id";
-pub const PREDICTION: &str = "prediction";
-pub const ACTION: &str = "action";
 pub const APPLICATION_ID: &str = "application_id";
 
 /// One answer, in the words that its client read.
@@ -142,8 +144,8 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         ("application", Arc::new(applications.finish()), nullable),
         ("version", Arc::new(versions), required),
         ("status", words(|decision| Some(decision.status)), required),
-        (PREDICTION, words(|decision| decision.prediction), nullable),
-        (ACTION, words(|decision| Some(decision.action)), required),
+        ("prediction", words(|decision| decision.prediction), nullable),
+        ("action", words(|decision| Some(decision.action)), required),
         ("risk", risks, nullable),
         ("risk_bounds", bounds, nullable),
         ("offer", offers, nullable),
@@ -153,6 +155,41 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         ("alerts", alerts, required),
         ("reason", words(|decision| decision.reason), nullable),
     ])
+}
+
+/// The rows that are applications. An operator's look-ups and tests are in the log too, but count in no figures.
+pub fn applications(table: &RecordBatch) -> Result<RecordBatch, ArrowError> {
+    let tokens = table.column_by_name("token").and_then(|tokens| tokens.as_string_opt::<i32>());
+    let tokens = tokens.ok_or_else(|| ArrowError::SchemaError("the column `token` is absent".into()))?;
+    filter_record_batch(table, &BooleanArray::from_unary(tokens, |name| !name.starts_with(OPERATOR_TOKEN)))
+}
+
+/// As much of a decision as reviews read back.
+pub struct Logged<'a> {
+    pub unix_us: i64,
+    pub application_id: Option<&'a str>,
+    pub customer_id: &'a str,
+    pub version: Version,
+    pub action: &'a str,
+    /// A refusal has none.
+    pub risk: Option<f64>,
+}
+
+/// `None` if a column is absent.
+pub fn read(table: &RecordBatch) -> Option<impl Iterator<Item = Logged<'_>>> {
+    let words = |name| table.column_by_name(name)?.as_string_opt::<i32>();
+    let (applications, customers, actions) = (words(APPLICATION_ID)?, words(CUSTOMER_ID)?, words("action")?);
+    let times: &TimestampMicrosecondArray = table.column_by_name("time")?.as_primitive_opt()?;
+    let versions: &UInt64Array = table.column_by_name("version")?.as_primitive_opt()?;
+    let risks: &Float64Array = table.column_by_name("risk")?.as_primitive_opt()?;
+    Some((0..table.num_rows()).map(move |row| Logged {
+        unix_us: times.value(row),
+        application_id: applications.is_valid(row).then(|| applications.value(row)),
+        customer_id: customers.value(row),
+        version: Version(versions.value(row)),
+        action: actions.value(row),
+        risk: risks.is_valid(row).then(|| risks.value(row)),
+    }))
 }
 
 fn column<'a, B: ArrayBuilder>(

@@ -25,7 +25,7 @@ mod stream;
 mod writer;
 
 pub use chrono::NaiveDate as Day;
-pub use columns::Decision;
+pub use columns::{Decision, Logged};
 pub use gaps::{Coverage, Gap, Loss};
 pub use log::Log;
 pub use outbox::Counts;

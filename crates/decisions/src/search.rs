@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use arrow_array::{Array, BooleanArray, RecordBatch, cast::AsArray};
+use arrow_array::{BooleanArray, RecordBatch, cast::AsArray};
 use arrow_json::{WriterBuilder, writer::LineDelimited};
 use arrow_select::filter::filter_record_batch;
 use charter::{CustomerId, Digest};
@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::{arrow::ArrowWriter, file::metadata::KeyValue};
 
 use crate::{
-    columns::{self, APPLICATION_ID, CUSTOMER_ID, Rows},
+    columns::{self, APPLICATION_ID, CUSTOMER_ID, Logged, Rows},
     file::{self, Closing, FOLDER, File, Kind, Name},
     gaps::{Chain, Coverage},
     index,
@@ -89,25 +89,17 @@ impl Search {
         self.each(store, |_| Ok(())).await
     }
 
-    /// Gives `take` the customer and the action of each decision that has a prediction.
-    pub async fn for_each_action(
+    /// Gives `take` each answer to a real application, which leaves out what operators have asked.
+    pub async fn for_each_application(
         &self,
         store: &Store,
-        mut take: impl FnMut(&str, &str) -> Result<()>,
+        mut take: impl FnMut(Logged<'_>) -> Result<()>,
     ) -> Result<Coverage> {
-        self.each(store, |table| {
-            let words = |name| {
-                table
-                    .column_by_name(name)
-                    .and_then(|it| it.as_string_opt::<i32>())
-                    .context("a file of the log lacks a column")
-            };
-            let (customers, predictions, actions) =
-                (words(CUSTOMER_ID)?, words(columns::PREDICTION)?, words(columns::ACTION)?);
-            let mut predicted = (0..table.num_rows()).filter(|&row| predictions.is_valid(row));
-            predicted.try_for_each(|row| take(customers.value(row), actions.value(row)))
-        })
-        .await
+        let take = |table| {
+            let table = columns::applications(&table)?;
+            columns::read(&table).context("a file of the log lacks a column")?.try_for_each(&mut take)
+        };
+        self.each(store, take).await
     }
 
     async fn each(&self, store: &Store, mut take: impl FnMut(RecordBatch) -> Result<()>) -> Result<Coverage> {

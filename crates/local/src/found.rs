@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use charter::{Charter, Member, Role, Secret};
+use charter::{Charter, Digest, Member, Role, Secret};
 use cluster::{
     config::{self, *},
     identity::{CharterFile, Credentials, Keys, LONGEST_LIFE_DAYS},
@@ -134,17 +134,14 @@ impl<'a> Founding<'a> {
         let ledger = ledger.context("give one machine the role `ledger`, or use etcd")?;
         let coordinators: Vec<_> = addresses(Role::Coordinator).collect();
         let token = former.map_or_else(|| random::<24>().map(hex::encode), |former| Ok(former.token))?;
-        write_toml(
-            &self.dir.join("tokens.toml"),
-            &Tokens {
-                tokens: vec![Token {
-                    name: "trial".into(),
-                    token: token.clone(),
-                    permissions: Permission::ALL.into(),
-                    quota_factor: None,
-                }],
-            },
-        )?;
+        let tokens = [("trial", token.clone()), (OPERATOR_TOKEN, Digest::of(token.as_bytes()).to_string())];
+        let tokens = tokens.map(|(name, token)| Token {
+            name: name.into(),
+            token,
+            permissions: Permission::ALL.into(),
+            quota_factor: None,
+        });
+        write_toml(&self.dir.join("tokens.toml"), &Tokens { tokens: tokens.into() })?;
 
         let scheme = if self.tls() { "https" } else { "http" };
         let cluster = LocalCluster {

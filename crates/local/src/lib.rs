@@ -26,7 +26,7 @@ use anyhow::Context;
 use charter::Role;
 use client::Gateways;
 use cluster::{
-    config::{OperatorConfig, Tokens},
+    config::{OPERATOR_TOKEN, OperatorConfig, Tokens},
     files::{self, Readers},
 };
 use serde::{Deserialize, Serialize};
@@ -115,16 +115,22 @@ fn write(path: &Path, text: &str) -> anyhow::Result<()> {
     files::replace(path, text, Readers::Owner)
 }
 
-/// The gateways of the cluster that `up` made in `dir`, or else those in its `operator.toml`.
+/// The gateways of the cluster that `up` made in `dir`, or else those in its `operator.toml`, with the operator's token.
 pub fn gateways_in(dir: &Path) -> anyhow::Result<Gateways> {
+    let operators = |file: &Path| {
+        let found = Tokens::read(file)?.into_iter().find(|token| token.name == OPERATOR_TOKEN);
+        let missing = || format!("{} needs a token with the name {OPERATOR_TOKEN:?}", file.display());
+        found.map(|found| found.token).with_context(missing)
+    };
     let (urls, token, authority) = match LocalCluster::find(dir)? {
-        Some(LocalCluster { gateways, token, authority, .. }) => (gateways, token, authority),
+        // A machine that only sends load may have been given nothing but `cluster.json`.
+        Some(LocalCluster { gateways, token, authority, .. }) => {
+            (gateways, operators(&dir.join("tokens.toml")).unwrap_or(token), authority)
+        }
         None => {
             let gateways = OperatorConfig::in_folder(dir)?.gateways;
             let gateways = gateways.context("operator.toml needs `[gateways]`, with `urls` and `tokens`")?;
-            let first = Tokens::read(&gateways.tokens)?.into_iter().next();
-            let first = first.with_context(|| format!("{} lists no token", gateways.tokens.display()))?;
-            (gateways.urls, first.token, gateways.authority)
+            (gateways.urls, operators(&gateways.tokens)?, gateways.authority)
         }
     };
     Ok(Gateways { urls, token, authority_pem: authority.as_deref().map(files::read).transpose()? })

@@ -8,7 +8,9 @@ use model::{
     verdict::{Rule, Standing, Verdict},
 };
 
-use crate::{Answer, Calibration, Figures, MemberFigures, Ranking, ScoredBatch, lending::Applicants, share};
+use crate::{
+    Answer, Baseline, Calibration, Figures, MemberFigures, Ranking, ScoredBatch, lending::Applicants, share,
+};
 
 /// The cut-offs that are tried each approve another such part of the customers.
 const CUTOFFS: u32 = 40;
@@ -70,6 +72,7 @@ impl Evidence<'_> {
             bank_alone: self.rank(bank_alone.iter().copied().map(f64::from)),
             calibration: scored.calibration(),
             offer_calibration: Calibration::of(self.known(offered)),
+            baseline: Baseline::of(verdicts.iter().map(|verdict| verdict.risk)),
             at_cutoff: scored.at_cutoff(self.charter.cutoff),
             cutoffs: (1..CUTOFFS).map(approving).collect(),
             policy: self.charter.policy.flagged,

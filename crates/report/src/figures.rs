@@ -3,7 +3,7 @@
 use charter::FlaggedPolicy;
 use serde::{Deserialize, Serialize};
 
-use crate::{AtCutoff, Calibration, Lending, Ranking, UnderPolicy};
+use crate::{AtCutoff, Baseline, Calibration, Lending, Ranking, UnderPolicy};
 
 /// Shares are of all held-out customers. Whatever needs an outcome is over those with a label.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct Figures {
     pub bank_alone: Option<Ranking>,
     pub calibration: Option<Calibration>,
     pub offer_calibration: Option<Calibration>,
+    /// The served risks, for real applicants to be compared with.
+    pub baseline: Option<Baseline>,
     /// At the charter's.
     pub at_cutoff: AtCutoff,
     pub cutoffs: Vec<AtCutoff>,

@@ -130,6 +130,7 @@ mod tests {
             bank_alone: None,
             calibration: None,
             offer_calibration: None,
+            baseline: None,
             at_cutoff: AtCutoff {
                 cutoff: 0.25,
                 approvals: 0.5,

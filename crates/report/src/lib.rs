@@ -1,5 +1,6 @@
 //! How good a candidate is: its figures on held-out customers, what the charter's gates make of them,
-//! and the page that shows both. No I/O. Nothing here may be sent to a member, since it comes from true labels.
+//! and the page that shows both. Also how served versions have done since. No I/O.
+//! Nothing here may be sent to a member, since it comes from true labels.
 
 mod calibration;
 mod comparison;
@@ -7,10 +8,12 @@ mod evidence;
 mod figures;
 mod gates;
 mod lending;
+mod monitor;
 mod page;
 pub mod plot;
 mod ranking;
 mod scored;
+mod stability;
 
 pub use calibration::{Calibration, Group};
 use std::collections::BTreeMap;
@@ -22,10 +25,12 @@ pub use evidence::Evidence;
 pub use figures::{Figures, MemberFigures};
 pub use gates::{Check, Finding, Gate, check};
 pub use lending::{Book, Economics, Lending, UnderPolicy, WorstLie};
+pub use monitor::{Monitoring, Month, Outcomes, Served, Tallies};
 pub use page::Assumptions;
 pub use ranking::{Ranking, auc};
 pub use scored::{AtCutoff, ScoredBatch};
 use serde::{Deserialize, Serialize};
+pub use stability::Baseline;
 
 const FEW_APPROVALS: f64 = 0.05;
 

@@ -27,7 +27,7 @@ pub struct Reporting {
     pub cluster: Target,
     /// Print one JSON object
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 impl Target {

@@ -6,7 +6,7 @@ use crate::{answers, export, grading, repair, review, runs, stress, trial, upkee
 
 /// What a lender uses most, in the order in which a newcomer meets them. The others are only named.
 const EVERYDAY: [&str; 10] =
-    ["demo", "up", "train", "status", "score", "explain", "decisions", "report", "evaluate", "rollback"];
+    ["demo", "up", "train", "status", "score", "explain", "decisions", "report", "monitor", "rollback"];
 
 pub fn template() -> String {
     let subjects = [

@@ -35,7 +35,7 @@ pub struct WatchedNode {
 #[serde(deny_unknown_fields)]
 pub struct GatewaysConfig {
     pub urls: Vec<String>,
-    /// A file of [`super::Tokens`], of which the first is used.
+    /// A file of [`super::Tokens`], of which the one named `operator` is used.
     pub tokens: PathBuf,
     /// A PEM file that vouches for the gateways, besides the system's authorities.
     pub authority: Option<PathBuf>,

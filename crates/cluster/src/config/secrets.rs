@@ -55,6 +55,9 @@ pub struct Token {
 const MAX_TOKEN_NAME_BYTES: usize = 64;
 /// The name under which a gateway counts all clients that have no valid token.
 pub const NO_TOKEN: &str = "(none)";
+/// The name of the token that our own commands use. What is asked with a token whose name begins so is
+/// logged like any answer, but is not counted as an application.
+pub const OPERATOR_TOKEN: &str = "operator";
 
 /// What the holder of a token may ask of a gateway. None implies another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -112,7 +112,7 @@ impl Source {
         match &found[..] {
             [] => Err(blame(folder, Problem::NoFile(member.into()))),
             [(path, extension)] => {
-                Self::open(path, member, extension).map_err(|problem| blame(path, problem))
+                Self::open(path, member, extension, ID_COLUMN).map_err(|problem| blame(path, problem))
             }
             [(_, one), (_, other), ..] => Err(blame(folder, Problem::TwoFiles(member.into(), one, other))),
         }
@@ -120,13 +120,18 @@ impl Source {
 
     /// Opens a file by its path. It is read as CSV unless its extension says otherwise.
     pub fn at(path: &Path) -> Result<Self, DataError> {
+        Self::keyed_by(path, ID_COLUMN)
+    }
+
+    /// The same, for a file whose IDs are in another column.
+    pub fn keyed_by(path: &Path, id_column: &str) -> Result<Self, DataError> {
         let known = EXTENSIONS.into_iter().find(|&known| path.extension().is_some_and(|it| it == known));
         let member = path.file_stem().unwrap_or_default().to_string_lossy();
-        Self::open(path, &member, known.unwrap_or("csv"))
+        Self::open(path, &member, known.unwrap_or("csv"), id_column)
             .map_err(|problem| DataError::File { path: path.into(), problem })
     }
 
-    fn open(path: &Path, member: &str, extension: &str) -> Result<Self, Problem> {
+    fn open(path: &Path, member: &str, extension: &str, id_column: &str) -> Result<Self, Problem> {
         let file = Snapshot::open(path)?;
         let (names, format) = match extension {
             "parquet" => Footer::read(&file).map(|footer| (footer.names(), Format::Parquet(footer)))?,
@@ -134,7 +139,7 @@ impl Source {
             _ => Recipe::read(&file, member).map(|recipe| (recipe.names(), Format::World(recipe.into())))?,
         };
         // This check comes first: in a CSV file with no header the names are cells, and must not be quoted.
-        if !names.iter().any(|name| name == ID_COLUMN) {
+        if !names.iter().any(|name| name == id_column) {
             return Err(Problem::NoIds);
         }
         if names.len() > MAX_COLUMNS {
@@ -146,6 +151,8 @@ impl Source {
                 return Err(Problem::DuplicateColumn(name));
             }
         }
+        let ids = columns.remove(id_column).ok_or(Problem::NoIds)?;
+        columns.insert(ID_COLUMN.into(), ids);
         Ok(Self { path: path.into(), file, format, columns })
     }
 

@@ -1,6 +1,7 @@
 //! One HTML page for a report, which needs no script and no other file.
 
 mod lending;
+mod monitor;
 mod plots;
 
 use anyhow::{Context, Result};
@@ -29,39 +30,26 @@ impl Assumptions {
 
 impl Report {
     pub fn page(&self, assumptions: Assumptions) -> Result<String> {
-        let title = self.title();
-        let page = html! {
-            (DOCTYPE)
-            html lang="en" {
-                head {
-                    meta charset="utf-8";
-                    meta name="viewport" content="width=device-width, initial-scale=1";
-                    title { "Tribunal: " (title) }
-                    style { (PreEscaped(include_str!("style.css"))) }
-                }
-                body {
-                    h1 { (title) }
-                    (self.origin())
-                    @if let Some(figures) = &self.figures {
-                        (summary(figures))
-                        @if let Some(warning) = self.warning() { p.warning { "Note that " (warning) "." } }
-                        (self.gates())
-                        @let economics = Economics::new(figures.at_cutoff.cutoff, assumptions.margin, assumptions.loss);
-                        (lending::section(figures, assumptions.lending(figures)?, economics)?)
-                        (ranking(figures)?)
-                        (cutoff(figures)?)
-                        (calibration(figures)?)
-                        (stability(self.comparison.as_ref())?)
-                        (members(figures))
-                    } @else {
-                        p.warning { "Nobody was held out, so nothing was measured. Label more customers, or raise the charter's " code { "held_out" } "." }
-                    }
-                    (self.privacy())
-                    (self.columns())
-                }
+        let body = html! {
+            (self.origin())
+            @if let Some(figures) = &self.figures {
+                (summary(figures))
+                @if let Some(warning) = self.warning() { p.warning { "Note that " (warning) "." } }
+                (self.gates())
+                @let economics = Economics::new(figures.at_cutoff.cutoff, assumptions.margin, assumptions.loss);
+                (lending::section(figures, assumptions.lending(figures)?, economics)?)
+                (ranking(figures)?)
+                (cutoff(figures)?)
+                (calibration(figures)?)
+                (stability(self.comparison.as_ref())?)
+                (members(figures))
+            } @else {
+                p.warning { "Nobody was held out, so nothing was measured. Label more customers, or raise the charter's " code { "held_out" } "." }
             }
+            (self.privacy())
+            (self.columns())
         };
-        Ok(page.into_string())
+        Ok(document(&self.title(), body))
     }
 
     pub fn title(&self) -> String {
@@ -137,6 +125,22 @@ impl Report {
             }
         }
     }
+}
+
+fn document(title: &str, body: Markup) -> String {
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "Tribunal: " (title) }
+                style { (PreEscaped(include_str!("style.css"))) }
+            }
+            body { h1 { (title) } (body) }
+        }
+    };
+    page.into_string()
 }
 
 fn summary(figures: &Figures) -> Markup {

@@ -3,7 +3,7 @@ use charter::FlaggedPolicy;
 use plotters::prelude::*;
 
 use crate::{
-    AtCutoff, Book, Calibration, Comparison, Economics, Figures, Lending, Ranking, UnderPolicy,
+    AtCutoff, Book, Calibration, Comparison, Economics, Figures, Lending, Monitoring, Ranking, UnderPolicy,
     plot::{COLOURS, TEXT, frame, legend, svg},
 };
 
@@ -122,6 +122,31 @@ pub fn stability(comparison: &Comparison) -> Result<String> {
     })
 }
 
+/// Each line has a figure, or none, for each of the months.
+pub fn by_month(
+    title: &str,
+    monitoring: &Monitoring,
+    lines: &[(&str, Vec<Option<f64>>)],
+    format: fn(&f64) -> String,
+) -> Result<String> {
+    let months: Vec<_> = monitoring.months.keys().cloned().collect();
+    let most = lines.iter().flat_map(|(_, figures)| figures).flatten().fold(0.01, |most, it| it.max(most));
+    let name = |at: &f64| months.get(*at as usize).filter(|_| at.fract() == 0.0).cloned().unwrap_or_default();
+    svg(SIZE, title, |canvas| {
+        let mut chart =
+            frame(canvas, 66).build_cartesian_2d(-0.5..months.len() as f64 - 0.5, 0.0..1.4 * most)?;
+        let mut mesh = chart.configure_mesh();
+        mesh.disable_x_mesh().x_labels(6).x_label_formatter(&name).y_labels(7).y_label_formatter(&format);
+        mesh.max_light_lines(0).label_style(TEXT).draw()?;
+        for ((name, figures), &colour) in lines.iter().zip(COLOURS.iter().rev()) {
+            let points = (0..).map(f64::from).zip(figures).filter_map(|(at, figure)| Some((at, (*figure)?)));
+            let line = LineSeries::new(points, colour.filled().stroke_width(2)).point_size(3);
+            chart.draw_series(line)?.label(*name).legend(move |at| Circle::new(at, 5, colour.filled()));
+        }
+        legend(&mut chart, SeriesLabelPosition::UpperRight)
+    })
+}
+
 fn by_cutoff(figures: &Figures, name: &str, of: fn(&AtCutoff) -> Option<f64>) -> Line {
     (name.into(), figures.cutoffs.iter().filter_map(|at| Some((at.cutoff, of(at)?))).collect())
 }
@@ -162,6 +187,6 @@ impl Plot<'_> {
     }
 }
 
-fn percent(share: &f64) -> String {
+pub fn percent(share: &f64) -> String {
     format!("{}%", (1000.0 * share).round() / 10.0)
 }

@@ -11,10 +11,13 @@ use charter::CustomerId;
 use clap::Args;
 use cluster::store::Store;
 use decisions::{Coverage, Day, Search, Stream, Witnessed};
+use model::offer::Action;
 use tokio::time::timeout;
 
 use crate::common::{Target, write_whole};
 
+pub const NO_APPLICATIONS: &str = "the decision log has no application yet. They reach it a few seconds after they \
+    are answered, and what was asked with the operator's token, as by `score` and `load`, does not count";
 const LEDGER_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
@@ -83,6 +86,10 @@ pub async fn witnessed(cluster: &Target) -> Witnessed {
         eprintln!("warning: without the ledger, streams that are still open will show as gaps: {error:#}");
         Witnessed::default()
     })
+}
+
+pub fn action_named(name: &str) -> anyhow::Result<Action> {
+    Action::ALL.into_iter().find(|action| action.name() == name).context("the log has an unknown action")
 }
 
 async fn export(search: &Search, store: &Store, out: &Path) -> anyhow::Result<Coverage> {

@@ -6,16 +6,19 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use charter::CustomerKey;
 use clap::Args;
 use cluster::store::Store;
 use data::Source;
-use decisions::{Day, Search};
+use decisions::{Day, Logged, Search};
 use model::offer::Action;
 use serde::Serialize;
 
-use crate::{answers::decisions::witnessed, common::Reporting};
+use crate::{
+    answers::decisions::{NO_APPLICATIONS, action_named, witnessed},
+    common::Reporting,
+};
 
 const MAX_GROUPS: usize = 100;
 /// The rates of a smaller group are mostly chance, so no other group is compared with it.
@@ -75,10 +78,7 @@ impl Fairness {
         );
         let mut by_customer = self.logged_actions().await?;
         let applications = by_customer.values().flatten().sum();
-        ensure!(
-            applications > 0,
-            "the decision log has no prediction yet; they reach it a few seconds after they are served"
-        );
+        ensure!(applications > 0, NO_APPLICATIONS);
 
         let mut counts = vec![BTreeMap::<String, Counts>::new(); attributes.len()];
         source.for_each_row(&attributes, |customer, cell| {
@@ -116,13 +116,15 @@ impl Fairness {
         let search =
             Search { day: self.day, witnessed: witnessed(&self.target.cluster).await, ..Search::default() };
         let mut by_customer = HashMap::<_, Counts>::new();
-        let count = |customer: &str, action: &str| {
-            let at = Action::ALL.iter().position(|known| known.name() == action);
-            by_customer.entry(CustomerKey::of(customer)).or_default()
-                [at.context("the log has an unknown action")?] += 1;
+        let count = |Logged { customer_id, action, risk, .. }: Logged<'_>| {
+            if risk.is_some() {
+                by_customer.entry(CustomerKey::of(customer_id)).or_default()
+                    [action_named(action)? as usize] += 1;
+            }
             Ok(())
         };
-        search.for_each_action(&store, count).await?.gaps.iter().for_each(|gap| eprintln!("warning: {gap}"));
+        let coverage = search.for_each_application(&store, count).await?;
+        coverage.gaps.iter().for_each(|gap| eprintln!("warning: {gap}"));
         Ok(by_customer)
     }
 }

@@ -1,8 +1,8 @@
 //! What reviewers and auditors ask of a version.
 
 mod disclosure;
-pub mod evaluate;
 mod fairness;
+mod monitor;
 mod report;
 mod strict_json;
 mod tally;
@@ -16,8 +16,8 @@ use crate::common::Reporting;
 pub enum Command {
     /// Write a version's model report, as one HTML page or as JSON
     Report(report::Report),
-    /// Measure the served version on outcomes that training never saw
-    Evaluate(evaluate::Evaluate),
+    /// Write a page of each month's actions, defaults and drift, from the decision log
+    Monitor(monitor::Monitor),
     /// Show a member how far its sealed values expose each of its columns, and whether it should grade
     Disclosure(disclosure::Disclosure),
     /// Review the answers that were given
@@ -39,7 +39,7 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Report(report) => report.run().await,
-            Self::Evaluate(evaluate) => evaluate.run().await,
+            Self::Monitor(monitor) => monitor.run().await,
             Self::Disclosure(disclosure) => disclosure.run().await,
             Self::Review(Review::Fairness(fairness)) => fairness.run().await,
             Self::Review(Review::Tally(target)) => tally::run(&target).await,

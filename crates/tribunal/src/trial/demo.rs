@@ -17,7 +17,7 @@ use load::{Keys, Load, Report, Traffic};
 use local::{Lifetime, LocalCluster, Settings};
 
 use super::{policies, replay};
-use crate::{common::Target, review::evaluate::Quality, runs::progress};
+use crate::{common::Target, runs::progress};
 
 /// The member that uses a grader.
 const GRADING: &str = "payroll";
@@ -114,7 +114,7 @@ impl Demo {
         show_examples(&answers);
         let flagged = answers.iter().find(|answer| answer.status == Status::Flagged);
         let example = flagged.map(|answer| answer.customer_id.clone()).unwrap_or_default();
-        println!("   {}", Quality::of(&answers, unseen.iter().map(|&index| world.defaults(index))));
+        show_quality(&answers, unseen.iter().map(|&index| world.defaults(index)));
 
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let per_second = (1000 * cores).min(30_000) as f64;
@@ -177,6 +177,18 @@ async fn send(
     let traffic = Traffic::Rate { per_second, seconds: LOAD_SECONDS, keys: Keys::Uneven, customers, seed };
     let load = Load { gateways: target.gateways()?, traffic, history: None, explain: false, threads: None };
     blocking(|| load.run()).await
+}
+
+fn show_quality(answers: &[Answer], defaults: impl Iterator<Item = bool>) {
+    let scored = answers.iter().zip(defaults).filter_map(|(answer, default)| Some((answer.risk?, default)));
+    let percent =
+        |is: fn(&&Answer) -> bool| 100.0 * answers.iter().filter(is).count() as f64 / answers.len() as f64;
+    println!(
+        "   AUC {:.3}. Approved {:.0}%. Certified {:.0}%.",
+        report::auc(&scored.collect::<Vec<_>>()),
+        percent(|answer| answer.prediction == Some(Prediction::Approve)),
+        percent(|answer| answer.status == Status::Certified)
+    );
 }
 
 fn show_examples(answers: &[Answer]) {

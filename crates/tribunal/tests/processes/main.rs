@@ -16,6 +16,7 @@ mod explanations;
 mod fair_lending;
 mod grading;
 mod interfaces;
+mod monitor;
 mod movable_clock;
 mod no_record;
 mod observability;

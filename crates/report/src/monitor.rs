@@ -1,0 +1,239 @@
+//! How the served versions have done with real applicants, month by month.
+//!
+//! [`Tallies`] takes the decision log one answer at a time, in any order. It keeps a few sums for each month, and one
+//! answer for each application whose outcome is known, so its size does not depend on the log's.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use charter::Version;
+use chrono::{DateTime, Datelike};
+use model::offer::Action;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Baseline, Calibration, Ranking,
+    stability::{self, Shares},
+};
+
+/// One answer in the decision log.
+#[derive(Clone, Copy)]
+pub struct Served {
+    pub unix_us: i64,
+    pub version: Version,
+    pub action: Action,
+    /// A refusal has none.
+    pub risk: Option<f64>,
+    /// The application's place among the outcomes, if it is there.
+    pub outcome: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Monitoring {
+    /// By `YYYY-MM`, in UTC.
+    pub months: BTreeMap<String, Month>,
+    /// Of all months together.
+    pub outcomes: Option<Outcomes>,
+    pub calibration: Option<Calibration>,
+    /// The outcomes whose application has no prediction in the log.
+    pub unmatched_outcomes: usize,
+    /// What the log lacks, in words.
+    pub gaps: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Month {
+    /// An application that was sent twice counts twice here, and once among the outcomes.
+    pub answers: u64,
+    /// The number of answers with each action. A refusal's is `refer`.
+    pub actions: BTreeMap<String, u64>,
+    pub refused: u64,
+    pub versions: BTreeSet<Version>,
+    /// Of the applications that were answered in this month, whenever they defaulted.
+    pub outcomes: Option<Outcomes>,
+    /// The population stability index of the applicants' risks, each against their own version's baseline.
+    pub drift: Option<f64>,
+    /// The predictions that `drift` leaves out, because their version has no baseline.
+    pub without_baseline: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcomes {
+    pub applications: usize,
+    pub default_rate: f64,
+    /// The mean of the same applications' risks.
+    pub predicted_rate: f64,
+    /// How far chance alone would put the two apart, if the risks were true.
+    pub standard_error: f64,
+    pub auc: Option<f64>,
+}
+
+pub struct Tallies {
+    baselines: BTreeMap<Version, Baseline>,
+    defaulted: Vec<Option<bool>>,
+    /// For each outcome, the time and the risk of the last prediction that its application got.
+    predictions: Vec<Option<(i64, f64)>>,
+    months: BTreeMap<(i32, u32), Sums>,
+}
+
+#[derive(Default)]
+struct Sums {
+    actions: [u64; Action::ALL.len()],
+    refused: u64,
+    versions: BTreeSet<Version>,
+    without_baseline: u64,
+    /// How many applicants each band of risk should have had, and had.
+    expected: Shares,
+    found: Shares,
+}
+
+impl Tallies {
+    /// An outcome that is not known yet is `None`.
+    pub fn new(baselines: BTreeMap<Version, Baseline>, defaulted: Vec<Option<bool>>) -> Self {
+        Self { baselines, predictions: vec![None; defaulted.len()], defaulted, months: BTreeMap::new() }
+    }
+
+    pub fn add(&mut self, served: Served) {
+        let sums = self.months.entry(month_of(served.unix_us)).or_default();
+        sums.actions[served.action as usize] += 1;
+        sums.versions.insert(served.version);
+        let Some(risk) = served.risk else { return sums.refused += 1 };
+        match self.baselines.get(&served.version) {
+            Some(baseline) => {
+                sums.expected.iter_mut().zip(baseline.shares).for_each(|(sum, share)| *sum += share);
+                baseline.add(risk, &mut sums.found);
+            }
+            None => sums.without_baseline += 1,
+        }
+        if let Some(last) = served.outcome.map(|at| &mut self.predictions[at])
+            && *last < Some((served.unix_us, risk))
+        {
+            *last = Some((served.unix_us, risk));
+        }
+    }
+
+    pub fn finish(self, gaps: Vec<String>) -> Monitoring {
+        let (mut known, mut unmatched_outcomes) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        for pair in self.predictions.into_iter().zip(self.defaulted) {
+            match pair {
+                (Some((time, risk)), Some(defaulted)) => {
+                    known.entry(month_of(time)).or_default().push((risk, defaulted))
+                }
+                (None, Some(_)) => unmatched_outcomes += 1,
+                (_, None) => {}
+            }
+        }
+        let month = |((year, month), sums): (_, Sums)| {
+            let outcomes = known.get(&(year, month)).and_then(|known| Outcomes::of(known));
+            (format!("{year}-{month:02}"), sums.into_month(outcomes))
+        };
+        let months = self.months.into_iter().map(month).collect();
+        let known: Vec<_> = known.into_values().flatten().collect();
+        Monitoring {
+            months,
+            outcomes: Outcomes::of(&known),
+            calibration: Calibration::of(known),
+            unmatched_outcomes,
+            gaps,
+        }
+    }
+}
+
+impl Sums {
+    fn into_month(self, outcomes: Option<Outcomes>) -> Month {
+        let measured: f64 = self.found.iter().sum();
+        let [expected, found] = [self.expected, self.found].map(|sums| sums.map(|sum| sum / measured));
+        Month {
+            answers: self.actions.iter().sum(),
+            actions: Action::ALL.map(|action| (action.name().into(), self.actions[action as usize])).into(),
+            refused: self.refused,
+            versions: self.versions,
+            outcomes,
+            drift: (measured > 0.0).then(|| stability::index(expected, found)),
+            without_baseline: self.without_baseline,
+        }
+    }
+}
+
+impl Month {
+    pub fn share(&self, action: Action) -> f64 {
+        self.actions[action.name()] as f64 / self.answers as f64
+    }
+}
+
+impl Outcomes {
+    fn of(known: &[(f64, bool)]) -> Option<Self> {
+        let count = known.len() as f64;
+        Some(Self {
+            applications: known.len(),
+            default_rate: crate::share(known.iter().map(|&(_, defaulted)| defaulted))?,
+            predicted_rate: known.iter().map(|(risk, _)| risk).sum::<f64>() / count,
+            standard_error: known.iter().map(|(risk, _)| risk * (1.0 - risk)).sum::<f64>().sqrt() / count,
+            auc: Ranking::of(known.iter().copied()).map(|ranking| ranking.auc),
+        })
+    }
+}
+
+fn month_of(unix_us: i64) -> (i32, u32) {
+    let time = DateTime::from_timestamp_micros(unix_us).unwrap_or_default();
+    (time.year(), time.month())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FEBRUARY_US: i64 = 31 * 86_400_000_000;
+
+    fn risks(factor: f64) -> impl Iterator<Item = f64> {
+        (1..=100).map(move |at| factor * f64::from(at) / 400.0)
+    }
+
+    #[test]
+    fn each_applicant_is_compared_with_the_baseline_of_their_own_version() {
+        let baselines =
+            [(1, 1.0), (2, 2.0)].map(|(at, factor)| (Version(at), Baseline::of(risks(factor)).unwrap()));
+        let mut tallies = Tallies::new(baselines.into(), Vec::new());
+        for (unix_us, version, factor) in [(0, 1, 1.0), (0, 2, 2.0), (0, 3, 3.0), (FEBRUARY_US, 1, 2.0)] {
+            for risk in risks(factor).map(Some) {
+                tallies.add(Served {
+                    unix_us,
+                    version: Version(version),
+                    action: Action::Approve,
+                    risk,
+                    outcome: None,
+                });
+            }
+        }
+        let monitoring = tallies.finish(Vec::new());
+        let [january, february] = ["1970-01", "1970-02"].map(|name| &monitoring.months[name]);
+        assert!(january.drift.unwrap() < 1e-9 && february.drift.unwrap() > 0.25, "{monitoring:?}");
+        assert_eq!((january.answers, january.without_baseline), (300, 100));
+        assert!(monitoring.page().unwrap().contains("1970-02"));
+    }
+
+    #[test]
+    fn an_outcome_counts_once_against_the_last_prediction_for_its_application() {
+        let mut tallies = Tallies::new(BTreeMap::new(), vec![Some(true), Some(false), None, Some(true)]);
+        let answers = [
+            (FEBRUARY_US, Some(0.3), 0),
+            (FEBRUARY_US - 1, Some(0.9), 0),
+            (FEBRUARY_US + 1, None, 0),
+            (FEBRUARY_US, Some(0.1), 1),
+            (FEBRUARY_US, Some(0.5), 2),
+        ];
+        for (unix_us, risk, at) in answers {
+            tallies.add(Served {
+                unix_us,
+                version: Version(1),
+                action: Action::Refer,
+                risk,
+                outcome: Some(at),
+            });
+        }
+        let Monitoring { months, outcomes, unmatched_outcomes, .. } = tallies.finish(Vec::new());
+        let Outcomes { applications, default_rate, predicted_rate, auc, .. } = outcomes.unwrap();
+        assert_eq!((applications, default_rate, predicted_rate, auc), (2, 0.5, 0.2, Some(1.0)));
+        assert_eq!((months["1970-01"].outcomes, months["1970-02"].outcomes), (None, outcomes));
+        assert_eq!((unmatched_outcomes, months["1970-02"].refused), (1, 1));
+    }
+}

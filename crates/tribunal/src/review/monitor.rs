@@ -1,0 +1,73 @@
+//! `tribunal monitor`: how the served versions have done with real applicants.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+use clap::Args;
+use cluster::store::Store;
+use data::{Roster, Source};
+use decisions::{Day, Logged, Search};
+use report::{Served, Tallies};
+
+use crate::{
+    answers::decisions::{NO_APPLICATIONS, action_named, witnessed},
+    common::Reporting,
+};
+
+#[derive(Args)]
+pub struct Monitor {
+    #[command(flatten)]
+    target: Reporting,
+    /// A Parquet or CSV file with `application_id`, and `default` as 0 or 1, or null while the outcome is
+    /// unknown. Without it, the page has only actions and drift
+    #[arg(long, value_name = "FILE")]
+    outcomes: Option<PathBuf>,
+    /// Leave out the decisions before this day, in UTC
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    since: Option<Day>,
+    /// Write the page to this HTML file [default: monitor.html, or none with --json]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+impl Monitor {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let (applications, defaulted) = self.outcomes.as_deref().map(read_outcomes).transpose()?.unzip();
+        let store = Store::open(&self.target.cluster.config()?.store)?;
+        let baselines = self.target.cluster.operator()?.reports().baselines().await?;
+        let mut tallies = Tallies::new(baselines, defaulted.unwrap_or_default());
+        let add = |Logged { unix_us, version, action, risk, application_id, .. }: Logged<'_>| {
+            let row = || applications.as_ref()?.row(application_id?.parse().ok()?);
+            let outcome = row().map(|row| row.0 as usize);
+            tallies.add(Served { unix_us, version, action: action_named(action)?, risk, outcome });
+            Ok(())
+        };
+        let witnessed = witnessed(&self.target.cluster).await;
+        let search = Search { since: self.since, witnessed, ..Search::default() };
+        let coverage = search.for_each_application(&store, add).await?;
+
+        let monitoring = tallies.finish(coverage.gaps.iter().map(ToString::to_string).collect());
+        ensure!(!monitoring.months.is_empty(), NO_APPLICATIONS);
+        monitoring.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+        let Some(out) = self.out.or((!self.target.json).then(|| "monitor.html".into())) else {
+            return self.target.print(&monitoring, "");
+        };
+        std::fs::write(&out, monitoring.page()?)
+            .with_context(|| format!("cannot write {}", out.display()))?;
+        let answers: u64 = monitoring.months.values().map(|month| month.answers).sum();
+        let outcomes = monitoring.outcomes.map_or(0, |outcomes| outcomes.applications);
+        let summary =
+            format!("The page on {answers} answers and {outcomes} outcomes is in {}.", out.display());
+        self.target.print(&monitoring, summary)
+    }
+}
+
+/// The file is read as a table of labels, with applications in the place of customers. Its errors are reworded to match.
+fn read_outcomes(file: &Path) -> anyhow::Result<(Roster, Vec<Option<bool>>)> {
+    let read = Source::keyed_by(file, "application_id").and_then(|source| source.labels());
+    let reword = |text: String| {
+        text.replace("`customer_id`", "`application_id`").replace("each customer", "each application")
+    };
+    let (applications, defaulted) = read.map_err(|error| anyhow!(reword(error.to_string())))?;
+    Ok((Roster::for_inspection(&applications)?, defaulted))
+}

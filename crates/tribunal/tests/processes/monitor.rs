@@ -1,0 +1,72 @@
+//! The monitoring page, from the decision log and a file of outcomes.
+
+use std::fs;
+
+use client::{Action, Application};
+use report::Monitoring;
+use serde_json::Value;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn the_page_counts_real_applications_and_none_of_the_operators_questions() {
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    let (customers, client) = (&consortium.customers()[..2000], consortium.client());
+    let [file, groups, page] =
+        ["outcomes.csv", "groups.csv", "page.html"].map(|name| consortium.cluster.dir.join(name));
+    success(consortium.command(&["score", customers[0].as_str()]).await);
+    success(consortium.command(&["explain", customers[0].as_str()]).await);
+    success(consortium.command(&["load", "--rate", "100", "--seconds", "1"]).await);
+
+    let ids: Vec<_> = (0..customers.len()).map(|at| format!("A-{at}")).collect();
+    let apply =
+        |(&customer, id)| Application { application_id: Some(id), ..Application::new(customer, false) };
+    let applications: Vec<_> = customers.iter().zip(ids.iter().map(String::as_str)).map(apply).collect();
+    let mut answers = client.decide_all(&applications[..1000]).await.unwrap();
+    success(consortium.command(&["refresh"]).await);
+    answers.extend(client.decide_all(&applications[1000..]).await.unwrap());
+    let defaults = |at: usize| consortium.world.defaults(at as u64);
+    let rows: String = (0..1500).map(|at| format!("7,{},{}\n", ids[at], u8::from(defaults(at)))).collect();
+    fs::write(&file, format!("customer_id,application_id,default\n{rows}7,A-1500,\n7,never sent,1\n"))
+        .unwrap();
+
+    let command = ["monitor", "--outcomes", text(&file), "--out", text(&page), "--json"];
+    let monitor =
+        async || serde_json::from_slice::<Monitoring>(&consortium.command(&command).await.stdout).ok();
+    eventually("the decisions are in the store", async || {
+        monitor().await.is_some_and(|it| it.unmatched_outcomes == 1 && count(&it, None) >= 2000)
+    })
+    .await;
+    let monitoring = monitor().await.unwrap();
+    assert_eq!(count(&monitoring, None), 2000);
+    assert_eq!(
+        count(&monitoring, Some("refer")),
+        answers.iter().filter(|it| it.action == Action::Refer).count() as u64
+    );
+    let outcomes = monitoring.outcomes.unwrap();
+    let predicted = answers[..1500].iter().map(|answer| answer.risk.unwrap()).sum::<f64>() / 1500.0;
+    assert_eq!(outcomes.default_rate, (0..1500).filter(|&at| defaults(at)).count() as f64 / 1500.0);
+    assert!((outcomes.predicted_rate - predicted).abs() < 1e-9, "{outcomes:?}");
+    let month = monitoring.months.values().max_by_key(|month| month.answers).unwrap();
+    assert!(month.without_baseline == 0 && month.drift.unwrap() < 0.1, "{month:?}");
+    assert!(fs::read_to_string(&page).unwrap().contains("1 outcomes are left out"));
+    assert!(consortium.cluster.store("bank").join("baselines/1").exists());
+
+    fs::write(&groups, format!("customer_id,band\n{},young\n", customers[0])).unwrap();
+    let fairness: Value = consortium.json(&["review", "fairness", "--groups", text(&groups)]).await;
+    assert_eq!(fairness["applications"], 2000);
+
+    fs::write(&file, "application_id,default\nA-1,0\nA-1,1\n").unwrap();
+    assert_fails_naming(
+        consortium.command(&command).await,
+        &["outcomes.csv", "`application_id`", "duplicate"],
+    );
+    fs::write(&file, "customer_id,default\n7,0\n").unwrap();
+    assert_fails_naming(consortium.command(&command).await, &["no `application_id` column"]);
+}
+
+/// The answers of all months, or only those with one action.
+fn count(monitoring: &Monitoring, action: Option<&str>) -> u64 {
+    monitoring.months.values().map(|month| action.map_or(month.answers, |action| month.actions[action])).sum()
+}
