@@ -2,6 +2,7 @@
 //! They share what is in the [`ledger`], and an [`operator`] gives its orders there too.
 
 pub mod ledger;
+pub mod models;
 pub mod operator;
 pub mod reports;
 pub mod traffic;

@@ -112,6 +112,7 @@ impl Attempt<'_> {
 
     async fn announce(&self) -> Result<Ending, RunError> {
         let publication = self.sign().await?;
+        self.leader.with_store(|| control::models::keep(self.leader.hub.store(), &publication)).await;
         let announce = move |record: &mut Record| {
             record.run_mut().reach(Stage::Rollout, clock::unix_ms());
             record.announce(publication);

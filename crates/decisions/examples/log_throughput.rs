@@ -132,6 +132,7 @@ fn decision<'a>(customer_id: &'a str, application_id: &'a str, random: u64) -> D
         application: Default::default(),
         incomplete: false,
         out_of_range: false,
+        contributions: &[0; 35],
     }
 }
 

@@ -6,7 +6,8 @@ use arrow_array::{
     Array, ArrayRef, BooleanArray, Float64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
     UInt64Array,
     builder::{
-        ArrayBuilder, BooleanBuilder, Float64Builder, ListBuilder, MapBuilder, StringBuilder, StructBuilder,
+        ArrayBuilder, BinaryBuilder, BooleanBuilder, Float64Builder, ListBuilder, MapBuilder, StringBuilder,
+        StructBuilder,
     },
     cast::AsArray,
 };
@@ -25,6 +26,7 @@ use crate::stream::{Origin, Stream};
 
 pub const CUSTOMER_ID: &str = "customer_id";
 pub const APPLICATION_ID: &str = "application_id";
+const CONTRIBUTIONS: &str = "contributions";
 
 /// One answer, in the words that its client read.
 ///
@@ -66,6 +68,9 @@ pub struct Decision<'a> {
     pub out_of_range: bool,
     #[serde(default)]
     pub withdrawn: MemberSet,
+    /// The values that the answer was made from: each member's, in the charter's order. A refusal has none.
+    #[serde(default, borrow, with = "serde_bytes")]
+    pub contributions: &'a [u8],
 }
 
 /// Consecutive decisions of one stream, with the time of each.
@@ -132,6 +137,9 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         applications.append(!decision.application.is_empty())?;
     }
 
+    let contributions =
+        column(decisions, BinaryBuilder::new(), |bytes, decision| bytes.append_value(decision.contributions));
+
     let (required, nullable) = (false, true);
     RecordBatch::try_from_iter_with_nullable([
         ("time", Arc::new(times) as ArrayRef, required),
@@ -154,6 +162,7 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         ("within_grace", graces, required),
         ("alerts", alerts, required),
         ("reason", words(|decision| decision.reason), nullable),
+        (CONTRIBUTIONS, contributions, required),
     ])
 }
 
@@ -227,8 +236,17 @@ pub fn properties() -> WriterProperties {
         .set_column_statistics_enabled(path("time"), EnabledStatistics::Chunk)
         .set_column_encoding(path("time"), Encoding::DELTA_BINARY_PACKED)
         .set_column_encoding(path("sequence"), Encoding::DELTA_BINARY_PACKED);
-    ["time", "sequence", APPLICATION_ID, CUSTOMER_ID, "risk", "risk_bounds.list.item", "offer.risk"]
-        .into_iter()
-        .fold(properties, |properties, name| properties.set_column_dictionary_enabled(path(name), false))
-        .build()
+    [
+        "time",
+        "sequence",
+        APPLICATION_ID,
+        CUSTOMER_ID,
+        "risk",
+        "risk_bounds.list.item",
+        "offer.risk",
+        CONTRIBUTIONS,
+    ]
+    .into_iter()
+    .fold(properties, |properties, name| properties.set_column_dictionary_enabled(path(name), false))
+    .build()
 }

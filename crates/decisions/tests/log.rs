@@ -130,6 +130,7 @@ fn decision(customer_id: &str) -> Decision<'_> {
         application: Default::default(),
         incomplete: false,
         out_of_range: false,
+        contributions: &[],
     }
 }
 

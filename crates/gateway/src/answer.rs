@@ -33,6 +33,8 @@ pub struct Answer {
     pub advice: Option<Advice>,
     pub missing: MemberSet,
     pub alerts: Alerts,
+    /// What the members sealed for this customer, side by side. It goes to the log, and not to the client.
+    pub contributions: Vec<u8>,
     /// Present if the client asked.
     pub explanation: Option<Box<Explanation>>,
     pub receipt: Option<Box<Receipt>>,
@@ -112,6 +114,7 @@ impl Answer {
             advice: None,
             missing: MemberSet::EMPTY,
             alerts: Alerts::default(),
+            contributions: Vec::new(),
             explanation: None,
             receipt: None,
         }
@@ -205,6 +208,7 @@ impl Answer {
             incomplete: self.alerts.incomplete,
             out_of_range: self.alerts.out_of_range,
             withdrawn: self.alerts.withdrawn,
+            contributions: &self.contributions,
         })
     }
 

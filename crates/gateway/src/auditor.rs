@@ -1,9 +1,10 @@
-//! Working an answer out again from its receipt.
+//! Working an answer out again from its receipt or from its record in the log.
 
 use bundle::{Proven, Receipt, Unproven};
-use charter::{Charter, CustomerId, Digest, FieldValues, MemberSet};
+use charter::{Charter, CustomerId, Digest, FieldValues, Version};
 use model::{
     Heads, Layout, WeightsError,
+    alerts::Alerts,
     scoring::{Case, Recipe},
 };
 use serde::Deserialize;
@@ -28,7 +29,9 @@ pub enum Forgery {
     #[error("its version was made under another charter; give the one whose digest is {0}")]
     OtherCharter(Digest),
     #[error("its version has other heads; `tribunal heads --version {0}` writes them")]
-    OtherHeads(charter::Version),
+    OtherHeads(Version),
+    #[error("its contributions do not fit its version")]
+    Contributions,
     #[error("no answer is given while two members are missing")]
     TooFewMembers,
     #[error("its `{field}` is {stated}, but should be {due}")]
@@ -51,40 +54,7 @@ impl Auditor {
     /// the record of that.
     pub fn verify(&self, mut stated: Map<String, Value>) -> Result<(), Forgery> {
         let receipt = Receipt::deserialize(stated.remove("receipt").unwrap_or_default())?;
-        let customer = stated.get("customer_id").and_then(Value::as_str).and_then(|id| id.parse().ok());
-        let customer =
-            customer.ok_or_else(|| <serde_json::Error as serde::de::Error>::missing_field("customer_id"))?;
-        let missing = stated.get("missing").and_then(Value::as_array).into_iter().flatten();
-        let missing = missing.filter_map(|name| self.charter.member(name.as_str()?)).collect();
-        let recently_present = stated.contains_key("within_grace");
-        // No member signs the terms. The answer must be the one that is due for those that it states.
-        let application =
-            FieldValues::new(&self.charter, |name| stated.get("application")?.get(name)?.as_f64());
-        let mut answer = self.recompute((customer, application), missing, recently_present, &receipt)?;
-        // The client chose it, and no member signed it.
-        answer.application_id = stated.get("application_id").and_then(Value::as_str).map(str::to_owned);
-
-        let terms =
-            Terms { version: receipt.publication.version, charter: &self.charter, layout: &self.layout };
-        let due = Map::deserialize(serde_json::to_value(answer.under(Some(terms)))?)?;
-        match due.keys().chain(stated.keys()).find(|&field| due.get(field) != stated.get(field)) {
-            None => Ok(()),
-            Some(field) => {
-                let [stated, due] =
-                    [&stated, &due].map(|answer| answer.get(field).cloned().unwrap_or_default());
-                Err(Forgery::Misstated { field: field.clone(), stated, due })
-            }
-        }
-    }
-
-    fn recompute(
-        &self,
-        (customer, application): (CustomerId, FieldValues),
-        missing: MemberSet,
-        recently_present: bool,
-        receipt: &Receipt,
-    ) -> Result<Answer, Forgery> {
-        let Proven { embeddings, alerts } = receipt.verify(&self.charter, customer)?;
+        let Proven { embeddings, alerts } = receipt.verify(&self.charter, customer(&stated)?)?;
         let (publication, manifest) = (&receipt.publication, &receipt.publication.manifest);
         if manifest.contents.charter != self.charter.digest() {
             return Err(Forgery::OtherCharter(manifest.contents.charter));
@@ -92,11 +62,83 @@ impl Auditor {
         if publication.heads.digest != self.heads_digest {
             return Err(Forgery::OtherHeads(publication.version));
         }
+        let due = self.recompute(publication.version, &stated, &embeddings, alerts)?;
+        compare(due.keys().chain(stated.keys()).map(String::as_str), &stated, &due)
+    }
 
-        let fields = application.of(&self.charter);
-        let case = Case { embeddings: &embeddings, alerts, fields, missing, recently_present };
+    /// Gives the answer that a record of the log stands for, with its explanation, unless the record's
+    /// outcome does not follow from its inputs. Those are the bank's own word, and nothing proves them.
+    pub fn recompute_logged(&self, version: Version, record: &Map<String, Value>) -> Result<Value, Forgery> {
+        let bytes: Vec<u8> = hex::deserialize(record.get("contributions").unwrap_or(&Value::Null))?;
+        let mut rest = &bytes[..];
+        let embeddings =
+            self.charter.everyone().iter().map(|it| rest.split_off(..self.layout.embedding_bytes(it)));
+        let embeddings = embeddings.collect::<Option<Vec<_>>>().ok_or(Forgery::Contributions)?;
+
+        let of_kind = |kind: &'static str| {
+            record
+                .get("alerts")
+                .and_then(Value::as_array)
+                .into_iter()
+                .flatten()
+                .filter(move |it| it["kind"] == kind)
+        };
+        let named =
+            |kind| of_kind(kind).filter_map(|it| self.charter.member(it["member"].as_str()?)).collect();
+        let alerts = Alerts {
+            replay: named("replay"),
+            anomaly: named("anomaly"),
+            no_record: of_kind("no_record").next().is_some(),
+            withdrawn: named("no_record"),
+            ..Alerts::default()
+        };
+        let due = self.recompute(version, record, &embeddings, alerts)?;
+        let outcome =
+            ["status", "prediction", "action", "risk", "risk_bounds", "offer", "could_flip", "alerts"];
+        compare(outcome, record, &due)?;
+        Ok(due.into())
+    }
+
+    fn recompute(
+        &self,
+        version: Version,
+        stated: &Map<String, Value>,
+        embeddings: &[&[u8]],
+        alerts: Alerts,
+    ) -> Result<Map<String, Value>, Forgery> {
+        let missing = stated.get("missing").and_then(Value::as_array).into_iter().flatten();
+        let missing = missing.filter_map(|name| self.charter.member(name.as_str()?)).collect();
+        let recently_present = stated.get("within_grace") == Some(&Value::Bool(true));
+        // No member signs the terms. The answer must be the one that is due for those that it states.
+        let application =
+            FieldValues::new(&self.charter, |name| stated.get("application")?.get(name)?.as_f64());
+        // The client chose it, and no member signed it.
+        let application_id = stated.get("application_id").and_then(Value::as_str).map(str::to_owned);
+
+        let case =
+            Case { embeddings, alerts, fields: application.of(&self.charter), missing, recently_present };
         let ruling =
             Recipe::of(&self.charter).apply(&self.heads, &case, true).ok_or(Forgery::TooFewMembers)?;
-        Ok(Answer { application, missing, ..Answer::ruled(customer, Some(ruling)) })
+        let answer =
+            Answer { application_id, application, missing, ..Answer::ruled(customer(stated)?, Some(ruling)) };
+        let terms = Terms { version, charter: &self.charter, layout: &self.layout };
+        Ok(Map::deserialize(serde_json::to_value(answer.under(Some(terms)))?)?)
     }
+}
+
+fn customer(stated: &Map<String, Value>) -> Result<CustomerId, serde_json::Error> {
+    let customer = stated.get("customer_id").and_then(Value::as_str).and_then(|id| id.parse().ok());
+    customer.ok_or_else(|| serde::de::Error::missing_field("customer_id"))
+}
+
+fn compare<'a>(
+    fields: impl IntoIterator<Item = &'a str>,
+    stated: &Map<String, Value>,
+    due: &Map<String, Value>,
+) -> Result<(), Forgery> {
+    let Some(field) = fields.into_iter().find(|&field| due.get(field) != stated.get(field)) else {
+        return Ok(());
+    };
+    let [stated, due] = [stated, due].map(|answer| answer.get(field).cloned().unwrap_or_default());
+    Err(Forgery::Misstated { field: field.into(), stated, due })
 }

@@ -42,6 +42,7 @@ impl Scorer {
         let (embeddings, fields) = (&bundle.embeddings(row), application.of(&bundle.charter));
         let case = Case { embeddings, alerts: bundle.alerts(row), fields, missing, recently_present };
         let ruling = bundle.recipe.apply(&bundle.heads, &case, explain);
-        Answer { version, application, missing, ..Answer::ruled(customer, ruling) }
+        let contributions = if ruling.is_some() { embeddings.concat() } else { Vec::new() };
+        Answer { version, application, missing, contributions, ..Answer::ruled(customer, ruling) }
     }
 }

@@ -27,6 +27,9 @@ pub struct Notice {
     pub grade: Grade,
     /// Greatest first. There are fewer than four if fewer count against the customer.
     pub reasons: Vec<Reason>,
+    /// Every column's effect, for grouping them into reason codes.
+    #[serde(skip)]
+    pub effects: Vec<(String, f32)>,
 }
 
 #[derive(Debug, Serialize)]
@@ -45,8 +48,12 @@ impl Grader {
         let notice = |customer: &CustomerId| {
             let record =
                 records.get(customer).with_context(|| format!("the table has no customer {customer}"))?;
-            let (grade, reasons) = (self.grades(&record.cells)[0], self.reasons(record, &peers));
-            Ok(Notice { customer_id: customer.to_string(), grade, reasons })
+            let (grade, mut reasons) = (self.grades(&record.cells)[0], self.reasons(record, &peers));
+            let effects = reasons.iter().map(|reason| (reason.column.clone(), reason.log_odds)).collect();
+            reasons.retain(|reason| reason.log_odds > NEGLIGIBLE_LOG_ODDS);
+            reasons.sort_by(|a, b| b.log_odds.total_cmp(&a.log_odds));
+            reasons.truncate(REASONS);
+            Ok(Notice { customer_id: customer.to_string(), grade, reasons, effects })
         };
         customers.iter().map(notice).collect()
     }
@@ -65,10 +72,6 @@ impl Grader {
                 log_odds: falls.iter().sum::<f32>() / falls.len() as f32,
             }
         };
-        let mut reasons: Vec<_> = self.preprocessing.columns().enumerate().map(reason).collect();
-        reasons.retain(|reason| reason.log_odds > NEGLIGIBLE_LOG_ODDS);
-        reasons.sort_by(|a, b| b.log_odds.total_cmp(&a.log_odds));
-        reasons.truncate(REASONS);
-        reasons
+        self.preprocessing.columns().enumerate().map(reason).collect()
     }
 }

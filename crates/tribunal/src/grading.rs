@@ -157,7 +157,7 @@ impl Reasons {
     fn run(self) -> anyhow::Result<()> {
         let notices = read_grader(&self.grader)?.notices(&Source::at(&self.raw.table)?, &self.customers)?;
         let mut text = String::new();
-        for Notice { customer_id, grade, reasons } in &notices {
+        for Notice { customer_id, grade, reasons, .. } in &notices {
             let grade = grade.map_or("no record, and so no grade".into(), |grade| format!("grade {grade}"));
             writeln!(text, "Customer {customer_id} has {grade}.")?;
             for Reason { column, value, log_odds } in reasons {
@@ -168,7 +168,7 @@ impl Reasons {
     }
 }
 
-fn read_grader(file: &Path) -> anyhow::Result<Grader> {
+pub fn read_grader(file: &Path) -> anyhow::Result<Grader> {
     let json = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
     Grader::from_json(&json)
         .with_context(|| format!("{} is not what `tribunal grade fit` writes", file.display()))

@@ -7,6 +7,7 @@ use data::{CustomerList, Roster};
 use model::{Heads, Layout};
 
 use super::Operator;
+use crate::models;
 
 const NO_VERSION: &str = "no version is served yet; run `tribunal train`";
 
@@ -60,29 +61,24 @@ impl Operator {
         Ok(Roster::from_bytes(self.store.load(&bundle::folder(contents.run), contents.roster).await?)?)
     }
 
-    /// The heads of a kept version, or of the served one, for an auditor.
+    /// The heads of any version that was published, or of the served one, for an auditor.
     pub async fn heads(&self, version: Option<Version>) -> anyhow::Result<bytes::Bytes> {
-        let Publication { manifest, heads, .. } = self.kept(version).await?;
-        Ok(self.store.load(&bundle::folder(manifest.contents.run), heads.digest).await?)
+        Ok(models::load(&self.store, self.or_served(version).await?).await?.1)
     }
 
-    /// What a member needs to name its reasons under a kept version, or the served one.
-    pub async fn slopes(&self, version: Option<Version>, member: &str) -> anyhow::Result<Slopes> {
-        let publication = self.kept(version).await?;
+    async fn or_served(&self, version: Option<Version>) -> anyhow::Result<Version> {
+        if let Some(version) = version { Ok(version) } else { self.served_version().await }
+    }
 
-        let (charter, heads) =
-            (self.charter_of(&publication).await?, self.heads(Some(publication.version)).await?);
+    /// What a member needs to name its reasons under any version that was published, or the served one.
+    pub async fn slopes(&self, version: Option<Version>, member: &str) -> anyhow::Result<Slopes> {
+        let version = self.or_served(version).await?;
+        let (charter, heads) = models::load(&self.store, version).await?;
         let id =
             charter.member(member).with_context(|| format!("the charter has no member called {member}"))?;
         let heads = Heads::from_bytes(&Layout::of(&charter), &heads)?;
         let (slopes, typical) = (heads.slopes(id).to_vec(), heads.typical(id).to_vec());
-        Ok(Slopes {
-            member: member.into(),
-            version: publication.version,
-            slopes,
-            typical,
-            charter: charter.to_toml(),
-        })
+        Ok(Slopes { member: member.into(), version, slopes, typical, charter: charter.to_toml() })
     }
 
     /// The charter that a version was made under.

@@ -5,17 +5,20 @@
 //! their peers have. It is worked out on a table's cells, so a column is one thing however many inputs
 //! it becomes.
 
+mod codes;
+
 use anyhow::{Result, bail, ensure};
-use charter::{Charter, CustomerId, Slopes, Version};
+use charter::{Charter, CustomerId, MemberId, Slopes, Version};
 use cluster::{
     blocking,
-    config::{NodeConfig, RoleConfig},
+    config::{NodeConfig, RoleConfig, TrainerConfig},
     store::Store,
 };
 use data::{MISSING, Record, Source};
 use model::{Layout, Towers};
 use serde::{Deserialize, Serialize};
 
+pub use self::codes::{Code, Codebook, Release};
 use crate::archive::Snapshot;
 
 const REASONS: usize = 4;
@@ -37,6 +40,9 @@ pub struct Notice {
     pub no_record: bool,
     /// How the member's file differs from the snapshot that the version sealed, and that this explains.
     pub changed: Option<String>,
+    /// Every column's effect, for a [`Codebook`].
+    #[serde(skip)]
+    pub effects: Vec<(String, f32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,17 +55,8 @@ pub struct Reason {
 
 /// `config` is one of the member's trainers', which need not be running.
 pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<CustomerId>) -> Result<Vec<Notice>> {
-    let RoleConfig::Trainer(trainer) = config.role else {
-        bail!(
-            "{} is not a trainer; give the configuration of one, which names the member's file",
-            config.name
-        )
-    };
-    let (charter, identity) = config.identity.load()?;
-    let (member, signed) = (identity.peer().member, Charter::from_toml(&slopes.charter)?);
-    let name = charter.name(member);
-    ensure!(slopes.member == name, "these slopes are for {}; ask the bank for {name}'s", slopes.member);
-    let snapshot = Snapshot::load(Store::open(&trainer.store)?, member, slopes.version).await?;
+    let (trainer, member, snapshot) = open(config, &slopes).await?;
+    let signed = Charter::from_toml(&slopes.charter)?;
     let towers = snapshot.towers(&signed).await?;
     let values = Layout::of(&signed).embedding_bytes(member);
     ensure!([slopes.slopes.len(), slopes.typical.len()] == [values; 2], "the slopes do not fit the towers");
@@ -81,6 +78,40 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
         customers.iter().zip(sealed).map(notice).collect()
     })
     .await)
+}
+
+/// Fails unless these are the grades that the version sealed. A raw table that gives others would not
+/// explain the decision.
+pub async fn confirm_grades(
+    config: NodeConfig,
+    slopes: &Slopes,
+    grades: Vec<(CustomerId, Option<i8>)>,
+) -> Result<()> {
+    let ((_, _, snapshot), version) = (open(config, slopes).await?, slopes.version);
+    let sample = snapshot.sample(&grades.iter().map(|(it, _)| it.key().prefix()).collect::<Vec<_>>()).await?;
+    for (customer, grade) in grades {
+        ensure!(
+            snapshot.preprocessing.bin_numbers(&[grade.map_or(f64::NAN, f64::from)])
+                == sample.cells_of(customer)?,
+            "version {version} sealed another grade for customer {customer}; give the grader and the table that it was made from"
+        );
+    }
+    Ok(())
+}
+
+async fn open(config: NodeConfig, slopes: &Slopes) -> Result<(TrainerConfig, MemberId, Snapshot)> {
+    let RoleConfig::Trainer(trainer) = config.role else {
+        bail!(
+            "{} is not a trainer; give the configuration of one, which names the member's file",
+            config.name
+        )
+    };
+    let (charter, identity) = config.identity.load()?;
+    let member = identity.peer().member;
+    let name = charter.name(member);
+    ensure!(slopes.member == name, "these slopes are for {}; ask the bank for {name}'s", slopes.member);
+    let snapshot = Snapshot::load(Store::open(&trainer.store)?, member, slopes.version).await?;
+    Ok((trainer, member, snapshot))
 }
 
 struct Scales {
@@ -106,6 +137,9 @@ impl Scales {
             self.push(&self.unrounded, &self.peers.iter().map(with).collect::<Vec<_>>())
         };
         let mut effects: Vec<_> = (0..cells.len()).map(|column| (column, own - swapped(column))).collect();
+        let named =
+            effects.iter().filter(|_| !no_record).map(|&(column, effect)| (names[column].into(), effect));
+        let named = named.collect();
         effects.retain(|&(_, effect)| effect > NEGLIGIBLE_LOG_ODDS && !no_record);
         effects.sort_by(|a, b| b.1.total_cmp(&a.1));
         let reason = |(column, log_odds): (usize, f32)| {
@@ -125,6 +159,7 @@ impl Scales {
             log_odds: self.push(&self.towers, &[cells.to_vec()]),
             reasons: effects.into_iter().take(REASONS).map(reason).collect(),
             no_record,
+            effects: named,
             changed: (!changed.is_empty()).then(|| match record {
                 Some(_) => format!("it now has other values in {}", changed.join(", ")),
                 None => "it no longer has this customer".into(),

@@ -6,6 +6,7 @@ use charter::CustomerId;
 use clap::Args;
 use client::{Answer, Application, Client};
 
+use super::logged::Logged;
 use crate::common::{LoanTerms, Reporting};
 
 /// The characters in a bar, on each side of zero.
@@ -15,9 +16,11 @@ const BAR_WIDTH: usize = 12;
 pub struct Explain {
     #[command(flatten)]
     target: Reporting,
-    /// An ID, such as one that `tribunal export customers` prints
-    #[arg(allow_negative_numbers = true)]
-    customer: CustomerId,
+    /// A customer to score now, such as one that `tribunal export customers` prints
+    #[arg(allow_negative_numbers = true, conflicts_with = "Logged", required_unless_present = "Logged")]
+    customer: Option<CustomerId>,
+    #[command(flatten)]
+    logged: Logged,
     #[command(flatten)]
     terms: LoanTerms,
 }
@@ -25,11 +28,15 @@ pub struct Explain {
 impl Explain {
     pub async fn run(self) -> anyhow::Result<()> {
         let fields = self.terms.fields();
-        let application =
-            Application { application: fields.as_ref(), ..Application::new(self.customer, true) };
+        let Some(customer) = self.customer else {
+            anyhow::ensure!(fields.is_none(), "a logged decision has its own terms; leave out --field");
+            let answer = self.logged.recompute(&self.target.cluster).await?;
+            return self.target.print(&answer, InWords(&answer));
+        };
+        let application = Application { application: fields.as_ref(), ..Application::new(customer, true) };
         let answer = Client::new(self.target.cluster.gateways()?)?.decide(&application).await?;
         if let Some(reason) = &answer.reason {
-            anyhow::bail!("customer {} was refused: {reason}", self.customer);
+            anyhow::bail!("customer {customer} was refused: {reason}");
         }
         self.target.print(&answer, InWords(&answer))
     }

@@ -2,6 +2,8 @@
 
 pub mod decisions;
 mod explain;
+mod logged;
+mod notice;
 pub mod reasons;
 mod scoring;
 
@@ -11,10 +13,13 @@ use clap::Subcommand;
 pub enum Command {
     /// Score customers, and print one answer a line
     Score(scoring::Score),
-    /// Score one customer, and show which members drove the decision
+    /// Show which members drove a decision, new or logged
     Explain(explain::Explain),
     /// At a member: name the four of its own columns that counted most against a customer
     Reasons(reasons::Reasons),
+    /// Put together an adverse-action notice, as one ranked list of reason codes
+    #[command(subcommand)]
+    Notice(notice::Command),
     /// Look up or export the answers that gateways have given
     Decisions(decisions::Decisions),
 }
@@ -25,6 +30,7 @@ impl Command {
             Self::Score(score) => score.run().await,
             Self::Explain(explain) => explain.run().await,
             Self::Reasons(reasons) => reasons.run().await,
+            Self::Notice(notice) => notice.run().await,
             Self::Decisions(decisions) => decisions.run().await,
         }
     }

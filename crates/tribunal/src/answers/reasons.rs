@@ -1,6 +1,9 @@
 //! `tribunal export slopes` at the bank, and `tribunal reasons` at a member.
 
-use std::{fmt, fs, path::PathBuf};
+use std::{
+    fmt, fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
 use charter::{CustomerId, Role, Version};
@@ -18,7 +21,7 @@ pub struct Slopes {
     /// Whom the file is for
     #[arg(long)]
     member: String,
-    /// A version that is still kept [default: the served one]
+    /// Any version that was published [default: the served one]
     #[arg(long)]
     version: Option<Version>,
     /// The JSON file to write
@@ -45,7 +48,7 @@ pub struct Reasons {
     /// Instead, play the bank and every member of a cluster that `up` started
     #[arg(long, conflicts_with = "config")]
     dir: Option<PathBuf>,
-    /// With --dir, a version that is still kept [default: the served one]
+    /// With --dir, a version that the members can still explain [default: the served one]
     #[arg(long, conflicts_with = "config")]
     version: Option<Version>,
     /// Print one JSON object
@@ -74,10 +77,7 @@ impl Reasons {
     /// A trainer's configuration for each member that is asked, and its slopes.
     async fn members(&self) -> anyhow::Result<Vec<(PathBuf, charter::Slopes)>> {
         if let (Some(config), Some(file)) = (&self.config, &self.slopes) {
-            let json = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-            let slopes = serde_json::from_slice(&json)
-                .with_context(|| format!("{} is not what `tribunal export slopes` writes", file.display()))?;
-            return Ok(vec![(config.clone(), slopes)]);
+            return Ok(vec![(config.clone(), read_slopes(file)?)]);
         }
         let target = Target { dir: self.dir.clone().unwrap_or_default() };
         let (cluster, operator) = (LocalCluster::open(&target.dir)?, target.operator()?);
@@ -92,9 +92,17 @@ impl Reasons {
     }
 }
 
+pub fn read_slopes(file: &Path) -> anyhow::Result<charter::Slopes> {
+    let json = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    serde_json::from_slice(&json)
+        .with_context(|| format!("{} is not what `tribunal export slopes` writes", file.display()))
+}
+
 impl fmt::Display for Notices {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for Notice { customer_id, version, member, log_odds, reasons, no_record, changed } in &self.notices {
+        for Notice { customer_id, version, member, log_odds, reasons, no_record, changed, .. } in
+            &self.notices
+        {
             writeln!(
                 f,
                 "{member} on customer {customer_id} in version {version}: {log_odds:+.2} log-odds in all"

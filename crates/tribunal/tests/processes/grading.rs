@@ -82,4 +82,22 @@ async fn a_member_adopts_a_grader_and_then_another_with_no_flood_of_alerts() {
     let notices = json(grade(&ask.collect::<Vec<_>>()).await);
     let worst = notices["notices"].as_array().unwrap().iter().max_by_key(|it| it["grade"].as_i64()).unwrap();
     assert!(both["exposure"][worst["reasons"][0]["column"].as_str().unwrap()].is_number(), "{worst}");
+
+    // Its codes are for raw columns, and only from the grader whose grades were sealed.
+    let [slopes, codes] = ["slopes.json", "codes.toml"].map(|name| consortium.cluster.dir.join(name));
+    success(consortium.command(&["export", "slopes", "--member", "telecom", "--out", text(&slopes)]).await);
+    let column = &worst["reasons"][0]["column"];
+    let book = format!(
+        "reason = [{{ code = 'A', text = '', columns = [{column}] }}, {{ code = 'B', text = '', columns = ['*'] }}]"
+    );
+    fs::write(&codes, book).unwrap();
+    let config = text(&consortium.cluster.node("telecom-trainer-0").unwrap().config);
+    let release = async |grader: &str, customers: &[&str]| {
+        let files = ["--config", config, "--slopes", text(&slopes), "--codes", text(&codes), "--table", &raw];
+        tribunal(&[&["notice", "release", "--grader", grader], &files[..], customers].concat()).await
+    };
+    let released = json(release(&second, &[worst["customer_id"].as_str().unwrap()]).await);
+    assert!(released["codes"].as_array().unwrap().iter().any(|it| it["code"] == "A"), "{released}");
+    let everyone: Vec<_> = customers.iter().map(String::as_str).collect();
+    assert_fails_naming(release(&first, &everyone).await, &["sealed another grade"]);
 }

@@ -1,10 +1,11 @@
 //! What can be learned of a decision afterwards. The checks share one small cluster.
 
 mod drivers;
+mod notices;
 mod planted;
 mod reasons;
 
-use self::planted::Planted;
+use self::planted::{Customer, Planted};
 use crate::support::{Consortium, small_world, success};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -16,10 +17,18 @@ async fn decisions_are_traced_to_their_members_and_columns() {
         planted.write(&settings.data);
     })
     .await;
-    for command in ["train", "refresh", "refresh", "refresh"] {
-        success(consortium.command(&[command]).await);
+    consortium.train().await;
+    let told = notices::apply(&consortium, planted.worst()[0]).await;
+    let reformed =
+        |it: &Customer| Customer { late_bills: 0, tenure: 99, plan: "family", has_address: true, ..*it };
+    let mut later = Planted(planted.0.clone());
+    later.0.iter_mut().filter(|it| it.causes() == 4).for_each(|it| *it = reformed(it));
+    for data in [&later, &planted, &planted] {
+        data.write(&consortium.settings.data);
+        success(consortium.command(&["refresh"]).await);
     }
     reasons::agree_with_the_drivers(&consortium, &planted).await;
+    notices::check(&consortium, &planted, &told).await;
     reasons::check(&consortium, &planted).await;
     drivers::check(&consortium, &planted).await;
 }

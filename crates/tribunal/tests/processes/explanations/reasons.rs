@@ -75,7 +75,7 @@ pub async fn check(consortium: &Consortium, planted: &Planted) {
     assert_eq!((everyones.notices.len(), &everyones.notices[0]), (5, before));
     assert_fails_naming(ask("payroll-trainer-0", &ids).await, &["for telecom"]);
     assert_fails_naming(ask("telecom-trainer-0", &["987654321"]).await, &["987654321", "roster"]);
-    assert_fails_naming(consortium.command(&["reasons", "--version", "1", ids[0]]).await, &["not kept"]);
+    assert_fails_naming(consortium.command(&["reasons", "--version", "9", ids[0]]).await, &["no version 9"]);
 
     let mut reformed = Planted(planted.0.clone());
     *reformed.0.iter_mut().find(|customer| customer.id == worst[0].id).unwrap() =

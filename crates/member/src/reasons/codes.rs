@@ -1,0 +1,94 @@
+//! Reason codes: what a member is willing to tell the bank about why it counted against a customer.
+
+use anyhow::{Context, Result, ensure};
+use charter::{CustomerId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{NEGLIGIBLE_LOG_ODDS, REASONS};
+
+/// A member's own grouping of its columns, as it writes that in TOML.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Codebook {
+    #[serde(rename = "reason")]
+    groups: Vec<Group>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Group {
+    code: String,
+    text: String,
+    /// A name that ends in `*` stands for all that begin so. A column belongs to the first group that lists it.
+    columns: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Code {
+    pub code: String,
+    pub text: String,
+}
+
+/// All that crosses to the bank for one decision. It has no value, no column's name, and no effect either,
+/// since an effect is a fine-grained function of a value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Release {
+    pub member: String,
+    pub customer_id: CustomerId,
+    pub version: Version,
+    /// Greatest first.
+    pub codes: Vec<Code>,
+}
+
+impl Codebook {
+    /// The codes whose columns together counted most against a customer. Takes every column's effect.
+    pub fn rank(&self, effects: &[(String, f32)]) -> Result<Vec<Code>> {
+        let mut totals: Vec<_> = self.groups.iter().map(|group| (group, 0.0)).collect();
+        for (at, Group { code, .. }) in self.groups.iter().enumerate() {
+            ensure!(
+                self.groups[..at].iter().all(|it| it.code != *code),
+                "the code {code} is there twice; merge the two"
+            );
+        }
+        for (column, effect) in effects {
+            let total = totals.iter_mut().find(|(group, _)| group.has(column));
+            let advice = || format!("the column `{column}` has no code; list it, or end with a code for `*`");
+            total.with_context(advice)?.1 += effect;
+        }
+        totals.retain(|&(_, total)| total > NEGLIGIBLE_LOG_ODDS);
+        totals.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let code = |(group, _): (&Group, f32)| Code { code: group.code.clone(), text: group.text.clone() };
+        Ok(totals.into_iter().take(REASONS).map(code).collect())
+    }
+}
+
+impl Group {
+    fn has(&self, column: &str) -> bool {
+        self.columns
+            .iter()
+            .any(|name| name.strip_suffix('*').map_or(name == column, |it| column.starts_with(it)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_code_counts_for_all_its_columns_together_and_no_column_may_lack_one() {
+        let group = |code: &str, column: &str| Group {
+            code: code.into(),
+            text: String::new(),
+            columns: vec![column.into()],
+        };
+        let mut book =
+            Codebook { groups: vec![group("age", "tenure"), group("late", "late_*"), group("rest", "*")] };
+        let effects = [("tenure", 0.3), ("late_1", 0.2), ("late_2", 0.2), ("tenure_2", 0.5), ("plan", -0.6)];
+        let effects = effects.map(|(column, effect)| (column.to_owned(), effect));
+        assert!(book.rank(&effects).unwrap().iter().map(|it| &it.code).eq(["late", "age"]));
+        book.groups.pop();
+        assert!(book.rank(&effects).unwrap_err().to_string().contains("`tenure_2` has no code"));
+    }
+}

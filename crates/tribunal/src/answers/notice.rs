@@ -1,0 +1,199 @@
+//! `tribunal notice`: each member releases its reason codes, and the bank ranks them in one list.
+
+use std::{
+    fmt, fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use charter::CustomerId;
+use clap::{Args, Subcommand};
+use client::{Action, Answer};
+use data::Source;
+use member::reasons::{self, Code, Codebook, Release};
+use serde::Serialize;
+
+use super::{logged::Logged, reasons::read_slopes};
+use crate::{
+    common::{Reporting, enter_node},
+    grading::read_grader,
+};
+
+/// A member's words go into a letter, and it may be hostile.
+const MAX_WORDS_CHARS: usize = 200;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// At a member: print its reason codes for some customers, with no values, to hand to the bank
+    Release(Releasing),
+    /// At the bank: rank the reasons for a logged decision, from the codes that members have released
+    Write(Writing),
+}
+
+#[derive(Args)]
+pub struct Releasing {
+    /// The configuration of one of this member's trainers
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// What the bank wrote with `tribunal export slopes`, for this member and the decision's version
+    #[arg(long, value_name = "FILE")]
+    slopes: PathBuf,
+    /// A TOML file with a [[reason]] for each code, which has its `code`, `text` and `columns`
+    #[arg(long, value_name = "FILE")]
+    codes: PathBuf,
+    /// For a member that grades: the grader that was in use
+    #[arg(long, requires = "table")]
+    grader: Option<PathBuf>,
+    /// For a member that grades: the raw table that the version's grades were made from
+    #[arg(long, value_name = "FILE", requires = "grader")]
+    table: Option<PathBuf>,
+    #[arg(required = true, value_name = "CUSTOMER", allow_negative_numbers = true)]
+    customers: Vec<CustomerId>,
+}
+
+#[derive(Args)]
+pub struct Writing {
+    #[command(flatten)]
+    target: Reporting,
+    #[command(flatten)]
+    decision: Logged,
+    /// How many reasons to give at most
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    most: usize,
+    /// What members printed with `tribunal notice release`. A file may cover many customers
+    #[arg(value_name = "RELEASE")]
+    releases: Vec<PathBuf>,
+}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Release(releasing) => releasing.run().await,
+            Self::Write(writing) => writing.run().await,
+        }
+    }
+}
+
+impl Releasing {
+    async fn run(self) -> anyhow::Result<()> {
+        let (codebook, slopes) =
+            (cluster::config::read::<Codebook>(&self.codes)?, read_slopes(&self.slopes)?);
+        let (member, version) = (slopes.member.clone(), slopes.version);
+        let effects: Vec<_> = if let Some((grader, table)) = self.grader.as_ref().zip(self.table.as_ref()) {
+            let notices = read_grader(grader)?.notices(&Source::at(table)?, &self.customers)?;
+            let grades = self.customers.iter().copied().zip(notices.iter().map(|notice| notice.grade));
+            reasons::confirm_grades(enter_node(&self.config)?, &slopes, grades.collect()).await?;
+            notices.into_iter().map(|notice| notice.effects).collect()
+        } else {
+            let notices = reasons::notices(enter_node(&self.config)?, slopes, self.customers.clone()).await?;
+            notices.into_iter().map(|notice| notice.effects).collect()
+        };
+        for (customer_id, effects) in self.customers.into_iter().zip(effects) {
+            let release =
+                Release { member: member.clone(), customer_id, version, codes: codebook.rank(&effects)? };
+            writeln!(io::stdout(), "{}", serde_json::to_string(&release)?)?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Serialize)]
+struct Notice {
+    customer_id: String,
+    version: Option<u64>,
+    action: Action,
+    reasons: Vec<Reason>,
+}
+
+#[derive(Serialize)]
+struct Reason {
+    /// None for a term of the loan.
+    member: Option<String>,
+    /// None unless the member released one.
+    code: Option<String>,
+    text: String,
+}
+
+impl Writing {
+    async fn run(self) -> anyhow::Result<()> {
+        let answer = self.decision.recompute(&self.target.cluster).await?;
+        let mut releases = Vec::<Release>::new();
+        for file in &self.releases {
+            let release = release_for(&answer, file)?;
+            let member = cluster::quote(release.member.clone());
+            let is_member = answer.drivers.iter().flatten().any(|driver| driver.member == release.member);
+            ensure!(is_member, "{} is from {member}, which is no member", file.display());
+            ensure!(
+                releases.iter().all(|it| it.member != release.member),
+                "two files say that they are from {member}"
+            );
+            releases.push(release);
+        }
+        let reasons = rank(&answer, &releases).into_iter().take(self.most).collect();
+        let Answer { customer_id, version, action, .. } = answer;
+        let notice = Notice { customer_id, version, action, reasons };
+        self.target.print(&notice, &notice)
+    }
+}
+
+fn release_for(answer: &Answer, file: &Path) -> anyhow::Result<Release> {
+    let json = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let releases: Result<Vec<Release>, _> = serde_json::Deserializer::from_slice(&json).into_iter().collect();
+    let releases = releases
+        .with_context(|| format!("{} is not what `tribunal notice release` prints", file.display()))?;
+    let (customer, version) = (&answer.customer_id, answer.version.unwrap_or_default());
+    let release =
+        releases.into_iter().find(|it| it.customer_id.as_str() == customer && it.version.0 == version);
+    release.with_context(|| {
+        format!("{} has no codes for customer {customer} in version {version}", file.display())
+    })
+}
+
+/// Members give an order and no sizes. So a member's nth code weighs an nth of that member's driver, as
+/// in D'Hondt's method, and no member can promote its own codes by what it releases.
+fn rank(answer: &Answer, releases: &[Release]) -> Vec<Reason> {
+    let words =
+        |text: &str| text.chars().filter(|it| !it.is_control()).take(MAX_WORDS_CHARS).collect::<String>();
+    let mut weighed = Vec::new();
+    for driver in answer.field_drivers.iter().flatten() {
+        let text = format!("The {} that was asked for", driver.field);
+        weighed.push((driver.log_odds, Reason { member: None, code: None, text }));
+    }
+    for driver in answer.drivers.iter().flatten() {
+        let reason = |code, text| Reason { member: Some(driver.member.clone()), code, text };
+        let codes = releases.iter().find(|it| it.member == driver.member).map_or(&[][..], |it| &it.codes);
+        if codes.is_empty() {
+            weighed.push((driver.log_odds, reason(None, format!("Information from {}", driver.member))));
+        }
+        for (nth, Code { code, text }) in (1..).zip(codes) {
+            weighed.push((driver.log_odds / f64::from(nth), reason(Some(words(code)), words(text))));
+        }
+    }
+    weighed.retain(|&(weight, _)| weight > 0.0);
+    weighed.sort_by(|a, b| b.0.total_cmp(&a.0));
+    weighed.into_iter().map(|(_, reason)| reason).collect()
+}
+
+impl fmt::Display for Notice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "customer {}, version {}: {}",
+            self.customer_id,
+            self.version.unwrap_or_default(),
+            self.action
+        )?;
+        for (nth, reason) in (1..).zip(&self.reasons) {
+            match (&reason.member, &reason.code) {
+                (Some(member), Some(code)) => writeln!(f, "{nth}. {} ({member}, {code})", reason.text)?,
+                (Some(_), None) => writeln!(f, "{nth}. {} (it has released no code)", reason.text)?,
+                (None, _) => writeln!(f, "{nth}. {}", reason.text)?,
+            }
+        }
+        if self.reasons.is_empty() {
+            writeln!(f, "No member's data, and no term of the loan, counted against this customer.")?;
+        }
+        Ok(())
+    }
+}
