@@ -8,7 +8,10 @@ use std::{
     time::Duration,
 };
 
-use cluster::quota::{Breaches, Exceeded, Rate, Resource, TokenBucket};
+use cluster::{
+    net::Owner,
+    quota::{Breaches, Exceeded, Rate, Resource, TokenBucket},
+};
 use tokio::sync::Semaphore;
 
 use crate::limits::{APPLICATIONS, BUFFER_BYTES_PER_TOKEN, LOG_BYTES, OVERHEAD_BYTES, RECEIPTS, REPORTS};
@@ -26,7 +29,7 @@ pub struct Account {
     /// Accounts are numbered from 0, in the order in which they were opened.
     pub number: usize,
     pub name: String,
-    pub breaches: Arc<Breaches>,
+    pub owner: Arc<Owner>,
     pub buffer_bytes: Semaphore,
     workers: Semaphore,
     buckets: Mutex<Buckets>,
@@ -44,7 +47,7 @@ impl Account {
         Box::leak(Box::new(Self {
             number,
             name: name.into(),
-            breaches,
+            owner: Owner::new(breaches),
             buffer_bytes: Semaphore::new(BUFFER_BYTES_PER_TOKEN),
             workers: Semaphore::new(workers),
             buckets: Mutex::new(Buckets::new(1.0)),
@@ -61,13 +64,13 @@ impl Account {
     /// Spends the amount, unless the account is already in debt for this resource. To spend 0 only asks.
     pub fn spend(&self, resource: Resource, amount: usize) -> Result<(), Exceeded> {
         let allowed = self.buckets().of(resource).spend(amount);
-        if allowed { Ok(()) } else { Err(self.breaches.record(resource)) }
+        if allowed { Ok(()) } else { Err(self.owner.breaches.record(resource)) }
     }
 
     /// For a cost that has already been incurred. If it leaves a debt, returns how long that will last.
     pub fn charge(&self, resource: Resource, amount: usize) -> Option<Duration> {
         let debt = (amount > 0).then(|| self.buckets().of(resource).charge(amount)).flatten();
-        debt.inspect(|_| drop(self.breaches.record(resource)))
+        debt.inspect(|_| drop(self.owner.breaches.record(resource)))
     }
 
     /// Does a small job here, and a large one on a worker. One token's jobs wait only for each other, and the
@@ -127,7 +130,7 @@ mod tests {
             assert_eq!(account.charge(Resource::LogBytes, 30_000 * 128), None);
             advance(Duration::from_secs(1)).await;
         }
-        assert!(account.breaches.recent().is_empty());
+        assert!(account.owner.breaches.recent().is_empty());
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use std::{
     future::poll_fn,
     pin::pin,
     sync::{
-        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
+        Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::Poll,
@@ -18,7 +18,8 @@ use std::{
 
 use futures::task::AtomicWaker;
 
-use crate::quota::{Breaches, Resource};
+use super::pace::{Owner, Pace};
+use crate::quota::Resource;
 
 /// An HTTP/2 connection can hold about as much memory as this many of HTTP/1.1.
 const MULTIPLEXED_WEIGHT: usize = 32;
@@ -46,8 +47,7 @@ struct Entries {
 pub struct Caller {
     arrival: u64,
     last_heard: AtomicU64,
-    /// The first token that it showed. Without one, it is a stranger.
-    owner: OnceLock<Arc<Breaches>>,
+    pub(super) pace: Pace,
     resting_since: Mutex<Option<Instant>>,
     multiplexed: AtomicBool,
     pub(super) dismissed: Signal,
@@ -82,12 +82,13 @@ impl Signal {
 
 impl Caller {
     /// The caller has proved who it is, and is no longer a stranger.
-    pub fn vouch_for(&self, owner: &Arc<Breaches>) {
-        self.owner.get_or_init(|| owner.clone());
+    pub fn vouch_for(&self, owner: &Arc<Owner>) {
+        self.pace.owner.get_or_init(|| owner.clone());
     }
 
-    pub(super) fn is_stranger(&self) -> bool {
-        self.owner.get().is_none()
+    /// Says that a handler has taken these bytes of a body. They account for their framing too.
+    pub fn note_read(&self, bytes: usize) {
+        self.pace.account_for(bytes + bytes / 16);
     }
 
     /// How long it is since this was last called. The first time, that is for ever.
@@ -117,7 +118,7 @@ impl ConnectionTable {
         let caller = Arc::new(Caller {
             arrival,
             last_heard: arrival.into(),
-            owner: OnceLock::new(),
+            pace: Pace::default(),
             resting_since: Mutex::default(),
             multiplexed: false.into(),
             dismissed: Signal::default(),
@@ -166,7 +167,7 @@ impl Entries {
     fn evict_down_to(&mut self, target: usize, kept_for_strangers: usize) {
         let mut by_owner: HashMap<_, Holding> = HashMap::new();
         for (caller, weight) in self.callers.values() {
-            let owner = caller.owner.get();
+            let owner = caller.pace.owner.get();
             // An unauthenticated connection keeps its place in the order, however much it sends. Otherwise it
             // would outrank a newcomer that is yet to be read.
             let last_heard = owner.map(|_| caller.last_heard.load(Relaxed));
@@ -180,8 +181,8 @@ impl Entries {
             let loser = largest.filter(|it| it.weight > 0 && strangers.weight < kept_for_strangers.max(1));
             let loser = loser.unwrap_or(&mut strangers);
             let Some((_, (caller, weight))) = loser.callers.pop_first() else { break };
-            if let Some(owner) = caller.owner.get().filter(|_| loser.weight > target / 2) {
-                owner.record(Resource::Connections);
+            if let Some(owner) = caller.pace.owner.get().filter(|_| loser.weight > target / 2) {
+                owner.breaches.record(Resource::Connections);
             }
             loser.weight -= weight;
             caller.dismiss();
@@ -200,9 +201,10 @@ struct Holding {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::quota::Breaches;
 
     fn clients(table: &ConnectionTable, count: usize) -> Vec<Arc<Caller>> {
-        let owner = Breaches::unreported("lender");
+        let owner = Owner::new(Breaches::unreported("lender"));
         (0..count).map(|_| table.enter()).inspect(|client| client.vouch_for(&owner)).collect()
     }
 
@@ -244,7 +246,8 @@ mod tests {
         let table = ConnectionTable::new(100, usize::MAX);
         let (idle, hoard) = (clients(&table, 30), clients(&table, 1000));
         assert_eq!(staying(&idle), 30);
-        let is_named = |callers: &[Arc<Caller>]| !callers[0].owner.get().unwrap().recent().is_empty();
+        let is_named =
+            |callers: &[Arc<Caller>]| !callers[0].pace.owner.get().unwrap().breaches.recent().is_empty();
         assert_eq!((is_named(&idle), is_named(&hoard)), (false, true));
     }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod client;
 mod connection_table;
+mod pace;
 mod page;
 mod probe;
 mod public;
@@ -12,6 +13,7 @@ use std::{net::IpAddr, os::fd::AsFd, time::Duration};
 
 pub use client::channel;
 pub use connection_table::Caller;
+pub use pace::Owner;
 pub use page::metrics_page;
 pub use probe::{ProbeReply, probe};
 pub use public::{PublicListener, Site, Tls};

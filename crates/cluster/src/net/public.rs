@@ -1,7 +1,7 @@
 //! HTTP for callers who have no certificate: the gateway's clients, and whoever reads metrics.
 //! Each connection's memory is bounded here, and their number by the [`ConnectionTable`].
 
-use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::Arc};
 
 use axum::{Router, body::Body, response::Response};
 use http::{Request, Version};
@@ -41,10 +41,8 @@ const OWN_DESCRIPTORS: usize = 2048;
 const MAX_HEAD_BYTES: usize = 16 << 10;
 const MAX_STREAMS: u32 = 256;
 const WINDOW_BYTES: u32 = 256 << 10;
-/// A stranger is read at full speed for this many bytes, and then four times more slowly after each as many.
-const STRANGERS_BYTES: usize = 32 << 10;
-/// The time that each of a stranger's bytes takes, at first and at last.
-const STRANGERS_PACE: [Duration; 2] = [Duration::from_nanos(64), Duration::from_micros(128)];
+/// HTTP/2 compresses heads, so that they seldom come near this.
+const USUAL_COMPRESSED_HEAD_BYTES: usize = 1 << 10;
 
 pub struct PublicListener {
     pub socket: TcpListener,
@@ -125,7 +123,8 @@ impl<S: Site> Server<S> {
         let conversation = async {
             let Ok(stream) = TcpStream::from_std(stream) else { return };
             stream.set_nodelay(true).ok();
-            let stream = MeteredSocket::paced_by(stream, Box::new(pace_while_a_stranger(caller.clone())));
+            let paced = caller.clone();
+            let stream = MeteredSocket::paced_by(stream, Box::new(move |bytes| paced.pace.charge(bytes)));
             let Some(tls) = &self.tls else { return self.converse(stream, &caller).await };
             let handshake = AbortOnDropHandle::new(tls.runtime.spawn(tls.acceptor.accept(stream)));
             // Boxed, or every plain connection would carry the room for TLS.
@@ -148,7 +147,9 @@ impl<S: Site> Server<S> {
         // Each request counts a reference to this, rather than to the site, which all threads would fight over.
         let connection = Arc::new((self.site.clone(), caller.clone()));
         let service = service_fn(|request: Request<Incoming>| {
-            self.table.hear(caller, request.version() == Version::HTTP_2);
+            let multiplexed = request.version() == Version::HTTP_2;
+            self.table.hear(caller, multiplexed);
+            caller.pace.account_for(if multiplexed { USUAL_COMPRESSED_HEAD_BYTES } else { MAX_HEAD_BYTES });
             let connection = connection.clone();
             async move {
                 let (site, caller) = &*connection;
@@ -160,33 +161,5 @@ impl<S: Site> Server<S> {
             connection.as_mut().graceful_shutdown();
             connection.await.ok();
         }
-    }
-}
-
-/// HTTP/2 has frames that belong to no request, such as pings, so only counting bytes stops a flood of them.
-/// The first pauses are short, because a client's token may have come already and be waiting to be looked at.
-fn pace_while_a_stranger(caller: Arc<Caller>) -> impl FnMut(usize) -> Option<Duration> {
-    let ([first, last], mut seen) = (STRANGERS_PACE, 0);
-    move |bytes| {
-        seen += bytes;
-        let slowdowns = (seen / STRANGERS_BYTES).checked_sub(1).filter(|_| caller.is_stranger())?;
-        Some(last.min(first * 4_u32.pow(slowdowns.min(8) as u32)) * bytes as u32)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::quota::Breaches;
-
-    #[test]
-    fn a_stranger_is_read_ever_more_slowly_until_it_shows_a_token() {
-        let caller = ConnectionTable::new(8, 8).enter();
-        let mut pace = pace_while_a_stranger(caller.clone());
-        let mut time_to_read = |kib| (0..kib).filter_map(|_| pace(1 << 10)).sum::<Duration>();
-        assert!(time_to_read(64) < Duration::from_millis(5));
-        assert!(time_to_read(1024) > Duration::from_secs(60));
-        caller.vouch_for(&Breaches::unreported("lender"));
-        assert_eq!(time_to_read(1024), Duration::ZERO);
     }
 }

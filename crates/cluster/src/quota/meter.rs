@@ -25,7 +25,7 @@ pub(crate) use super::account::Opener;
 use super::{Account, Resource};
 
 /// Is told how many bytes were read. If they were too many, says how long to wait before reading more.
-type Payer = Box<dyn FnMut(usize) -> Option<Duration> + Send + Sync>;
+type Payer = Box<dyn Fn(usize) -> Option<Duration> + Send + Sync>;
 
 /// A socket that stops reading while its peer has sent too much. TCP then holds the sender back,
 /// which costs this node nothing. It lies under TLS and HTTP/2, so it counts their own frames too.
@@ -58,7 +58,7 @@ impl AsyncRead for MeteredSocket {
         }
         let before = buf.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(cx, buf))?;
-        if let Some(payer) = &mut self.payer {
+        if let Some(payer) = &self.payer {
             self.pause = payer(buf.filled().len() - before).map(sleep).map(Box::pin);
         }
         Poll::Ready(Ok(()))

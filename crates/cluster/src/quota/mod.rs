@@ -149,8 +149,9 @@ pub enum Resource {
 }
 
 impl Resource {
-    const OF_TOKENS: [Self; 7] = [
+    const OF_TOKENS: [Self; 8] = [
         Self::Connections,
+        Self::BytesPerSecond,
         Self::Applications,
         Self::LogBytes,
         Self::Receipts,

@@ -72,6 +72,7 @@ async fn read(
         {
             let data = frame.map_err(|_| Rejection::SlowBody)?.into_data().unwrap_or_default();
             seen += data.len();
+            visit.caller.note_read(data.len());
             if seen > max_bytes {
                 let cost = (data.len() / DISCARDED_BYTES_DISCOUNT).max(LEAST_CHUNK_BYTES);
                 visit.account().spend(Resource::Overhead, cost)?;
@@ -99,7 +100,7 @@ impl Share {
     pub fn grow(&mut self, bytes: usize) -> Result<(), Rejection> {
         let permits = u32::try_from(bytes).unwrap_or(u32::MAX);
         let own = self.account.buffer_bytes.try_acquire_many(permits);
-        let own = own.map_err(|_| self.account.breaches.record(Resource::BufferBytes))?;
+        let own = own.map_err(|_| self.account.owner.breaches.record(Resource::BufferBytes))?;
         ALL_BUFFER_BYTES.try_acquire_many(permits).map_err(|_| Rejection::Busy)?.forget();
         own.forget();
         self.bytes += bytes;

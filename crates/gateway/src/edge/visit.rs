@@ -41,7 +41,7 @@ impl Visit {
     /// Makes the request and its connection the token's, if the token is valid.
     pub fn identify(&self, tokens: &Tokens, token: Option<&[u8]>) {
         if let Some(holder) = token.and_then(|token| tokens.holder(token)) {
-            self.caller.vouch_for(&holder.account.breaches);
+            self.caller.vouch_for(&holder.account.owner);
             self.holder.get_or_init(|| holder);
             tracing::Span::current().record("token", &holder.account.name);
         }

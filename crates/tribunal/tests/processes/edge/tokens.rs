@@ -84,6 +84,18 @@ async fn a_token_that_floods_is_refused_and_named_and_another_is_answered() {
         }
     };
     join_all(floods.map(withstand)).await;
+    let mut stream = TcpStream::connect(&gateway.address).await.unwrap();
+    let opening =
+        [H2_PREFACE, &h2_post(1, "/v1/score", &token("receipts").token, &single(customer, false))].concat();
+    stream.write_all(&opening).await.unwrap();
+    let frame_of_no_known_kind = [&[0, 0x40, 0, 99, 0, 0, 0, 0, 0][..], &[0; 0x4000]].concat();
+    let flood = async { while stream.write_all(&frame_of_no_known_kind).await.is_ok() {} };
+    let stray = r#"tribunal_quota_breaches_total{token="receipts greedy",resource="bytes_per_second"}"#;
+    tokio::select! {
+        () = flood => panic!("the gateway hung up"),
+        () = eventually("stray frames are counted", async || gateway.metric(stray).await > Some(0.0)) => {}
+    }
+
     let said = success(consortium.command(&["status"]).await);
     assert!(
         said.contains("token receipts greedy has exceeded its quota of receipts at bank-gateway-0"),
