@@ -26,7 +26,7 @@ use cluster::{
     net::{Caller, Site},
     quota::{Exceeded, Resource},
 };
-use tracing::{Instrument, field::Empty};
+use tracing::Instrument;
 
 use self::{
     reply::json,
@@ -63,8 +63,11 @@ pub struct Api {
 
 impl Site for Api {
     fn respond(&self, request: Request, caller: &Arc<Caller>) -> impl Future<Output = Response> {
-        let span = tracing::debug_span!("request", path = request.uri().path(), token = Empty);
-        self.attend(request, caller).instrument(span)
+        let visit = Arc::new(Visit::new(caller.clone(), &self.edge.tokens));
+        let credentials = request.headers().get(header::AUTHORIZATION);
+        visit.identify(&self.edge.tokens, credentials.and_then(|value| request::token(value.as_bytes())));
+        let span = tracing::debug_span!("request", path = request.uri().path(), token = visit.account().name);
+        self.attend(visit, request).instrument(span)
     }
 }
 
@@ -75,16 +78,13 @@ impl Api {
     }
 
     /// Every request passes here, so none can cost anything that its token is not charged for.
-    async fn attend(&self, mut request: Request, caller: &Arc<Caller>) -> Response {
-        let visit = Arc::new(Visit::new(caller.clone(), &self.edge.tokens));
-        let credentials = request.headers().get(header::AUTHORIZATION);
-        visit.identify(&self.edge.tokens, credentials.and_then(|value| request::token(value.as_bytes())));
+    async fn attend(&self, visit: Arc<Visit>, mut request: Request) -> Response {
         // Nearly every request is this one, and the router would add a tenth to its cost.
         let mut reply = if request.uri().path() == "/v1/score" {
             v1::score(&self.edge, &visit, request).await.into_response()
         } else {
             request.extensions_mut().insert(visit.clone());
-            Box::pin(self.routes.respond(request, caller)).await
+            Box::pin(self.routes.respond(request, &visit.caller)).await
         };
         visit.settle(&mut reply).await;
         tracing::debug!(status = reply.status().as_u16(), "replied");

@@ -43,7 +43,6 @@ impl Visit {
         if let Some(holder) = token.and_then(|token| tokens.holder(token)) {
             self.caller.vouch_for(&holder.account.owner);
             self.holder.get_or_init(|| holder);
-            tracing::Span::current().record("token", &holder.account.name);
         }
     }
 
