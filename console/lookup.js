@@ -105,6 +105,12 @@ async function answerFor(customer) {
     answer.alerts.map(({ member, kind }) =>
       notice("bad", "Alert:", member ? `${member} ${ALERTS[kind]}.` : `${NAMELESS_ALERTS[kind]}.`),
     ),
+    answer.discounted &&
+      notice(
+        "warn",
+        `Bad news from ${answer.discounted} was discounted.`,
+        `Taken at its word, the risk is ${percent(answer.panels.at(-1).risk)}. Every panel without it approves.`,
+      ),
     status !== "refused" && explanation(answer, served, members),
   ];
 }

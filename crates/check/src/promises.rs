@@ -75,7 +75,8 @@ pub fn fair_refusal(
     let unexplained = answer.panels.is_none()
         && answer.base_risk.is_none()
         && answer.drivers.is_none()
-        && answer.field_drivers.is_none();
+        && answer.field_drivers.is_none()
+        && answer.discounted.is_none();
     require!(refuses && silent && unexplained, "it should be a plain refusal: {answer:?}")?;
 
     let true_alerts = reference.map(|reference| reference.alerts(customer, asked(line, reference)));
@@ -168,6 +169,7 @@ impl<'a> Scored<'a> {
             customer_id: recorded.customer_id.clone(),
             application: repeated.ok().filter(|_| has_fields),
             field_drivers,
+            discounted: self.discounted().filter(|_| explain).map(|member| charter.name(member).into()),
             version: recorded.version,
             missing: charter.names(missing),
             alerts,
@@ -227,6 +229,21 @@ impl<'a> Scored<'a> {
             1.0
         };
         Offer { risk, limit }
+    }
+
+    /// The member without which every panel approves, if the bench and some panel decline.
+    fn discounted(&self) -> Option<MemberId> {
+        let declines = |risk| self.predict(risk) == Prediction::Decline;
+        let highest_without = |member| {
+            self.counted()
+                .filter(|(panel, _)| !panel.contains(member))
+                .map(|(_, risk)| risk)
+                .fold(0.0, f64::max)
+        };
+        let suspects = self.reference.charter.everyone().iter().filter(|&it| Some(it) != self.trusted());
+        let member = suspects.min_by(|&a, &b| highest_without(a).total_cmp(&highest_without(b)))?;
+        let is_bad_news = declines(self.bench()) && self.counted().any(|(_, risk)| declines(risk));
+        (is_bad_news && !declines(highest_without(member))).then_some(member)
     }
 
     /// The action when the panels disagree.

@@ -40,6 +40,9 @@ pub struct Answer {
     pub drivers: Option<Vec<Driver>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub field_drivers: Option<Vec<FieldDriver>>,
+    /// With `explain`, the member whose bad news the clamp kept from declining the application.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub discounted: Option<String>,
 }
 
 /// What an application field added to the log-odds of default, against the median loan's.

@@ -276,6 +276,7 @@ impl Answer {
             base_risk: explained.map(|(_, explanation)| explanation.drivers.base_risk),
             drivers,
             field_drivers,
+            discounted: explained.and_then(|(terms, it)| Some(terms.charter.name(it.discounted?))),
             receipt: self.receipt.as_deref(),
         }
     }
@@ -355,6 +356,11 @@ pub struct AnswerJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Vec<FieldDriverJson>")]
     field_drivers: Option<Vec<FieldDriverJson<'a>>>,
+    /// With `explain`, and only if the bench would decline on the word of one member, whose news was discounted
+    /// because no one member may decide. This is that member.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "String")]
+    discounted: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Receipt")]
     receipt: Option<&'a Receipt>,

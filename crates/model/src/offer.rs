@@ -68,6 +68,7 @@ pub struct Advice {
 pub struct Assessment {
     /// The lowest and the highest of all the panels. A cut-off between them leaves the answer flagged.
     pub range: [f64; 2],
+    pub bench_risk: f64,
     /// The bench's risk, clamped as the verdict rule does it, by the panels that count.
     pub clamped_risk: f64,
     pub offer_risk: f64,
@@ -87,6 +88,12 @@ impl Assessment {
             FlaggedPolicy::Strict => Action::Decline,
             FlaggedPolicy::Offer => self.action_by_limit(policy, cutoff),
         }
+    }
+
+    /// Whether the bench and some panel would decline, but the clamp holds the risk under the cut-off because the
+    /// bad news comes from one member alone. That member may be a saboteur, or may be right.
+    pub fn discounts_bad_news(&self, cutoff: f64) -> bool {
+        self.clamped_risk <= cutoff && cutoff < self.bench_risk.min(self.highest_risk)
     }
 
     pub fn offer(&self, policy: &Policy, cutoff: f64) -> Offer {
@@ -110,8 +117,9 @@ pub struct OfferRule {
     policy: Policy,
     cutoff: f64,
     bench: usize,
-    /// For each member that may be lying, the positions of the panels that count and that it cannot touch.
-    /// Every member has as many.
+    /// The members that may be lying.
+    suspects: MemberSet,
+    /// For each of them, the positions of the panels that count and that it cannot touch. Every one has as many.
     untouched: Vec<Vec<usize>>,
     /// The policy's two bounds, as factors in the odds.
     discount: f64,
@@ -133,6 +141,7 @@ impl OfferRule {
             policy,
             cutoff,
             bench: panels.len(),
+            suspects,
             untouched: suspects.iter().map(untouched).collect(),
             discount: libm::exp(-policy.max_discount),
             surcharge: libm::exp(policy.max_surcharge),
@@ -151,6 +160,15 @@ impl OfferRule {
             Action::Refer
         };
         Advice { offer: assessment.offer(&self.policy, self.cutoff), action, within_grace }
+    }
+
+    /// The member whose [bad news is discounted](Assessment::discounts_bad_news), if there is one. It is the one
+    /// without which the panels are lowest, and so set the ceiling.
+    pub fn discounted(&self, risks: &[f32]) -> Option<MemberId> {
+        let highest = |panels: &Vec<usize>| range(panels.iter().map(|&at| widen(risks[at])))[1];
+        let ceilings = self.suspects.iter().zip(self.untouched.iter().map(highest));
+        let (member, _) = ceilings.min_by(|a, b| a.1.total_cmp(&b.1))?;
+        self.assess(risks).discounts_bad_news(self.cutoff).then_some(member)
     }
 
     /// Minima and maxima are taken of the probabilities themselves, so that they compare with the cut-off
@@ -172,6 +190,7 @@ impl OfferRule {
         let bench = widen(risks[self.bench]);
         Assessment {
             range: range(risks[..self.bench].iter().copied().map(widen)),
+            bench_risk: bench,
             // Any two suspects are both absent from a panel that counts, so the floor is never above the ceiling.
             clamped_risk: bench.clamp(floor, ceiling),
             offer_risk: bench.max(probability(greatest_mean * self.discount)).clamp(floor, cap),

@@ -1,7 +1,7 @@
 //! The whole recipe for one application: the heads, the alerts, the verdict, the offer and the explanation.
 //! Whatever serves a decision, or works one out again, does it here.
 
-use charter::{Charter, MAX_MEMBERS, MemberSet};
+use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet};
 
 use crate::{
     alerts::Alerts,
@@ -46,6 +46,8 @@ pub struct Explanation {
     /// Each panel's risk, and then the bench's.
     pub risks: Vec<f32>,
     pub drivers: Drivers,
+    /// The member whose bad news the clamp kept from declining the application.
+    pub discounted: Option<MemberId>,
 }
 
 impl Recipe {
@@ -68,6 +70,7 @@ impl Recipe {
             Box::new(Explanation {
                 risks: risks.to_vec(),
                 drivers: heads.drivers(embeddings, fields, verdict.risk),
+                discounted: self.offer_rule.discounted(risks),
             })
         });
         let advice = self.offer_rule.advise(&verdict, alerts, recently_present, risks);

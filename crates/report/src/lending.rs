@@ -60,6 +60,14 @@ pub struct WorstLie {
     pub book: Book,
 }
 
+/// Approvals that the bench would have declined, had the clamp not discounted one member's bad news.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Discounted {
+    pub customers: usize,
+    /// Among those whose outcome is known.
+    pub default_rate: Option<f64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UnderPolicy {
     pub policy: FlaggedPolicy,
@@ -70,6 +78,8 @@ pub struct UnderPolicy {
     /// Among the approvals, full or limited, whose outcome is known.
     pub default_rate: Option<f64>,
     pub book: Book,
+    pub discounted_in_full: Discounted,
+    pub discounted_limited: Discounted,
     /// The liar favours everyone who will default.
     pub sold: WorstLie,
     /// The liar smears everyone who will repay.
@@ -180,6 +190,13 @@ impl Applicants<'_> {
         let [approve, approve_limited, decline, refer] =
             Action::ALL.map(|chosen| share(actions.iter().map(|&it| it == chosen)).unwrap_or_default());
         let approved = actions.iter().zip(self.defaulted).filter(|(it, _)| it.share_lent(policy) > 0.0);
+        let discounted = |action| {
+            let customers = actions.iter().zip(honest).zip(self.defaulted);
+            let chosen = customers
+                .filter(|((it, assessment), _)| **it == action && assessment.discounts_bad_news(cutoff));
+            let default_rate = share(chosen.clone().filter_map(|(_, &defaulted)| defaulted));
+            Discounted { customers: chosen.count(), default_rate }
+        };
         UnderPolicy {
             policy: policy.flagged,
             approve,
@@ -188,6 +205,8 @@ impl Applicants<'_> {
             refer,
             default_rate: share(approved.filter_map(|(_, &defaulted)| defaulted)),
             book: book(honest),
+            discounted_in_full: discounted(Action::Approve),
+            discounted_limited: discounted(Action::ApproveLimited),
             sold: worst(|lies| &lies.selling, |book| book.defaulted),
             spoiled: worst(|lies| &lies.spoiling, |book| -book.repaid),
         }
@@ -209,14 +228,40 @@ mod tests {
     ];
     const DEFAULTED: [Option<bool>; 4] = [Some(false), Some(true), Some(true), Some(false)];
 
-    #[test]
-    fn four_applicants_are_lent_to_as_by_hand() {
+    fn charter() -> Charter {
         let member = |name: &str| Member {
             name: name.into(),
             public_key: PublicKey::of(&Secret::new([0; 32])),
             authority: String::new(),
         };
-        let charter = Charter { cutoff: 0.123, ..Charter::new(["a", "b", "c"].map(member).into(), "a", 0) };
+        Charter { cutoff: 0.123, ..Charter::new(["a", "b", "c"].map(member).into(), "a", 0) }
+    }
+
+    #[test]
+    fn approvals_against_one_members_bad_news_are_counted_until_the_surcharge_limits_them() {
+        let risks = [[0.05, 0.05, 0.5, 0.31], [0.1, 0.1, 0.5, 0.31], [0.05, 0.05, 0.2, 0.1], [0.05; 4]];
+        let under = |max_surcharge| {
+            let mut charter = charter();
+            charter.policy.max_surcharge = max_surcharge;
+            let applicants = Applicants {
+                charter: &charter,
+                risks: risks.as_flattened(),
+                alerted: &[false; 4],
+                defaulted: &[Some(true), Some(false), Some(false), Some(false)],
+                bank_alone: &[0.1; 4],
+            };
+            let at = applicants.lending().into_iter().find(|at| at.cutoff == charter.cutoff).unwrap();
+            at.policies.map(|it| {
+                [it.discounted_in_full, it.discounted_limited].map(|it| (it.customers, it.default_rate))
+            })
+        };
+        assert_eq!(under(0.6), [[(0, None); 2], [(0, None); 2], [(1, Some(1.0)), (1, Some(0.0))]]);
+        assert_eq!(under(2.0)[2], [(0, None), (2, Some(0.5))]);
+    }
+
+    #[test]
+    fn four_applicants_are_lent_to_as_by_hand() {
+        let charter = charter();
         let applicants = Applicants {
             charter: &charter,
             risks: RISKS.as_flattened(),

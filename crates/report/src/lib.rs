@@ -24,7 +24,7 @@ pub use comparison::{Answer, Band, Comparison, Pair};
 pub use evidence::Evidence;
 pub use figures::{Figures, MemberFigures};
 pub use gates::{Check, Finding, Gate, check};
-pub use lending::{Book, Economics, Lending, UnderPolicy, WorstLie};
+pub use lending::{Book, Discounted, Economics, Lending, UnderPolicy, WorstLie};
 pub use monitor::{Monitoring, Month, Outcomes, Served, Tallies};
 pub use page::Assumptions;
 pub use ranking::{Ranking, auc};

@@ -63,6 +63,8 @@ class Answer:
     """The terms of the loan that this answer holds for."""
     field_drivers: dict[str, float] = field(default_factory=dict, hash=False)
     """With `explain`, what each of them added to the log-odds of default."""
+    discounted: str | None = None
+    """With `explain`, the member whose bad news the clamp kept from declining the application."""
     offer: Offer | None = None
     """None only in a refusal."""
     within_grace: bool = False
@@ -75,6 +77,7 @@ class Answer:
             application_id=answer.get("application_id"),
             application=answer.get("application", {}),
             field_drivers={each["field"]: each["log_odds"] for each in answer.get("field_drivers", ())},
+            discounted=answer.get("discounted"),
             version=answer["version"],
             status=answer["status"],
             prediction=answer["prediction"],

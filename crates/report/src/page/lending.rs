@@ -50,11 +50,25 @@ pub fn section(figures: &Figures, at: &Lending, economics: Economics) -> Result<
             (PreEscaped(plots::actions(figures)?))
             (PreEscaped(plots::profits(figures, economics)?))
         }
+        h3 { "Bad news that is discounted" }
+        @let offer = at.under(FlaggedPolicy::Offer);
+        table {
+            tr { th { "under " code { "offer" } } th { "customers" } th { "defaulted" } }
+            @for (action, it) in [("approve", offer.discounted_in_full), ("approve_limited", offer.discounted_limited)] {
+                tr { td { code { (action) } } td { (it.customers) } td { (percent(it.default_rate)) } }
+            }
+        }
+        p.note {
+            "The bench would have declined these customers, but the bad news came from one member alone, and no one member \
+            may decide. If they default more often than the cut-off allows, raise the charter's " code { "policy.max_surcharge" }
+            ". That turns such full approvals into limited ones, and lets a spoiler do the same to good customers. "
+            code { "tribunal explain" } " names the member in each case. The other policies approve none of them."
+        }
         h3 { "If one member lies" }
         table {
             tr {
-                th { "policy" } th { "lent to defaulters" } th { "worst seller" } th { "then" } th { "profit" }
-                th { "lent to repayers" } th { "worst spoiler" } th { "then" } th { "profit" }
+                th { "policy" } th { "lent to defaulters" } th { "worst seller" } th { "lent if it sells" } th { "profit if it sells" }
+                th { "lent to repayers" } th { "worst spoiler" } th { "lent if it spoils" } th { "profit if it spoils" }
             }
             @for it in &at.policies {
                 tr {

@@ -84,6 +84,13 @@ impl fmt::Display for InWords<'_> {
                 writeln!(f, "{what}: {}", members.join(", "))?;
             }
         }
+        if let Some((member, bench)) = self.0.discounted.as_ref().zip(self.0.panels.iter().flatten().last()) {
+            let bench = 100.0 * bench.risk;
+            writeln!(
+                f,
+                "discounted: bad news from {member} alone; taken at its word, the risk is {bench:.1}%"
+            )?;
+        }
         if self.0.within_grace {
             writeln!(f, "it left so recently that the action is the same as with it present")?;
         }

@@ -53,7 +53,7 @@ struct Findings {
 
 #[derive(Debug, Serialize)]
 struct Attribute {
-    /// The group that was approved most often, of those with enough applications.
+    /// The group that was approved most often, of those that are stated and have enough applications.
     reference: Option<String>,
     groups: BTreeMap<String, Group>,
 }
@@ -133,7 +133,8 @@ impl Attribute {
     fn of(counts: &BTreeMap<String, Counts>) -> Self {
         let total = |counts: &Counts| counts.iter().sum::<u64>();
         let rate = |counts: &Counts, action: Action| counts[action as usize] as f64 / total(counts) as f64;
-        let large = counts.iter().filter(|(_, counts)| total(counts) >= FEW_APPLICATIONS);
+        let large =
+            counts.iter().filter(|(name, counts)| *name != UNSTATED && total(counts) >= FEW_APPLICATIONS);
         let reference =
             large.max_by(|a, b| rate(a.1, Action::Approve).total_cmp(&rate(b.1, Action::Approve)));
         let group = |counts: &Counts| {
@@ -182,7 +183,7 @@ impl fmt::Display for Findings {
         }
         write!(
             f,
-            "\nIn brackets is each rate's ratio to that of the reference group, which was approved most often."
+            "\nIn brackets is each rate's ratio to that of the reference group, which was approved most often of the stated groups."
         )
     }
 }
@@ -192,8 +193,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn groups_are_compared_with_the_large_one_that_is_approved_most() {
-        let counts = [("young", [25, 0, 25, 50]), ("old", [100, 0, 50, 50]), ("rare", [5, 0, 0, 0])];
+    fn groups_are_compared_with_the_large_stated_one_that_is_approved_most() {
+        let counts = [
+            ("young", [25, 0, 25, 50]),
+            ("old", [100, 0, 50, 50]),
+            ("rare", [5, 0, 0, 0]),
+            (UNSTATED, [90, 0, 5, 5]),
+        ];
         let attribute = Attribute::of(&counts.map(|(name, counts)| (name.to_owned(), counts)).into());
         assert_eq!(attribute.reference.as_deref(), Some("old"));
         let young = &attribute.groups["young"];

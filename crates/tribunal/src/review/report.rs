@@ -19,17 +19,17 @@ pub struct Report {
     /// Report on this run's candidate instead, even if it was rejected
     #[arg(long, value_name = "N", conflicts_with = "version")]
     run: Option<RunId>,
-    /// Write the page to this HTML file
-    #[arg(long, value_name = "FILE", required_unless_present = "json")]
+    /// Write the page to this HTML file [default: report.html, or with --json none]
+    #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Compare the policies at the measured cut-off nearest to this [default: the charter's]
-    #[arg(long, value_name = "RISK", value_parser = share, requires = "out")]
+    #[arg(long, value_name = "RISK", value_parser = share)]
     cutoff: Option<f64>,
     /// The share of a loan that is earned if it is repaid [default: what breaks even at the charter's cut-off]
-    #[arg(long, value_name = "SHARE", value_parser = share, requires = "out")]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
     margin: Option<f64>,
     /// The share of a loan that is lost if the borrower defaults [default: 0.6]
-    #[arg(long, value_name = "SHARE", value_parser = share, requires = "out")]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
     loss: Option<f64>,
 }
 
@@ -52,7 +52,9 @@ impl Report {
                 reports.list().await?.iter().filter_map(|it| Some(it.version?.0)).collect();
             anyhow::bail!("the bank's store has no report on {which}; it has them on versions {versions:?}");
         };
-        let Some(out) = &self.out else { return self.target.print(&report, "") };
+        let Some(out) = &self.out.or((!self.target.json).then(|| "report.html".into())) else {
+            return self.target.print(&report, "");
+        };
         let page = report.page(Assumptions { cutoff: self.cutoff, margin: self.margin, loss: self.loss })?;
         std::fs::write(out, page).with_context(|| format!("cannot write {}", out.display()))?;
         self.target.print(&report, format!("The report on {which} is in {}.", out.display()))

@@ -10,7 +10,7 @@ use serde_json::json;
 use servers::Browser;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::support::Consortium;
+use crate::support::{Consortium, success};
 
 const PLAIN_TOKEN: &str = "a-token-that-may-not-explain";
 
@@ -86,6 +86,14 @@ async fn looks_up_as_the_api_does(
     browser.sees("#status", "flagged")?;
     browser.sees("#answer > :first-child strong", "Refer to a person.")?;
     assert_draws(browser, answer)?;
+
+    let (discounted, member) = answers.iter().find_map(|it| Some((it, it.discounted.as_ref()?))).unwrap();
+    let mut without = discounted.panels.iter().flatten().filter(|panel| !panel.members.contains(member));
+    assert!(without.all(|panel| panel.risk <= 0.12) && discounted.panels.as_ref().unwrap()[10].risk > 0.12);
+    browser.submit("#customer", &discounted.customer_id)?;
+    browser.sees("#answer", &format!("Bad news from {member} was discounted"))?;
+    let words = success(consortium.command(&["explain", &discounted.customer_id]).await);
+    assert!(words.contains(&format!("discounted: bad news from {member} alone")), "{words}");
 
     browser.submit("#customer", &"1".repeat(129))?;
     browser.sees("#answer", "not a customer ID")?;

@@ -165,6 +165,7 @@ async fn the_checker_takes_no_field_on_trust_and_calls_nothing_kept_without_evid
         ("a loan in spite of an alert", altered(200, &|it| it.action = Action::ApproveLimited)),
         ("a grace that the charter does not grant", altered(200, &|it| it.within_grace = true)),
         ("a wrong base risk", altered(200, &|it| it.base_risk = it.base_risk.map(f64::next_up))),
+        ("a wrong member discounted", altered(200, &|it| it.discounted = Some("nobody".into()))),
         ("a wrong driver", altered(200, &|it| it.drivers.as_mut().unwrap()[0].log_odds += 0.5)),
         ("no explanation", altered(200, &|it| (it.panels, it.base_risk, it.drivers) = (None, None, None))),
         ("a prediction under an HTTP error", altered(503, &|_| ())),

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, fs, process::Output};
 
-use charter::{CustomerId, RunId, Version};
+use charter::{CustomerId, FlaggedPolicy, RunId, Version};
 use client::{Action, Status};
 use control::{
     operator::{Published, State},
@@ -83,6 +83,12 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
         let taken = answers.iter().filter(|answer| answer.action == action).count();
         assert_eq!((share * answers.len() as f64).round(), taken as f64, "{action:?}");
     }
+
+    let offer = figures.lending_at(0.12).unwrap().under(FlaggedPolicy::Offer);
+    let explained = consortium.client().score_all(&held_out, true).await.unwrap();
+    let discounted = explained.iter().filter(|it| it.discounted.is_some() && it.alerts.is_empty()).count();
+    assert!(discounted > 0);
+    assert_eq!(offer.discounted_in_full.customers + offer.discounted_limited.customers, discounted);
 
     // Their labels change no bit of the model, but they decide whether it is published.
     let bank = Records::read(&consortium.file("bank")).unwrap();
