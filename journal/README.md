@@ -71,6 +71,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Once a night](once-a-night.md), through failovers and jumps of the clock.
 - [Retention](retention.md): what grew with the nights, and how reports are found without a listing.
 - [Application fields](application-fields.md): the loan's terms enter at the refit, and how much of their worth that keeps.
+- [History](history.md): training on the past, and scoring the present.
 - [Held-out customers](held-out-customers.md): what they cost, and how the report values a member.
 - [Gates](gates.md): why a candidate is judged after sealing and before signing.
 - [The console](console.md): seeing every node without asking any, and a report behind a token.

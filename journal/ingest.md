@@ -9,12 +9,12 @@ Options without a figure were rejected by arithmetic, not built.
 - **Threads share out columns, not row groups.** A thread per row group holds a page of every column (up to
   800 MB a thread), and gives no parallelism on a file of one row group. One reader per column costs the same
   memory at any thread count, and sees rows in file order, so the error reported is always the same one.
-- **Sort on disk, by shard.** Writing rows straight into a 16 GB map dirties a random page for each. Instead each
-  shard has a region of one nameless scratch file and rows are appended to it. The first shard lies last, so the
-  file shrinks as shards are emitted. A retry must first drop the shards of the attempt before it. At 40 million
+- **Sort on disk.** Writing rows straight into a 16 GB map dirties a random page for each. Instead rows are dealt into
+  128 nameless scratch files by their customers' keys, which is every roster's order. Each file goes as its shards are emitted.
+  A retry must first drop the shards of the attempt before it. At 40 million
   customers, a trainer whose store had briefly been full could not fit both on its disk, and its next attempt failed too.
 - **Fit on the 32,768 customers whose IDs hash lowest.** The first rows of a sorted export would be biased, and a
-  reservoir depends on row order. The price is two more passes, one over IDs alone. A test gets equal bytes from
+  reservoir depends on row order. The price is a pass over the IDs, and one that decodes only those rows. A test gets equal bytes from
   Parquet and CSV, shuffled, with other row groups and threads.
 - **A number's byte is its normal score**, in steps of 1/32, with 0 for missing. A bin number would need 400 kB of
   look-up tables and a gather for each cell; this needs a conversion and a multiplication.

@@ -98,6 +98,8 @@ pub struct Run {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Inputs {
     pub roster: Digest,
+    /// The roster of the bank's history, if it has one. Every row below is then a row of this.
+    pub history: Option<Digest>,
     /// The rows that training learns from, which members may know.
     pub labelled: Digest,
     /// Their labels, which members may not.
@@ -134,6 +136,8 @@ pub struct Ingested {
 pub enum Reply {
     Towers,
     RefitEmbeddings,
+    /// Rows of the history, which the report measures a candidate on.
+    HeldOutEmbeddings,
     /// The embeddings, the key to their salts, and the list of records.
     Seal,
 }
@@ -239,6 +243,7 @@ impl fmt::Display for Reply {
         f.write_str(match self {
             Self::Towers => "towers",
             Self::RefitEmbeddings => "embeddings for the refit",
+            Self::HeldOutEmbeddings => "embeddings for the report",
             Self::Seal => "sealed embeddings, salts or records",
         })
     }

@@ -1,18 +1,21 @@
 //! Measuring a candidate on the held-out customers, beside the served version and against the gates.
+//!
+//! With a history, the held-out customers are the history's, and so are the figures. But it is today's rows
+//! that are served, so drift and certified answers are watched on a sample of those.
 
 use bytes::Bytes;
-use charter::{Candidate, CustomerKey, Manifest, Version};
-use cluster::{blocking, store::Store};
-use commit::Job;
+use charter::{Candidate, Charter, CustomerKey, Digest, MemberId, Version};
+use cluster::{blocking, wire};
+use commit::{Job, Reply};
 use control::clock;
-use data::{CustomerList, LoanTerms, Tensor};
+use data::Tensor;
 use model::{Heads, alerts::Alerts};
 use report::{Answer, Comparison, Evidence, Report};
 use safetensors::Dtype;
 
 use super::{
     attachments,
-    attempt::Attempt,
+    attempt::{Attempt, collect},
     error::RunError,
     held_out::{HoldOutHash, Sample},
     labels::Pinned,
@@ -20,6 +23,8 @@ use super::{
 
 /// A row for each held-out customer: 32 bytes of key, four of risk, and whether it is certified.
 const ANSWERS: Tensor = Tensor { name: "answers", dtype: Dtype::U8 };
+/// Answers from a history are kept apart. Today's rows give a far higher AUC, which no honest candidate could match.
+const HISTORY_ANSWERS: &str = "history-answers";
 
 /// What the assessment needs of all that was examined.
 pub struct SampledEmbeddings {
@@ -34,21 +39,51 @@ pub struct SampledEmbeddings {
 pub struct Assessment {
     pub held_out: Sample,
     pub trained: Sample,
-    customers: CustomerList,
-    loan_terms: LoanTerms,
+    customers: Vec<CustomerKey>,
+    applications: Vec<f64>,
+    trained_applications: Vec<f64>,
     served: Option<(Version, Vec<Answer>)>,
+    history: Option<Box<(Self, SampledEmbeddings)>>,
+}
+
+impl Assessment {
+    fn evidence<'a>(
+        &'a self,
+        charter: &'a Charter,
+        heads: &'a Heads,
+        sampled: &'a SampledEmbeddings,
+    ) -> Evidence<'a> {
+        Evidence {
+            charter,
+            heads,
+            customers: self.customers.clone(),
+            defaulted: &self.held_out.labels,
+            alerts: &sampled.alerts,
+            embeddings: &sampled.held_out,
+            applications: self.applications.clone(),
+            trained_applications: self.trained_applications.clone(),
+            trained: (&sampled.trained, self.trained.labels.iter().copied().flatten().collect()),
+        }
+    }
+
+    fn compare(&self, answers: &[Answer]) -> Option<Comparison> {
+        let (version, served) = self.served.as_ref()?;
+        Comparison::new((*version, served), answers, &self.held_out.labels)
+    }
 }
 
 impl Attempt<'_> {
+    /// Its samples are rows of today's roster, to be picked from what the members seal.
     pub async fn assessment(&self, pinned: &Pinned) -> Result<Assessment, RunError> {
-        let (hub, customers) = (&self.leader.hub, pinned.customers.clone());
-        let served = match &self.leader.record().serving.active {
-            Some(active) => {
-                load(hub.store(), &active.manifest).await?.map(|answers| (active.version, answers))
-            }
-            None => None,
-        };
-        let held_out = match &served {
+        let (hub, (_, customers)) = (&self.leader.hub, pinned.training());
+        let (today, past) =
+            (self.served_answers(ANSWERS.name).await?, self.served_answers(HISTORY_ANSWERS).await?);
+        if today.is_none() && self.leader.record().serving.active.is_some() {
+            tracing::warn!(
+                "the served version's held-out answers are lost, so the gates that compare are waived"
+            );
+        }
+        let held_out = match past.as_ref().or(today.as_ref()) {
             // The towers are old, and may have been trained when fewer customers were held out.
             Some((_, answers)) if matches!(self.pinned(|run| run.job), Job::Refit | Job::Refresh) => {
                 let hash = HoldOutHash::new(&hub.secret);
@@ -57,8 +92,60 @@ impl Attempt<'_> {
             }
             _ => pinned.held_out.clone(),
         };
-        let (trained, loan_terms) = (pinned.trained.clone(), pinned.loan_terms.clone());
-        Ok(Assessment { held_out, trained, customers, loan_terms, served })
+        let labelled = Assessment {
+            customers: held_out.rows.iter().map(|&row| customers.key(row)).collect(),
+            applications: pinned.loan_terms.pick(&held_out.rows),
+            trained_applications: pinned.loan_terms.pick(&pinned.trained.rows),
+            held_out,
+            trained: pinned.trained.clone(),
+            served: past,
+            history: None,
+        };
+        if pinned.history.is_none() {
+            return Ok(Assessment { served: today, ..labelled });
+        }
+
+        let embeddings = self.embed_history(&labelled).await?;
+        let (secret, everyone) = (hub.secret.clone(), pinned.customers.clone());
+        let watched = blocking(move || Sample::for_drift(&secret, &everyone)).await;
+        Ok(Assessment {
+            customers: watched.rows.iter().map(|&row| pinned.customers.key(row)).collect(),
+            applications: vec![f64::NAN; watched.rows.len() * hub.charter().application.len()],
+            trained_applications: Vec::new(),
+            held_out: watched,
+            trained: Sample::default(),
+            // A model that learned from today's rows is no standard for the first one that has not.
+            served: today.filter(|_| labelled.served.is_some()),
+            history: Some(Box::new((labelled, embeddings))),
+        })
+    }
+
+    /// Nothing is sealed from a history, so the members are asked for the rows that are needed.
+    async fn embed_history(&self, assessment: &Assessment) -> Result<SampledEmbeddings, RunError> {
+        let embed = self.trainers.each(async |member: MemberId, mut trainer| {
+            let trained = assessment.trained.filter(|_| member == self.leader.hub.charter().bank());
+            let mut sent = [Vec::new(), Vec::new()];
+            for (sent, sample) in sent.iter_mut().zip([&assessment.held_out, &trained]) {
+                let rows: Vec<_> = sample.rows.iter().map(|row| row.0).collect();
+                if !rows.is_empty() {
+                    let bytes = rows.len() * self.layout.embedding_bytes(member);
+                    let chunks = trainer.embed(wire::EmbedRequest { term: self.term.0, rows }).await?;
+                    *sent = collect(chunks.into_inner(), |chunk| chunk.data, bytes).await?;
+                }
+            }
+            let digest = Digest::of(&sent[0]).then(Digest::of(&sent[1]));
+            self.pin(member, Reply::HeldOutEmbeddings, digest).await.map(|()| sent.into())
+        });
+        let (held_out, trained): (_, Vec<_>) = embed.await?.into_iter().unzip();
+        let alerts = vec![Alerts::default(); assessment.held_out.rows.len()];
+        Ok(SampledEmbeddings { held_out, alerts, trained: trained.concat() })
+    }
+
+    /// Their loss must not stop every later version, so it is no error.
+    async fn served_answers(&self, kind: &str) -> Result<Option<(Version, Vec<Answer>)>, RunError> {
+        let Some(active) = &self.leader.record().serving.active else { return Ok(None) };
+        let file = attachments::load(self.leader.hub.store(), kind, &active.manifest).await?;
+        file.map(|file| Ok((active.version, read(&file)?))).transpose()
     }
 
     /// Also stores the candidate's answers, for its successors to be compared with.
@@ -69,28 +156,27 @@ impl Attempt<'_> {
         sampled: SampledEmbeddings,
     ) -> Result<Report, RunError> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
+        let history = assessment.history.is_some();
         let (answers, figures, comparison) = blocking(move || {
-            let Assessment { held_out, trained, customers, loan_terms, served } = assessment;
-            let evidence = Evidence {
-                charter: &charter,
-                heads: &heads,
-                customers: held_out.rows.iter().map(|&row| customers.key(row)).collect(),
-                defaulted: &held_out.labels,
-                alerts: &sampled.alerts,
-                embeddings: &sampled.held_out,
-                applications: loan_terms.pick(&held_out.rows),
-                trained_applications: loan_terms.pick(&trained.rows),
-                trained: (&sampled.trained, trained.labels.into_iter().flatten().collect()),
+            let today = assessment.evidence(&charter, &heads, &sampled);
+            let answers = today.answers();
+            let comparison = assessment.compare(&answers);
+            let Some((past, embeddings)) = assessment.history.as_deref() else {
+                return (vec![(ANSWERS.name, answers)], today.figures(), comparison);
             };
-            let (answers, figures) = evidence.weigh();
-            let compare = |(version, served): (_, Vec<_>)| {
-                Comparison::new((version, &served), &answers, &held_out.labels)
-            };
-            let comparison = served.and_then(compare);
-            (answers, figures, comparison)
+            let evidence = past.evidence(&charter, &heads, embeddings);
+            let past_answers = evidence.answers();
+            let auc = past.compare(&past_answers).and_then(|comparison| comparison.auc);
+            (
+                vec![(ANSWERS.name, answers), (HISTORY_ANSWERS, past_answers)],
+                evidence.figures().map(|figures| today.with_own_alerts(figures)),
+                comparison.map(|comparison| Comparison { auc, ..comparison }),
+            )
         })
         .await;
-        attachments::save(hub.store(), ANSWERS.name, &candidate.manifest, write(&answers)?).await?;
+        for (kind, answers) in answers {
+            attachments::save(hub.store(), kind, &candidate.manifest, write(&answers)?).await?;
+        }
         let gates = hub.charter().gates.clone().unwrap_or_default();
         Ok(Report {
             run: self.run,
@@ -101,6 +187,7 @@ impl Attempt<'_> {
             label_privacy: self.leader.record().label_privacy(),
             columns: self.columns.lock().await.clone(),
             checks: report::check(&gates, figures.as_ref(), comparison.as_ref()),
+            history,
             figures,
             comparison,
         })
@@ -114,18 +201,11 @@ fn write(answers: &[Answer]) -> Result<Bytes, RunError> {
     Ok(ANSWERS.write(&[answers.len(), 37], &answers.iter().flat_map(entry).collect::<Vec<_>>())?)
 }
 
-/// Their loss must not stop every later version, so it is no error.
-async fn load(store: &Store, manifest: &Manifest) -> Result<Option<Vec<Answer>>, RunError> {
-    let Some(file) = attachments::load(store, ANSWERS.name, manifest).await? else {
-        tracing::warn!(
-            "the served version's held-out answers are lost, so the gates that compare are waived"
-        );
-        return Ok(None);
-    };
+fn read(file: &Bytes) -> Result<Vec<Answer>, RunError> {
     let answer = |&[key @ .., a, b, c, d, certified]: &[u8; 37]| Answer {
         customer: CustomerKey(key),
         risk: f32::from_le_bytes([a, b, c, d]),
         certified: certified == 1,
     };
-    Ok(Some(ANSWERS.read::<2>(&file)?.1.as_chunks().0.iter().map(answer).collect()))
+    Ok(ANSWERS.read::<2>(file)?.1.as_chunks().0.iter().map(answer).collect())
 }

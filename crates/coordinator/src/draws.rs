@@ -17,6 +17,7 @@ use commit::{Draw, DrawNote, Record, Run};
 use control::{clock, ledger::keys};
 use data::Tensor;
 use model::randomised_response;
+use rayon::prelude::*;
 use safetensors::Dtype;
 
 use super::{Hub, error::RunError, leader::Leader};
@@ -113,11 +114,13 @@ fn extend(
     let customer_of = |&[key @ .., _]: &[u8; 33]| CustomerKey(key);
     let mut stored = stored.iter().copied().peekable();
     let (mut drawn, mut labels) = (Vec::with_capacity(known.len()), Vec::with_capacity(2 * known.len()));
-    for &(customer, label) in known {
+    let toss =
+        |&(customer, label): &(CustomerKey, bool)| randomised_response(coins, epsilon, customer, label);
+    for (&(customer, label), tossed) in known.iter().zip(known.par_iter().map(toss).collect::<Vec<_>>()) {
         // Those who have left keep their draw, in case they come back.
         drawn.extend(std::iter::from_fn(|| stored.next_if(|entry| customer_of(entry) < customer)));
         let entry = stored.next_if(|entry| customer_of(entry) == customer).unwrap_or_else(|| {
-            let mut entry = [randomised_response(coins, epsilon, customer, label).into(); 33];
+            let mut entry = [tossed.into(); 33];
             entry[..32].copy_from_slice(&customer.0);
             entry
         });

@@ -72,6 +72,16 @@ impl HoldOutHash {
 }
 
 impl Sample {
+    /// Some of today's customers, on whom to watch for drift when the held-out ones are a history's. Members are
+    /// told who those are, so these are chosen under another key. They need no labels.
+    pub fn for_drift(bank_secret: &Secret, customers: &CustomerList) -> Self {
+        let hash = HoldOutHash(bank_secret.derive("watched for drift"));
+        let limit = (MAX_SAMPLE_ROWS as f64 / customers.len() as f64 * u64::MAX as f64) as u64;
+        let rows = (0..customers.len() as u32).into_par_iter().map(Row);
+        let rows: Vec<_> = rows.filter(|&row| hash.of(customers.key(row)) <= limit).collect();
+        Self { labels: vec![None; rows.len()], rows }
+    }
+
     fn new(rows: Vec<Row>, everyone: &[Option<bool>]) -> Self {
         Self { labels: rows.iter().map(|row| everyone[row.0 as usize]).collect(), rows }
     }

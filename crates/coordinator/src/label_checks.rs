@@ -22,9 +22,9 @@ struct Counts {
 }
 
 impl Counts {
-    fn of(labels: &[Option<bool>]) -> Self {
+    fn of(roster: &Roster, labels: &[Option<bool>]) -> Self {
         let count = |outcome| labels.iter().filter(|&&label| label == Some(outcome)).count() as u64;
-        Self { customers: labels.len() as u64, repaid: count(false), defaulted: count(true) }
+        Self { customers: roster.len() as u64, repaid: count(false), defaulted: count(true) }
     }
 
     fn name(run: RunId, roster: Digest) -> String {
@@ -64,7 +64,7 @@ pub async fn check(
     roster: &Roster,
     labels: &[Option<bool>],
 ) -> Result<Vec<String>, RunError> {
-    let (charter, counts) = (hub.charter(), Counts::of(labels));
+    let (charter, counts) = (hub.charter(), Counts::of(roster, labels));
     let file = roster.to_bytes();
     let roster = cluster::blocking(move || Digest::of(&file)).await;
     hub.store().put(&Counts::name(run.id, roster), wire::json(&counts)).await?;

@@ -1,4 +1,5 @@
-//! The bank's file: its roster, its labels, and the noisy labels that stand in for them in training.
+//! The bank's file: its roster, its labels, and the noisy labels that stand in for them in training. If the
+//! bank has a history, the labels are there, under a roster of its own.
 
 use std::sync::Arc;
 
@@ -42,11 +43,22 @@ pub struct Pinned {
     pub inputs: Inputs,
     pub roster: Roster,
     pub customers: CustomerList,
+    pub history: Option<(Roster, CustomerList)>,
+    /// The rows of this, and of all that follows, are those of [`Self::training`].
     pub labelled: Labelled,
     pub labels: Labels,
     pub held_out: Sample,
     pub trained: Sample,
     pub loan_terms: LoanTerms,
+}
+
+impl Pinned {
+    /// The customers whom the run learns from, and measures its candidate on.
+    pub fn training(&self) -> (&Roster, &CustomerList) {
+        self.history
+            .as_ref()
+            .map_or((&self.roster, &self.customers), |(roster, customers)| (roster, customers))
+    }
 }
 
 /// Reads the bank's file in the run's first term. Later terms get the same, whatever it holds by then.
@@ -91,17 +103,21 @@ async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Option<Pinned>, R
     let folder = folders::scratch(run.id, "labels");
     let load = |digest| hub.cache.load(&folder, digest);
     let loaded = unless_lost(tokio::try_join!(
-        load(inputs.roster),
         load(inputs.labelled),
         load(inputs.labels),
         load(inputs.held_out),
         load(inputs.trained)
     ))?;
-    let Some((roster, labelled, labels, held_out, trained)) = loaded else { return Ok(None) };
-    let roster = Roster::from_bytes(roster)?;
-    let Some(customers) = unless_lost(load(roster.list_digest()).await)? else { return Ok(None) };
-    let customers = blocking(|| CustomerList::from_bytes(customers)).await?;
-    let (labelled, labels) = (Labelled::from_bytes(labelled, &roster)?, Labels(LABELS.read::<2>(&labels)?.1));
+    let Some((labelled, labels, held_out, trained)) = loaded else { return Ok(None) };
+    let mut rosters = Vec::new();
+    for digest in inputs.history.into_iter().chain([inputs.roster]) {
+        let Some(roster) = unless_lost(load(digest).await)? else { return Ok(None) };
+        let roster = Roster::from_bytes(roster)?;
+        let Some(customers) = unless_lost(load(roster.list_digest()).await)? else { return Ok(None) };
+        rosters.push((roster, blocking(|| CustomerList::from_bytes(customers)).await?));
+    }
+    let (labelled, labels) =
+        (Labelled::from_bytes(labelled, &rosters[0].0)?, Labels(LABELS.read::<2>(&labels)?.1));
     let (held_out, trained) = (Sample::from_bytes(&held_out)?, Sample::from_bytes(&trained)?);
     let loan_terms = match inputs.loan_terms {
         Some(digest) => {
@@ -110,10 +126,12 @@ async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Option<Pinned>, R
         None => Some(LoanTerms::default()),
     };
     let Some(loan_terms) = loan_terms else { return Ok(None) };
+    let (roster, customers) = rosters.pop().expect("today's is the last");
     Ok(Some(Pinned {
         inputs: inputs.clone(),
         roster,
         customers,
+        history: rosters.pop(),
         labelled,
         labels,
         held_out,
@@ -122,8 +140,10 @@ async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Option<Pinned>, R
     }))
 }
 
-/// What a run takes from the bank's file.
+/// What a run takes from the bank's file of labels.
 struct BankFile {
+    /// Today's customers, if that file is a history.
+    current: Option<(Roster, CustomerList)>,
     roster: Roster,
     customers: CustomerList,
     /// By row.
@@ -136,16 +156,22 @@ async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, V
     let (data, bank, secret) = (hub.data.clone(), hub.charter().label_holder.clone(), hub.secret.clone());
     let fields = hub.charter().application.clone();
     let read = move || {
-        let source = Source::find(&data, &bank)?;
+        let history = data::history_in(&data);
+        let current = history.as_ref().map(|_| {
+            let customers = Source::find(&data, &bank)?.customers()?;
+            Roster::new(&customers, &secret).map(|roster| (roster, customers))
+        });
+        let (current, source) = (current.transpose()?, Source::find(&history.unwrap_or(data), &bank)?);
         let (customers, outcomes) = source.labels()?;
         let roster = Roster::new(&customers, &secret)?;
         let loan_terms = LoanTerms::read(&source, &fields, &roster)?;
         source
             .label_copies(true, &roster, &outcomes)
-            .map(|copies| (BankFile { roster, customers, outcomes, loan_terms }, copies))
+            .map(|copies| (BankFile { current, roster, customers, outcomes, loan_terms }, copies))
     };
     let (file, copies) = blocking(read).await?;
-    let mut warnings = label_checks::check(hub, (record, run), &file.roster, &file.outcomes).await?;
+    let scored = file.current.as_ref().map_or(&file.roster, |(roster, _)| roster);
+    let mut warnings = label_checks::check(hub, (record, run), scored, &file.outcomes).await?;
     warnings.extend(copies.iter().map(ToString::to_string));
     Ok((file, warnings))
 }
@@ -153,14 +179,17 @@ async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, V
 async fn read(
     leader: &Leader,
     run: &Run,
-    BankFile { roster, customers, outcomes, loan_terms }: BankFile,
+    BankFile { current, roster, customers, outcomes, loan_terms }: BankFile,
     mut draw: Option<Draw>,
 ) -> Result<(Inputs, Option<Draw>), RunError> {
     let (hub, charter) = (&leader.hub, leader.hub.charter());
     let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, customers.clone());
     let split = blocking(move || hash.split(share, &everyone, outcomes)).await;
     let (mut rows, mut labels, mut plan) = (Vec::new(), Vec::new(), None);
-    if let Job::Train { .. } | Job::Refit | Job::ExportLabels = run.job {
+    let draw_labels = async {
+        if run.job == Job::Refresh {
+            return Ok(());
+        }
         let (everyone, training) = (customers.clone(), split.training);
         rows = (0..).map(Row).zip(&training).filter_map(|(row, label)| label.map(|_| row)).collect();
         let keyed = move |(row, label): (usize, Option<bool>)| {
@@ -182,15 +211,31 @@ async fn read(
             // A refit sends no gradient, so nobody needs a noisy label.
             labels = known.iter().flat_map(|&(_, label)| [label.into(), 0]).collect();
         } else {
-            let (extended, both) = add_noise(leader, run, draw, known).await?;
+            let (extended, both) = add_noise(leader, run, draw.take(), known).await?;
             (draw, labels) = (Some(extended), both);
         }
-    }
+        Ok(())
+    };
 
+    // At full size each of these files is about a gigabyte, and so is the draw.
     let folder = folders::scratch(run.id, "labels");
-    hub.cache.save(&folder, customers.to_bytes()).await?;
+    let save = async |roster: &Roster, customers: &CustomerList| {
+        let (list, file) =
+            (hub.cache.save(&folder, customers.to_bytes()), hub.cache.save(&folder, roster.to_bytes()));
+        Ok(tokio::try_join!(list, file)?.1)
+    };
+    let save_rosters = async {
+        let training = save(&roster, &customers).await?;
+        match &current {
+            Some((roster, customers)) => save(roster, customers).await.map(|scored| (scored, Some(training))),
+            None => Ok((training, None)),
+        }
+    };
+    let ((), (scored, history)) = tokio::try_join!(draw_labels, save_rosters)?;
+
     let inputs = Inputs {
-        roster: hub.cache.save(&folder, roster.to_bytes()).await?,
+        roster: scored,
+        history,
         labelled: hub.cache.save(&folder, Labelled::new(&rows, &roster)?.to_bytes()).await?,
         labels: hub.cache.save(&folder, LABELS.write(&[rows.len(), 2], &labels)?).await?,
         held_out: hub.cache.save(&folder, split.held_out.to_bytes()?).await?,
@@ -199,7 +244,7 @@ async fn read(
             Some(file) => Some(hub.cache.save(&folder, file).await?),
             None => None,
         },
-        customers: roster.len() as u64,
+        customers: current.map_or(roster.len(), |(roster, _)| roster.len()) as u64,
         labelled_rows: (rows.len() + split.hidden) as u64,
         held_out_rows: split.hidden as u64,
         steps: plan.as_ref().map_or(0, |plan| plan.steps),

@@ -28,6 +28,7 @@ pub struct Progress {
 struct State {
     step: Step,
     working: MemberSet,
+    resuming: bool,
     /// In the order they began.
     holds: BTreeMap<u64, Pause>,
     holds_begun: u64,
@@ -67,7 +68,7 @@ impl Progress {
     /// A new run needs no member until it has read the labels.
     pub fn begin_run(&self) {
         let mut state = self.state();
-        state.step = Step(0);
+        (state.step, state.resuming) = (Step(0), false);
         state.lapses.clear();
     }
 
@@ -102,6 +103,10 @@ impl Progress {
         self.state().working = members;
     }
 
+    pub fn set_resuming(&self, resuming: bool) {
+        self.state().resuming = resuming;
+    }
+
     pub fn hold(&self, members: MemberSet, reason: impl Into<String>) -> Hold {
         let mut state = self.state();
         state.holds_begun += 1;
@@ -122,6 +127,7 @@ impl Progress {
             run: record.last_run(),
             step: state.step,
             working: state.working,
+            resuming: state.resuming,
             pause: state.held().or_else(|| state.unheard(self.bank).filter(|_| needs_trainers)),
             reach,
             refusal: state.refusal.clone(),

@@ -62,7 +62,7 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     let from = resume_point(&commits, &held);
     let step = from.map_or(0, |commit| commit.step.0);
     tracing::info!(step, "resuming");
-    let (labelled, roster, seed) = (pinned.labelled.clone(), pinned.roster.clone(), charter.seed);
+    let (labelled, roster, seed) = (pinned.labelled.clone(), pinned.training().0.clone(), charter.seed);
     let schedule = {
         let plan = plan.clone();
         cluster::blocking(move || Schedule::new(&plan, seed, labelled.stable_keys(&roster))).await
@@ -73,7 +73,7 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
         batch_rows: plan.batch_rows,
         labelled: pinned.labelled.clone(),
         labels: pinned.labels.clone(),
-        roster: pinned.roster.clone(),
+        roster: pinned.training().0.clone(),
         customers: Vec::new(),
         noisy: Vec::new(),
     };

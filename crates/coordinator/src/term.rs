@@ -1,7 +1,7 @@
 //! One attempt at a run, from the members' files to a signed version. There is no separate path
 //! for recovery: every term does all of this, and what the ledger has pinned makes it quick.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use charter::{Blinded, Candidate, Contents, Digest, MemberId, Publication, Signature, Version};
@@ -9,12 +9,12 @@ use cluster::{
     blocking,
     wire::{self, freeze_request},
 };
-use commit::{DrawNote, Ingested, Job, Record, Reply, Stage};
+use commit::{DrawNote, Ingested, Job, Record, Reply, Run, Stage};
 use control::{
     clock,
     reports::{self, Report},
 };
-use futures::stream;
+use futures::{future::join_all, stream};
 use model::{Applications, Heads, Layout, Outcomes, Plan};
 use tracing::Instrument;
 
@@ -42,14 +42,21 @@ pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<En
     if run.charter != leader.hub.charter().digest() {
         return Err(RunError::CharterChanged(run.id));
     }
+    leader.progress.set_resuming(run.stage() > Stage::Ingest);
+    let began = Instant::now();
     let task = match run.job {
-        Job::Train { epochs } => Task::Train(labels::pin(leader, run).await?, epochs),
+        Job::Train { epochs } => Task::Train(pin_labels(leader, queues, run, None).await?, epochs),
         Job::Refit | Job::Refresh => {
-            Task::Refresh(labels::pin(leader, run).await?, earlier(&record, None)?.into())
+            let served = earlier(&record, None)?;
+            Task::Refresh(
+                pin_labels(leader, queues, run, Some(&served.manifest.contents)).await?,
+                served.into(),
+            )
         }
         Job::ExportLabels => return labels::export(leader, run).await.map(Ending::Exported),
         Job::Rollback { to } => Task::Rollback(to, earlier(&record, Some(to))?),
     };
+    let head_start = began.elapsed();
     let trainers = queues.choose(leader).await;
     let term = leader.update(|record| record.term = record.term.next()).await.term;
     leader.hub.metrics.terms.inc();
@@ -59,6 +66,7 @@ pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<En
         run: run.id,
         term,
         layout: Layout::of(leader.hub.charter()),
+        head_start,
         columns: <_>::default(),
     };
     let work = async {
@@ -69,6 +77,33 @@ pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<En
         }
     };
     work.instrument(tracing::info_span!("term", term = term.0)).await
+}
+
+/// Reading the bank's file takes a minute at full size. The members read their own meanwhile.
+async fn pin_labels(
+    leader: &Arc<Leader>,
+    queues: &mut TrainerQueues,
+    run: &Run,
+    served: Option<&Contents>,
+) -> Result<Pinned, RunError> {
+    let prepare = async {
+        let data = leader.hub.data.clone();
+        let history = blocking(move || data::history_in(&data).is_some()).await;
+        let request = |member: MemberId| wire::PrepareRequest {
+            run: run.id.0,
+            history,
+            preprocessing: served
+                .map(|served| wire::Earlier::new(served.run, served.preprocessing[member.index()])),
+        };
+        let trainers = queues.choose(leader).await;
+        join_all(trainers.iter().map(async |(member, mut trainer)| trainer.prepare(request(member)).await))
+            .await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        pinned = labels::pin(leader, run) => pinned,
+        never = prepare, if run.inputs.is_none() => never,
+    }
 }
 
 enum Task {
@@ -203,20 +238,20 @@ impl Attempt<'_> {
         served: Option<&Contents>,
     ) -> Result<Vec<Ingested>, RunError> {
         let inputs = &pinned.inputs;
-        self.begin(&[
-            (inputs.roster, pinned.roster.to_bytes()),
-            (inputs.labelled, pinned.labelled.to_bytes()),
-        ])
-        .await?;
+        let mut files =
+            vec![(inputs.roster, pinned.roster.to_bytes()), (inputs.labelled, pinned.labelled.to_bytes())];
+        files.extend(inputs.history.map(|digest| (digest, pinned.training().0.to_bytes())));
+        self.begin(&files).await?;
         let (known, accepted) = self.pinned(|run| (run.ingested.clone(), run.accepted_changes));
         let charter = self.leader.hub.charter();
         let draw_note =
             self.leader.record().draw_note.as_ref().map(|it| draws::tag_note(&self.leader.hub.secret, it));
-        let ingest = self.trainers.each(async |member, mut trainer| {
+        let ingest = self.trainers.each_after(self.head_start, async |member, mut trainer| {
             let at = member.index();
             let request = wire::IngestRequest {
                 term: self.term.0,
                 roster: wire::bytes(inputs.roster),
+                history: inputs.history.map(wire::bytes).unwrap_or_default(),
                 labelled: wire::bytes(inputs.labelled),
                 epochs,
                 preprocessing: served.map(|served| wire::Earlier::new(served.run, served.preprocessing[at])),
@@ -246,7 +281,7 @@ impl Attempt<'_> {
             }
             Ok(ingested)
         });
-        ingest.await
+        ingest.await.inspect(|_| self.leader.progress.set_resuming(false))
     }
 
     async fn freeze(&self, from: impl Fn(MemberId) -> freeze_request::From) -> Result<Vec<Digest>, RunError> {
@@ -263,9 +298,10 @@ impl Attempt<'_> {
     async fn refit(&self, heads: Heads, pinned: &Pinned, plan: &Plan) -> Result<Heads, RunError> {
         let (positions, fields) = (plan.refit_positions(), self.leader.hub.charter().application.clone());
         let (rows, labels) = (pinned.labelled.rows(&positions), pinned.labels.truth(&positions));
-        let (customers, values) = (pinned.roster.stable_keys(&rows), pinned.loan_terms.pick(&rows));
+        let (customers, values) = (pinned.training().0.stable_keys(&rows), pinned.loan_terms.pick(&rows));
         let embed = self.trainers.each(async |member, mut trainer| {
-            let chunks = trainer.embed(wire::EmbedRequest { term: self.term.0 }).await?.into_inner();
+            let chunks =
+                trainer.embed(wire::EmbedRequest { term: self.term.0, rows: Vec::new() }).await?.into_inner();
             let sent =
                 collect(chunks, |chunk| chunk.data, labels.len() * self.layout.embedding_bytes(member))
                     .await?;

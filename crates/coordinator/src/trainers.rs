@@ -18,7 +18,13 @@ use tokio::{
 use tonic::{Status, transport::Channel};
 use tracing::Instrument;
 
-use super::{Hub, error::RunError, leader::Leader, pace, progress::SLOW};
+use super::{
+    Hub,
+    error::RunError,
+    leader::Leader,
+    pace,
+    progress::{Hold, SLOW},
+};
 
 const PING_EVERY: Duration = Duration::from_millis(200);
 /// After this long without an answer, the run is reported as paused.
@@ -28,6 +34,7 @@ const GONE: Duration = Duration::from_secs(4);
 const FIRST_PING: Duration = Duration::from_millis(1500);
 /// A member is late once it has taken this many times longer than the last one to answer.
 const STRAGGLING: u32 = 3;
+const LATE: &str = "it is taking far longer to answer than the others";
 const RETIRE_PATIENCE: Duration = Duration::from_secs(600);
 const SHORT_REPLY_BYTES: usize = 1 << 10;
 
@@ -62,7 +69,7 @@ impl TrainerQueues {
                 }
                 for _ in 0..queue.len() {
                     if let Ok(client) = connect(&leader.hub, member, &queue[0])
-                        && let Ok(Ok(())) =
+                        && let Ok(Ok(_)) =
                             timeout(FIRST_PING, ping(client.clone(), leader.record().chain.clone())).await
                     {
                         return client.max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
@@ -75,7 +82,7 @@ impl TrainerQueues {
             }
         };
         let clients = join_all((0..).map(MemberId).zip(&mut self.0).map(seat)).await;
-        Trainers { leader, clients, working: watch::Sender::default() }
+        Trainers { leader, clients, working: watch::Sender::default(), busy: watch::Sender::default() }
     }
 }
 
@@ -85,6 +92,8 @@ pub struct Trainers<'a> {
     clients: Vec<Client>,
     /// The members that have yet to answer what they were last asked.
     working: watch::Sender<MemberSet>,
+    /// Those whose last answer to a ping said that they were at work.
+    busy: watch::Sender<MemberSet>,
 }
 
 impl Trainers<'_> {
@@ -93,7 +102,16 @@ impl Trainers<'_> {
         &self,
         ask: impl AsyncFn(MemberId, Client) -> Result<T, RunError>,
     ) -> Result<Vec<T>, RunError> {
-        let (progress, began) = (&self.leader.progress, Instant::now());
+        self.each_after(Duration::ZERO, ask).await
+    }
+
+    /// The same, for work that the members began this long ago, which is when their times are compared from.
+    pub async fn each_after<T>(
+        &self,
+        head_start: Duration,
+        ask: impl AsyncFn(MemberId, Client) -> Result<T, RunError>,
+    ) -> Result<Vec<T>, RunError> {
+        let (progress, began) = (&self.leader.progress, Instant::now() - head_start);
         let everyone = MemberSet::all(self.clients.len());
         self.working.send_replace(everyone);
         progress.set_working(everyone);
@@ -130,16 +148,28 @@ impl Trainers<'_> {
     }
 
     /// Nobody knows how long a call should take, so a member is late only beside those that have answered.
+    /// One that says it is at work may have a far larger table, and gets as long as its quota of time allows.
     async fn name_stragglers(&self, began: Instant, mut working: watch::Receiver<MemberSet>) -> Infallible {
         working.changed().await.ok();
+        let mut hold: Option<Hold> = None;
         loop {
-            let patience = SLOW + STRAGGLING * began.elapsed();
-            if timeout(patience, working.changed()).await.is_err() {
-                let late = *working.borrow();
-                let _hold =
-                    self.leader.progress.hold(late, "it is taking far longer to answer than the others");
-                working.changed().await.ok();
+            let (others, mut idle_since) = (began.elapsed(), vec![Instant::now(); self.clients.len()]);
+            while timeout(PING_EVERY, working.changed()).await.is_err() {
+                let may_be_busy = began.elapsed() < others + pace::call_allowance(others);
+                for member in self.busy.borrow().iter().filter(|_| may_be_busy) {
+                    idle_since[member.index()] = Instant::now();
+                }
+                let is_late =
+                    |member: &MemberId| idle_since[member.index()].elapsed() > SLOW + STRAGGLING * others;
+                let late: MemberSet = working.borrow().iter().filter(is_late).collect();
+                match late.is_empty() {
+                    true => hold = None,
+                    false => {
+                        hold.get_or_insert_with(|| self.leader.progress.hold(late, "")).revise(late, LATE)
+                    }
+                }
             }
+            hold = None;
         }
     }
 
@@ -147,42 +177,51 @@ impl Trainers<'_> {
     pub async fn watch(&self) -> RunError {
         let watch = |(member, client)| {
             Box::pin(async move {
-                let Err(status) = watch(self.leader, member, client).await;
+                let Err(status) = watch(self.leader, member, client, &self.busy).await;
                 RunError::of(member, RunError::TrainerGone(status))
             })
         };
         select_all(self.iter().map(watch)).await.0
     }
 
-    fn iter(&self) -> impl Iterator<Item = (MemberId, Client)> {
+    pub fn iter(&self) -> impl Iterator<Item = (MemberId, Client)> {
         (0..).map(MemberId).zip(self.clients.iter().cloned())
     }
 }
 
-async fn watch(leader: &Leader, member: MemberId, client: Client) -> Result<Infallible, Status> {
+async fn watch(
+    leader: &Leader,
+    member: MemberId,
+    client: Client,
+    busy: &watch::Sender<MemberSet>,
+) -> Result<Infallible, Status> {
     loop {
         let mut answer =
             pin!(leader.progress.hear(member, ping(client.clone(), leader.record().chain.clone())));
-        match timeout(SILENT, &mut answer).await {
+        let is_busy = match timeout(SILENT, &mut answer).await {
             Ok(answer) => answer?,
             Err(_) => {
                 let _hold = silence(leader, member);
                 timeout(GONE, answer)
                     .await
-                    .map_err(|_| Status::unavailable("its trainer has stopped answering"))??;
+                    .map_err(|_| Status::unavailable("its trainer has stopped answering"))??
             }
-        }
+        };
+        busy.send_modify(|busy| {
+            *busy = busy.without(member).iter().chain(is_busy.then_some(member)).collect()
+        });
         sleep(PING_EVERY).await;
     }
 }
 
-fn silence(leader: &Leader, member: MemberId) -> super::progress::Hold {
+fn silence(leader: &Leader, member: MemberId) -> Hold {
     let reason = format!("no trainer of {} is answering", leader.hub.charter().name(member));
     leader.progress.hold(MemberSet::only(member), reason)
 }
 
-pub async fn ping(mut client: Client, chain: Chain) -> Result<(), Status> {
-    client.ping(wire::PingRequest { chain_json: wire::json(&chain) }).await.map(drop)
+/// Returns whether the trainer says that it is at work.
+pub async fn ping(mut client: Client, chain: Chain) -> Result<bool, Status> {
+    client.ping(wire::PingRequest { chain_json: wire::json(&chain) }).await.map(|reply| reply.get_ref().busy)
 }
 
 /// A client that takes only short replies, since every address in the directory may be called at once.

@@ -50,6 +50,15 @@ impl Source {
         Ok(sample.into_iter().map(|(key, ())| key).collect())
     }
 
+    /// The same customers in the file's order, each with its row there, counted from 0.
+    pub(crate) fn sample_rows(&self, most: usize) -> Result<Vec<(CustomerKey, u64)>, DataError> {
+        let rows =
+            |batch: &Batch| Ok((0..batch.ids.keys.len()).map(|at| Some(batch.row_number(at) - 1)).collect());
+        let mut sample = self.lowest(&[], most, rows)?;
+        sample.sort_unstable_by_key(|&(_, row)| row);
+        Ok(sample)
+    }
+
     /// The same for the customers who have a label, with their labels.
     pub fn sample_labels(&self, most: usize) -> Result<Vec<(CustomerKey, bool)>, DataError> {
         if !self.has_labels() {
@@ -66,13 +75,14 @@ impl Source {
         most: usize,
         values: impl Fn(&Batch) -> Result<Vec<Option<T>>, Problem> + Sync,
     ) -> Result<Vec<(CustomerKey, T)>, DataError> {
-        let mut kept = Vec::new();
+        let (mut kept, mut highest) = (Vec::new(), u64::MAX);
         self.scan(names, |batch| {
             let values = values(&batch).map_err(|problem| self.error(problem))?;
-            let rows = batch.ids.keys.iter().zip(values).enumerate();
+            let rows =
+                batch.ids.keys.iter().zip(values).enumerate().filter(|(_, (key, _))| key.prefix() <= highest);
             kept.extend(rows.filter_map(|(at, (&key, value))| Some((key, batch.row_number(at), value?))));
             if kept.len() > most + most / 2 {
-                kept.select_nth_unstable_by_key(most, |&(key, row, _)| (key, row));
+                highest = kept.select_nth_unstable_by_key(most, |&(key, row, _)| (key, row)).1.0.prefix();
                 kept.truncate(most);
             }
             Ok(())

@@ -8,63 +8,108 @@ use bytes::Bytes;
 use rayon::prelude::*;
 
 use crate::{
-    DataError, Doubt, Preprocessing, Problem, Profile, Roster, Source, preprocessing::Binner,
-    profile::Counts, source::FileIds, spill::Spill, table::SHARD,
+    DataError, Doubt, MISSING, Preprocessing, Problem, Profile, Roster, SHARD_ROWS, Source,
+    preprocessing::Binner, profile::Counts, source::ROWS_PER_TASK, spill::Spill, table::SHARD,
 };
 
 /// Rows transposed at a time: a few cache lines of each column.
 const TILE_ROWS: usize = 256;
 
-/// Bins a member's file and emits it as shards in roster order. Nothing is emitted unless the whole file
-/// is good. `scratch` needs as much room as the shards, and gives it back as they are emitted.
-///
-/// The bank chooses the roster, so it decides only which rows go into the shards. What is returned, and any
-/// error, is about the whole file.
+/// Bins a member's file and emits it as shards in roster order. Nothing is emitted unless the whole file is good.
 pub fn ingest(
     source: &Source,
     roster: &Roster,
     preprocessing: &Preprocessing,
     scratch: &Path,
     cancelled: &AtomicBool,
-    mut emit: impl FnMut(Bytes) -> io::Result<()>,
+    emit: impl FnMut(Bytes) -> io::Result<()>,
 ) -> Result<(Profile, Vec<Doubt>), DataError> {
-    let carry_on = || if cancelled.load(Ordering::Relaxed) { Err(DataError::Cancelled) } else { Ok(()) };
-    let names: Vec<&str> = preprocessing.columns().collect();
-    let width = names.len();
-    let mut spill = Spill::new(scratch, roster.len(), width).map_err(DataError::disk(scratch))?;
-    let mut binner = Binner::new(preprocessing);
-    let (mut ids, mut counts, mut is_filled) =
-        (FileIds::default(), Counts::new(width), vec![false; roster.len()]);
+    SortedFile::read(source, preprocessing, scratch, cancelled)?.into_shards(roster, cancelled, emit)
+}
 
-    source.scan(&names, |batch| {
-        carry_on()?;
-        let (rows, columns) = rayon::join(|| batch.rows_in(roster), || binner.bin(&batch));
-        let cells = transpose(&columns.map_err(|problem| source.error(problem))?, rows.len());
-        let place = || {
-            ids.extend(&batch.ids).map_err(|problem| source.error(problem))?;
-            for (at, row) in rows.into_iter().enumerate() {
-                // A duplicate is refused below.
-                if let Some(row) = row.filter(|row| !std::mem::replace(&mut is_filled[row.0 as usize], true))
-                {
-                    spill.put(row, &cells[at * width..][..width]).map_err(DataError::disk(scratch))?;
-                }
+/// A member's whole file, binned and checked. Making one is nearly all of an ingest, and needs no roster.
+/// So it can begin before the bank has one, and no roster can steer what it finds.
+pub struct SortedFile {
+    spill: Spill,
+    profile: Profile,
+    doubts: Vec<Doubt>,
+}
+
+impl SortedFile {
+    /// `scratch` needs a byte for each cell, and gives the room back as the shards are emitted.
+    pub fn read(
+        source: &Source,
+        preprocessing: &Preprocessing,
+        scratch: &Path,
+        cancelled: &AtomicBool,
+    ) -> Result<Self, DataError> {
+        let names: Vec<&str> = preprocessing.columns().collect();
+        let width = names.len();
+        let mut spill = Spill::new(scratch, width).map_err(DataError::disk(scratch))?;
+        let (mut binner, mut counts) = (Binner::new(preprocessing), Counts::new(width));
+        source.scan(&names, |batch| {
+            carry_on(cancelled)?;
+            let keys = &batch.ids.keys;
+            if batch.row_number(keys.len() - 1) > Roster::MAX_ROWS as u64 {
+                return Err(source.error(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS }));
             }
-            Ok(())
+            let cells = transpose(&binner.bin(&batch).map_err(|problem| source.error(problem))?, keys.len());
+            let mut put = |(at, &key)| spill.put(key, &cells[at * width..][..width]);
+            let (spilled, ()) =
+                rayon::join(|| keys.iter().enumerate().try_for_each(&mut put), || counts.add(keys, &cells));
+            spilled.map_err(DataError::disk(scratch))
+        })?;
+        let twice = |[first, row]: [u32; 2]| Problem::DuplicateRow {
+            row: u64::from(row) + 1,
+            first: u64::from(first) + 1,
         };
-        rayon::join(place, || counts.add(&batch.ids.keys, &cells)).0
-    })?;
-    let unique = ids
-        .sort()
-        .map_err(|[first, row]| Problem::DuplicateRow { row: row as u64 + 1, first: first as u64 + 1 });
-    let doubts = unique.and(binner.finish()).map_err(|problem| source.error(problem))?;
-    drop(ids);
-
-    for shard in spill.into_shards() {
-        carry_on()?;
-        let (rows, cells) = shard.map_err(DataError::disk(scratch))?;
-        emit(SHARD.write(&[rows, width], &cells)?).map_err(DataError::Emit)?;
+        let doubts =
+            spill.sort().map_err(twice).and(binner.finish()).map_err(|problem| source.error(problem))?;
+        Ok(Self { spill, profile: Profile::of(preprocessing, &counts), doubts })
     }
-    Ok((Profile::of(preprocessing, &counts), doubts))
+
+    /// Emits the rows of the roster's customers, and returns what was found in the whole file. A customer
+    /// whom the file lacks is all missing, as is one who is out of order in the roster.
+    pub fn into_shards(
+        self,
+        roster: &Roster,
+        cancelled: &AtomicBool,
+        mut emit: impl FnMut(Bytes) -> io::Result<()>,
+    ) -> Result<(Profile, Vec<Doubt>), DataError> {
+        let Spill { scratch, columns: width, parts, .. } = self.spill;
+        let (mut shard, mut cells, mut emitted) =
+            (vec![MISSING; SHARD_ROWS.min(roster.len()) * width], Vec::new(), 0);
+        let mut finish = |shard: &mut [u8], first_row: usize| {
+            carry_on(cancelled)?;
+            let rows = SHARD_ROWS.min(roster.len() - first_row);
+            emit(SHARD.write(&[rows, width], &shard[..rows * width])?).map_err(DataError::Emit)?;
+            shard.fill(MISSING);
+            Ok::<_, DataError>(first_row + rows)
+        };
+        for part in parts {
+            let rows = part.entries.par_chunks(ROWS_PER_TASK).flat_map_iter(|entries| {
+                roster.rows_of_keys(&entries.iter().map(|entry| entry.key).collect::<Vec<_>>())
+            });
+            let (rows, read) = rayon::join(|| rows.collect::<Vec<_>>(), || part.read(&mut cells));
+            read.map_err(DataError::disk(&scratch))?;
+            for (entry, row) in part.entries.iter().zip(rows) {
+                let Some(row) = row.map(|row| row.0 as usize).filter(|&row| row >= emitted) else { continue };
+                while row >= emitted + SHARD_ROWS {
+                    emitted = finish(&mut shard, emitted)?;
+                }
+                shard[(row - emitted) * width..][..width]
+                    .copy_from_slice(&cells[entry.slot as usize * width..][..width]);
+            }
+        }
+        while emitted < roster.len() {
+            emitted = finish(&mut shard, emitted)?;
+        }
+        Ok((self.profile, self.doubts))
+    }
+}
+
+fn carry_on(cancelled: &AtomicBool) -> Result<(), DataError> {
+    if cancelled.load(Ordering::Relaxed) { Err(DataError::Cancelled) } else { Ok(()) }
 }
 
 pub(crate) fn transpose(columns: &[Vec<u8>], rows: usize) -> Vec<u8> {

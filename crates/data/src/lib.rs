@@ -25,18 +25,20 @@ mod tensor;
 pub use binned::Binned;
 pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use error::{DataError, Problem};
-pub use ingest::ingest;
+pub use ingest::{SortedFile, ingest};
 pub use labelled::Labelled;
 pub use loan_terms::LoanTerms;
 pub use preprocessing::{MISSING, Preprocessing};
 pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;
-pub use source::{Doubt, Kind, MAX_COLUMNS, Source, Survey, members_in};
+pub use source::{Doubt, Kind, MAX_COLUMNS, Source, Survey, history_in, members_in};
 pub use table::Table;
 pub use tensor::Tensor;
 
 /// Every shard of a table but the last has this many rows.
 pub const SHARD_ROWS: usize = 65_536;
+/// The folder, within a folder of data, that holds the rows as they stood when the outcomes began.
+pub const HISTORY: &str = "history";
 pub const ID_COLUMN: &str = "customer_id";
 const LABEL_COLUMN: &str = "default";

@@ -1,79 +1,89 @@
-//! Sorts rows into roster order on disk, writing and reading each once.
+//! Sorts a file's rows by their customers' keys, which is every roster's order, writing and reading each once.
 //!
-//! Each shard has its own region of one scratch file, to which its rows are appended as they come. The
-//! file has no name, so not even a crash leaves it behind.
+//! Keys are spread evenly, so their first bits deal the rows into parts that each fit in memory. Only the keys
+//! stay there meanwhile. A part's cells wait in a file that has no name, so not even a crash leaves it behind.
 
-use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::{self, File},
+    io::{self, Read, Seek, Write},
+    path::{Path, PathBuf},
+};
 
-use charter::Row;
+use charter::CustomerKey;
+use rayon::prelude::*;
 
-use crate::{SHARD_ROWS, preprocessing::MISSING};
-
-/// For all shards together: about 100 kB a write at 40 million rows.
-const BUFFER_BYTES: usize = 64 << 20;
-const MAX_WRITE_BYTES: usize = 1 << 20;
-/// A record is a row's position in its shard, then its cells.
-const POSITION_BYTES: usize = size_of::<u16>();
-const _: () = assert!(SHARD_ROWS <= 1 << u16::BITS);
+const PART_BITS: u32 = 7;
+const WRITE_BYTES: usize = 512 << 10;
 
 pub(crate) struct Spill {
-    file: File,
-    regions: Vec<Region>,
-    columns: usize,
-    write_bytes: usize,
+    pub scratch: PathBuf,
+    pub columns: usize,
+    pub parts: Vec<Part>,
+    rows: u32,
 }
 
-struct Region {
-    rows: usize,
-    start: u64,
-    written_bytes: usize,
+#[derive(Default)]
+pub(crate) struct Part {
+    pub entries: Vec<Entry>,
+    file: Option<File>,
     buffer: Vec<u8>,
 }
 
+pub(crate) struct Entry {
+    pub key: CustomerKey,
+    /// Where it was in the member's file, from 0.
+    row: u32,
+    /// Where its cells are among its part's.
+    pub slot: u32,
+}
+
 impl Spill {
-    pub fn new(scratch: &Path, rows: usize, columns: usize) -> io::Result<Self> {
-        std::fs::create_dir_all(scratch)?;
-        // The first shard lies last, so that the file can shrink as fast as the shards leave it.
-        let region = |first_row: usize| {
-            let end_row = rows.min(first_row + SHARD_ROWS);
-            let start = ((rows - end_row) * (POSITION_BYTES + columns)) as u64;
-            Region { rows: end_row - first_row, start, written_bytes: 0, buffer: Vec::new() }
-        };
-        let regions: Vec<Region> = (0..rows).step_by(SHARD_ROWS).map(region).collect();
-        let write_bytes = MAX_WRITE_BYTES.min(BUFFER_BYTES / regions.len());
-        Ok(Self { file: tempfile::tempfile_in(scratch)?, regions, columns, write_bytes })
+    pub fn new(scratch: &Path, columns: usize) -> io::Result<Self> {
+        fs::create_dir_all(scratch)?;
+        let parts = (0..1 << PART_BITS).map(|_| Part::default()).collect();
+        Ok(Self { scratch: scratch.into(), columns, parts, rows: 0 })
     }
 
-    /// Each row may be put at most once, or its shard's region would overflow.
-    pub fn put(&mut self, row: Row, cells: &[u8]) -> io::Result<()> {
-        let row = row.0 as usize;
-        let region = &mut self.regions[row / SHARD_ROWS];
-        region.buffer.extend(((row % SHARD_ROWS) as u16).to_le_bytes());
-        region.buffer.extend(cells);
-        if region.buffer.len() >= self.write_bytes {
-            self.file.write_all_at(&region.buffer, region.start + region.written_bytes as u64)?;
-            region.written_bytes += region.buffer.len();
-            region.buffer.clear();
+    /// Takes the file's next row. There may be no more of them than a roster can hold.
+    pub fn put(&mut self, key: CustomerKey, cells: &[u8]) -> io::Result<()> {
+        let part = &mut self.parts[(key.prefix() >> (u64::BITS - PART_BITS)) as usize];
+        part.entries.push(Entry { key, row: self.rows, slot: part.entries.len() as u32 });
+        part.buffer.extend(cells);
+        self.rows += 1;
+        if part.buffer.len() >= WRITE_BYTES {
+            let file = match &mut part.file {
+                Some(file) => file,
+                none => none.insert(tempfile::tempfile_in(&self.scratch)?),
+            };
+            file.write_all(&part.buffer)?;
+            part.buffer.clear();
         }
         Ok(())
     }
 
-    /// Each shard's row count and cells, in roster order. A row that was never put is all missing.
-    pub fn into_shards(self) -> impl Iterator<Item = io::Result<(usize, Vec<u8>)>> {
-        let Self { file, regions, columns, .. } = self;
-        let mut records = Vec::new();
-        regions.into_iter().map(move |region| {
-            records.resize(region.written_bytes, 0);
-            file.read_exact_at(&mut records, region.start)?;
-            file.set_len(region.start)?;
-            let mut cells = vec![MISSING; region.rows * columns];
-            let parts = [&records, &region.buffer];
-            for record in parts.into_iter().flat_map(|part| part.chunks_exact(POSITION_BYTES + columns)) {
-                let position = usize::from(u16::from_le_bytes([record[0], record[1]]));
-                let row = cells.get_mut(position * columns..(position + 1) * columns);
-                row.ok_or(io::ErrorKind::InvalidData)?.copy_from_slice(&record[POSITION_BYTES..]);
-            }
-            Ok((region.rows, cells))
-        })
+    /// If a customer comes twice, returns the two rows.
+    pub fn sort(&mut self) -> Result<(), [u32; 2]> {
+        self.parts.par_iter_mut().for_each(|Part { entries, .. }| {
+            entries.sort_unstable_by(|a, b| {
+                a.key.prefix().cmp(&b.key.prefix()).then_with(|| (a.key, a.row).cmp(&(b.key, b.row)))
+            });
+        });
+        let mut neighbours = self.parts.iter().flat_map(|part| part.entries.windows(2));
+        neighbours
+            .find(|pair| pair[0].key == pair[1].key)
+            .map_or(Ok(()), |pair| Err([pair[0].row, pair[1].row]))
+    }
+}
+
+impl Part {
+    /// Overwrites `cells` with this part's, slot after slot.
+    pub fn read(&self, cells: &mut Vec<u8>) -> io::Result<()> {
+        cells.clear();
+        if let Some(mut file) = self.file.as_ref() {
+            file.rewind()?;
+            file.read_to_end(cells)?;
+        }
+        cells.extend(&self.buffer);
+        Ok(())
     }
 }

@@ -1,12 +1,12 @@
 //! The members' files, as far as they can be read in the time allowed.
 
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use charter::Charter;
-use data::{DataError, Doubt, Kind, Roster, Source, Survey};
+use data::{DataError, Doubt, HISTORY, Kind, Roster, Source, Survey, history_in};
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -18,9 +18,43 @@ const PATIENCE: Duration = Duration::from_secs(40);
 /// Takes each member's name with its folder.
 pub async fn check(charter: &Charter, folders: impl IntoIterator<Item = (String, PathBuf)>) -> Vec<Finding> {
     let folders: Vec<_> = folders.into_iter().collect();
-    let copies = timeout(PATIENCE, label_copies(charter, folders.clone()));
+    let bank = folders.iter().find(|(member, _)| *member == charter.label_holder);
+    // The bank's folder decides whether runs read histories. A member that cannot see it goes by its own.
+    let is_used = |folder: &PathBuf| history_in(bank.map_or(folder, |(_, folder)| folder)).is_some();
+    let histories = folders.iter().filter(|(_, folder)| is_used(folder));
+    let histories: Vec<_> =
+        histories.map(|(member, folder)| (member.clone(), folder.join(HISTORY))).collect();
+    let mut findings: Vec<_> =
+        folders.iter().filter_map(|(member, folder)| fit(charter, member, folder, is_used(folder))).collect();
+    let (current, past) =
+        tokio::join!(read(charter, folders, histories.is_empty()), read(charter, histories.clone(), true));
+    let mark = |finding: Finding| Finding { detail: format!("its history: {}", finding.detail), ..finding };
+    findings.extend(current.into_iter().chain(past.into_iter().map(mark)));
+    findings
+}
+
+/// Whether a member's history, if it has one, goes with its current table.
+fn fit(charter: &Charter, member: &str, folder: &Path, is_used: bool) -> Option<Finding> {
+    let (subject, history) = (Check::Data.of(member), Source::find(&history_in(folder)?, member).ok()?);
+    if !is_used {
+        return Some(
+            subject.warning("its history is not used, as the label holder has none", "give every member one"),
+        );
+    }
+    let (current, is_bank) = (Source::find(folder, member).ok()?, member == charter.label_holder);
+    let is_field = |column: &str| is_bank && charter.application.iter().any(|field| field == column);
+    let (present, mut lacking) = (current.features(is_bank), history.features(is_bank));
+    lacking.retain(|column| !(present.contains(column) || is_field(column) || charter.bans(column)));
+    let detail = format!("its history has columns that its current table lacks: {}", lacking.join(", "));
+    (!lacking.is_empty()).then(|| subject.failed(detail, "give both tables the same columns"))
+}
+
+/// `is_for_training` says that the label holder's file among these must hold the labels.
+async fn read(charter: &Charter, folders: Vec<(String, PathBuf)>, is_for_training: bool) -> Vec<Finding> {
+    let copies =
+        timeout(PATIENCE, label_copies(charter, if is_for_training { folders.clone() } else { Vec::new() }));
     let survey = async |(member, folder): (String, PathBuf)| {
-        let (name, has_labels) = (member.clone(), member == charter.label_holder);
+        let (name, has_labels) = (member.clone(), is_for_training && member == charter.label_holder);
         let fields = if has_labels { charter.application.clone() } else { Vec::new() };
         let read = move || {
             let source = Source::find(&folder, &name)?;

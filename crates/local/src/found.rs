@@ -280,7 +280,11 @@ fn new_keys(folder: &Path, member: &str, seed: Option<u64>) -> anyhow::Result<Ke
 /// The one member whose file has labels, or else the bank. Every file's header must be sound. Only a new
 /// charter asks this, so a bad file never keeps published versions from being served again.
 fn label_holder(data: &Path, members: &[String]) -> anyhow::Result<String> {
-    let mut holders = Vec::new();
+    let (mut holders, history) = (Vec::new(), data::history_in(data));
+    for member in members {
+        Source::find(data, member)?;
+    }
+    let data = history.as_deref().unwrap_or(data);
     for member in members {
         holders.extend(Source::find(data, member)?.has_labels().then_some(member));
     }

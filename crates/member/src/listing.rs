@@ -7,12 +7,20 @@ use serde::{Deserialize, Serialize};
 /// The bank knows a table by the digest of this, and has the member load it by that digest.
 #[derive(Serialize, Deserialize)]
 pub struct Listing {
+    pub preprocessing: Digest,
+    pub current: Part,
+    /// Its shards go when the run ends.
+    pub history: Option<Part>,
+    /// From the member's secret. Without it, the bank could find a small table's cells by trying them all.
+    pub salt: Digest,
+}
+
+/// One file, in the order of one roster.
+#[derive(Serialize, Deserialize)]
+pub struct Part {
     /// Under any other roster the rows would pass for other customers', and get those customers' dithers.
     pub roster: Digest,
-    pub preprocessing: Digest,
     pub shards: Vec<Digest>,
     /// Its checksum covers the whole file. So the digest shows that some row has changed, but not whose.
     pub profile: Profile,
-    /// From the member's secret. Without it, the bank could find a small table's cells by trying them all.
-    pub salt: Digest,
 }

@@ -34,20 +34,36 @@ pub struct Evidence<'a> {
 }
 
 impl Evidence<'_> {
-    /// What gateways will say of these customers, and the figures, if there are any customers.
-    pub fn weigh(&self) -> (Vec<Answer>, Option<Figures>) {
-        let risks = self.risks(None);
-        let verdicts = self.verdicts(&risks);
+    /// What gateways will say of these customers.
+    pub fn answers(&self) -> Vec<Answer> {
+        let verdicts = self.verdicts(&self.risks(None));
         let answer = |((&customer, alerts), verdict): ((_, &Alerts), &Verdict)| {
             let certified = alerts.is_empty() && matches!(verdict.standing, Standing::Certified(_));
             // The served risk is always some panel's, so nothing is rounded.
             Answer { customer, risk: verdict.risk as f32, certified }
         };
-        let answers = self.customers.iter().zip(self.alerts).zip(&verdicts).map(answer).collect();
-        (answers, (!verdicts.is_empty()).then(|| self.figures(&risks, &verdicts)))
+        self.customers.iter().zip(self.alerts).zip(&verdicts).map(answer).collect()
     }
 
-    fn figures(&self, risks: &[f32], verdicts: &[Verdict]) -> Figures {
+    /// There are none without customers.
+    pub fn figures(&self) -> Option<Figures> {
+        let risks = self.risks(None);
+        (!self.customers.is_empty()).then(|| self.measure(&risks, &self.verdicts(&risks)))
+    }
+
+    /// A history has no alerts, so its figures take the members' shares of them from today's customers.
+    pub fn with_own_alerts(&self, mut figures: Figures) -> Figures {
+        for (member, figures) in self.charter.everyone().iter().zip(&mut figures.members) {
+            figures.alerted = self.alerted(member);
+        }
+        figures
+    }
+
+    fn alerted(&self, member: MemberId) -> f64 {
+        share(self.alerts.iter().map(|alerts| alerts.named().contains(member))).unwrap_or_default()
+    }
+
+    fn measure(&self, risks: &[f32], verdicts: &[Verdict]) -> Figures {
         let everyone = self.charter.everyone();
         let alerted: Vec<_> = self.alerts.iter().map(|alerts| !alerts.is_empty()).collect();
         let scored =
@@ -88,13 +104,12 @@ impl Evidence<'_> {
             Standing::Flagged { could_flip } => could_flip.contains(member),
             _ => false,
         };
-        let alerted = |alerts: &Alerts| alerts.named().contains(member);
         MemberFigures {
             name: self.charter.name(member).to_owned(),
             auc_without: muted.as_ref().map(|muted| muted.auc),
             value: served.zip(muted).map(|(served, muted)| served.auc - muted.auc),
             could_flip: share(verdicts.iter().map(could_flip)).unwrap_or_default(),
-            alerted: share(self.alerts.iter().map(alerted)).unwrap_or_default(),
+            alerted: self.alerted(member),
         }
     }
 

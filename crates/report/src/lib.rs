@@ -45,6 +45,8 @@ pub struct Report {
     pub model_digest: Digest,
     /// As it stood at the assessment.
     pub label_privacy: Option<LabelPrivacy>,
+    /// Whether the figures come from the members' histories, and not from today's rows.
+    pub history: bool,
     /// There are none if nobody was held out.
     pub figures: Option<Figures>,
     /// With the version that was served at the time.

@@ -32,6 +32,8 @@ pub struct Pulse {
     pub step: Step,
     /// The members that have yet to finish what they were last asked.
     pub working: MemberSet,
+    /// A new term has begun in the middle of the run, and the members are loading their tables again.
+    pub resuming: bool,
     pub pause: Option<Pause>,
     /// Measured during a pause.
     pub reach: Option<Reach>,

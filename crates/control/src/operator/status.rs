@@ -20,6 +20,7 @@ use crate::{
 
 /// A pulse that looks older than this by our clock is watched for as long again, by ours alone.
 const SUSPECT_PULSE: Duration = Duration::from_millis(700);
+const RESUMING: &str = "resuming after a fault, once every member has loaded and checked its table";
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,7 +55,7 @@ pub struct Training {
     pub committed_step: Step,
     pub waiting_for: Vec<String>,
     pub paused_since_unix_ms: Option<u64>,
-    /// Why the run is paused or has halted, or that it was cancelled or its candidate rejected.
+    /// Why the run is paused, resuming or halted, or that it was cancelled or its candidate rejected.
     pub reason: Option<String>,
     pub warning: Option<String>,
     pub stage: Option<Stage>,
@@ -152,7 +153,7 @@ impl Operator {
                     training.paused_since_unix_ms = Some(pause.since_unix_ms);
                     (State::Paused, Some(pause.reason))
                 }
-                (.., None) => (State::Running, None),
+                (.., None) => (State::Running, pulse.resuming.then(|| RESUMING.into())),
             };
         if seen.active().is_some() && Some(pulse.run) == latest {
             training.step = pulse.step;

@@ -1,13 +1,13 @@
 use rayon::prelude::*;
 
-use super::{Bins, Column, MISSING, Preprocessing, categories::OTHER};
+use super::{Bins, Column, MISSING, Preprocessing, categories::OTHER, numbers::NumberIndex};
 use crate::{
     Doubt, Problem,
     source::{Batch, Cells, Misfit, Mixture},
 };
 
 /// Bins one file's batches, and refuses a column that is no longer of the kind it was fitted on.
-pub(crate) struct Binner<'a>(Vec<(&'a Column, Evidence, Mixture)>);
+pub(crate) struct Binner<'a>(Vec<(&'a Column, Option<NumberIndex>, Evidence, Mixture)>);
 
 /// What a column of categories has held so far. In CSV a number may just be a category's name, so only the
 /// whole file can show that the column has turned into numbers.
@@ -24,7 +24,7 @@ impl<'a> Binner<'a> {
             preprocessing
                 .columns
                 .iter()
-                .map(|column| (column, Evidence::Nothing, Mixture::default()))
+                .map(|column| (column, None, Evidence::Nothing, Mixture::default()))
                 .collect(),
         )
     }
@@ -33,9 +33,11 @@ impl<'a> Binner<'a> {
     pub fn bin(&mut self, batch: &Batch) -> Result<Vec<Vec<u8>>, Problem> {
         let rows = batch.ids.keys.len();
         let columns =
-            self.0.par_iter_mut().zip(&batch.columns).map(|((column, evidence, mixture), cells)| {
+            self.0.par_iter_mut().zip(&batch.columns).map(|((column, index, evidence, mixture), cells)| {
                 let bytes = match &column.bins {
-                    Bins::Numbers(bins) => cells.numbers().map(|numbers| bins.bin(&numbers)),
+                    Bins::Numbers(bins) => {
+                        cells.numbers().map(|numbers| index.get_or_insert_with(|| bins.index()).bin(&numbers))
+                    }
                     Bins::Categories(bins) => {
                         (cells.categories(0..rows)).map(|categories| bins.bin(&categories)).inspect(|bytes| {
                             evidence.weigh(batch, cells, bytes);
@@ -51,7 +53,7 @@ impl<'a> Binner<'a> {
     }
 
     pub fn finish(self) -> Result<Vec<Doubt>, Problem> {
-        let verdict = |(column, evidence, mixture): (&Column, Evidence, Mixture)| match evidence {
+        let verdict = |(column, _, evidence, mixture): (&Column, _, Evidence, Mixture)| match evidence {
             Evidence::OnlyNewNumbers { first_row } => Some(Err(kind_changed(column, first_row))),
             Evidence::Nothing | Evidence::Categories => mixture.doubt(&column.name).map(Ok),
         };

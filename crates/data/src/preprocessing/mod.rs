@@ -118,7 +118,7 @@ impl Preprocessing {
     /// The cells of a row with a number for each column, where NaN is null. It is short if there are too few.
     pub fn bin_numbers(&self, row: &[f64]) -> Vec<u8> {
         let cell = |(column, &number): (&Column, &f64)| match &column.bins {
-            Bins::Numbers(bins) => bins.bin(&[number])[0],
+            Bins::Numbers(bins) => bins.index().bin(&[number])[0],
             Bins::Categories(_) | Bins::Nothing => MISSING,
         };
         self.columns.iter().zip(row).map(cell).collect()

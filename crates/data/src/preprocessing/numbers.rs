@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::MISSING;
 
 const MAX_STEPS: f64 = i8::MAX as f64;
+const SLOTS: usize = 4096;
 
 /// Each bin's highest number and its score in steps, both rising.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,22 +50,67 @@ impl NumberBins {
         }
     }
 
-    pub fn bin(&self, numbers: &[f64]) -> Vec<u8> {
-        let (mut highest, mut bytes) = ([f64::INFINITY; 256], [MISSING; 256]);
-        for (index, &(edge, steps)) in self.0.iter().take(256).enumerate() {
-            highest[index] = if index + 1 < self.0.len() { edge } else { f64::INFINITY };
-            bytes[index] = steps as u8;
+    pub fn index(&self) -> NumberIndex {
+        let (mut highest, mut bytes) = ([f64::INFINITY; 512], [MISSING; 512]);
+        let edges = self.0.len().min(256).saturating_sub(1);
+        for (bin, &(edge, steps)) in self.0.iter().take(256).enumerate() {
+            (highest[bin], bytes[bin]) = (if bin < edges { edge } else { f64::INFINITY }, steps as u8);
         }
-        // A fixed number of steps and no branches, so the processor overlaps one number's with the next's.
+        let (first, last) = (ordered(highest[0]), ordered(highest[edges.saturating_sub(1)]));
+        let shift = (last.saturating_sub(first) / SLOTS as u32).checked_ilog2().map_or(0, |bits| bits + 1);
+        let mut index = NumberIndex { highest, bytes, first, shift, below: [0; SLOTS], crowding: 0 };
+        let slots: Vec<_> = highest[..edges].iter().map(|&edge| index.slot(edge)).collect();
+        index.below = std::array::from_fn(|slot| slots.partition_point(|&its| its < slot) as u8);
+        index.crowding = slots.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(0);
+        index
+    }
+}
+
+/// Finds the bins of many numbers. A number's leading bits choose a slot, and only the edges in that slot
+/// are then bisected. Most columns have one or two in a slot, where bisecting them all takes eight steps.
+pub(crate) struct NumberIndex {
+    /// By bin, with room for a bisection to run past the last.
+    highest: [f64; 512],
+    bytes: [u8; 512],
+    first: u32,
+    shift: u32,
+    /// By slot: how many edges are in earlier ones.
+    below: [u8; SLOTS],
+    /// The most edges that any slot has.
+    crowding: usize,
+}
+
+impl NumberIndex {
+    pub fn bin(&self, numbers: &[f64]) -> Vec<u8> {
+        match self.crowding {
+            0..2 => self.bisect::<1>(numbers),
+            2..4 => self.bisect::<2>(numbers),
+            4..16 => self.bisect::<4>(numbers),
+            _ => self.bisect::<8>(numbers),
+        }
+    }
+
+    /// A fixed number of steps and no branches, so the processor overlaps one number's with the next's.
+    fn bisect<const STEPS: u32>(&self, numbers: &[f64]) -> Vec<u8> {
         let byte = |&number: &f64| {
-            let halve = |bin: usize, stride: usize| {
-                select_unpredictable(highest[bin + stride - 1] < number, bin + stride, bin)
-            };
-            let bin = [128, 64, 32, 16, 8, 4, 2, 1].into_iter().fold(0, halve);
-            select_unpredictable(number.is_nan(), MISSING, bytes[bin])
+            let mut bin = usize::from(self.below[self.slot(number)]);
+            for step in (0..STEPS).rev() {
+                bin += usize::from(self.highest[bin + (1 << step) - 1] < number) << step;
+            }
+            select_unpredictable(number.is_nan(), MISSING, self.bytes[bin])
         };
         numbers.iter().map(byte).collect()
     }
+
+    fn slot(&self, number: f64) -> usize {
+        ((ordered(number).saturating_sub(self.first) >> self.shift) as usize).min(SLOTS - 1)
+    }
+}
+
+/// Never lower for a higher number. Adding zero turns -0 into 0.
+fn ordered(number: f64) -> u32 {
+    let bits = (number as f32 + 0.0).to_bits();
+    bits ^ ((bits as i32 >> 31) as u32 | 1 << 31)
 }
 
 /// The normal score of each run of equal numbers at its mid-rank, standardised and never zero.
@@ -95,4 +141,25 @@ fn normal_score(rank: f64) -> f64 {
 /// An edge half-way between two numbers survives their being rounded by another export.
 fn between(low: f64, high: f64) -> f64 {
     Some(low.midpoint(high)).filter(|&middle| middle < high).unwrap_or(low)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_index_finds_the_bin_that_a_search_of_every_edge_does() {
+        let shapes: [fn(f64) -> f64; 7] =
+            [|x| x, f64::exp, f64::round, |x| 1.7e9 + x, |x| 1e300 * x, |x| 1e-60 * x.max(0.0), |_| 3.0];
+        for shape in shapes {
+            let sample: Vec<_> = (-5000..5000).map(|step| shape(f64::from(step) / 999.0)).collect();
+            let bins = NumberBins::fit(sample.clone());
+            let edges = bins.0.iter().flat_map(|&(edge, _)| [edge.next_down(), edge, edge.next_up()]);
+            let numbers: Vec<_> = edges.chain(sample).chain([0.0, -0.0, f64::NEG_INFINITY]).collect();
+            let search =
+                |&number: &f64| bins.0.iter().find(|bin| number <= bin.0).or(bins.0.last()).unwrap().1 as u8;
+            assert_eq!(bins.index().bin(&numbers), numbers.iter().map(search).collect::<Vec<_>>());
+            assert_eq!(bins.index().bin(&[f64::NAN, -f64::NAN]), [MISSING; 2]);
+        }
+    }
 }

@@ -19,7 +19,7 @@ pub(super) struct Sample {
 /// until its last row.
 #[derive(Clone)]
 pub(super) struct ColumnSample {
-    /// `None` once any cell of the file, sampled or not, has proved not to be a number.
+    /// `None` once any cell that was read, sampled or not, has proved not to be a number.
     pub numbers: Option<Vec<f64>>,
     pub categories: Vec<Category>,
     numbers_present: Presence,
@@ -41,21 +41,15 @@ struct Pick {
 
 impl Sample {
     pub fn draw(source: &Source, names: &[&str]) -> Result<Self, DataError> {
-        let highest_hash = source.sample(SAMPLE_ROWS)?.last().map_or(0, |key| key.prefix());
-        let mut columns = vec![ColumnSample::new(); names.len()];
-        let mut rows = 0;
-        source.scan(names, |batch| {
-            let picks: Vec<Pick> = (batch.ids.keys.iter().enumerate())
-                .map(|(position, key)| Pick { position, hash: key.prefix() })
-                .filter(|pick| pick.hash <= highest_hash)
-                // Only duplicate IDs, which ingest will refuse, could overfill the sample.
-                .take(SAMPLE_ROWS - rows)
-                .collect();
-            rows += picks.len();
-            columns.par_iter_mut().zip(&batch.columns).for_each(|(column, cells)| column.add(cells, &picks));
-            Ok(())
+        let (keys, rows): (Vec<_>, Vec<_>) = source.sample_rows(SAMPLE_ROWS)?.into_iter().unzip();
+        let (mut columns, mut keys) = (vec![ColumnSample::new(); names.len()], keys.into_iter());
+        source.pick(names, &rows, |cells, positions| {
+            let picks =
+                positions.iter().zip(&mut keys).map(|(&position, key)| Pick { position, hash: key.prefix() });
+            let picks: Vec<_> = picks.collect();
+            columns.par_iter_mut().zip(cells).for_each(|(column, cells)| column.add(cells, &picks));
         })?;
-        Ok(Self { rows, columns })
+        Ok(Self { rows: rows.len(), columns })
     }
 }
 

@@ -2,7 +2,12 @@
 
 use std::sync::LazyLock;
 
-use arrow_array::{Array, ArrayRef, BinaryArray, cast::AsArray, timezone::Tz, types::Float64Type};
+use arrow_array::{
+    Array, ArrayRef, BinaryArray,
+    cast::AsArray,
+    timezone::Tz,
+    types::{ArrowPrimitiveType, Float32Type, Float64Type, Int32Type, Int64Type},
+};
 use arrow_cast::{cast, display::array_value_to_string, parse::string_to_datetime};
 use arrow_schema::{DataType, TimeUnit};
 use serde::{Deserialize, Serialize};
@@ -131,16 +136,23 @@ fn cast_numbers(cells: &ArrayRef) -> Option<Vec<f64>> {
     };
     let ticks = || cast(&cast(cells, &DataType::Int64)?, &DataType::Float64);
     let (floats, scale) = match cells.data_type() {
+        // Nearly all cells are of these types, and Arrow's cast would go through them one at a time.
+        DataType::Float32 => return widen::<Float32Type>(cells, f64::from),
+        DataType::Int32 => return widen::<Int32Type>(cells, f64::from),
+        DataType::Int64 => return widen::<Int64Type>(cells, |number| number as f64),
         DataType::Date32 => (ticks(), 86_400.0),
         DataType::Timestamp(unit, _) | DataType::Time32(unit) | DataType::Time64(unit) => {
             (ticks(), 1.0 / per_second(unit))
         }
         _ => (cast(cells, &DataType::Float64), 1.0),
     };
-    let floats = floats.ok()?;
-    let floats = floats.as_primitive_opt::<Float64Type>()?;
-    let mut numbers: Vec<f64> = floats.values().iter().map(|number| number * scale).collect();
-    if let Some(nulls) = floats.nulls() {
+    widen::<Float64Type>(&floats.ok()?, |number| number * scale)
+}
+
+fn widen<T: ArrowPrimitiveType>(cells: &ArrayRef, convert: impl Fn(T::Native) -> f64) -> Option<Vec<f64>> {
+    let mut numbers: Vec<f64> =
+        cells.as_primitive_opt::<T>()?.values().iter().map(|&it| convert(it)).collect();
+    if let Some(nulls) = cells.nulls() {
         (!nulls.inner()).set_indices().for_each(|position| numbers[position] = f64::NAN);
     }
     Some(numbers)

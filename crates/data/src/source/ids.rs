@@ -12,7 +12,7 @@ use super::{Cells, ID_COLUMN};
 use crate::{CustomerList, CustomerListBuilder, Problem, Roster};
 
 /// Fewer rows than this are not worth another thread's while.
-pub(super) const ROWS_PER_TASK: usize = 1_024;
+pub(crate) const ROWS_PER_TASK: usize = 1_024;
 
 /// A batch's IDs. Each is taken exactly as it is written, with any spaces or leading zeros.
 pub(crate) struct Ids {
@@ -95,16 +95,14 @@ impl FileIds {
         Ok(())
     }
 
-    /// Sorts by key. If an ID comes twice, it stops, and returns the two positions.
-    pub fn sort(&mut self) -> Result<(), [usize; 2]> {
+    /// Sorts by key. If an ID comes twice, it stops, and returns where it came again.
+    fn sort(&mut self) -> Result<(), usize> {
         let customer = |&(_, position): &(u64, u32)| self.customers.text(position as usize);
         self.order.par_sort_unstable();
         for tied in self.order.chunk_by_mut(|a, b| a.0 == b.0).filter(|tied| tied.len() > 1) {
             tied.sort_by_cached_key(|entry| CustomerKey::of(customer(entry)));
-            if let Some([first, again]) =
-                tied.windows(2).find(|pair| customer(&pair[0]) == customer(&pair[1]))
-            {
-                return Err([first.1 as usize, again.1 as usize]);
+            if let Some([_, again]) = tied.windows(2).find(|pair| customer(&pair[0]) == customer(&pair[1])) {
+                return Err(again.1 as usize);
             }
         }
         Ok(())
@@ -112,7 +110,7 @@ impl FileIds {
 
     /// For the IDs of every row of a file: the customers in a roster's order, and where each was read.
     pub fn into_sorted(mut self) -> Result<(CustomerList, Vec<u32>), Problem> {
-        self.sort().map_err(|[_, again]| Problem::DuplicateId {
+        self.sort().map_err(|again| Problem::DuplicateId {
             row: again as u64 + 1,
             customer: self.customers.text(again).into(),
         })?;

@@ -21,11 +21,11 @@ use rayon::prelude::*;
 pub(crate) use self::{
     cells::{Category, Cells, Misfit},
     doubts::Mixture,
-    ids::FileIds,
+    ids::ROWS_PER_TASK,
 };
 use self::{
     csv::CsvReader,
-    ids::{Ids, ROWS_PER_TASK},
+    ids::{FileIds, Ids},
     parquet::Footer,
     snapshot::Snapshot,
     world::Recipe,
@@ -34,7 +34,7 @@ pub use self::{
     doubts::{Doubt, Kind},
     survey::Survey,
 };
-use crate::{CustomerList, DataError, ID_COLUMN, LABEL_COLUMN, Problem, Roster};
+use crate::{CustomerList, DataError, HISTORY, ID_COLUMN, LABEL_COLUMN, Problem, Roster};
 
 /// Where pandas leaves its row numbers, in CSV and in Parquet. They would only teach the export's order.
 const INDEX_COLUMNS: [&str; 2] = ["", "__index_level_0__"];
@@ -52,6 +52,15 @@ pub fn members_in(folder: &Path) -> Result<Vec<String>, DataError> {
         (EXTENSIONS.contains(&extension) && !stem.starts_with('.')).then(|| stem.to_owned())
     };
     Ok(paths.iter().filter_map(member).collect::<BTreeSet<_>>().into_iter().collect())
+}
+
+/// The [`HISTORY`] of a folder of data, if it has one. One that cannot be looked at counts, so that
+/// reading it fails, and nobody trains on today's rows by accident.
+pub fn history_in(folder: &Path) -> Option<PathBuf> {
+    let history = folder.join(HISTORY);
+    let is_absent =
+        fs::symlink_metadata(&history).is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+    (!is_absent).then_some(history)
 }
 
 /// One member's file, as it was when found. Every read gives that version or an error.
@@ -188,6 +197,13 @@ impl Source {
         Ok((customers, positions.par_iter().map(|&position| labels[position as usize]).collect()))
     }
 
+    /// The file's customers in a roster's order.
+    pub fn customers(&self) -> Result<CustomerList, DataError> {
+        let mut ids = FileIds::default();
+        self.scan(&[], |batch| ids.extend(&batch.ids).map_err(|problem| self.error(problem)))?;
+        Ok(ids.into_sorted().map_err(|problem| self.error(problem))?.0)
+    }
+
     /// Gives `visit` each row's customer, and a way to read the named columns' cells as text, by their
     /// position in `names`. Nothing seen may be relied on until this returns `Ok`.
     pub fn for_each_row(
@@ -229,8 +245,38 @@ impl Source {
             }
             Ok(())
         };
-        let outcome = scan();
-        // A change explains any other error, so it takes precedence.
+        self.unless_changed(scan())
+    }
+
+    /// Visits some rows alone, given in rising order and counted from 0. Each call gets columns, and the
+    /// positions in them of the next few rows. The cells between are not even decoded, unless the file is
+    /// CSV, where any of them can show that a column does not hold numbers.
+    pub(crate) fn pick(
+        &self,
+        names: &[&str],
+        mut rows: &[u64],
+        mut visit: impl FnMut(&[Cells], &[usize]) + Send,
+    ) -> Result<(), DataError> {
+        let columns = self.positions(names).map_err(|problem| self.error(problem))?;
+        let mut visit_all = |columns: &[Cells], rows: usize| visit(columns, &Vec::from_iter(0..rows));
+        match &self.format {
+            Format::Parquet(footer) => {
+                let picked = footer.pick(&self.file, &columns, rows).map_err(|problem| self.error(problem));
+                self.unless_changed(picked.map(|columns| visit_all(&columns, rows.len())))
+            }
+            Format::World(recipe) => {
+                recipe.pick(&columns, rows, visit_all);
+                Ok(())
+            }
+            Format::Csv => self.scan(names, |batch| {
+                visit(&batch.columns, &take_within(&mut rows, batch.first_row - 1, batch.ids.keys.len()));
+                Ok(())
+            }),
+        }
+    }
+
+    /// A change explains any other error, so it takes precedence.
+    fn unless_changed(&self, outcome: Result<(), DataError>) -> Result<(), DataError> {
         match self.file.has_changed() {
             Ok(false) => outcome,
             Ok(true) => Err(self.error(Problem::Changed)),
@@ -238,10 +284,16 @@ impl Source {
         }
     }
 
+    fn positions(&self, names: &[&str]) -> Result<Vec<usize>, Problem> {
+        names
+            .iter()
+            .map(|&name| self.columns.get(name).copied().ok_or(Problem::ColumnGone(name.into())))
+            .collect()
+    }
+
     /// A reader of the named columns, and after them the IDs.
     fn reader(&self, names: &[&str]) -> Result<Box<dyn Reader + '_>, Problem> {
-        let position = |&name: &&str| self.columns.get(name).copied().ok_or(Problem::ColumnGone(name.into()));
-        let columns: Vec<usize> = names.iter().chain(&[ID_COLUMN]).map(position).collect::<Result<_, _>>()?;
+        let columns = self.positions(&[names, &[ID_COLUMN]].concat())?;
         Ok(match &self.format {
             Format::Parquet(footer) => Box::new(footer.reader(&self.file, &columns)?),
             Format::Csv => Box::new(CsvReader::open(&self.file, &columns)?),
@@ -252,6 +304,13 @@ impl Source {
     pub(crate) fn error(&self, problem: Problem) -> DataError {
         DataError::File { path: self.path.clone(), problem }
     }
+}
+
+/// Takes those of `rows` that are among the `count` from `first` on, and returns their positions there.
+fn take_within(rows: &mut &[u64], first: u64, count: usize) -> Vec<usize> {
+    let (within, later) = rows.split_at(rows.partition_point(|&row| row < first + count as u64));
+    *rows = later;
+    within.iter().map(|&row| (row - first) as usize).collect()
 }
 
 fn next_batch(reader: &mut dyn Reader, first_row: u64) -> Result<Option<Batch>, Problem> {

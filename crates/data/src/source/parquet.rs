@@ -7,12 +7,15 @@ use parquet::arrow::{
     ProjectionMask,
     arrow_reader::{
         ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+        RowSelection,
     },
 };
 use rayon::prelude::*;
 
 use super::{BATCH_ROWS, Cells, Reader, snapshot::Snapshot};
 use crate::Problem;
+
+type Builder = ParquetRecordBatchReaderBuilder<Snapshot>;
 
 #[derive(Debug)]
 pub(super) struct Footer(ArrowReaderMetadata);
@@ -29,25 +32,49 @@ impl Footer {
     }
 
     pub fn reader(&self, file: &Snapshot, columns: &[usize]) -> Result<ParquetReader, Problem> {
-        let open = |&column: &usize| {
-            let field = self.0.schema().field(column);
-            if !Cells::supports(field.data_type()) {
-                return Err(Problem::Unsupported {
-                    column: field.name().clone(),
-                    found: field.data_type().to_string(),
-                    wanted: "flat columns of numbers, booleans, dates or strings",
-                });
-            }
-            let reader = guarded(|| {
-                ParquetRecordBatchReaderBuilder::new_with_metadata(file.clone(), self.0.clone())
-                    .with_projection(ProjectionMask::roots(self.0.parquet_schema(), [column]))
-                    .with_batch_size(BATCH_ROWS)
-                    .build()
-            });
-            Ok((field.name().clone(), reader.ok_or(Problem::Corrupt)?))
-        };
         let rows = self.0.metadata().file_metadata().num_rows().try_into().map_err(|_| Problem::Corrupt)?;
+        let open = |&column: &usize| self.open(file, column, |builder| builder.with_batch_size(BATCH_ROWS));
         Ok(ParquetReader { columns: columns.iter().map(open).collect::<Result<_, _>>()?, rows })
+    }
+
+    /// These rows of these columns. The pages between are still decompressed, but their values are skipped.
+    pub fn pick(&self, file: &Snapshot, columns: &[usize], rows: &[u64]) -> Result<Vec<Cells>, Problem> {
+        let ranges = rows.iter().map(|&row| row as usize..row as usize + 1);
+        let selection =
+            RowSelection::from_consecutive_ranges(ranges, rows.last().map_or(0, |&last| last as usize + 1));
+        let pick = |&column: &usize| {
+            let select =
+                |builder: Builder| builder.with_batch_size(rows.len()).with_row_selection(selection.clone());
+            let (name, mut reader) = self.open(file, column, select)?;
+            let batch = guarded(|| reader.next().transpose()).flatten();
+            let batch = batch.filter(|batch| batch.num_rows() == rows.len() && batch.num_columns() == 1);
+            batch
+                .map(|batch| Cells::Typed(batch.column(0).clone()))
+                .ok_or(Problem::CorruptColumn { column: name, row: 1 })
+        };
+        // Collected twice, so that the error is the first column's whichever thread finishes first.
+        columns.par_iter().map(pick).collect::<Vec<_>>().into_iter().collect()
+    }
+
+    fn open(
+        &self,
+        file: &Snapshot,
+        column: usize,
+        adjust: impl FnOnce(Builder) -> Builder,
+    ) -> Result<(String, ParquetRecordBatchReader), Problem> {
+        let field = self.0.schema().field(column);
+        if !Cells::supports(field.data_type()) {
+            return Err(Problem::Unsupported {
+                column: field.name().clone(),
+                found: field.data_type().to_string(),
+                wanted: "flat columns of numbers, booleans, dates or strings",
+            });
+        }
+        let reader = guarded(|| {
+            let builder = Builder::new_with_metadata(file.clone(), self.0.clone());
+            adjust(builder.with_projection(ProjectionMask::roots(self.0.parquet_schema(), [column]))).build()
+        });
+        Ok((field.name().clone(), reader.ok_or(Problem::Corrupt)?))
     }
 }
 

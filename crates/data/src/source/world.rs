@@ -5,7 +5,7 @@ use std::io::Read;
 
 use arrow_array::ArrayRef;
 
-use super::{BATCH_ROWS, Cells, Reader, snapshot::Snapshot};
+use super::{BATCH_ROWS, Cells, Reader, snapshot::Snapshot, take_within};
 use crate::{
     Problem,
     synth::{MemberFile, World},
@@ -34,6 +34,18 @@ impl Recipe {
     pub fn reader(&self, columns: Vec<usize>) -> impl Reader {
         let file = MemberFile::new(&self.world, self.member);
         Batches((0..file.groups()).flat_map(move |group| batches(file.group(group, &columns))))
+    }
+
+    /// Makes only these rows, and gives `visit` those of each group, with how many they are.
+    pub fn pick(&self, columns: &[usize], mut rows: &[u64], mut visit: impl FnMut(&[Cells], usize)) {
+        let (file, mut first) = (MemberFile::new(&self.world, self.member), 0);
+        for group in 0..file.groups() {
+            let customers = file.customers_in(group);
+            let places = take_within(&mut rows, first, customers.len());
+            let picked = file.rows(group, &customers, &places, columns);
+            visit(&picked.into_iter().map(Cells::Typed).collect::<Vec<_>>(), places.len());
+            first += customers.len() as u64;
+        }
     }
 }
 

@@ -105,10 +105,12 @@ impl Column {
         Field::new(&self.name, kind, true)
     }
 
-    /// One cell for each customer's habit.
-    pub fn cells(&self, habits: &[f32], mut rng: SeededRng) -> ArrayRef {
+    /// One cell for each of these rows of a group, from its customer's habit.
+    pub fn cells(&self, rows: &[usize], habits: &[f32], rng: SeededRng) -> ArrayRef {
         let noise = (1.0 - self.fidelity * self.fidelity).sqrt();
-        let views = habits.iter().map(|habit| {
+        let draws_per_row = 1 + usize::from(self.missing > 0.0);
+        let views = rows.iter().zip(habits).map(|(row, habit)| {
+            let mut rng = rng.after(row * draws_per_row);
             let view = self.fidelity * habit + noise * rng.normal();
             let missing = self.missing > 0.0 && rng.uniform() < self.missing * (1.0 + self.reticence * view);
             (!missing).then_some(view)

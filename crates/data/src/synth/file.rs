@@ -2,8 +2,9 @@
 
 use std::{fs::File, io::BufWriter, ops::Range, sync::Arc};
 
-use arrow_array::{ArrayRef, Int8Array, UInt32Array, UInt64Array};
+use arrow_array::{ArrayRef, Int8Array, RecordBatch, UInt32Array, UInt64Array};
 use arrow_schema::{DataType, Field, Schema};
+use charter::MAX_MEMBERS;
 use parquet::{
     arrow::{ArrowWriter, arrow_writer::compute_leaves},
     basic::Compression,
@@ -38,7 +39,9 @@ impl<'a> MemberFile<'a> {
         let rng = world.rng(Purpose::Columns, member as u64);
         let (habits, columns) =
             columns::draw(&world.settings, member, world.settings.columns_of(member), rng);
-        Self { world, member, rng: world.rng(Purpose::Cells, member as u64), habits, columns }
+        // Months have passed since the history, so the same habits are seen through other noise.
+        let noise = member + if world.settings.history { MAX_MEMBERS } else { 0 };
+        Self { world, member, rng: world.rng(Purpose::Cells, noise as u64), habits, columns }
     }
 
     /// Calls `advance` with the number of customers that each row group has dealt with.
@@ -73,10 +76,20 @@ impl<'a> MemberFile<'a> {
 
     /// One row group's cells, for the fields at these positions.
     pub fn group(&self, group: u64, positions: &[usize]) -> Vec<ArrayRef> {
-        let (indices, rng) = (self.customers_at(self.places(group)), self.rng.fork(group));
+        let customers = self.customers_in(group);
+        self.rows(group, &customers, &Vec::from_iter(0..customers.len()), positions)
+    }
+
+    /// The same for some of the group's rows, given all of its customers.
+    pub fn rows(&self, group: u64, customers: &[u64], rows: &[usize], positions: &[usize]) -> Vec<ArrayRef> {
+        let (indices, rng): (Vec<_>, _) =
+            (rows.iter().map(|&row| customers[row]).collect(), self.rng.fork(group));
         let has_features = positions.iter().any(|position| (1..=self.columns.len()).contains(position));
         let habits = if has_features { self.habits_of(&indices) } else { Vec::new() };
-        positions.par_iter().map(|&at| self.cells(at, &indices, &habits, rng.fork(at as u64))).collect()
+        positions
+            .par_iter()
+            .map(|&at| self.cells(at, (rows, &indices), &habits, rng.fork(at as u64)))
+            .collect()
     }
 
     fn places(&self, group: u64) -> Range<u64> {
@@ -84,9 +97,10 @@ impl<'a> MemberFile<'a> {
     }
 
     pub fn fields(&self) -> Vec<Field> {
-        let labels = (self.member == 0).then(|| Field::new(LABEL_COLUMN, DataType::Int8, true));
+        let has_labels = self.member == 0 && !self.world.settings.history;
+        let labels = has_labels.then(|| Field::new(LABEL_COLUMN, DataType::Int8, true));
         let ids = Field::new(ID_COLUMN, DataType::UInt64, false);
-        let has_loans = self.member == 0 && self.world.settings.application > 0.0;
+        let has_loans = has_labels && self.world.settings.application > 0.0;
         let loans = LOAN_COLUMNS
             .into_iter()
             .filter(|_| has_loans)
@@ -95,13 +109,19 @@ impl<'a> MemberFile<'a> {
     }
 
     /// The cells of the field at `position`.
-    fn cells(&self, position: usize, indices: &[u64], habits: &[Vec<f32>], rng: SeededRng) -> ArrayRef {
+    fn cells(
+        &self,
+        position: usize,
+        (rows, indices): (&[usize], &[u64]),
+        habits: &[Vec<f32>],
+        rng: SeededRng,
+    ) -> ArrayRef {
         let world = self.world;
         match position.checked_sub(1).map(|column| self.columns.get(column)) {
             None => Arc::new(UInt64Array::from_iter_values(
                 indices.iter().map(|&index| world.customer_number(index)),
             )),
-            Some(Some(column)) => column.cells(&habits[column.habit], rng),
+            Some(Some(column)) => column.cells(rows, &habits[column.habit], rng),
             Some(None) if position > self.columns.len() + 1 => {
                 let term = |&index: &u64| world.loan(index)[position - self.columns.len() - 2];
                 Arc::new(UInt32Array::from(indices.par_iter().map(term).collect::<Vec<_>>()))
@@ -113,19 +133,20 @@ impl<'a> MemberFile<'a> {
         }
     }
 
-    /// The customers at some places of this member's own order, less those that it lacks.
-    fn customers_at(&self, places: Range<u64>) -> Vec<u64> {
+    /// The customers at one group's places in this member's own order, less those that it lacks.
+    pub fn customers_in(&self, group: u64) -> Vec<u64> {
         let customers = u128::from(self.world.settings.customers);
         let stride = (0..=self.member).fold(1, |stride, _| stride * STRIDE_PRIME % customers);
         let start = u128::from(self.world.rng(Purpose::Order, self.member as u64).bits());
-        let index = |place: u64| ((start + u128::from(place) * stride) % customers) as u64;
-        places.map(index).filter(|&index| self.world.holds(self.member, index)).collect()
+        let first = self.world.roster().start;
+        let index = |place: u64| first + ((start + u128::from(place) * stride) % customers) as u64;
+        self.places(group).map(index).filter(|&index| self.world.holds(self.member, index)).collect()
     }
 
     /// For each habit, every customer's.
     fn habits_of(&self, indices: &[u64]) -> Vec<Vec<f32>> {
         let customer = |&index: &u64| {
-            (self.world.factors(index), self.world.rng(Purpose::Quirks, index).fork(self.member as u64))
+            (self.world.factors_today(index), self.world.rng(Purpose::Quirks, index).fork(self.member as u64))
         };
         let customers: Vec<_> = indices.par_iter().map(customer).collect();
         let habit = |(key, habit): (usize, &Habit)| {
@@ -136,6 +157,20 @@ impl<'a> MemberFile<'a> {
         };
         self.habits.par_iter().enumerate().map(habit).collect()
     }
+}
+
+/// The labels that today's unlabelled customers will get, against which to measure their scores.
+pub(super) fn write_outcomes(world: &World, file: File) -> Result<()> {
+    let pending: Vec<_> = world.roster().into_par_iter().filter(|&index| !world.is_labelled(index)).collect();
+    let ids = UInt64Array::from_iter_values(pending.iter().map(|&index| world.customer_number(index)));
+    let labels = Int8Array::from_iter_values(pending.iter().map(|&index| world.defaults(index).into()));
+    let batch = RecordBatch::try_from_iter([
+        (ID_COLUMN, Arc::new(ids) as ArrayRef),
+        (LABEL_COLUMN, Arc::new(labels)),
+    ])?;
+    let mut writer = ArrowWriter::try_new(file, batch.schema(), None)?;
+    writer.write(&batch)?;
+    writer.close().map(drop)
 }
 
 fn properties(schema: &Schema) -> WriterProperties {

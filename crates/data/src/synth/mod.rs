@@ -9,7 +9,7 @@ mod file;
 mod risk;
 mod rng;
 
-use std::{fs, io, path::Path};
+use std::{fs, io, ops::Range, path::Path};
 
 use charter::{CustomerId, MAX_MEMBERS, MIN_MEMBERS};
 
@@ -19,9 +19,13 @@ use self::{
     risk::{Factors, Risk},
     rng::SeededRng,
 };
-use crate::{DataError, Roster};
+use crate::{DataError, HISTORY, Roster};
 
 const MAX_FEATURES: usize = 8_000;
+/// Since a world's history, one customer in this many has left, and as many have joined.
+const TURNOVER: u64 = 10;
+/// Below a world's folder: how the customers with no label will turn out.
+const OUTCOMES: &str = "future/outcomes.parquet";
 /// How the columns are shared among the members, in the catalogue's order.
 const COLUMN_WEIGHTS: [usize; MAX_MEMBERS] = [12, 9, 11, 8, 10, 9, 8, 10];
 
@@ -73,6 +77,15 @@ pub struct Settings {
     /// The share of customers who default.
     #[arg(long, default_value_t = Settings::default().default_rate)]
     pub default_rate: f64,
+    /// How far a default that has happened shows in today's rows, in standard deviations of the customer's habits.
+    #[arg(long, default_value_t = Settings::default().arrears)]
+    #[serde(default)]
+    pub arrears: f64,
+    /// Also write `history/`, with the rows as they stood before the outcomes, and put the labels there. A tenth of
+    /// its customers have since left, and as many have joined.
+    #[arg(long)]
+    #[serde(default)]
+    pub history: bool,
     /// The same settings and seed give the same files.
     #[arg(long, default_value_t = Settings::default().seed)]
     pub seed: u64,
@@ -95,6 +108,8 @@ impl Default for Settings {
             absent: 0.02,
             unlabelled: 0.0,
             default_rate: 0.08,
+            arrears: 0.0,
+            history: false,
             seed: 0,
         }
     }
@@ -117,6 +132,7 @@ impl Settings {
             ("absent", self.absent, 0.0, 0.9),
             ("unlabelled", self.unlabelled, 0.0, 1.0),
             ("default_rate", self.default_rate, 0.001, 0.999),
+            ("arrears", self.arrears, 0.0, 5.0),
         ];
         match bounds.into_iter().find(|&(_, value, low, high)| !(low..=high).contains(&value)) {
             Some((name, value, low, high)) => {
@@ -150,7 +166,7 @@ enum Purpose {
     Cells,
 }
 
-/// Customers are numbered from 0 to `customers`. The numbers appear in no file.
+/// Customers are numbered from 0, and those who joined after the history come last. The numbers appear in no file.
 #[derive(Clone, Debug)]
 pub struct World {
     settings: Settings,
@@ -174,29 +190,49 @@ impl World {
         BUSINESSES[..self.settings.members].iter().map(|business| business.member)
     }
 
+    /// The world as it stood before any outcome, if it has a history.
+    fn past(&self) -> Option<Self> {
+        let settings = Settings { history: false, arrears: 0.0, ..self.settings.clone() };
+        self.settings.history.then(|| Self { settings, ..self.clone() })
+    }
+
+    /// Today's customers.
+    pub fn roster(&self) -> Range<u64> {
+        let left = if self.settings.history { self.settings.customers / TURNOVER } else { 0 };
+        left..self.settings.customers + left
+    }
+
+    /// The rows of all files, counting those that a member lacks.
+    pub fn rows(&self) -> u64 {
+        self.settings.customers * self.settings.members as u64 + self.past().map_or(0, |past| past.rows())
+    }
+
     /// Writes `<member>.parquet` for each member; a file appears only once it is whole. `progress` is told
-    /// the running total of rows, counting those that a member lacks, so it ends at `customers * members`.
+    /// the running total of [`Self::rows`]. With a history or arrears, the outcomes still to come are written too.
     pub fn write(&self, folder: &Path, progress: impl Fn(u64) + Sync) -> Result<(), DataError> {
-        fs::create_dir_all(folder).map_err(DataError::disk(folder))?;
         let mut rows = 0;
-        for (member, name) in self.members().enumerate() {
-            let (path, partial) =
-                (folder.join(format!("{name}.parquet")), folder.join(format!(".{name}.partial")));
-            let advance = |more| {
-                rows += more;
-                progress(rows);
-            };
-            fs::File::create(&partial)
-                .and_then(|file| MemberFile::new(self, member).write(file, advance).map_err(io::Error::other))
-                .and_then(|()| fs::rename(&partial, &path))
-                .inspect_err(|_| drop(fs::remove_file(&partial)))
-                .map_err(DataError::disk(path))?;
+        let mut advance = |more| {
+            rows += more;
+            progress(rows);
+        };
+        let past = self.past();
+        for (world, folder) in
+            past.iter().map(|past| (past, folder.join(HISTORY))).chain([(self, folder.into())])
+        {
+            for (member, name) in world.members().enumerate() {
+                let path = folder.join(format!("{name}.parquet"));
+                write_whole(&path, |file| MemberFile::new(world, member).write(file, &mut advance))?;
+            }
+        }
+        if self.settings.history || self.settings.arrears > 0.0 {
+            write_whole(&folder.join(OUTCOMES), |file| file::write_outcomes(self, file))?;
         }
         Ok(())
     }
 
     /// Writes `<member>.world` for each member, which ingests as its Parquet file would and takes no room.
     pub fn write_streamed(&self, folder: &Path) -> Result<(), DataError> {
+        self.past().map_or(Ok(()), |past| past.write_streamed(&folder.join(HISTORY)))?;
         let write =
             |name| fs::write(folder.join(format!("{name}.world")), serde_json::to_vec(&self.settings)?);
         fs::create_dir_all(folder)
@@ -230,7 +266,8 @@ impl World {
     }
 
     pub fn is_labelled(&self, index: u64) -> bool {
-        !self.rng(Purpose::Labelled, index).chance(self.settings.unlabelled)
+        index < self.settings.customers
+            && !self.rng(Purpose::Labelled, index).chance(self.settings.unlabelled)
     }
 
     fn holds(&self, member: usize, index: u64) -> bool {
@@ -241,7 +278,27 @@ impl World {
         Factors::draw(self.rng(Purpose::Factors, index))
     }
 
+    /// What the members' rows reflect. A customer with no label has had no outcome yet.
+    fn factors_today(&self, index: u64) -> Factors {
+        let is_in_arrears = self.settings.arrears > 0.0 && self.is_labelled(index) && self.defaults(index);
+        let factors = self.factors(index);
+        if is_in_arrears { factors.in_arrears(self.settings.arrears as f32) } else { factors }
+    }
+
     fn rng(&self, purpose: Purpose, key: u64) -> SeededRng {
         self.root.fork(purpose as u64).fork(key)
     }
+}
+
+fn write_whole(
+    path: &Path,
+    write: impl FnOnce(fs::File) -> parquet::errors::Result<()>,
+) -> Result<(), DataError> {
+    let partial = path.with_file_name(format!(".{}.partial", path.file_stem().unwrap_or_default().display()));
+    (path.parent().map_or(Ok(()), fs::create_dir_all))
+        .and_then(|()| fs::File::create(&partial))
+        .and_then(|file| write(file).map_err(io::Error::other))
+        .and_then(|()| fs::rename(&partial, path))
+        .inspect_err(|_| drop(fs::remove_file(&partial)))
+        .map_err(DataError::disk(path))
 }

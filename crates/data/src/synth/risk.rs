@@ -46,6 +46,13 @@ impl Factors {
             loan: Loan::draw(&mut rng),
         }
     }
+
+    /// A default shows afterwards, as strain and as poor conduct at every member.
+    pub fn in_arrears(mut self, shift: f32) -> Self {
+        self.common[0] += shift;
+        self.private.iter_mut().for_each(|[conduct, _]| *conduct += shift);
+        self
+    }
 }
 
 #[derive(Clone, Debug)]

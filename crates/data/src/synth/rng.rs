@@ -15,6 +15,11 @@ impl SeededRng {
         Self::new(self.0 ^ key.wrapping_mul(Self::GOLDEN_GAMMA))
     }
 
+    /// As it will be once it has made this many draws.
+    pub fn after(self, draws: usize) -> Self {
+        Self(self.0.wrapping_add(Self::GOLDEN_GAMMA.wrapping_mul(draws as u64)))
+    }
+
     pub fn bits(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(Self::GOLDEN_GAMMA);
         let bits = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);

@@ -6,7 +6,7 @@ use data::{CustomerList, Preprocessing, Roster, Source, Table};
 use tempfile::TempDir;
 
 use super::*;
-use crate::listing::Listing;
+use crate::listing::{Listing, Part};
 
 /// A member's store, and what each version really held.
 struct Nights {
@@ -40,13 +40,12 @@ impl Nights {
         let run = RunId(number);
         let save = async |kind, bytes| store.save(&folders::sealed(run, kind), bytes).await.unwrap();
         let preprocessing = save("preprocessing", wire::json(&bins)).await;
-        let listing = Listing {
+        let current = Part {
             roster: save("roster", roster.to_bytes()).await,
-            preprocessing,
             shards: futures::future::join_all(shards.iter().map(|shard| save("table", shard.clone()))).await,
             profile,
-            salt: Digest::default(),
         };
+        let listing = Listing { preprocessing, current, history: None, salt: Digest::default() };
         let (preprocessing, tables) =
             (vec![preprocessing], vec![save("listing", wire::json(&listing)).await]);
         let contents = Contents { run, preprocessing, tables, ..Contents::default() };

@@ -50,8 +50,8 @@ impl<'a> Whole<'a> {
     pub async fn open(store: &'a Store, id: TableId) -> Result<Self> {
         let listing: Listing = wire::document(&id.load(store, "listing", id.listing).await?)?;
         let preprocessing = wire::document(&id.load(store, "preprocessing", listing.preprocessing).await?)?;
-        let roster = Roster::from_bytes(id.load(store, "roster", listing.roster).await?)?;
-        Ok(Self { store, id, preprocessing, roster, shards: listing.shards, loaded: None, next: 0 })
+        let roster = Roster::from_bytes(id.load(store, "roster", listing.current.roster).await?)?;
+        Ok(Self { store, id, preprocessing, roster, shards: listing.current.shards, loaded: None, next: 0 })
     }
 
     /// A roster is in the order of its customers' hashes, so its first rows are a fair sample.

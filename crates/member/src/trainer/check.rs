@@ -4,48 +4,73 @@
 use charter::Manifest;
 use cluster::wire;
 use data::{Change, DataError, Profile};
+use serde::{Deserialize, Serialize};
 
-use super::{ingest::Order, session::Session};
+use super::{
+    ingest::Order,
+    session::{Material, Session},
+};
 use crate::{error::TrainerError, signed};
 
-/// Where the member's store has the profile of that file.
+/// Where the member's store has the profiles of that file and of its history.
 const SIGNED_PROFILE: &str = "profile";
 /// The rest are only counted, and the member's own log has them all.
 const MAX_LISTED: usize = 4;
+
+#[derive(Serialize, Deserialize)]
+struct Profiles {
+    current: Profile,
+    history: Option<Profile>,
+}
+
+impl Profiles {
+    fn of(material: &Material) -> Self {
+        let history = material.history.as_ref().map(|history| history.profile.clone());
+        Self { current: material.current.profile.clone(), history }
+    }
+}
 
 impl Session {
     /// Has later files compared with this term's, if the manifest is made from it. A rollback's is not.
     pub async fn keep_profile(&self, signed: &Manifest) -> Result<(), TrainerError> {
         if let Some(material) = self.material.get().filter(|_| signed.contents.run == self.run) {
-            self.store().put(SIGNED_PROFILE, wire::json(&material.profile)).await?;
+            self.store().put(SIGNED_PROFILE, wire::json(&Profiles::of(material))).await?;
         }
         Ok(())
     }
 
     /// Returns the warnings, or halts the run on a breaking change that the order does not accept.
-    pub async fn check(&self, profile: &Profile, order: &Order) -> Result<Vec<String>, TrainerError> {
+    pub async fn check(&self, material: &Material, order: &Order) -> Result<Vec<String>, TrainerError> {
         // A table is only pinned once it has passed.
         if order.pinned.is_some() || signed::highest(self.store()).await?.0 == 0 {
             return Ok(Vec::new());
         }
         let earlier = self.store().get(SIGNED_PROFILE).await?;
-        let Some(earlier) = earlier.and_then(|json| wire::document(&json).ok()) else {
+        let Some(earlier) = earlier.and_then(|json| wire::document::<Profiles>(&json).ok()) else {
             return Ok(vec![
                 "its data was not checked, as its store has lost the last version's profile".into(),
             ]);
         };
 
-        let mut changes = profile.changes_since(&earlier, order.preprocessing.is_some());
+        let now = Profiles::of(material);
+        let histories = now.history.zip(earlier.history).map(|profiles| ("in its history, ", profiles));
+        let mut changes = Vec::new();
+        for (place, (now, earlier)) in [("", (now.current, earlier.current))].into_iter().chain(histories) {
+            let found = now.changes_since(&earlier, order.preprocessing.is_some());
+            changes.extend(found.into_iter().map(|change| (format!("{place}{change}"), change)));
+        }
         if self.member() == self.charter().bank() {
             // An amendment that makes a column an application field takes it out of the table.
             let fields = &self.charter().application;
-            changes.retain(|change| !matches!(change, Change::ColumnGone(column) if fields.contains(column)));
+            changes.retain(
+                |(_, change)| !matches!(change, Change::ColumnGone(column) if fields.contains(column)),
+            );
         }
-        for change in &changes {
+        for (change, _) in &changes {
             tracing::warn!(run = self.run.0, %change, "the data differs from the last version's");
         }
-        let breaking = changes.iter().filter(|change| change.is_breaking()).map(Change::to_string);
-        let breaking: Vec<_> = breaking.collect();
+        let breaking = changes.iter().filter(|(_, change)| change.is_breaking());
+        let breaking: Vec<_> = breaking.map(|(words, _)| words.clone()).collect();
         if !breaking.is_empty() && !order.accept_change {
             return Err(DataError::Collapsed {
                 member: self.charter().name(self.member()).into(),
@@ -53,11 +78,11 @@ impl Session {
             }
             .into());
         }
-        let warning = |change: &Change| match change.is_breaking() {
-            true => format!("{change}, which was accepted"),
-            false => change.to_string(),
+        let warning = |(words, change): (String, Change)| match change.is_breaking() {
+            true => format!("{words}, which was accepted"),
+            false => words,
         };
-        Ok(changes.iter().map(warning).collect())
+        Ok(changes.into_iter().map(warning).collect())
     }
 }
 

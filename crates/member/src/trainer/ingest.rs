@@ -1,29 +1,32 @@
 //! From the member's file to a table in its store. The run then reads only the table, so the file
-//! is free to change. The table stays for as long as its version, whose reasons come from it.
+//! is free to change. The table stays for as long as its version, whose reasons come from it. A history
+//! is read in the same way, into a second table that goes when the run ends.
 
-use std::{
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-};
+use std::io;
 
 use charter::{Digest, RunId};
 use cluster::{blocking, folders, store::unless_lost, wire};
 use commit::Ingested;
-use data::{Doubt, Labelled, Preprocessing, Profile, Roster, Source, Table};
+use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, SortedFile, Table};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
 
-use super::session::{Material, Session};
-use crate::{error::TrainerError, listing::Listing};
+use super::{
+    reading::{CancelOnDrop, Files, Wanted},
+    session::{Material, Rows, Session},
+};
+use crate::{
+    error::TrainerError,
+    listing::{Listing, Part},
+};
 
 /// How many shards are on their way to or from the store at once.
 const PARALLEL_SHARDS: usize = 8;
 
 pub struct Order {
     pub roster: Digest,
+    /// The roster of the history, if the run is to learn from one.
+    pub history: Option<Digest>,
     pub labelled: Digest,
     pub epochs: Option<u32>,
     /// An earlier version's, to use instead of fitting anew.
@@ -32,125 +35,136 @@ pub struct Order {
     pub accept_change: bool,
 }
 
-/// A table, as it comes from the store.
+/// The tables, as they come from the store.
 struct Loaded {
     preprocessing: Preprocessing,
-    profile: Profile,
-    table: Table,
-}
-
-/// Stops the reading of a file once nobody waits for it.
-#[derive(Default)]
-struct CancelOnDrop(Arc<AtomicBool>);
-
-impl Drop for CancelOnDrop {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
+    current: Rows,
+    history: Option<Rows>,
 }
 
 impl Session {
     /// Also returns the warnings that the data draws.
     pub async fn ingest(&self, order: Order) -> Result<(Ingested, Vec<String>), TrainerError> {
-        let roster = Roster::from_bytes(self.input(order.roster).await?)?;
-        self.store().save(&folders::sealed(self.run, "roster"), roster.to_bytes()).await?;
-        let labelled = Labelled::from_bytes(self.input(order.labelled).await?, &roster)?;
         let kept = match order.pinned {
             Some(pinned) => {
-                self.load_table(pinned, order.roster).await?.map(|table| (pinned, table, Vec::new()))
+                self.load_tables(pinned, &order).await?.map(|tables| (pinned, tables, Vec::new()))
             }
             None => None,
         };
-        let (ingested, Loaded { preprocessing, profile, table }, doubts) = match kept {
+        let (ingested, Loaded { preprocessing, current, history }, doubts) = match kept {
             Some(kept) => kept,
-            None => self.make_table(&roster, &order).await?,
+            None => self.make_tables(&order).await?,
         };
-        let mut warnings = self.check(&profile, &order).await?;
+        let training = history.as_ref().unwrap_or(&current);
+        let labelled = Labelled::from_bytes(self.input(order.labelled).await?, &training.roster)?;
+        let (roster_digest, epochs) = (order.roster, order.epochs);
+        let material =
+            Material { roster_digest, labelled, epochs, ingested, preprocessing, current, history };
+        let mut warnings = self.check(&material, &order).await?;
         for doubt in doubts {
             tracing::warn!(run = self.run.0, %doubt, "a column is doubtful");
             warnings.push(doubt.to_string());
         }
-        let (roster_digest, epochs) = (order.roster, order.epochs);
-        let material =
-            Material { roster_digest, roster, labelled, epochs, ingested, preprocessing, profile, table };
         Ok((self.material.get_or_init(|| material.into()).ingested, warnings))
     }
 
-    async fn make_table(
-        &self,
-        roster: &Roster,
-        order: &Order,
-    ) -> Result<(Ingested, Loaded, Vec<Doubt>), TrainerError> {
-        let (ingested, doubts) = self.read_file(roster.clone(), order).await?;
+    async fn make_tables(&self, order: &Order) -> Result<(Ingested, Loaded, Vec<Doubt>), TrainerError> {
+        let (ingested, doubts) = self.read_files(order).await?;
         if order.pinned.is_some_and(|pinned| pinned != ingested) {
             return Err(TrainerError::TableLost);
         }
-        let table = self.load_table(ingested, order.roster).await?;
-        Ok((ingested, table.ok_or(TrainerError::TableNotKept)?, doubts))
+        let tables = self.load_tables(ingested, order).await?;
+        Ok((ingested, tables.ok_or(TrainerError::TableNotKept)?, doubts))
     }
 
-    /// `None` if any part of the table is lost. The digests are the bank's word, so they are looked for only
+    fn current_folder(&self) -> String {
+        folders::sealed(self.run, "table")
+    }
+
+    fn history_folder(&self) -> String {
+        folders::scratch(self.run, HISTORY)
+    }
+
+    /// `None` if any part of a table is lost. The digests are the bank's word, so they are looked for only
     /// among the listings, and everything else is found through the listing.
-    async fn load_table(&self, ingested: Ingested, roster: Digest) -> Result<Option<Loaded>, TrainerError> {
+    async fn load_tables(&self, ingested: Ingested, order: &Order) -> Result<Option<Loaded>, TrainerError> {
         let load = async |kind, digest| {
             unless_lost(self.store().load(&folders::sealed(self.run, kind), digest).await)
         };
         let Some(listing) = load("listing", ingested.table).await? else { return Ok(None) };
-        let listing: Listing = wire::document(&listing)?;
-        if (listing.roster, listing.preprocessing) != (roster, ingested.preprocessing) {
+        let Listing { preprocessing, current, history, .. } = wire::document(&listing)?;
+        let rosters = (current.roster, history.as_ref().map(|history| history.roster));
+        if (rosters, preprocessing) != ((order.roster, order.history), ingested.preprocessing) {
             return Err(TrainerError::OtherRoster);
         }
-        let (cache, folder) = (&self.home.cache, folders::sealed(self.run, "table"));
-        let shards = stream::iter(listing.shards).map(|shard| cache.load(&folder, shard));
-        let shards = unless_lost(shards.buffered(PARALLEL_SHARDS).try_collect().await)?;
-        let preprocessing = load("preprocessing", listing.preprocessing).await?;
-        let Some((shards, preprocessing)) = shards.zip(preprocessing) else { return Ok(None) };
+        let Some(preprocessing) = load("preprocessing", preprocessing).await? else { return Ok(None) };
         let preprocessing: Preprocessing = wire::document(&preprocessing)?;
-        let table = Table::new(preprocessing.clone(), shards)?;
-        Ok(Some(Loaded { preprocessing, profile: listing.profile, table }))
+        let rows = async |Part { roster, shards, profile }, folder: String| {
+            let shards = stream::iter(shards).map(|shard| self.home.cache.load(&folder, shard));
+            let shards = unless_lost(
+                shards.buffered(PARALLEL_SHARDS).inspect(|_| self.home.note_headway()).try_collect().await,
+            )?;
+            let Some(shards) = shards else { return Ok(None) };
+            let (roster, table) =
+                (Roster::from_bytes(self.input(roster).await?)?, Table::new(preprocessing.clone(), shards)?);
+            Ok::<_, TrainerError>(Some(Rows { roster, table, profile }))
+        };
+        let Some(current) = rows(current, self.current_folder()).await? else { return Ok(None) };
+        let history = match history {
+            Some(history) => rows(history, self.history_folder()).await?.map(Some),
+            None => Some(None),
+        };
+        Ok(history.map(|history| Loaded { preprocessing, current, history }))
     }
 
-    async fn read_file(&self, roster: Roster, order: &Order) -> Result<(Ingested, Vec<Doubt>), TrainerError> {
-        let earlier: Option<Preprocessing> = match order.preprocessing {
-            Some((run, digest)) => {
-                let json = self.store().load(&folders::sealed(run, "preprocessing"), digest).await;
-                Some(wire::document(&json.map_err(TrainerError::irreplaceable)?)?)
+    async fn read_files(&self, order: &Order) -> Result<(Ingested, Vec<Doubt>), TrainerError> {
+        // Reading takes as much room as the table, so the disk may not also hold an interrupted attempt's shards.
+        let folders = [self.current_folder(), self.history_folder()];
+        self.home.cache.retain(|cached| folders.iter().all(|folder| folder != cached)).await;
+
+        let wanted =
+            Wanted { run: self.run, history: order.history.is_some(), preprocessing: order.preprocessing };
+        let Files { preprocessing, current, history } = self.home.read(wanted).await?;
+
+        let save = async |kind, bytes| self.store().save(&folders::sealed(self.run, kind), bytes).await;
+        let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
+        let ((current, mut doubts), _) =
+            tokio::try_join!(self.shard(current, order.roster, &folders[0]), roster)?;
+        let history = match history.zip(order.history) {
+            Some((file, roster)) => {
+                let (part, more) = self.shard(file, roster, &folders[1]).await?;
+                doubts.retain(|doubt| !more.contains(doubt));
+                doubts.extend(more);
+                Some(part)
             }
             None => None,
         };
-        // Reading takes as much room as the table, so the disk may not also hold an interrupted attempt's shards.
-        let (cache, folder) = (&self.home.cache, folders::sealed(self.run, "table"));
-        cache.retain(|cached| cached != folder).await;
-
-        let (home, name) = (self.home.clone(), self.charter().name(self.member()).to_owned());
-        let (cancel, (sender, mut shards)) = (CancelOnDrop::default(), mpsc::channel(1));
-        let cancelled = cancel.0.clone();
-        let read = blocking(move || {
-            let is_label_holder = name == home.node.charter.label_holder;
-            // The heads read the application fields from each request. A tower would add the last loan's.
-            let fields = if is_label_holder { &home.node.charter.application[..] } else { &[] };
-            let is_left_out =
-                |column: &str| fields.iter().any(|field| field == column) || home.node.charter.bans(column);
-            let source = Source::find(&home.data, &name)?.without(is_left_out);
-            let preprocessing = match earlier {
-                Some(earlier) => earlier,
-                None => Preprocessing::fit(&source, is_label_holder)?.salted(&home.secret),
-            };
-            let emit = |shard| sender.blocking_send(shard).map_err(|_| io::ErrorKind::Interrupted.into());
-            let findings =
-                data::ingest(&source, &roster, &preprocessing, &home.node.data_dir, &cancelled, emit)?;
-            Ok::<_, TrainerError>((preprocessing, findings))
-        });
-
-        let saved = stream::poll_fn(move |context| shards.poll_recv(context))
-            .map(|shard| cache.save(&folder, shard))
-            .buffered(PARALLEL_SHARDS)
-            .err_into();
-        let ((preprocessing, (profile, doubts)), shards) = tokio::try_join!(read, saved.try_collect())?;
-        let save = async |kind, json| self.store().save(&folders::sealed(self.run, kind), json).await;
         let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
-        let listing = Listing { roster: order.roster, preprocessing, shards, profile, salt };
+        let listing = Listing { preprocessing, current, history, salt };
         Ok((Ingested { preprocessing, table: save("listing", wire::json(&listing)).await? }, doubts))
+    }
+
+    /// Stores a file's rows in a roster's order.
+    async fn shard(
+        &self,
+        file: SortedFile,
+        roster: Digest,
+        folder: &str,
+    ) -> Result<(Part, Vec<Doubt>), TrainerError> {
+        let order = Roster::from_bytes(self.input(roster).await?)?;
+        let (cancel, (sender, mut shards)) = (CancelOnDrop::default(), mpsc::channel(1));
+        let cancelled = cancel.0.clone();
+        let place = blocking(move || {
+            let emit = |shard| sender.blocking_send(shard).map_err(|_| io::ErrorKind::Interrupted.into());
+            file.into_shards(&order, &cancelled, emit).map_err(TrainerError::from)
+        });
+        let saved = stream::poll_fn(move |context| shards.poll_recv(context))
+            .map(|shard| self.home.cache.save(folder, shard))
+            .buffered(PARALLEL_SHARDS)
+            .inspect(|_| self.home.note_headway())
+            .err_into();
+        let ((profile, doubts), shards) = tokio::try_join!(place, saved.try_collect())?;
+        Ok((Part { roster, shards, profile }, doubts))
     }
 }

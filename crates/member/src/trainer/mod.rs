@@ -3,17 +3,21 @@
 
 mod check;
 mod ingest;
+mod reading;
 mod seal;
 mod session;
 mod steps;
 
 use std::{
     path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::SystemTime,
 };
 
-use charter::{Role, RunId, Secret, Term, Version};
+use charter::{Role, Row, RunId, Secret, Term, Version};
 use cluster::{
     Node, blocking,
     cache::Cache,
@@ -31,7 +35,10 @@ use tokio::{
 };
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
-use self::session::Session;
+use self::{
+    reading::{Reader, Wanted},
+    session::Session,
+};
 use crate::{
     archive::{Archive, Kept},
     draw_notes,
@@ -56,6 +63,8 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         secret: config::read_private::<SecretFile>(&config.secret)?.secret,
         cache: node.cache_of(store)?,
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
+        reader: Reader::default(),
+        headway: AtomicBool::default(),
         node: node.clone(),
     };
     let witness = Witness::new(home.cache.store().clone());
@@ -104,6 +113,20 @@ struct Home {
     secret: Secret,
     cache: Cache,
     step: Gauge,
+    reader: Reader,
+    /// Set for each shard that is stored, loaded or embedded.
+    headway: AtomicBool,
+}
+
+impl Home {
+    fn note_headway(&self) {
+        self.headway.store(true, Relaxed);
+    }
+
+    /// Whether it is reading a file, or has made headway since it was last asked. Waiting for a store is neither.
+    fn is_busy(&self) -> bool {
+        self.headway.swap(false, Relaxed) || self.reader.is_reading()
+    }
 }
 
 struct Trainer {
@@ -159,8 +182,15 @@ impl trainer_server::Trainer for Trainer {
     type EmbedStream = Replies<wire::Chunk>;
     type SealStream = Replies<wire::SealReply>;
 
-    async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::Empty> {
+    async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::PingReply> {
         self.witness.note(wire::document(&request.get_ref().chain_json)?);
+        Ok(Response::new(wire::PingReply { busy: self.home.is_busy() }))
+    }
+
+    async fn prepare(&self, request: Request<wire::PrepareRequest>) -> Reply<wire::Empty> {
+        let wire::PrepareRequest { run, history, preprocessing } = request.into_inner();
+        let preprocessing = preprocessing.as_ref().map(wire::Earlier::parse).transpose()?;
+        self.home.read_ahead(Wanted { run: RunId(run), history, preprocessing });
         Ok(Response::new(wire::Empty {}))
     }
 
@@ -210,6 +240,7 @@ impl trainer_server::Trainer for Trainer {
         }
         let order = ingest::Order {
             roster: wire::digest(&request.roster)?,
+            history: (!request.history.is_empty()).then(|| wire::digest(&request.history)).transpose()?,
             labelled: wire::digest(&request.labelled)?,
             epochs: request.epochs,
             preprocessing: request.preprocessing.as_ref().map(wire::Earlier::parse).transpose()?,
@@ -223,7 +254,7 @@ impl trainer_server::Trainer for Trainer {
             ingested: Some(ingested.into()),
             warning: check::summarise(&warnings),
             columns: material.preprocessing.columns().map(String::from).collect(),
-            records: blocking(move || material.table.records() as u64).await,
+            records: blocking(move || material.current.table.records() as u64).await,
         }))
     }
 
@@ -265,7 +296,8 @@ impl trainer_server::Trainer for Trainer {
     async fn embed(&self, request: Request<wire::EmbedRequest>) -> Reply<Self::EmbedStream> {
         let session = self.session(request.get_ref().term)?;
         let room = self.room_for_a_long_reply().await;
-        let embeddings = session.in_turn(session.refit_embeddings()).await?;
+        let rows = request.into_inner().rows.into_iter().map(Row).collect();
+        let embeddings = session.in_turn(session.embeddings(rows)).await?;
         Ok(long_reply(wire::chunks(embeddings).map(|data| Ok(wire::Chunk { data })), room))
     }
 
@@ -300,6 +332,7 @@ impl trainer_server::Trainer for Trainer {
         self.witness.vouch(&wire::document(&request.chain_json)?).await?;
         let kept = request.kept_runs.into_iter().map(RunId).collect();
         let retirement = Retirement { through: RunId(request.through_run), kept };
+        self.home.forget_files_of(retirement.through);
         if let Some(ended) = self.current().take_if(|session| session.run <= retirement.through) {
             ended.ended.cancel();
         }

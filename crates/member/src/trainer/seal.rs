@@ -16,7 +16,7 @@ impl Session {
         let at = self.member().index();
         let as_made = (contents.run, contents.charter, contents.roster)
             == (self.run, self.charter().digest(), material.roster_digest)
-            && contents.salt == material.roster.salt()
+            && contents.salt == material.current.roster.salt()
             && contents.towers.get(at) == Some(&towers_digest)
             && contents.preprocessing.get(at) == Some(&material.ingested.preprocessing)
             && contents.tables.get(at) == Some(&material.ingested.table);
@@ -26,22 +26,31 @@ impl Session {
 
         let salt_key = self.home.secret.derive(&format!("salts for {}", contents.digest()));
         let mut values =
-            Vec::with_capacity(material.roster.len() * self.layout.embedding_bytes(self.member()));
+            Vec::with_capacity(material.current.roster.len() * self.layout.embedding_bytes(self.member()));
         // A shard at a time, so that the work stops soon after the term does.
-        for start in (0..material.roster.len()).step_by(SHARD_ROWS) {
+        for start in (0..material.current.roster.len()).step_by(SHARD_ROWS) {
             let (material, towers) = (material.clone(), towers.clone());
             let rows: Vec<_> =
-                (start as u32..material.roster.len() as u32).take(SHARD_ROWS).map(Row).collect();
-            values.extend(blocking(move || material.embed(&towers, &rows)).await);
+                (start as u32..material.current.roster.len() as u32).take(SHARD_ROWS).map(Row).collect();
+            values.extend(blocking(move || material.current.embed(&towers, &rows)).await);
+            self.home.note_headway();
         }
 
         let (values, member) = (Bytes::from(values), self.member());
-        View::of(&material.roster, &material.table, &values).keep(self.store(), towers_digest).await?;
+        View::of(&material.current.roster, &material.current.table, &values)
+            .keep(self.store(), towers_digest)
+            .await?;
         let seal = {
             let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());
             blocking(move || {
-                SealedRows::new(&contents, Subject::Embeddings(member), &material.roster, &salt_key, &values)
-                    .seal()
+                SealedRows::new(
+                    &contents,
+                    Subject::Embeddings(member),
+                    &material.current.roster,
+                    &salt_key,
+                    &values,
+                )
+                .seal()
             })
         };
         self.store().save(&seals(contents), statement(contents, &seal.await)).await?;

@@ -12,6 +12,7 @@ use data::{Labelled, Preprocessing, Profile, Roster, Table};
 use model::{Layout, Plan, Schedule, TowerTraining, Towers, alerts::Records};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
+use tonic::Status;
 use tracing::{Instrument, Span};
 
 use super::Home;
@@ -32,23 +33,38 @@ pub struct Session {
 /// The member's data as the run has pinned it.
 pub struct Material {
     pub roster_digest: Digest,
-    pub roster: Roster,
+    /// Rows of [`Self::training`].
     pub labelled: Labelled,
     pub epochs: Option<u32>,
     pub ingested: Ingested,
     pub preprocessing: Preprocessing,
-    pub profile: Profile,
+    /// What is sealed.
+    pub current: Rows,
+    pub history: Option<Rows>,
+}
+
+/// One of the member's files, in the order of one of the bank's rosters.
+pub struct Rows {
+    pub roster: Roster,
     pub table: Table,
+    pub profile: Profile,
 }
 
 impl Material {
+    /// What training, the refit and the report read.
+    pub fn training(&self) -> &Rows {
+        self.history.as_ref().unwrap_or(&self.current)
+    }
+
     pub fn plan(&self, charter: &Charter) -> Result<Plan, TrainerError> {
         match self.labelled.count() {
             0 => Err(TrainerError::NoLabels),
             rows => Ok(Plan::new(charter, rows, self.epochs)),
         }
     }
+}
 
+impl Rows {
     pub fn embed(&self, towers: &Towers, rows: &[Row]) -> Vec<u8> {
         towers.embed(rows.len(), |range, inputs| self.table.decode(&rows[range], inputs))
     }
@@ -128,7 +144,7 @@ impl Session {
     /// The towers and their optimiser, from a checkpoint or else from the member's secret.
     pub async fn learner(&self, from: Option<(Step, Digest)>) -> Result<TowerTraining, TrainerError> {
         let material = self.material()?;
-        let (plan, inputs) = (material.plan(self.charter())?, material.table.inputs());
+        let (plan, inputs) = (material.plan(self.charter())?, material.current.table.inputs());
         let mut learner = TowerTraining::new(&self.layout, self.member(), inputs, &plan, &self.home.secret);
         if let Some((step, digest)) = from {
             learner.restore(&self.checkpoints().load(step, digest).await?)?;
@@ -139,8 +155,10 @@ impl Session {
     pub async fn schedule(&self) -> Result<Schedule, TrainerError> {
         let (material, seed) = (self.material()?, self.charter().seed);
         let plan = material.plan(self.charter())?;
-        Ok(blocking(move || Schedule::new(&plan, seed, material.labelled.stable_keys(&material.roster)))
-            .await)
+        Ok(blocking(move || {
+            Schedule::new(&plan, seed, material.labelled.stable_keys(&material.training().roster))
+        })
+        .await)
     }
 
     pub async fn earlier_towers(&self, (run, digest): (RunId, Digest)) -> Result<Towers, TrainerError> {
@@ -150,7 +168,7 @@ impl Session {
 
     /// Fixes the towers that the refit's embeddings and the seal come from.
     pub async fn freeze(&self, towers: Towers) -> Result<Digest, TrainerError> {
-        if towers.inputs() != self.material()?.table.inputs() {
+        if towers.inputs() != self.material()?.current.table.inputs() {
             return Err(TrainerError::OtherPreprocessing);
         }
         let digest =
@@ -162,14 +180,22 @@ impl Session {
     pub async fn records(&self) -> Result<Bytes, TrainerError> {
         let material = self.material()?;
         let records = blocking(move || {
-            Records::from_fn(material.roster.len(), |row| material.table.has_record(Row(row as u32)))
+            Records::from_fn(material.current.roster.len(), |row| {
+                material.current.table.has_record(Row(row as u32))
+            })
         });
         Ok(records.await.into_bytes().into())
     }
 
-    pub async fn refit_embeddings(&self) -> Result<Bytes, TrainerError> {
+    /// The frozen embeddings of these rows of the history, or else of the refit's rows.
+    pub async fn embeddings(&self, mut rows: Vec<Row>) -> Result<Bytes, TrainerError> {
         let (material, (_, towers)) = (self.material()?, self.frozen()?);
-        let positions = material.plan(self.charter())?.refit_positions();
-        Ok(blocking(move || material.embed(&towers, &material.labelled.rows(&positions)).into()).await)
+        let history_rows = material.history.as_ref().map_or(0, |history| history.roster.len());
+        if rows.is_empty() {
+            rows = material.labelled.rows(&material.plan(self.charter())?.refit_positions());
+        } else if !rows.is_sorted_by(|a, b| a < b) || rows.iter().any(|row| row.0 as usize >= history_rows) {
+            return Err(Status::invalid_argument("the rows must be the history's, in rising order").into());
+        }
+        Ok(blocking(move || material.training().embed(&towers, &rows).into()).await)
     }
 }

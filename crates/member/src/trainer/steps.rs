@@ -96,7 +96,8 @@ impl TrainableTowers for MemberTowers {
     fn forward(&mut self, step: Step) -> (Vec<Rows>, Bytes) {
         self.session.home.step.set(step.0 as i64);
         let rows = self.material.labelled.rows(&self.schedule.positions(step));
-        let (table, customers) = (&self.material.table, self.material.roster.stable_keys(&rows));
+        let training = self.material.training();
+        let (table, customers) = (&training.table, training.roster.stable_keys(&rows));
         let embeddings = self.learner.forward(&customers, |range, inputs| table.decode(&rows[range], inputs));
         (Rows::cut(&rows, self.batch_rows), embeddings.into())
     }

@@ -34,6 +34,7 @@ impl Report {
             (self.origin())
             @if let Some(figures) = &self.figures {
                 (summary(figures))
+                (self.basis())
                 @if let Some(warning) = self.warning() { p.warning { "Note that " (warning) "." } }
                 (self.gates())
                 @let economics = Economics::new(figures.at_cutoff.cutoff, assumptions.margin, assumptions.loss);
@@ -75,6 +76,24 @@ impl Report {
             }
             @if let Some(reason) = self.rejection() {
                 p.warning { b { "Not published: " } (reason) "." }
+            }
+        }
+    }
+
+    fn basis(&self) -> Markup {
+        html! {
+            @if self.history {
+                p.note {
+                    "These figures come from the members' histories: the rows as they stood before the outcomes. The drift, the "
+                    "change in the certified share and each member's alerts come from today's rows."
+                }
+            } @else {
+                p.warning {
+                    b { "There is no history, so these figures may be far too good. " }
+                    "The model was trained and measured on today's rows. If those were recorded after the outcomes, a defaulter's row "
+                    "shows the default, and new applicants will default more often than this page says. Have every member add "
+                    code { "history/" } " to its data, with the rows as they stood before the outcomes."
+                }
             }
         }
     }

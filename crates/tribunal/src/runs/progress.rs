@@ -106,6 +106,7 @@ pub fn describe(training: &Training) -> String {
             }
         }
         (_, None) => training.reason.clone().unwrap_or("finished".into()),
+        (_, Some(stage)) if !reason.is_empty() => format!("{stage}: {reason}"),
         (_, Some(stage)) if stage == Stage::Training || training.working.is_empty() => stage.to_string(),
         (_, Some(stage)) => format!("{stage} at {}", training.working.join(", ")),
     }

@@ -39,6 +39,6 @@ impl Synth {
 
 pub fn write(world: &World, folder: &Path) -> anyhow::Result<()> {
     let bar = progress_bar().with_message("writing");
-    bar.set_length(world.settings().customers * world.settings().members as u64);
+    bar.set_length(world.rows());
     Ok(world.write(folder, |rows| bar.set_position(rows))?)
 }

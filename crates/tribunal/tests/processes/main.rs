@@ -15,6 +15,7 @@ mod edge;
 mod explanations;
 mod fair_lending;
 mod grading;
+mod history;
 mod interfaces;
 mod monitor;
 mod movable_clock;

@@ -48,6 +48,7 @@ pub enum Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Call {
     Ping,
+    Prepare,
     Begin,
     Supply,
     Ingest,

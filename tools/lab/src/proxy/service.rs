@@ -68,8 +68,12 @@ impl Trainer for Service {
     type EmbedStream = BoxStream<'static, Result<wire::Chunk, Status>>;
     type SealStream = BoxStream<'static, Result<wire::SealReply, Status>>;
 
-    async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::Empty> {
+    async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::PingReply> {
         self.pass(Call::Ping, self.trainer.clone().ping(request.into_inner())).await
+    }
+
+    async fn prepare(&self, request: Request<wire::PrepareRequest>) -> Reply<wire::Empty> {
+        self.pass(Call::Prepare, self.trainer.clone().prepare(request.into_inner())).await
     }
 
     async fn begin(&self, request: Request<wire::BeginRequest>) -> Reply<wire::BeginReply> {

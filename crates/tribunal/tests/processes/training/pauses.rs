@@ -1,16 +1,26 @@
 //! A member that pauses: with thousands of batches in flight, or while no coordinator is watching.
 
-use std::time::Duration;
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use control::operator::State;
+use data::synth::{Settings, World};
 use futures::future::join_all;
 use lab::proxy::Message;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::{trap::Trap, trial::*};
+use super::{
+    damage::{Hang, files},
+    trap::Trap,
+    trial::*,
+};
+use crate::support::*;
 
 /// Loses, repeats and reorders batches in both directions. Some come whole steps late.
 fn bad_network() -> impl FnMut(Message) -> Vec<Message> + Clone {
@@ -138,4 +148,41 @@ async fn a_leader_that_wakes_with_a_commit_in_hand_keeps_it_while_a_member_is_si
 async fn a_commit_that_the_ledger_missed_is_not_repeated_while_a_member_is_silent() {
     let kill = async |trial: &Trial| trial.crash(&["ledger"]).await;
     no_commit_lands_in_a_silence(kill, async |trial| trial.revive(&["ledger"]).await).await;
+}
+
+#[tokio::test]
+async fn a_member_that_is_still_reading_long_after_the_others_is_no_pause() {
+    let consortium = Consortium::without_standbys().await;
+    // This table is far too long to be read before the test ends.
+    let data = consortium.settings.data.clone();
+    let endless = consortium.cluster.dir.join("endless");
+    World::new(Settings { customers: 4_000_000_000, ..small_world() })
+        .unwrap()
+        .write_streamed(&endless)
+        .unwrap();
+    fs::remove_file(consortium.file("telecom")).unwrap();
+    fs::rename(endless.join("telecom.world"), data.join("telecom.world")).unwrap();
+
+    let (began, _train) =
+        (Instant::now(), AbortOnDropHandle::new(tokio::spawn(consortium.command(&["train"]))));
+    eventually("only it is left", async || consortium.status().await.training.working == ["telecom"]).await;
+    // Longer than any member is waited for that is not at work.
+    sleep(Duration::from_secs(3) + 3 * began.elapsed()).await;
+    let reason = consortium.status().await.training.reason.unwrap_or_default();
+    assert!(!reason.contains("longer to answer"), "{reason}");
+}
+
+#[tokio::test]
+async fn a_run_that_is_reloading_its_tables_says_so() {
+    let mut trial = Trial::up().await;
+    let train = trial.order_until(50).await;
+    let hang = |member| Hang::of(files(&trial.store(member).join("sealed/1/listing")).remove(0));
+    let hangs: Vec<_> = trial.world.members().map(hang).collect();
+    trial.crash(&[&trial.leader().await.name]).await;
+    let is_resuming = async || success(trial.command(&["status"]).await).contains("resuming after a fault");
+    trial.until("status says why nothing is committed", is_resuming).await;
+    drop(hangs);
+    trial.advance_to(60).await;
+    assert!(!success(trial.command(&["status"]).await).contains("resuming"));
+    trial.finish(train).await;
 }

@@ -1,0 +1,116 @@
+//! Reading the member's files. That needs no roster, so it can begin while the bank is still making one.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use charter::{Digest, RunId};
+use cluster::{blocking, folders, wire};
+use data::{HISTORY, Preprocessing, SortedFile, Source};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Home;
+use crate::error::TrainerError;
+
+/// What a run wants read.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Wanted {
+    pub run: RunId,
+    pub history: bool,
+    /// An earlier version's, to use instead of fitting anew.
+    pub preprocessing: Option<(RunId, Digest)>,
+}
+
+pub struct Files {
+    pub preprocessing: Preprocessing,
+    pub current: SortedFile,
+    pub history: Option<SortedFile>,
+}
+
+#[derive(Default)]
+pub struct Reader {
+    ahead: Mutex<Option<Ahead>>,
+    /// Held until a reading has really stopped, so that no number of calls can have two under way.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Reader {
+    pub fn is_reading(&self) -> bool {
+        self.turn.try_lock().is_err()
+    }
+}
+
+type Ahead = (Wanted, AbortOnDropHandle<Result<Files, TrainerError>>);
+
+/// Stops the reading of a file once nobody waits for it.
+#[derive(Default)]
+pub struct CancelOnDrop(pub Arc<AtomicBool>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Home {
+    /// Starts on the files in the background, in place of any others.
+    pub fn read_ahead(self: &Arc<Self>, wanted: Wanted) {
+        let mut ahead = self.ahead();
+        if ahead.as_ref().is_none_or(|(begun, _)| *begun != wanted) {
+            *ahead = Some((wanted, AbortOnDropHandle::new(tokio::spawn(self.clone().read_afresh(wanted)))));
+        }
+    }
+
+    pub fn forget_files_of(&self, through: RunId) {
+        self.ahead().take_if(|(wanted, _)| wanted.run <= through);
+    }
+
+    pub async fn read(self: &Arc<Self>, wanted: Wanted) -> Result<Files, TrainerError> {
+        let ahead = self.ahead().take().filter(|(begun, _)| *begun == wanted);
+        match ahead {
+            Some((_, files)) => files.await?,
+            None => self.clone().read_afresh(wanted).await,
+        }
+    }
+
+    fn ahead(&self) -> MutexGuard<'_, Option<Ahead>> {
+        self.reader.ahead.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    async fn read_afresh(self: Arc<Self>, wanted: Wanted) -> Result<Files, TrainerError> {
+        let earlier: Option<Preprocessing> = match wanted.preprocessing {
+            Some((run, digest)) => {
+                let json = self.cache.store().load(&folders::sealed(run, "preprocessing"), digest).await;
+                Some(wire::document(&json.map_err(TrainerError::irreplaceable)?)?)
+            }
+            None => None,
+        };
+        let (turn, cancel) = (self.reader.turn.clone().lock_owned().await, CancelOnDrop::default());
+        let cancelled = cancel.0.clone();
+        let read = move || {
+            let (_turn, charter) = (turn, &self.node.charter);
+            let name = charter.name(self.node.identity.peer().member);
+            let is_label_holder = name == charter.label_holder;
+            // The heads read the application fields from each request. A tower would add the last loan's.
+            let fields = if is_label_holder { &charter.application[..] } else { &[] };
+            let is_left_out =
+                |column: &str| fields.iter().any(|field| field == column) || charter.bans(column);
+            let find = |folder: &Path| Source::find(folder, name).map(|source| source.without(is_left_out));
+            let current = find(&self.data)?;
+            let history = wanted.history.then(|| find(&self.data.join(HISTORY))).transpose()?;
+            let preprocessing = match earlier {
+                Some(earlier) => earlier,
+                None => Preprocessing::fit(history.as_ref().unwrap_or(&current), is_label_holder)?
+                    .salted(&self.secret),
+            };
+            let sort = |source| SortedFile::read(&source, &preprocessing, &self.node.data_dir, &cancelled);
+            let (current, history) = (sort(current)?, history.map(sort).transpose()?);
+            Ok(Files { preprocessing, current, history })
+        };
+        blocking(read).await
+    }
+}

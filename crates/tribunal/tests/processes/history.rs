@@ -1,0 +1,81 @@
+//! Training on the past, and scoring the present.
+
+use std::fs;
+
+use client::Status;
+use control::{operator::Published, reports::Report};
+use data::synth;
+use local::Records;
+
+use crate::support::*;
+
+/// The report's AUC, less the one that customers with no outcome yet turn out to give.
+async fn overpromise(consortium: &Consortium) -> f64 {
+    let world = &consortium.world;
+    let new: Vec<_> = world.roster().filter(|&index| !world.is_labelled(index)).collect();
+    let customers: Vec<_> = new.iter().map(|&index| world.customer(index)).collect();
+    let answers = consortium.client().score_all(&customers, false).await.unwrap();
+    let scored: Vec<_> =
+        answers.iter().zip(new).map(|(it, index)| (it.risk.unwrap(), world.defaults(index))).collect();
+    consortium.json::<Report>(&["report"]).await.figures.unwrap().auc().unwrap() - lab::auc(&scored)
+}
+
+async fn page(consortium: &Consortium) -> String {
+    let file = consortium.cluster.dir.join("report.html");
+    success(consortium.command(&["report", "--out", text(&file)]).await);
+    fs::read_to_string(file).unwrap()
+}
+
+#[tokio::test]
+async fn a_history_makes_the_report_true_and_only_todays_customers_are_scored() {
+    let leaky = synth::Settings {
+        customers: 40_000,
+        members: 3,
+        unlabelled: 0.3,
+        default_rate: 0.2,
+        arrears: 1.0,
+        ..small_world()
+    };
+    let mut consortium = Consortium::up_with(leaky.clone(), |settings| {
+        settings.replicas = 1;
+        let terms =
+            ["privacy.label_epsilon = 4", "held_out = 0.4", "gates = { max_auc_drop = 0.02, max_drift = 2 }"];
+        settings.amendments.extend(terms.map(Into::into));
+    })
+    .await;
+    consortium.train().await;
+    assert!(overpromise(&consortium).await > 0.08);
+    assert!(page(&consortium).await.contains("There is no history"));
+
+    // The honest AUC is far lower, and must not be held to the served version's, nor its risks to that one's.
+    let data = consortium.settings.data.clone();
+    consortium.world = synth::World::new(synth::Settings { history: true, ..leaky }).unwrap();
+    consortium.world.write(&data, |_| ()).unwrap();
+    success(consortium.command(&["doctor"]).await);
+    let trained = consortium.train().await;
+    // Three standard errors, at this size.
+    assert!(overpromise(&consortium).await.abs() < 0.025);
+    assert!(!page(&consortium).await.contains("There is no history"));
+    let has_left = consortium.client().score_all(&[consortium.world.customer(0)], false).await.unwrap();
+    assert_eq!(has_left[0].status, Status::Refused);
+
+    // Today's rows reach the answers and the drift, and neither the weights nor the AUC.
+    let (file, world) = (consortium.file("telecom"), &consortium.world);
+    let records = Records::read(&file).unwrap();
+    let customers = records.customers().unwrap();
+    let shifted = customers.iter().copied().zip(customers.iter().copied().cycle().skip(1));
+    records.borrowed(shifted).unwrap().write(&file).unwrap();
+    let newcomer = [world.customer(world.roster().end - 1)];
+    let before = consortium.client().score_all(&newcomer, true).await.unwrap();
+    assert_eq!(consortium.train().await.model_digest, trained.model_digest);
+    assert_ne!(consortium.client().score_all(&newcomer, true).await.unwrap()[0].panels, before[0].panels);
+    let comparison = consortium.json::<Report>(&["report"]).await.comparison.unwrap();
+    assert!(comparison.drift > 0.0 && comparison.auc.is_some_and(|auc| auc.served == auc.candidate));
+    consortium.json::<Published>(&["refresh"]).await;
+    consortium.json::<Published>(&["refresh", "--refit"]).await;
+
+    fs::remove_file(data.join("history/telecom.parquet")).unwrap();
+    assert_fails_naming(consortium.command(&["train"]).await, &["history", "telecom.parquet"]);
+    let doctor = consortium.command(&["doctor"]).await;
+    assert!(!doctor.status.success() && String::from_utf8_lossy(&doctor.stdout).contains("its history"));
+}
