@@ -192,7 +192,7 @@ floods() {
     echo "$name $connections $(jq -r '"\(.on_time / .sent * 1000 | floor / 10)% \(.p99_ms | round)"' "$work/honest")" \
       "$(($(cut -d' ' -f1 "$work/flood") / RUN_SECONDS)) $(($(du -sm "$dir/stores/bank" | cut -f1) - logged)) $threads" \
       "$($tribunal status --dir "$dir" --json | jq -r --arg name "${name/strangers/(none)}" \
-        '[.quota_breaches[] | select(.token == $name or .token == "trial") | "\(.token):\(.resource)"] | join(",")')"
+        '[.quota_breaches[] | select(.token == $name or .token == "trial" or .token == "operator") | "\(.token):\(.resource)"] | join(",")')"
   done <<END
 malformed malformed 32 1
 long_ids long_ids 32 1600

@@ -59,6 +59,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Gateway efficiency](gateway-efficiency.md): what one core serves.
 - [Scaling](scaling.md): from one gateway to fourteen, and what one does past its capacity.
 - [Overload](overload.md): serving the newest first, why refusing at once fails, and what no server can cure.
+- [Quotas for tokens](token-quotas.md): sharing the processor, and holding back what brings no decision.
 - [Loitering connections](loitering-connections.md): close nothing until room runs out.
 - [Failover](failover.md): the storm of TLS handshakes when a gateway dies at peak, the last thousand requests, and what limits HTTP/1.1.
 - [The client and the load generator](load-generator.md): failing over in time, without making overload worse.

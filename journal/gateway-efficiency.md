@@ -26,6 +26,11 @@ The share depends on the number of connections, since each waits for the disk. I
 threads, which turn the log into Parquet, 6%. The heads are under 2%, and no function in user space takes more than 2.1%. The kernel's part alone is nearly all of what nginx spends, so 80% would mean replacing hyper with HTTP
 of our own. Some reference counts, a lock on the tokens and the histograms are still shared between threads. They do not show on two cores, and we have not profiled more.
 
+## A batch
+An applicant in a batch of 1,000 cost 3.3 to 3.4 µs, and we aimed to halve that. We did not. The profile is flat here too. The log is about a third: 15% to write each decision as MessagePack and read it back,
+and 18% to make Arrow's columns, Parquet and zstd of it. Copying memory is 14%, the kernel 14%, the model 14% and JSON 7%. So even a log that cost nothing would not have been enough.
+We took only what was simple: a batch adds to each counter once, a set of members is walked by its bits, and only the application fields that were given are logged.
+
 ## The heads
 Scoring one customer first took 2.2 µs, about a tenth of a request. Each lane of a vector register was meant to hold another head. But the loop took eight hidden units at a time, and
 the compiler vectorised across those units instead, with gathers. Without that tiling it takes 55 ns, measured in isolation on a busy machine.

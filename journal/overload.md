@@ -48,7 +48,7 @@ An earlier three turns gave the queue 48, 48 and 50 against lap timing's 51, 49 
 
 **So the measurements do not show that the queue beats lap timing.** Over HTTP/2 it is probably about a tenth worse. We kept it because it never refuses a request that it
 finds room for within a second, and because it does not depend on the order in which the runtime polls its tasks. Waiting for 3 s refuses far fewer, but has not been through
-the full benchmark, and its extra answers are late.
+the full benchmark, and its extra answers are late. A request may now wait for 10 s, since after a short pause a late answer is worth more than a refusal.
 
 **It can be worse than no admission below capacity.** At 35, half of capacity, a pause of 0.3 s led to no refusals, and the next second was all on time. At 50, in a quieter run
 than those above, the queue refused 5,372 and took two more seconds to recover, whereas a gateway with no admission refused none and recovered at once.
