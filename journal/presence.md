@@ -11,8 +11,8 @@ A member is present if a ping *sent* within the last 250 ms has been answered. T
   With several in flight, the next packet shows the loss and it is repaired in about one more round trip. We chose this by reasoning, and did not build the other. [The result on a bad link](lookup-against-bundle.md) is measured.
 - **A gateway notices its own pauses.** At first it did not. After a pause of 350 ms it refused all 30 waiting requests for want of members, and the tally counted every honest member as silent.
   Now a request that finds somebody absent just after a pause waits for the next replies. Nobody is present without a reply, so this costs time and no safety. At other times nothing waits.
-- **A silent connection is made afresh after 500 ms**, because TCP backs off for seconds on a line that was cut, and full answers must be back within a second.
-- **Scoring reads one atomic number for each member**: the moment until which it is present. So a gateway that was frozen finds everyone absent when it wakes, with no timer needing to fire first.
+- **A silent connection is replaced after 500 ms**, because TCP backs off for seconds on a line that was cut, and full answers must be back within a second.
+- **While nobody is missing, scoring reads one atomic number**: the moment until which everyone is present. So a gateway that was frozen finds everyone absent when it wakes, with no timer needing to fire first.
 - **A member cannot multiply the gateway's work by listing more embedders.** All of one member's embedders share the pings of four, and 25 dials a second. Dials and pings have separate limits. With one limit for both, ten dead
   addresses would have taken the turns of the two live ones.
 
@@ -38,7 +38,41 @@ To keep a switch under a second, we also began to postpone it after 0.7 s of a g
 for up to 1 s, so the postponed switch was tried again at once, and the second try lasted for the dead gateway's whole lease. No answer was wrong, but scoring needed the ledger all that time. The test of that
 very fault usually passed, since it caught the moment between the two tries. There is now one limit for both, and a test that steps through the silence.
 
+## A congested gateway blamed healthy members
+
+Pings wait in the same outgoing queue as answers. With a gateway's link full, they came back late, and it gave degraded answers and 503s that named members who were well.
+`bench/congestion.sh` shows it, by limiting that link to 80 Mbit/s at 60,000 requests a second for 7 s. It takes hundreds of clients, since one of ours backs off before the queue is long enough.
+
+| the gateway | queues | runs that blamed a member | degraded, at worst | 503s, at worst |
+|---|---|---|---|---|
+| as it was (`74d337d`) | 300 ms and 1 s | 5 of 6 | 22,046 | 81,786 |
+| refuses while three members are over 125 ms behind | 200 ms to 1 s | 2 of 12 | 661 | 0 |
+| **doubts itself as it now does** | 200 ms to 1 s | **0 of 12** | 0 | 0 |
+| the same | 50 ms, which drops many packets | 0 of 3 | 0 | 0 |
+| the same, where the queue lets low-delay packets go first | 600 ms | 0 of 3, and none refused | 0 | 0 |
+
+In two of the three rounds of the first three rows the host was taking cores from the machine, and the queue was full less often. Both failures of the second row came in one of those.
+
+**The simple rule looks at one instant.** What it let through was always *one* member missing while most were prompt. Our reading is that a member whose packets were dropped is still waiting for TCP after the
+queue has drained, and that a connection which was given up after 500 ms could not shake hands again through the queue. We did not trace those runs, but the simulator gives the same failure when the doubt is made to end with the queue.
+So the doubt now lasts for 2 s after a slow reply, any of a member's embedders can show the slowness, and a silent connection is kept until its replacement has answered.
+
+The simple rule also let one member tip the count. Now a member is excused only by most of the *others*, and never if it was already absent while the gateway was well. Doubt leads to a refusal and
+never to a full answer, so there is nothing to gain by it. The refusal is a 429, which makes clients send less. Total silence is a 503 after half a second, which makes them go elsewhere.
+
+What remains:
+
+- A member that fails within 2 s of congestion gives refusals until that time is up, where it would have given degraded answers.
+- Four members of five that are really slow look just like congestion, and are not named.
+- With only three members, an excuse needs both others, so one that is away leaves the gateway as it was before.
+
+**The grace never ended for a slow member.** A reply that came too late still moved the moment at which its member was "last present". Now only a reply in time does.
+
+Presence became a state machine, `commit::presence`, so that the simulator could drive it through congestion, cuts, pauses and one member's misconduct. It catches seven planted mistakes, among them both of these.
+It does not cover the dialling, or the members' memory of the ledger.
+
 ## The tests
 
 The tests run with a presence limit of 2 s, so that a busy machine makes nobody absent. That nearly made several of them unable to fail: a test that kills one embedder and then watches 20 answers is over
 in 0.4 s, and the dead embedder's last ping would have kept its member present. Each now outlasts the limit before it looks.
+Two tests run on the shipped limit and deadline. They say only what must never be answered, and what must be answered in the end, since a busy machine can make a member really late.

@@ -50,6 +50,7 @@ async fn ask_until(scene: &mut Scene, expected: impl Fn(&Answer) -> bool, allowe
 async fn a_slow_member_runs_out_of_grace_and_a_gateway_that_hears_nobody_says_so() {
     let (mut scene, limit) = (as_shipped().await, ServingTerms::default().presence());
     let telecom = wire_all(&mut scene, "telecom-embedder").await;
+    let insurer = wire_all(&mut scene, "insurer-embedder").await;
     scene.settle(BOTH).await;
     let lacks_telecom = |answer: &Answer| answer.status == Status::Degraded && answer.missing == ["telecom"];
 
@@ -57,7 +58,7 @@ async fn a_slow_member_runs_out_of_grace_and_a_gateway_that_hears_nobody_says_so
     sleep(limit + GRACE).await;
     ask_until(&mut scene, lacks_telecom, |it| !it.status.is_full() && it.action == Action::Refer).await;
 
-    scene.signal("insurer-embedder", Signal::STOP);
+    insurer.iter().for_each(Wiring::cut);
     sleep(limit).await;
     ask_until(&mut scene, |it| it.missing == ["insurer", "telecom"], |it| it.status == Status::Refused).await;
 
@@ -65,6 +66,7 @@ async fn a_slow_member_runs_out_of_grace_and_a_gateway_that_hears_nobody_says_so
     ask_until(&mut scene, |it| it.missing.len() == 5, |it| it.status == Status::Refused).await;
 
     scene.signal("embedder", Signal::CONT);
+    insurer.iter().for_each(Wiring::heal);
     ask_until(&mut scene, lacks_telecom, |it| !it.status.is_full() && it.action == Action::Refer).await;
     telecom.iter().for_each(Wiring::heal);
     scene.settle(BOTH).await;
