@@ -44,7 +44,7 @@ export function showTraining({ status, history, at_unix_ms: now }) {
     status.rejected &&
       notice(
         "warn",
-        `The gates rejected the candidate of run ${status.rejected.run}:`,
+        `The candidate of run ${status.rejected.run} was rejected:`,
         `${status.rejected.reason}.`,
       ),
     training.warning && notice("warn", "Warning:", training.warning),
@@ -62,7 +62,7 @@ function jobOf({ job }) {
 }
 
 function stages({ stage, state, step, committed_step: committed, steps }) {
-  const current = Object.keys(STAGES).indexOf(stage);
+  const current = Object.keys(STAGES).indexOf(stage === "approval" ? "rollout" : stage);
   const bar = (share, kind) => svg("rect", { class: kind, width: `${100 * share}%`, height: "100%" });
   const progress =
     stage === "training" && steps > 0

@@ -10,7 +10,9 @@ mod receipt;
 mod seal;
 
 use arrayvec::ArrayVec;
-use charter::{Charter, CharterError, MAX_MEMBERS, MemberId, Publication, Row, RunId, Unsigned, Version};
+use charter::{
+    Candidate, Charter, CharterError, MAX_MEMBERS, MemberId, Publication, Row, RunId, Unsigned, Version,
+};
 use cluster::{cache::Cache, folders, store::StoreError};
 use data::{DataError, Roster};
 use model::{Heads, Layout, WeightsError, alerts::Alerts, scoring::Recipe};
@@ -25,7 +27,7 @@ pub fn folder(run: RunId) -> String {
     folders::sealed(run, "bundle")
 }
 
-/// A verified bundle. [`Bundle::load`] is the only way to get one.
+/// A verified bundle. [`Bundle::load`] is the only way to get one that may be served.
 pub struct Bundle {
     pub publication: Publication,
     /// The charter that the version was made under, which may have been amended since.
@@ -66,6 +68,24 @@ impl Bundle {
         publication: Publication,
     ) -> Result<Self, BundleError> {
         publication.verify(trusted)?;
+        Self::load_parts(cache, trusted, publication).await
+    }
+
+    /// For the coordinator to try out what it has just made. Nobody has signed it, and it has no number.
+    pub async fn of_candidate(
+        cache: &Cache,
+        charter: &Charter,
+        candidate: Candidate,
+    ) -> Result<Self, BundleError> {
+        let Candidate { manifest, heads } = candidate;
+        Self::load_parts(cache, charter, Publication { manifest, heads, ..Publication::default() }).await
+    }
+
+    async fn load_parts(
+        cache: &Cache,
+        trusted: &Charter,
+        publication: Publication,
+    ) -> Result<Self, BundleError> {
         let (manifest, contents) = (&publication.manifest, &publication.manifest.contents);
         let folder = folder(contents.run);
         let load = |digest| cache.load_resident(&folder, digest);

@@ -52,7 +52,8 @@ impl Schedule {
     }
 }
 
-/// Each is measured on the held-out customers. One that is unset admits everything.
+/// What a candidate must meet. The first five are measured on the held-out customers. One that is unset
+/// admits everything.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Gates {
@@ -64,17 +65,27 @@ pub struct Gates {
     pub max_certified_drop: Option<f64>,
     /// Of the population stability index, from the served version's risks to the candidate's.
     pub max_drift: Option<f64>,
+    /// Of the share of recent applications that would get another action than the served version gives.
+    pub max_changed_actions: Option<f64>,
+    /// Hold back a candidate that has passed, until someone at the bank approves it.
+    pub approval: bool,
 }
 
 impl Gates {
     pub(crate) fn validate(&self, held_out: f64) -> Result<(), CharterError> {
-        require(held_out > 0.0, "held_out", "must be above 0 in a charter with gates")?;
+        let on_held_out = Self { max_changed_actions: None, approval: false, ..self.clone() };
+        require(
+            held_out > 0.0 || on_held_out == Self::default(),
+            "held_out",
+            "must be above 0 for these gates",
+        )?;
         let bounded = [
             ("gates.min_auc", self.min_auc, 1.0),
             ("gates.min_certified", self.min_certified, 1.0),
             ("gates.max_auc_drop", self.max_auc_drop, 1.0),
             ("gates.max_certified_drop", self.max_certified_drop, 1.0),
             ("gates.max_drift", self.max_drift, 100.0),
+            ("gates.max_changed_actions", self.max_changed_actions, 1.0),
         ];
         bounded.into_iter().try_for_each(|(field, limit, most)| {
             require(

@@ -19,6 +19,9 @@ pub struct Order {
     pub accepted_changes: MemberSet,
     pub cleared: Option<Clearance>,
     pub cancelled: bool,
+    /// Someone at the bank has approved the candidate that this run holds.
+    #[serde(default)]
+    pub approved: bool,
 }
 
 /// Alerts on one member that the bank has looked into, and that a run is to end.
@@ -38,7 +41,14 @@ impl Clearance {
 
 impl Order {
     pub fn new(run: RunId, job: Job) -> Self {
-        Self { run, job, accepted_changes: MemberSet::EMPTY, cleared: None, cancelled: false }
+        Self {
+            run,
+            job,
+            accepted_changes: MemberSet::EMPTY,
+            cleared: None,
+            cancelled: false,
+            approved: false,
+        }
     }
 }
 
@@ -90,7 +100,7 @@ pub struct Run {
     /// What is doubtful about the members' data: a few lines on each, at most.
     #[serde(default)]
     pub warnings: Vec<String>,
-    /// By the wall clock, so for people only.
+    /// When each stage began. The times are by the wall clock, so for people only.
     pub reached_unix_ms: BTreeMap<Stage, u64>,
 }
 
@@ -177,6 +187,8 @@ pub enum Stage {
     Training,
     Refit,
     Sealing,
+    /// Only under a charter that asks for it.
+    Approval,
     Rollout,
     Ended,
 }
@@ -231,6 +243,15 @@ impl Run {
         let about_labels = self.inputs.as_ref().and_then(|inputs| inputs.warning.as_ref());
         let lines: Vec<_> = about_labels.into_iter().chain(&self.warnings).map(String::as_str).collect();
         (!lines.is_empty()).then(|| lines.join("\n"))
+    }
+
+    /// Whether its candidate waits for approval. It can no longer change.
+    pub fn is_held(&self) -> bool {
+        self.stage() == Stage::Approval
+    }
+
+    pub fn is_approved(&self) -> bool {
+        [Stage::Approval, Stage::Rollout].iter().all(|stage| self.reached_unix_ms.contains_key(stage))
     }
 
     pub fn stage(&self) -> Stage {

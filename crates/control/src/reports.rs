@@ -25,7 +25,7 @@ const PARALLEL_READS: usize = 8;
 #[derive(Clone, Copy, Debug)]
 pub enum Which {
     Version(Version),
-    /// A rejected candidate has no other name.
+    /// A candidate that waits for approval, or was rejected, has no other name.
     Run(RunId),
 }
 
@@ -59,8 +59,11 @@ impl Reports {
     /// [`Report::page`] renders it. There is none if it was never made, is too old, or is lost.
     pub async fn get(&self, which: Which) -> anyhow::Result<Option<Report>> {
         let (record, _) = keys::record(&self.ledger).await?;
+        let held = record.active_run().filter(|run| run.is_held()).and_then(|run| {
+            Some(ReportEntry { run: run.id, job: run.job, version: None, stored: run.report? })
+        });
         let entry = match which {
-            Which::Run(run) => record.reports.iter().find(|entry| entry.run == run),
+            Which::Run(run) => record.reports.iter().chain(&held).find(|entry| entry.run == run),
             Which::Version(version) => record.report_on(version),
         };
         match entry {

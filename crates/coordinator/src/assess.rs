@@ -177,6 +177,7 @@ impl Attempt<'_> {
         for (kind, answers) in answers {
             attachments::save(hub.store(), kind, &candidate.manifest, write(&answers)?).await?;
         }
+        let swap_set = self.swap_set(candidate).await?;
         let gates = hub.charter().gates.clone().unwrap_or_default();
         Ok(Report {
             run: self.run,
@@ -186,10 +187,11 @@ impl Attempt<'_> {
             model_digest: candidate.model_digest(),
             label_privacy: self.leader.record().label_privacy(),
             columns: self.columns.lock().await.clone(),
-            checks: report::check(&gates, figures.as_ref(), comparison.as_ref()),
+            checks: report::check(&gates, figures.as_ref(), comparison.as_ref(), swap_set.as_ref()),
             history,
             figures,
             comparison,
+            swap_set,
         })
     }
 }

@@ -1,5 +1,6 @@
 //! Why a term of a run can end early.
 
+use bundle::BundleError;
 use charter::{Digest, MemberId, RunId, Step, Version};
 use cluster::{explain, ledger::LedgerError, store::StoreError, wire};
 use commit::{Reply, training::Breach};
@@ -24,6 +25,8 @@ pub enum RunError {
     Data(#[from] DataError),
     #[error(transparent)]
     Weights(#[from] WeightsError),
+    #[error(transparent)]
+    Bundle(#[from] BundleError),
     #[error(transparent)]
     Task(#[from] JoinError),
     /// A call to a trainer failed, or the trainer sent an error of its own.
@@ -96,6 +99,7 @@ impl RunError {
         match self {
             Self::Member { error, .. } => error.is_retryable(),
             Self::Data(error) => !error.is_bad_input(),
+            Self::Bundle(error) => matches!(error, BundleError::Store(_)),
             Self::Call(status) => wire::is_retryable(status),
             Self::Store(_) | Self::Ledger(_) | Self::Task(_) | Self::TrainerGone(_) | Self::LabelsNotKept => {
                 true

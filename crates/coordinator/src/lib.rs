@@ -22,8 +22,8 @@ mod registry;
 mod rollout;
 mod runs;
 mod schedule;
-
 mod steps;
+mod swap_set;
 mod term;
 mod trainers;
 

@@ -98,7 +98,11 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
     };
     // A cancellation may have come just too late.
     let record = leader.settled().await;
-    if record.active_run().is_some() && !record.is_switching() {
+    if let Some(run) = record.active_run().filter(|_| !record.is_switching()) {
+        let outcome = match run.is_held() {
+            true => Outcome::Rejected { reason: "it was not approved".into() },
+            false => outcome,
+        };
         tracing::warn!(?outcome, "the run has ended");
         let end = |record: &mut Record| {
             record.run_mut().reach(Stage::Ended, clock::unix_ms());
@@ -118,12 +122,18 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         if before.serving.next.is_some() {
             return Ok(());
         }
+        if let Some(run) = before.active_run().filter(|run| run.is_held()) {
+            pause = None;
+            await_approval(leader, run.id).await?;
+            continue;
+        }
         let worked = tokio::select! {
             worked = term::work(leader, &mut queues) => worked,
             never = end_on_progress(leader, &before, &mut pause) => match never {},
         };
         let error = match worked {
             Ok(Ending::Announced) => return Ok(()),
+            Ok(Ending::Held) => continue,
             Ok(Ending::Rejected(reason)) => return Err(Outcome::Rejected { reason }),
             Ok(Ending::Exported(labels)) => return Err(Outcome::Exported(labels)),
             Err(error) => error,
@@ -146,6 +156,26 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         fruitless = if is_fruitless { fruitless + 1 } else { 0 };
         sleep(backoff(fruitless, began.elapsed())).await;
     }
+}
+
+/// No term is open meanwhile, so any node may come and go. A later order, which only a rollback can
+/// place, must not wait for somebody to be found who may approve.
+async fn await_approval(leader: &Arc<Leader>, run: RunId) -> Result<(), Outcome> {
+    let advice = format!(
+        "the candidate waits for approval; read `tribunal report --run {run}`, and then run \
+        `tribunal approve` or `tribunal cancel`"
+    );
+    let _hold = leader.progress.hold(MemberSet::only(leader.hub.charter().bank()), advice);
+    loop {
+        match order(leader).await {
+            Some(order) if order.run > run => return Err(Outcome::Cancelled),
+            Some(order) if order.run == run && order.approved => break,
+            _ => sleep(POLL).await,
+        }
+    }
+    tracing::info!("the candidate is approved");
+    leader.update(|record| record.run_mut().reach(Stage::Rollout, clock::unix_ms())).await;
+    Ok(())
 }
 
 /// A member that fails every term at its very end would have everyone refit and seal for ever. So the

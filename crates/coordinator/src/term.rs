@@ -32,6 +32,8 @@ use super::{
 /// How a term ends, if nothing gets in its way.
 pub enum Ending {
     Announced,
+    /// The candidate has passed the gates, and waits for approval.
+    Held,
     Rejected(String),
     Exported(Digest),
 }
@@ -45,6 +47,7 @@ pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<En
     leader.progress.set_resuming(run.stage() > Stage::Ingest);
     let began = Instant::now();
     let task = match run.job {
+        _ if run.is_approved() => Task::Sign,
         Job::Train { epochs } => Task::Train(pin_labels(leader, queues, run, None).await?, epochs),
         Job::Refit | Job::Refresh => {
             let served = earlier(&record, None)?;
@@ -54,7 +57,12 @@ pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<En
             )
         }
         Job::ExportLabels => return labels::export(leader, run).await.map(Ending::Exported),
-        Job::Rollback { to } => Task::Rollback(to, earlier(&record, Some(to))?),
+        // It is the operator's way out of trouble, so it meets no gate and needs no approval.
+        Job::Rollback { to } => {
+            let (candidate, report) = (earlier(&record, Some(to))?, record.report_on(to).map(|it| it.stored));
+            leader.update(move |record| record.run_mut().nominate(candidate, report)).await;
+            Task::Sign
+        }
     };
     let head_start = began.elapsed();
     let trainers = queues.choose(leader).await;
@@ -109,7 +117,8 @@ async fn pin_labels(
 enum Task {
     Train(Pinned, Option<u32>),
     Refresh(Pinned, Box<Candidate>),
-    Rollback(Version, Candidate),
+    /// The run has its candidate already.
+    Sign,
 }
 
 /// What a kept version was made of, or the served one.
@@ -124,11 +133,8 @@ impl Attempt<'_> {
         let (candidate, report) = match task {
             Task::Train(pinned, epochs) => self.train(&pinned, epochs).await?,
             Task::Refresh(pinned, served) => self.refresh(&pinned, &served).await?,
-            // It is the operator's way out of trouble, so no gate stands in its way.
-            Task::Rollback(to, candidate) => {
+            Task::Sign => {
                 self.begin(&[]).await?;
-                let report = self.leader.record().report_on(to).map(|it| it.stored);
-                self.leader.update(move |record| record.run_mut().nominate(candidate, report)).await;
                 return self.announce().await;
             }
         };
@@ -141,6 +147,10 @@ impl Attempt<'_> {
                 return Ok(Ending::Rejected(reason));
             }
             self.leader.update(move |record| record.run_mut().nominate(candidate, stored)).await;
+        }
+        if self.leader.hub.charter().gates.as_ref().is_some_and(|gates| gates.approval) {
+            self.reach(Stage::Approval).await;
+            return Ok(Ending::Held);
         }
         self.announce().await
     }

@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::stream::{Origin, Stream};
 
 pub const CUSTOMER_ID: &str = "customer_id";
+pub const APPLICATION: &str = "application";
 pub const APPLICATION_ID: &str = "application_id";
 const CONTRIBUTIONS: &str = "contributions";
 
@@ -149,7 +150,7 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         ("token", words(|decision| Some(decision.token)), required),
         (APPLICATION_ID, words(|decision| decision.application_id), nullable),
         (CUSTOMER_ID, words(|decision| Some(decision.customer_id)), required),
-        ("application", Arc::new(applications.finish()), nullable),
+        (APPLICATION, Arc::new(applications.finish()), nullable),
         ("version", Arc::new(versions), required),
         ("status", words(|decision| Some(decision.status)), required),
         ("prediction", words(|decision| decision.prediction), nullable),

@@ -18,6 +18,7 @@ mod gaps;
 pub mod index;
 mod log;
 mod outbox;
+pub mod recent;
 mod search;
 mod segment;
 mod shared;

@@ -8,6 +8,9 @@ use crate::{Ranking, share};
 const BANDS: usize = 10;
 /// What an empty band is taken to hold, so that its logarithm is finite.
 const LEAST_SHARE: f64 = 1e-4;
+/// Rounded embeddings give many customers the very same risk. With sharp edges, the least shift would move
+/// them all into the next band. So each risk is spread by a logistic kernel of this scale, in log-odds.
+const SMOOTHING: f64 = 0.1;
 
 /// What a version says of one held-out customer. It is sealed, so it never changes.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,7 +26,7 @@ pub struct Pair {
     pub candidate: f64,
 }
 
-/// The shares of customers whose risk is above the band before, and at most this.
+/// The shares of customers whose risk is above the band before, and at most this, after smoothing.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Band {
     pub up_to: f64,
@@ -78,19 +81,25 @@ impl Comparison {
 fn bands(served: &[Answer], candidate: &[Answer]) -> Option<Vec<Band>> {
     let mut risks: Vec<_> = served.iter().map(|answer| answer.risk).collect();
     risks.sort_unstable_by(f32::total_cmp);
-    let last = risks.len().checked_sub(1)?;
+    let last = risks.len().checked_sub(1).filter(|_| !candidate.is_empty())?;
     let tenths = (1..BANDS).map(|band| risks[band * last / BANDS]);
-    let mut edges: Vec<_> = [f32::MIN].into_iter().chain(tenths).chain([1.0]).collect();
+    let mut edges: Vec<_> = tenths.map(f64::from).filter(|&edge| edge < 1.0).collect();
     edges.dedup();
-    let band = |edges: &[f32]| {
-        let within =
-            |answers: &[Answer]| share(answers.iter().map(|it| edges[0] < it.risk && it.risk <= edges[1]));
-        Some(Band {
-            up_to: edges[1].into(),
-            shares: Pair { served: within(served)?, candidate: within(candidate)? },
-        })
+    let [served, candidate] = [served, candidate].map(|answers| {
+        let below = edges.iter().map(|&edge| share_below(answers, edge));
+        [0.0].into_iter().chain(below).chain([1.0]).collect::<Vec<_>>()
+    });
+    let band = |(at, up_to): (usize, f64)| Band {
+        up_to,
+        shares: Pair { served: served[at + 1] - served[at], candidate: candidate[at + 1] - candidate[at] },
     };
-    edges.windows(2).map(band).collect()
+    Some(edges.iter().copied().chain([1.0]).enumerate().map(band).collect())
+}
+
+fn share_below(answers: &[Answer], edge: f64) -> f64 {
+    let odds = |risk: f64| risk.max(f64::MIN_POSITIVE) / (1.0 - risk);
+    let below = |answer: &Answer| 1.0 / (1.0 + (odds(answer.risk.into()) / odds(edge)).powf(1.0 / SMOOTHING));
+    answers.iter().map(below).sum::<f64>() / answers.len() as f64
 }
 
 #[cfg(test)]
@@ -117,14 +126,29 @@ mod tests {
         assert_eq!(Comparison::new((Version(1), &[]), &candidate, &defaulted), None);
     }
 
+    fn drift(served: &[Answer], candidate: &[Answer]) -> f64 {
+        Comparison::new((Version(1), served), candidate, &[]).unwrap().drift
+    }
+
     #[test]
     fn drift_is_as_by_hand() {
-        let served = answers(0..100, |risk| risk);
-        let drift =
-            |candidate: &[Answer]| Comparison::new((Version(1), &served), candidate, &[]).unwrap().drift;
-        assert_eq!(drift(&served), 0.0);
-        // Nine tenths become twentieths, and the last holds the rest.
-        let by_hand = 9.0 * -0.05 * 0.5f64.ln() + 0.45 * 5.5f64.ln();
-        assert!((drift(&answers(0..200, |risk| risk)) - by_hand).abs() < 1e-12);
+        // Everyone stands on the only edge, so each of the two bands has half of them.
+        let served = answers(0..100, |_| 0.5);
+        assert_eq!(drift(&served, &served), 0.0);
+        // Half of them move far above it, which leaves a quarter below.
+        let candidate = answers(0..100, |at| if at < 50.0 / 256.0 { 0.5 } else { 1.0 });
+        let by_hand = -0.25 * 0.5f64.ln() + 0.25 * 1.5f64.ln();
+        assert!((drift(&served, &candidate) - by_hand).abs() < 1e-12);
+        assert_eq!(drift(&answers(0..9, |_| 0.0), &answers(0..9, |_| 0.0)), 0.0);
+    }
+
+    #[test]
+    fn a_slight_shift_of_tied_risks_is_no_drift_and_a_real_one_is() {
+        fn tied(at: f32) -> f32 {
+            0.08 + 0.04 * (4.0 * at).floor()
+        }
+        let served = answers(0..256, tied);
+        assert!(drift(&served, &answers(0..256, |at| tied(at) + 0.003)) < 0.01);
+        assert!(drift(&served, &answers(0..256, |at| tied(at) * 1.4)) > 0.25);
     }
 }

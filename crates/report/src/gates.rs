@@ -5,7 +5,10 @@ use std::fmt;
 use charter::Gates;
 use serde::{Deserialize, Serialize};
 
-use crate::{Comparison, Figures, Pair};
+use crate::{Comparison, Figures, Pair, SwapSet};
+
+/// Among fewer applications than this, the share of changed actions is mostly chance.
+const MIN_APPLICATIONS: usize = 30;
 
 /// Named as in the charter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +19,7 @@ pub enum Gate {
     MaxAucDrop,
     MaxCertifiedDrop,
     MaxDrift,
+    MaxChangedActions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,26 +41,34 @@ pub struct Check {
 
 /// A candidate that cannot be measured fails. One that has nothing to be compared with passes the
 /// gates that compare, or else no version could be the first, or follow one whose answers were lost.
-pub fn check(gates: &Gates, figures: Option<&Figures>, comparison: Option<&Comparison>) -> Vec<Check> {
+pub fn check(
+    gates: &Gates,
+    figures: Option<&Figures>,
+    comparison: Option<&Comparison>,
+    swap_set: Option<&SwapSet>,
+) -> Vec<Check> {
     let drop = |pair: Pair| pair.served - pair.candidate;
     let (auc, certified) = (figures.and_then(Figures::auc), figures.map(|it| it.at_cutoff.certified()));
+    let (has_labels, has_customers) = (auc.is_some(), certified.is_some());
+    let changed = swap_set.filter(|it| it.applications >= MIN_APPLICATIONS).map(SwapSet::changed);
     let measures = [
-        (Gate::MinAuc, gates.min_auc, auc, auc),
-        (Gate::MinCertified, gates.min_certified, certified, certified),
-        (Gate::MaxAucDrop, gates.max_auc_drop, auc, comparison.and_then(|it| it.auc).map(drop)),
+        (Gate::MinAuc, gates.min_auc, has_labels, auc),
+        (Gate::MinCertified, gates.min_certified, has_customers, certified),
+        (Gate::MaxAucDrop, gates.max_auc_drop, has_labels, comparison.and_then(|it| it.auc).map(drop)),
         (
             Gate::MaxCertifiedDrop,
             gates.max_certified_drop,
-            certified,
+            has_customers,
             comparison.and_then(|it| it.certified).map(drop),
         ),
-        (Gate::MaxDrift, gates.max_drift, certified, comparison.map(|it| it.drift)),
+        (Gate::MaxDrift, gates.max_drift, has_customers, comparison.map(|it| it.drift)),
+        (Gate::MaxChangedActions, gates.max_changed_actions, true, changed),
     ];
-    let check = |(gate, limit, own, measured): (Gate, Option<f64>, Option<f64>, Option<f64>)| {
+    let check = |(gate, limit, can_be_measured, measured): (Gate, Option<f64>, bool, Option<f64>)| {
         let limit = limit?;
         let finding = match measured {
             Some(measured) if gate.admits(measured, limit) => Finding::Passed,
-            None if own.is_some() => Finding::Waived,
+            None if can_be_measured => Finding::Waived,
             _ => Finding::Failed,
         };
         Some(Check { gate, limit, measured, finding })
@@ -68,7 +80,9 @@ impl Gate {
     fn admits(self, measured: f64, limit: f64) -> bool {
         match self {
             Self::MinAuc | Self::MinCertified => measured >= limit,
-            Self::MaxAucDrop | Self::MaxCertifiedDrop | Self::MaxDrift => measured <= limit,
+            Self::MaxAucDrop | Self::MaxCertifiedDrop | Self::MaxDrift | Self::MaxChangedActions => {
+                measured <= limit
+            }
         }
     }
 
@@ -79,6 +93,7 @@ impl Gate {
             Self::MaxAucDrop => "the fall in AUC",
             Self::MaxCertifiedDrop => "the fall in the certified share",
             Self::MaxDrift => "the drift",
+            Self::MaxChangedActions => "the share of actions that would change",
         }
     }
 }
@@ -116,6 +131,8 @@ mod tests {
         max_auc_drop: Some(0.1),
         max_certified_drop: Some(0.1),
         max_drift: Some(0.25),
+        max_changed_actions: None,
+        approval: false,
     };
 
     /// Its AUC is 0.75, and half of its answers are certified.
@@ -147,7 +164,7 @@ mod tests {
     }
 
     fn findings(figures: Option<&Figures>, comparison: Option<&Comparison>) -> Vec<Finding> {
-        check(&GATES, figures, comparison).iter().map(|check| check.finding).collect()
+        check(&GATES, figures, comparison, None).iter().map(|check| check.finding).collect()
     }
 
     #[test]
@@ -169,6 +186,6 @@ mod tests {
     fn a_first_version_meets_only_the_floors_and_an_unmeasured_one_fails() {
         assert_eq!(findings(Some(&candidate()), None), [Passed, Failed, Waived, Waived, Waived]);
         assert_eq!(findings(None, None), [Failed; 5]);
-        assert_eq!(check(&Gates::default(), None, None), []);
+        assert_eq!(check(&Gates::default(), None, None, None), []);
     }
 }

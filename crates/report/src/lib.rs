@@ -14,6 +14,7 @@ pub mod plot;
 mod ranking;
 mod scored;
 mod stability;
+mod swap_set;
 
 pub use calibration::{Calibration, Group};
 use std::collections::BTreeMap;
@@ -31,6 +32,7 @@ pub use ranking::{Ranking, auc};
 pub use scored::{AtCutoff, ScoredBatch};
 use serde::{Deserialize, Serialize};
 pub use stability::Baseline;
+pub use swap_set::{Swap, SwapSet};
 
 const FEW_APPROVALS: f64 = 0.05;
 
@@ -38,7 +40,7 @@ const FEW_APPROVALS: f64 = 0.05;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub run: RunId,
-    /// A rejected candidate has none.
+    /// A candidate has none while it waits for approval, or if it was rejected.
     pub version: Option<Version>,
     pub job: Job,
     pub assessed_unix_ms: u64,
@@ -51,6 +53,8 @@ pub struct Report {
     pub figures: Option<Figures>,
     /// With the version that was served at the time.
     pub comparison: Option<Comparison>,
+    /// There is none unless the charter asks for approval or limits it, and the log has recent decisions.
+    pub swap_set: Option<SwapSet>,
     /// One for each of the charter's gates.
     pub checks: Vec<Check>,
     /// The columns that each member says its towers read.

@@ -45,8 +45,8 @@ pub struct Waivers {
 
 impl Operator {
     /// Has `job` carried out, and waits through any fault until its version is served. Training
-    /// attaches to an active run, and other jobs wait for it to end. `report` hears of progress,
-    /// or of why the ledger cannot be read.
+    /// attaches to an active run, and other jobs wait for it to end, but a rollback displaces a candidate
+    /// that is held for approval. `report` hears of progress, or of why the ledger cannot be read.
     pub async fn run(
         &self,
         job: Job,
@@ -67,7 +67,11 @@ impl Operator {
             waivers.cleared.is_none() || run.cleared == waivers.cleared,
             "another order came first; try again"
         );
-        let published = published(&run)?;
+        self.served(&run).await
+    }
+
+    async fn served(&self, ended: &Run) -> anyhow::Result<Published> {
+        let published = published(ended)?;
         timeout(UPTAKE_PATIENCE, self.taken_up(published.version)).await.ok();
         Ok(published)
     }
@@ -100,14 +104,15 @@ impl Operator {
                     let attaches = seen
                         .active()
                         .filter(|&(_, its)| matches!(job, Job::Train { .. }) && its != Job::ExportLabels);
+                    let overtakes = matches!(job, Job::Rollback { .. })
+                        && seen.record.active_run().is_some_and(Run::is_held);
                     let mut known = seen.record.runs.iter().map(|run| (run.id, run.job)).chain(seen.active());
                     following = following.or(known.find(ours).or(attaches).map(|(run, _)| run));
                     match following {
                         Some(run) if seen.active().is_none_or(|(active, _)| active != run) => {
-                            let ended = seen.record.runs.into_iter().find(|ended| ended.id == run);
-                            return ended.with_context(|| format!("the ledger no longer lists run {run}"));
+                            return ended(seen, run);
                         }
-                        None if seen.active().is_none() => {
+                        None if seen.active().is_none() || overtakes => {
                             ordered = Some(self.order(job, waivers.clone(), &seen).await?)
                         }
                         _ => report(Ok(&status.training)),
@@ -146,6 +151,39 @@ impl Operator {
         Ok(order.run)
     }
 
+    /// Approves the candidate that is held, which must be the `expected` run's, and waits until it is served.
+    pub async fn approve(
+        &self,
+        expected: Option<RunId>,
+        report: impl Fn(Result<&Training, &ReadError>),
+    ) -> anyhow::Result<Published> {
+        let record = self.record().await?;
+        let held = record.active_run().filter(|run| run.is_held() || run.is_approved());
+        let &Run { id, job, .. } = held.context("no candidate waits for approval")?;
+        ensure!(expected.is_none_or(|run| run == id), "the candidate that waits is that of run {id}");
+        loop {
+            match self.look().await {
+                Err(error) => report(Err(&error)),
+                Ok((_, Seen { refusal: Some(refusal), .. })) => bail!(refusal),
+                Ok((_, seen)) if seen.active() != Some((id, job)) => {
+                    return self.served(&ended(seen, id)?).await;
+                }
+                Ok((status, seen)) => {
+                    // A cancellation or a rollback that came first stands.
+                    let is_decided =
+                        |it: &Order| it.run > id || it.run == id && (it.cancelled || it.approved);
+                    if !seen.order.as_ref().is_some_and(is_decided) {
+                        let approval = wire::json(&Order { approved: true, ..Order::new(id, job) });
+                        self.ledger.put(ORDER, approval, &[(ORDER, seen.order_revision)]).await.ok();
+                    } else if status.training.stage != Some(Stage::Approval) {
+                        report(Ok(&status.training));
+                    }
+                }
+            }
+            sleep(POLL).await;
+        }
+    }
+
     /// Cancels the active run, and waits for it to end. It may have been too late to stop its version.
     pub async fn cancel(&self) -> anyhow::Result<(RunId, Outcome)> {
         let (run, job) = self.look().await?.1.active().context("no run is active")?;
@@ -163,6 +201,11 @@ impl Operator {
             sleep(POLL).await;
         }
     }
+}
+
+fn ended(seen: Seen, run: RunId) -> anyhow::Result<Run> {
+    let ended = seen.record.runs.into_iter().find(|ended| ended.id == run);
+    ended.with_context(|| format!("the ledger no longer lists run {run}"))
 }
 
 /// Why a run did not do its job.

@@ -1,8 +1,8 @@
 //! Holding a member's file to the one behind the newest version that it signed, so that a broken export
 //! is not published in silence. The bank has no say in what is compared.
 
-use charter::Manifest;
-use cluster::wire;
+use charter::{Manifest, RunId};
+use cluster::{folders, wire};
 use data::{Change, DataError, Profile};
 use serde::{Deserialize, Serialize};
 
@@ -31,16 +31,21 @@ impl Profiles {
 }
 
 impl Session {
-    /// Has later files compared with this term's, if the manifest is made from it. A rollback's is not.
+    /// Has later files compared with this run's, if the manifest is made from it. A rollback's is not. The
+    /// profile comes from the store, since a term that follows an approval only signs.
     pub async fn keep_profile(&self, signed: &Manifest) -> Result<(), TrainerError> {
-        if let Some(material) = self.material.get().filter(|_| signed.contents.run == self.run) {
-            self.store().put(SIGNED_PROFILE, wire::json(&Profiles::of(material))).await?;
+        if signed.contents.run == self.run
+            && let Some(profiles) = self.store().get(&run_profile(self.run)).await?
+        {
+            self.store().put(SIGNED_PROFILE, profiles).await?;
         }
         Ok(())
     }
 
     /// Returns the warnings, or halts the run on a breaking change that the order does not accept.
     pub async fn check(&self, material: &Material, order: &Order) -> Result<Vec<String>, TrainerError> {
+        let now = Profiles::of(material);
+        self.store().put(&run_profile(self.run), wire::json(&now)).await?;
         // A table is only pinned once it has passed.
         if order.pinned.is_some() || signed::highest(self.store()).await?.0 == 0 {
             return Ok(Vec::new());
@@ -52,7 +57,6 @@ impl Session {
             ]);
         };
 
-        let now = Profiles::of(material);
         let histories = now.history.zip(earlier.history).map(|profiles| ("in its history, ", profiles));
         let mut changes = Vec::new();
         for (place, (now, earlier)) in [("", (now.current, earlier.current))].into_iter().chain(histories) {
@@ -84,6 +88,10 @@ impl Session {
         };
         Ok(changes.into_iter().map(warning).collect())
     }
+}
+
+fn run_profile(run: RunId) -> String {
+    folders::scratch(run, "profile")
 }
 
 /// One line that is short enough for the ledger.

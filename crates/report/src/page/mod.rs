@@ -37,6 +37,7 @@ impl Report {
                 (self.basis())
                 @if let Some(warning) = self.warning() { p.warning { "Note that " (warning) "." } }
                 (self.gates())
+                (self.swaps())
                 @let economics = Economics::new(figures.at_cutoff.cutoff, assumptions.margin, assumptions.loss);
                 (lending::section(figures, assumptions.lending(figures)?, economics)?)
                 (ranking(figures)?)
@@ -46,6 +47,8 @@ impl Report {
                 (members(figures))
             } @else {
                 p.warning { "Nobody was held out, so nothing was measured. Label more customers, or raise the charter's " code { "held_out" } "." }
+                (self.gates())
+                (self.swaps())
             }
             (self.privacy())
             (self.columns())
@@ -56,7 +59,7 @@ impl Report {
     pub fn title(&self) -> String {
         match self.version {
             Some(version) => format!("Version {version}"),
-            None => format!("The rejected candidate of run {}", self.run),
+            None => format!("The candidate of run {}", self.run),
         }
     }
 
@@ -121,6 +124,25 @@ impl Report {
                     }
                 }
             }
+        }
+    }
+
+    fn swaps(&self) -> Markup {
+        let Some(set) = &self.swap_set else { return html! {} };
+        let share = |applications: usize| percent(applications as f64 / set.applications as f64);
+        html! {
+            h2 { "Actions that would change" }
+            p {
+                "Of " (set.applications) " applications from the last week's decision log, " b { (share(set.better)) }
+                " would get a better action than version " (set.served_version) " gives, and " b { (share(set.worse)) } " a worse one."
+            }
+            table {
+                tr { th { "version " (set.served_version) } th { "this one" } th { "applications" } th { "share" } }
+                @for swap in &set.swaps {
+                    tr { td { (swap.from) } td { (swap.to) } td { (swap.applications) } td { (share(swap.applications)) } }
+                }
+            }
+            p.note { "Both score each application as it was made, with every member present. New data, weights, alerts and terms of the charter all count." }
         }
     }
 
@@ -265,7 +287,8 @@ fn stability(comparison: Option<&Comparison>) -> Result<Markup> {
                         b { (number(comparison.drift)) } "."
                     }
                     p.note {
-                        "That is the population stability index of the served risk, over the tenths of the older version. \
+                        "That is the population stability index of the served risk, over the tenths of the older version, \
+                        with each risk smoothed a little so that ties do not count as drift. \
                          By custom, under 0.1 is stable and over 0.25 is a shift. New customers, data and weights all count."
                     }
                     table {

@@ -16,7 +16,7 @@ pub struct Report {
     /// The version to report on [default: the served one]
     #[arg(long, value_name = "V")]
     version: Option<Version>,
-    /// Report on this run's candidate instead, even if it was rejected
+    /// Report on this run's candidate instead, even if it was rejected or waits for approval
     #[arg(long, value_name = "N", conflicts_with = "version")]
     run: Option<RunId>,
     /// Write the page to this HTML file [default: report.html, or with --json none]

@@ -5,14 +5,14 @@ pub mod progress;
 use std::{convert::Infallible, time::Duration};
 
 use anyhow::Context;
-use charter::Version;
+use charter::{RunId, Version};
 use clap::{Args, Subcommand};
 use cluster::quota::Breach;
 use commit::{Job, Outcome};
 use control::operator::{Operator, QuotaBreach, Waivers};
 use tokio::time::sleep;
 
-use self::progress::{describe, follow, summary};
+use self::progress::{Progress, describe, follow, summary};
 use crate::common::{Reporting, Target, member_named};
 
 #[derive(Subcommand)]
@@ -45,6 +45,14 @@ pub enum Command {
         #[arg(long, value_name = "VERSION")]
         to: Option<Version>,
     },
+    /// Publish the candidate that the charter holds back for approval. `cancel` turns it down
+    Approve {
+        #[command(flatten)]
+        target: Reporting,
+        /// Only if it is this run's, whose report you have read
+        #[arg(long, value_name = "N")]
+        run: Option<RunId>,
+    },
     /// End the active run. The served version stays served
     Cancel(Target),
     /// Show the served version, and what training is doing
@@ -69,6 +77,7 @@ impl Command {
                 publish(&target, if refit { Job::Refit } else { Job::Refresh }, accepted).await
             }
             Self::Rollback { target, to } => roll_back(&target, to).await,
+            Self::Approve { target, run } => approve(&target, run).await,
             Self::Cancel(target) => cancel(&target).await,
             Self::Status(target) => status(&target).await,
         }
@@ -96,6 +105,12 @@ async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Result<()
         }
     };
     publish(target, Job::Rollback { to }, Accepted::default()).await
+}
+
+async fn approve(target: &Reporting, run: Option<RunId>) -> anyhow::Result<()> {
+    let progress = Progress::new();
+    let published = target.cluster.operator()?.approve(run, move |training| progress.show(training)).await?;
+    target.print(&published, summary(&published))
 }
 
 async fn cancel(target: &Target) -> anyhow::Result<()> {

@@ -43,7 +43,9 @@ impl Progress {
 
     pub fn show(&self, training: Result<&Training, &ReadError>) {
         let Self { bar, said, advise_at, .. } = self;
-        if training.is_ok_and(|training| training.state != State::Paused) {
+        if training
+            .is_ok_and(|training| training.state != State::Paused || training.stage == Some(Stage::Approval))
+        {
             advise_at.set(Some(Instant::now() + ADVISE_AFTER));
         } else if advise_at.get().is_some_and(|at| at < Instant::now()) {
             advise_at.set(None);
