@@ -28,7 +28,9 @@ pub use field_values::{FieldMap, FieldValues};
 pub use ids::{Role, Row, RunId, Step, Term, Version};
 pub use input::Input;
 pub use label_privacy::LabelPrivacy;
-pub use manifest::{Blinded, Candidate, Contents, Manifest, Publication, Seal, SignedVersion, Unsigned};
+pub use manifest::{
+    Blinded, Candidate, CarriedOver, Contents, Manifest, Publication, Seal, SignedVersion, Unsigned,
+};
 pub use members::{MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Panel};
 pub use nightly::{Gates, Night, Schedule, TimeOfDay};
 pub use policy::{FlaggedPolicy, Policy};

@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, Digest, PublicKey, RosterSalt, RunId, Secret, Signature, Version};
+use crate::{Charter, Digest, MemberId, PublicKey, RosterSalt, RunId, Secret, Signature, Version};
 
 /// Everything that a version's embeddings were computed from. Every sealed leaf binds its digest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -122,6 +122,17 @@ pub struct Publication {
     pub manifest: Manifest,
     pub heads: Blinded,
     pub signatures: Vec<Signature>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub carried_over: Option<CarriedOver>,
+}
+
+/// A rollback may do without one member other than the bank. That member's signature is then the one that
+/// it gave the same manifest under an earlier number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CarriedOver {
+    pub member: MemberId,
+    pub version: Version,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -139,23 +150,67 @@ impl Publication {
         Candidate { manifest: self.manifest.clone(), heads: self.heads }
     }
 
+    /// The number under which this member signed the manifest, and so knows it.
+    fn signed_as(&self, member: MemberId) -> Version {
+        self.carried_over.filter(|it| it.member == member).map_or(self.version, |it| it.version)
+    }
+
     /// Each member's signature, in the charter's order.
     pub fn signed_versions(&self) -> impl Iterator<Item = SignedVersion> {
-        let (version, manifest) = (self.version, self.manifest.digest());
-        self.signatures.iter().cloned().map(move |signature| SignedVersion { version, manifest, signature })
+        let manifest = self.manifest.digest();
+        let signatures = (0..=u8::MAX).map(MemberId).zip(self.signatures.iter().cloned());
+        signatures.map(move |(member, signature)| SignedVersion {
+            version: self.signed_as(member),
+            manifest,
+            signature,
+        })
     }
 
     pub fn verify(&self, charter: &Charter) -> Result<(), Unsigned> {
         if self.heads.commitment() != self.manifest.contents.heads_commitment {
             return Err(Unsigned::Heads { version: self.version });
         }
-        for (index, member) in charter.members.iter().enumerate() {
-            let valid = |signature| self.manifest.is_signed(self.version, &member.public_key, signature);
-            if !self.signatures.get(index).is_some_and(valid) {
+        let mut signed = self.signed_versions();
+        for (id, member) in charter.everyone().iter().zip(&charter.members) {
+            let is_in_time =
+                |version| version == self.version || version < self.version && id != charter.bank();
+            if !signed.next().is_some_and(|it| is_in_time(it.version) && it.is_by(&member.public_key)) {
                 return Err(Unsigned::By { version: self.version, member: member.name.clone() });
             }
         }
         let extra = Unsigned::Extra { version: self.version };
         if self.signatures.len() == charter.members.len() { Ok(()) } else { Err(extra) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Member;
+
+    /// Whether version 5 stands if the bank, the insurer and the telecom have signed it under these numbers.
+    fn stands(numbers: [u64; 3], carried_over: Option<u8>) -> bool {
+        let names = ["bank", "insurer", "telecom"];
+        let secrets = names.map(|name| Secret::of_trial(1, name));
+        let member = |(name, secret): (&str, _)| Member {
+            name: name.into(),
+            public_key: PublicKey::of(secret),
+            authority: String::new(),
+        };
+        let charter = Charter::new(names.into_iter().zip(&secrets).map(member).collect(), "bank", 1);
+        let mut publication = Publication { version: Version(5), ..Publication::default() };
+        publication.manifest.contents.heads_commitment = publication.heads.commitment();
+        let sign = |(number, secret)| publication.manifest.sign(Version(number), secret);
+        publication.signatures = numbers.into_iter().zip(&secrets).map(sign).collect();
+        publication.carried_over = carried_over
+            .map(|at| CarriedOver { member: MemberId(at), version: Version(numbers[usize::from(at)]) });
+        publication.verify(&charter).is_ok()
+    }
+
+    #[test]
+    fn one_earlier_signature_is_carried_over_unless_it_is_the_banks() {
+        assert!(stands([5, 5, 5], None) && stands([5, 5, 2], Some(2)));
+        assert!(!stands([5, 5, 2], None) && !stands([5, 2, 2], Some(2)));
+        assert!(!stands([2, 5, 5], Some(0)) && !stands([5, 5, 6], Some(2)));
     }
 }

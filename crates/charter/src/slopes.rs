@@ -9,6 +9,8 @@ use crate::Version;
 pub struct Slopes {
     pub member: String,
     pub version: Version,
+    /// The number under which this member signed it, which is an earlier one if a rollback did without it.
+    pub signed_as: Version,
     /// How the log-odds of default move with each value of the member's embedding.
     pub slopes: Vec<f32>,
     /// The mean of each of those values, among the customers that the heads were fitted to.

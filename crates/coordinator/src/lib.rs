@@ -9,6 +9,7 @@ mod draws;
 mod election;
 mod error;
 mod examine;
+mod excusal;
 mod held_out;
 mod label_checks;
 mod labels;

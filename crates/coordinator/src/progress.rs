@@ -115,6 +115,10 @@ impl Progress {
         Hold { progress: self.clone(), number }
     }
 
+    pub fn held_for(&self) -> MemberSet {
+        self.state().held().map_or(MemberSet::EMPTY, |pause| pause.members)
+    }
+
     pub fn refuse(&self, reason: &str) {
         self.state().refusal = Some(reason.to_owned());
     }

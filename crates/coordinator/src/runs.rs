@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use charter::{Digest, MemberSet, Night, RunId};
+use charter::{Digest, MemberSet, Night, Publication, RunId};
 use cluster::{folders::Retirement, wire};
 use commit::{Order, Outcome, Record, Run, Stage};
 use control::{clock, ledger::keys, reports};
@@ -12,6 +12,7 @@ use tracing::Instrument;
 use super::{
     Hub, draws,
     error::RunError,
+    excusal::Excusal,
     leader::Leader,
     progress::Hold,
     rollout::Gateways,
@@ -77,10 +78,10 @@ async fn order(leader: &Leader) -> Option<Order> {
 }
 
 async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
+    // Only a rollback is ever ordered while another run is active, and it takes that one's place.
+    let ends_it = |order: Order| order.run > run || order.run == run && order.cancelled;
     let cancelled = async {
-        while leader.record().is_switching()
-            || !order(leader).await.is_some_and(|o| o.run == run && o.cancelled)
-        {
+        while leader.record().is_switching() || !order(leader).await.is_some_and(ends_it) {
             sleep(POLL).await;
         }
     };
@@ -117,6 +118,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
     let charter = leader.hub.charter();
     let mut queues = TrainerQueues::new(charter.members.len());
     let (mut pause, mut fruitless) = (None, 0);
+    let mut excusal = Excusal::new(leader.record().active_run().expect("the run is active").job);
     loop {
         let (before, began) = (leader.settled().await, Instant::now());
         if before.serving.next.is_some() {
@@ -124,11 +126,13 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         }
         if let Some(run) = before.active_run().filter(|run| run.is_held()) {
             pause = None;
-            await_approval(leader, run.id).await?;
+            await_approval(leader, run.id).await;
             continue;
         }
+        let excused = excusal.member;
         let worked = tokio::select! {
-            worked = term::work(leader, &mut queues) => worked,
+            worked = term::work(leader, &mut queues, excused) => worked,
+            () = excusal.outwait(leader) => continue,
             never = end_on_progress(leader, &before, &mut pause) => match never {},
         };
         let error = match worked {
@@ -145,7 +149,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
             }
             None => (charter.bank(), error.to_string()),
         };
-        if !error.is_retryable() {
+        if !error.is_retryable() && !excusal.covers_refusal(leader, member) {
             return Err(Outcome::Halted { reason });
         }
         tracing::warn!(term = leader.record().term.0, reason, "the term has ended");
@@ -158,24 +162,18 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
     }
 }
 
-/// No term is open meanwhile, so any node may come and go. A later order, which only a rollback can
-/// place, must not wait for somebody to be found who may approve.
-async fn await_approval(leader: &Arc<Leader>, run: RunId) -> Result<(), Outcome> {
+/// No term is open meanwhile, so any node may come and go.
+async fn await_approval(leader: &Arc<Leader>, run: RunId) {
     let advice = format!(
         "the candidate waits for approval; read `tribunal report --run {run}`, and then run \
         `tribunal approve` or `tribunal cancel`"
     );
     let _hold = leader.progress.hold(MemberSet::only(leader.hub.charter().bank()), advice);
-    loop {
-        match order(leader).await {
-            Some(order) if order.run > run => return Err(Outcome::Cancelled),
-            Some(order) if order.run == run && order.approved => break,
-            _ => sleep(POLL).await,
-        }
+    while !order(leader).await.is_some_and(|order| order.run == run && order.approved) {
+        sleep(POLL).await;
     }
     tracing::info!("the candidate is approved");
     leader.update(|record| record.run_mut().reach(Stage::Rollout, clock::unix_ms())).await;
-    Ok(())
 }
 
 /// A member that fails every term at its very end would have everyone refit and seal for ever. So the
@@ -200,12 +198,14 @@ async fn end_on_progress(leader: &Leader, before: &Record, pause: &mut Option<Ho
 async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
     let kept = record.serving.kept().map(|version| version.manifest.contents.run).collect();
     let retirement = Retirement { through: record.last_run(), kept };
+    let numbers =
+        |kept: &Publication| kept.carried_over.map(|it| it.version).into_iter().chain([kept.version]);
     let request = wire::RetireRequest {
         through_run: retirement.through.0,
         kept_runs: retirement.kept.iter().map(|run| run.0).collect(),
         chain_json: wire::json(&record.chain),
         through_version: record.numbered.0,
-        kept_versions: record.serving.kept().map(|kept| kept.version.0).collect(),
+        kept_versions: record.serving.kept().flat_map(numbers).map(|version| version.0).collect(),
     };
     let (members, own, draws, reports) = tokio::join!(
         trainers::retire_everywhere(&hub, request),

@@ -4,7 +4,10 @@
 use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
-use charter::{Blinded, Candidate, Contents, Digest, MemberId, Publication, Signature, Version};
+use charter::{
+    Blinded, Candidate, CarriedOver, Contents, Digest, MemberId, Publication, Signature, SignedVersion,
+    Version,
+};
 use cluster::{
     blocking,
     wire::{self, freeze_request},
@@ -38,7 +41,11 @@ pub enum Ending {
     Exported(Digest),
 }
 
-pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<Ending, RunError> {
+pub async fn work(
+    leader: &Arc<Leader>,
+    queues: &mut TrainerQueues,
+    excused: Option<MemberId>,
+) -> Result<Ending, RunError> {
     let record = leader.record();
     let run = record.active_run().expect("a term lies within its run");
     if run.charter != leader.hub.charter().digest() {
@@ -65,7 +72,7 @@ pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<En
         }
     };
     let head_start = began.elapsed();
-    let trainers = queues.choose(leader).await;
+    let trainers = queues.choose(leader, excused).await;
     let term = leader.update(|record| record.term = record.term.next()).await.term;
     leader.hub.metrics.terms.inc();
     let attempt = Attempt {
@@ -80,7 +87,7 @@ pub async fn work(leader: &Arc<Leader>, queues: &mut TrainerQueues) -> Result<En
     let work = async {
         tracing::info!("beginning a term");
         tokio::select! {
-            done = attempt.publish(task) => done,
+            done = attempt.publish(task, excused) => done,
             gone = attempt.trainers.watch() => Err(gone),
         }
     };
@@ -129,13 +136,13 @@ fn earlier(record: &Record, version: Option<Version>) -> Result<Candidate, RunEr
 }
 
 impl Attempt<'_> {
-    async fn publish(&self, task: Task) -> Result<Ending, RunError> {
+    async fn publish(&self, task: Task, excused: Option<MemberId>) -> Result<Ending, RunError> {
         let (candidate, report) = match task {
             Task::Train(pinned, epochs) => self.train(&pinned, epochs).await?,
             Task::Refresh(pinned, served) => self.refresh(&pinned, &served).await?,
             Task::Sign => {
                 self.begin(&[]).await?;
-                return self.announce().await;
+                return self.announce(excused).await;
             }
         };
         if self.pinned(|run| run.candidate.as_ref() != Some(&candidate)) {
@@ -152,11 +159,14 @@ impl Attempt<'_> {
             self.reach(Stage::Approval).await;
             return Ok(Ending::Held);
         }
-        self.announce().await
+        self.announce(None).await
     }
 
-    async fn announce(&self) -> Result<Ending, RunError> {
-        let publication = self.sign().await?;
+    async fn announce(&self, excused: Option<MemberId>) -> Result<Ending, RunError> {
+        let mut publication = self.sign().await?;
+        if let Some(member) = excused {
+            self.carry_over(member, &mut publication).await?;
+        }
         self.leader.with_store(|| control::models::keep(self.leader.hub.store(), &publication)).await;
         let announce = move |record: &mut Record| {
             record.run_mut().reach(Stage::Rollout, clock::unix_ms());
@@ -397,6 +407,21 @@ impl Attempt<'_> {
             let valid = signature.ok().filter(|signature| manifest.is_signed(version, key, signature));
             valid.ok_or(RunError::BadSignature(version))
         });
-        Ok(Publication { version, signatures: sign.await?, manifest, heads })
+        Ok(Publication { version, signatures: sign.await?, manifest, heads, carried_over: None })
+    }
+
+    /// Fills in the signature that a member gave to the version that a rollback returns to.
+    async fn carry_over(&self, member: MemberId, publication: &mut Publication) -> Result<(), RunError> {
+        let record = self.leader.record();
+        let earlier = record.serving.kept().filter(|kept| kept.manifest == publication.manifest).last();
+        let signed = earlier.and_then(|earlier| earlier.signed_versions().nth(member.index()));
+        let SignedVersion { version, signature, .. } = signed.ok_or(RunError::NoSuchVersion)?;
+        publication.signatures.insert(member.index(), signature);
+        publication.carried_over = Some(CarriedOver { member, version });
+        let name = self.leader.hub.charter().name(member).to_owned();
+        let warning =
+            format!("it has not signed this rollback, so its signature on version {version} stands in");
+        self.leader.update(move |record| record.run_mut().warn(&name, &warning)).await;
+        Ok(())
     }
 }

@@ -55,8 +55,8 @@ impl TrainerQueues {
         queue.rotate_left(seated);
     }
 
-    /// Waits until every member has a trainer that answers.
-    pub async fn choose<'a>(&mut self, leader: &'a Leader) -> Trainers<'a> {
+    /// Waits until every member that is not `excused` has a trainer that answers.
+    pub async fn choose<'a>(&mut self, leader: &'a Leader, excused: Option<MemberId>) -> Trainers<'a> {
         let seat = async |(member, queue): (MemberId, &mut Vec<String>)| {
             let mut hold = None;
             loop {
@@ -72,7 +72,7 @@ impl TrainerQueues {
                         && let Ok(Ok(_)) =
                             timeout(FIRST_PING, ping(client.clone(), leader.record().chain.clone())).await
                     {
-                        return client.max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
+                        return (member, client.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
                     }
                     hold.get_or_insert_with(|| silence(leader, member));
                     queue.rotate_left(1);
@@ -81,15 +81,16 @@ impl TrainerQueues {
                 sleep(PING_EVERY).await;
             }
         };
-        let clients = join_all((0..).map(MemberId).zip(&mut self.0).map(seat)).await;
+        let needed = (0..).map(MemberId).zip(&mut self.0).filter(|&(member, _)| Some(member) != excused);
+        let clients = join_all(needed.map(seat)).await;
         Trainers { leader, clients, working: watch::Sender::default(), busy: watch::Sender::default() }
     }
 }
 
-/// One trainer for each member.
+/// One trainer for each member, but for one that a rollback does without.
 pub struct Trainers<'a> {
     leader: &'a Leader,
-    clients: Vec<Client>,
+    clients: Vec<(MemberId, Client)>,
     /// The members that have yet to answer what they were last asked.
     working: watch::Sender<MemberSet>,
     /// Those whose last answer to a ping said that they were at work.
@@ -112,7 +113,7 @@ impl Trainers<'_> {
         ask: impl AsyncFn(MemberId, Client) -> Result<T, RunError>,
     ) -> Result<Vec<T>, RunError> {
         let (progress, began) = (&self.leader.progress, Instant::now() - head_start);
-        let everyone = MemberSet::all(self.clients.len());
+        let everyone = self.clients.iter().map(|&(member, _)| member).collect();
         self.working.send_replace(everyone);
         progress.set_working(everyone);
         let answers = try_join_all(self.iter().map(async |(member, client)| {
@@ -185,7 +186,7 @@ impl Trainers<'_> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (MemberId, Client)> {
-        (0..).map(MemberId).zip(self.clients.iter().cloned())
+        self.clients.iter().cloned()
     }
 }
 

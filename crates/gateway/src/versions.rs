@@ -12,7 +12,7 @@ use bundle::Bundle;
 use charter::{MemberSet, Publication, Version};
 use cluster::{Node, cache::Cache, ledger::Ledger, metrics::Reading, store::StoreError, wire};
 use commit::{
-    Moment, Record,
+    Job, Moment, Record,
     rollout::{self, Disbelief, Lease, RENEWAL, StoredCopy},
 };
 use control::{
@@ -288,11 +288,12 @@ impl Versions {
             return;
         }
         loading.retain(|&version, _| wanted.iter().any(|publication| publication.version == version));
+        let is_rollback = record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. }));
         for &publication in &wanted {
             let load = || {
                 AbortOnDropHandle::new(tokio::spawn(
                     self.clone()
-                        .load(publication.clone(), presences[&publication.version].clone())
+                        .load(publication.clone(), presences[&publication.version].clone(), is_rollback)
                         .instrument(tracing::info_span!("load", version = publication.version.0)),
                 ))
             };
@@ -302,7 +303,7 @@ impl Versions {
         self.cache.keep_only(folders.collect());
     }
 
-    async fn load(self: Arc<Self>, publication: Publication, presence: Arc<Presence>) {
+    async fn load(self: Arc<Self>, publication: Publication, presence: Arc<Presence>, is_rollback: bool) {
         let version = publication.version;
         self.known.send_modify(|known| _ = known.loading.insert(version));
         let bundle = loop {
@@ -314,15 +315,17 @@ impl Versions {
             }
             sleep(limits::LOAD_RETRY).await;
         };
-        let all_present = async || {
-            while !presence.missing(clock::now()).is_empty() {
+        let wait_until = async |is_enough: &(dyn Fn(MemberSet) -> bool + Sync)| {
+            while !is_enough(presence.missing(clock::now())) {
                 sleep(limits::PRESENCE_POLL).await;
             }
         };
-        timeout(limits::FIRST_PING_TIMEOUT, all_present()).await.ok();
+        timeout(limits::FIRST_PING_TIMEOUT, wait_until(&|missing| missing.is_empty())).await.ok();
         let served = Served { bundle, presence: presence.clone() };
         self.known.send_modify(|known| drop(known.loaded.insert(version, served)));
-        all_present().await;
+        // A member that has poisoned the served version must not keep it served by staying away.
+        let bank = self.node.charter.bank();
+        wait_until(&|missing| missing.len() <= usize::from(is_rollback) && !missing.contains(bank)).await;
         self.known.send_modify(|known| known.ready = known.ready.max(Some(version)));
         tracing::info!("ready");
     }

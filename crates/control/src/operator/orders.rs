@@ -11,11 +11,16 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::{Operator, Training, status::Seen};
-use crate::ledger::keys::{GATEWAYS, GatewayStatus, ORDER, ReadError};
+use crate::{
+    clock,
+    ledger::keys::{GATEWAYS, GatewayStatus, ORDER, ReadError},
+};
 
 const POLL: Duration = Duration::from_millis(100);
 /// A gateway that has not taken up a new version by then has died or frozen since the switch.
 const UPTAKE_PATIENCE: Duration = Duration::from_secs(2);
+/// A pause this long is more than a standby taking over.
+const STALLED: Duration = Duration::from_secs(10);
 
 pub const LABELS_NOT_NOISY: &str = "label privacy is off, so there are only true labels, and those never leave the \
     bank; amend the charter's `privacy.label_epsilon`, or let members grade on outcomes of their own";
@@ -45,8 +50,8 @@ pub struct Waivers {
 
 impl Operator {
     /// Has `job` carried out, and waits through any fault until its version is served. Training
-    /// attaches to an active run, and other jobs wait for it to end, but a rollback displaces a candidate
-    /// that is held for approval. `report` hears of progress, or of why the ledger cannot be read.
+    /// attaches to an active run, and other jobs wait for it to end, unless it gives way to a
+    /// rollback. `report` hears of progress, or of why the ledger cannot be read.
     pub async fn run(
         &self,
         job: Job,
@@ -104,8 +109,7 @@ impl Operator {
                     let attaches = seen
                         .active()
                         .filter(|&(_, its)| matches!(job, Job::Train { .. }) && its != Job::ExportLabels);
-                    let overtakes = matches!(job, Job::Rollback { .. })
-                        && seen.record.active_run().is_some_and(Run::is_held);
+                    let overtakes = matches!(job, Job::Rollback { .. }) && self.gives_way(&status.training);
                     let mut known = seen.record.runs.iter().map(|run| (run.id, run.job)).chain(seen.active());
                     following = following.or(known.find(ours).or(attaches).map(|(run, _)| run));
                     match following {
@@ -121,6 +125,14 @@ impl Operator {
             }
             sleep(POLL).await;
         }
+    }
+
+    /// A rollback does not wait for a run that waits for approval, or that a member is holding up.
+    fn gives_way(&self, active: &Training) -> bool {
+        let paused_ms = active.paused_since_unix_ms.map_or(0, |since| clock::unix_ms().saturating_sub(since));
+        let is_stalled = Duration::from_millis(paused_ms) > STALLED
+            && !active.waiting_for.contains(&self.charter.label_holder);
+        is_stalled || active.stage == Some(Stage::Approval)
     }
 
     /// Until a gateway has seen that the switch is over, it holds no lease, and cannot outlive the ledger.

@@ -78,7 +78,8 @@ impl Operator {
             charter.member(member).with_context(|| format!("the charter has no member called {member}"))?;
         let heads = Heads::from_bytes(&Layout::of(&charter), &heads)?;
         let (slopes, typical) = (heads.slopes(id).to_vec(), heads.typical(id).to_vec());
-        Ok(Slopes { member: member.into(), version, slopes, typical, charter: charter.to_toml() })
+        let signed_as = models::signed_as(&self.store, version, id).await?;
+        Ok(Slopes { member: member.into(), version, signed_as, slopes, typical, charter: charter.to_toml() })
     }
 
     /// The charter that a version was made under.

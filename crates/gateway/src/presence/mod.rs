@@ -181,10 +181,11 @@ impl Members {
         }
     }
 
-    /// The member's own signatures on the versions that it is to be asked about. A publication that lacks
-    /// its signature is never loaded, so nothing is lost by skipping it.
-    fn questions(&self, member: MemberId) -> Vec<SignedVersion> {
-        lock(&self.versions).values().filter_map(|it| it.signed.get(member.index()).cloned()).collect()
+    /// The member's own signatures on the versions that it is to be asked about. One that a rollback has
+    /// carried over names an earlier number. A publication that lacks its signature is never loaded.
+    fn questions(&self, member: MemberId) -> Vec<(Version, SignedVersion)> {
+        let question = |it: &Arc<Presence>| Some((it.version, it.signed.get(member.index())?.clone()));
+        lock(&self.versions).values().filter_map(question).collect()
     }
 
     fn hear(&self, member: MemberId, address: &str, reply: &Reply) {

@@ -110,7 +110,7 @@ async fn open(config: NodeConfig, slopes: &Slopes) -> Result<(TrainerConfig, Mem
     let member = identity.peer().member;
     let name = charter.name(member);
     ensure!(slopes.member == name, "these slopes are for {}; ask the bank for {name}'s", slopes.member);
-    let snapshot = Snapshot::load(Store::open(&trainer.store)?, member, slopes.version).await?;
+    let snapshot = Snapshot::load(Store::open(&trainer.store)?, member, slopes.signed_as).await?;
     Ok((trainer, member, snapshot))
 }
 

@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod disks;
 mod gates;
+mod hostages;
 mod inputs;
 mod labels;
 mod liars;

@@ -1,0 +1,55 @@
+//! No member but the bank can keep a version served by blocking its rollback.
+
+use client::Status;
+use control::operator::Published;
+use lab::proxy::{Call, GoBetween, Message};
+use rustix::process::Signal;
+
+use super::damage::empty;
+use crate::support::*;
+
+#[tokio::test]
+async fn a_rollback_does_without_a_member_that_is_frozen_refuses_stalls_or_is_gone_but_not_without_two() {
+    let mut consortium = Consortium::without_standbys().await;
+    let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
+    consortium.train().await;
+    let (customers, client) = (&consortium.customers()[..200], consortium.client());
+    let answers = async || {
+        let answers = client.score_all(customers, false).await.unwrap();
+        (answers[0].version, answers.iter().map(|it| (it.status, it.risk)).collect::<Vec<_>>())
+    };
+    let (_, first) = answers().await;
+    success(consortium.command(&["train", "--epochs", "1"]).await);
+    assert_ne!(answers().await.1, first);
+    let rolls_back = async |to: &str, without: &str| {
+        let published: Published = consortium.json(&["rollback", "--to", to]).await;
+        assert!(published.warning.unwrap().starts_with(&format!("{without}: it has not signed")));
+        published.version.0
+    };
+
+    // The run that it holds up gives way too. Its embedder stands by what it once signed.
+    consortium.signal("payroll-trainer", Signal::STOP);
+    let refresh = tokio::spawn(consortium.command(&["refresh"]));
+    eventually("the refresh waits", async || consortium.status().await.training.waiting_for == ["payroll"])
+        .await;
+    assert_eq!(rolls_back("1", "payroll").await, 3);
+    assert_fails_naming(refresh.await.unwrap(), &["cancelled"]);
+    assert_eq!(answers().await, (Some(3), first.clone()));
+    consortium.signal("payroll-trainer", Signal::CONT);
+
+    success(consortium.command(&["reasons", &customers[0].to_string()]).await);
+
+    telecom.meddle(|message| if message == Message::Call(Call::Sign) { Vec::new() } else { vec![message] });
+    assert_eq!(rolls_back("3", "telecom").await, 4);
+    assert_eq!(answers().await, (Some(4), first));
+    telecom.stop_meddling();
+
+    // With no record of its seal, a trainer refuses. With no embedder, its member is missing.
+    empty(&consortium.cluster.store("insurer").join("sealed/1/seals"));
+    consortium.lose("insurer").await;
+    assert_eq!(rolls_back("4", "insurer").await, 5);
+    assert!(answers().await.1.iter().all(|&(status, _)| status == Status::Degraded));
+
+    empty(&consortium.cluster.store("retailer").join("sealed/1/seals"));
+    assert_fails_naming(consortium.command(&["rollback", "--to", "4"]).await, &["halted", "lost the seal"]);
+}
