@@ -5,7 +5,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use charter::{Digest, MemberSet, Night, Publication, RunId};
 use cluster::{folders::Retirement, wire};
 use commit::{Order, Outcome, Record, Run, Stage};
-use control::{clock, ledger::keys, reports};
+use control::{clock, ledger::keys, operator::AWAITS_APPROVAL, reports};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::Instrument;
 
@@ -165,7 +165,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
 /// No term is open meanwhile, so any node may come and go.
 async fn await_approval(leader: &Arc<Leader>, run: RunId) {
     let advice = format!(
-        "the candidate waits for approval; read `tribunal report --run {run}`, and then run \
+        "{AWAITS_APPROVAL}; read `tribunal report --run {run}`, and then run \
         `tribunal approve` or `tribunal cancel`"
     );
     let _hold = leader.progress.hold(MemberSet::only(leader.hub.charter().bank()), advice);

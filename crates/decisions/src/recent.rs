@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::arrow::ProjectionMask;
 
 use crate::{
-    columns::{APPLICATION, CUSTOMER_ID},
+    columns::{APPLICATION, CUSTOMER_ID, applications},
     file::{self, File, Kind, Name},
 };
 
@@ -64,8 +64,9 @@ pub async fn sample(
 
 fn read(file: File, first: usize, stride: usize) -> Option<Vec<Application>> {
     let (_, reader) = file.open().ok()?;
-    let wanted = ProjectionMask::columns(reader.parquet_schema(), [CUSTOMER_ID, APPLICATION]);
-    let tables: Vec<_> = reader.with_projection(wanted).build().ok()?.collect::<Result<_, _>>().ok()?;
+    let wanted = ProjectionMask::columns(reader.parquet_schema(), ["token", CUSTOMER_ID, APPLICATION]);
+    let tables = reader.with_projection(wanted).build().ok()?.map(|table| applications(&table?));
+    let tables: Vec<_> = tables.collect::<Result<_, _>>().ok()?;
     let rows = tables.iter().flat_map(|table| (0..table.num_rows()).map(move |row| (table, row)));
     Some(rows.skip(first).step_by(stride).filter_map(|(table, row)| application(table, row)).collect())
 }

@@ -3,14 +3,7 @@
 use charter::{CustomerKey, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ranking, share};
-
-const BANDS: usize = 10;
-/// What an empty band is taken to hold, so that its logarithm is finite.
-const LEAST_SHARE: f64 = 1e-4;
-/// Rounded embeddings give many customers the very same risk. With sharp edges, the least shift would move
-/// them all into the next band. So each risk is spread by a logistic kernel of this scale, in log-odds.
-const SMOOTHING: f64 = 0.1;
+use crate::{Baseline, Ranking, share, stability};
 
 /// What a version says of one held-out customer. It is sealed, so it never changes.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,7 +47,9 @@ impl Comparison {
         candidate: &[Answer],
         defaulted: &[Option<bool>],
     ) -> Option<Self> {
-        let bands = bands(served, candidate)?;
+        let risk = |answer: &Answer| f64::from(answer.risk);
+        let baseline = Baseline::of(served.iter().map(risk))?;
+        let found = baseline.shares_of(candidate.iter().map(risk))?;
         let earlier = |answer: &Answer| served.binary_search_by_key(&answer.customer, |it| it.customer).ok();
         let both: Vec<_> = (candidate.iter().zip(defaulted))
             .filter_map(|(answer, &defaulted)| Some(([served[earlier(answer)?], *answer], defaulted)))
@@ -62,44 +57,19 @@ impl Comparison {
         let pair = |of: &dyn Fn(usize) -> Option<f64>| Some(Pair { served: of(0)?, candidate: of(1)? });
         let scored =
             |side: usize| both.iter().filter_map(move |(it, known)| Some((it[side].risk.into(), (*known)?)));
-        let drift = |band: &Band| {
-            let [served, candidate] =
-                [band.shares.served, band.shares.candidate].map(|it| it.max(LEAST_SHARE));
-            (candidate - served) * (candidate / served).ln()
+        let band = |at: usize| Band {
+            up_to: baseline.up_to[at],
+            shares: Pair { served: baseline.shares[at], candidate: found[at] },
         };
         Some(Self {
             served_version,
             customers: both.len(),
             auc: pair(&|side| Some(Ranking::of(scored(side))?.auc)),
             certified: pair(&|side| share(both.iter().map(|(answers, _)| answers[side].certified))),
-            drift: bands.iter().map(drift).sum(),
-            bands,
+            drift: stability::index(baseline.shares, found),
+            bands: (0..stability::BANDS).map(band).collect(),
         })
     }
-}
-
-fn bands(served: &[Answer], candidate: &[Answer]) -> Option<Vec<Band>> {
-    let mut risks: Vec<_> = served.iter().map(|answer| answer.risk).collect();
-    risks.sort_unstable_by(f32::total_cmp);
-    let last = risks.len().checked_sub(1).filter(|_| !candidate.is_empty())?;
-    let tenths = (1..BANDS).map(|band| risks[band * last / BANDS]);
-    let mut edges: Vec<_> = tenths.map(f64::from).filter(|&edge| edge < 1.0).collect();
-    edges.dedup();
-    let [served, candidate] = [served, candidate].map(|answers| {
-        let below = edges.iter().map(|&edge| share_below(answers, edge));
-        [0.0].into_iter().chain(below).chain([1.0]).collect::<Vec<_>>()
-    });
-    let band = |(at, up_to): (usize, f64)| Band {
-        up_to,
-        shares: Pair { served: served[at + 1] - served[at], candidate: candidate[at + 1] - candidate[at] },
-    };
-    Some(edges.iter().copied().chain([1.0]).enumerate().map(band).collect())
-}
-
-fn share_below(answers: &[Answer], edge: f64) -> f64 {
-    let odds = |risk: f64| risk.max(f64::MIN_POSITIVE) / (1.0 - risk);
-    let below = |answer: &Answer| 1.0 / (1.0 + (odds(answer.risk.into()) / odds(edge)).powf(1.0 / SMOOTHING));
-    answers.iter().map(below).sum::<f64>() / answers.len() as f64
 }
 
 #[cfg(test)]

@@ -15,7 +15,7 @@ use commit::Record;
 use tokio::sync::Mutex;
 
 pub use self::{
-    orders::{LABELS_NOT_NOISY, Published, Waivers},
+    orders::{AWAITS_APPROVAL, LABELS_NOT_NOISY, Published, Waivers},
     status::{QuotaBreach, State, Status, Training},
     versions::Contributions,
 };

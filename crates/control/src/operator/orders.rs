@@ -22,6 +22,8 @@ const UPTAKE_PATIENCE: Duration = Duration::from_secs(2);
 /// A pause this long is more than a standby taking over.
 const STALLED: Duration = Duration::from_secs(10);
 
+pub const AWAITS_APPROVAL: &str = "the candidate waits for approval";
+
 pub const LABELS_NOT_NOISY: &str = "label privacy is off, so there are only true labels, and those never leave the \
     bank; amend the charter's `privacy.label_epsilon`, or let members grade on outcomes of their own";
 
@@ -187,7 +189,12 @@ impl Operator {
                     if !seen.order.as_ref().is_some_and(is_decided) {
                         let approval = wire::json(&Order { approved: true, ..Order::new(id, job) });
                         self.ledger.put(ORDER, approval, &[(ORDER, seen.order_revision)]).await.ok();
-                    } else if status.training.stage != Some(Stage::Approval) {
+                    } else if !status
+                        .training
+                        .reason
+                        .as_ref()
+                        .is_some_and(|it| it.starts_with(AWAITS_APPROVAL))
+                    {
                         report(Ok(&status.training));
                     }
                 }
