@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use charter::MemberId;
-use commit::Job;
+use commit::{Job, UnchangedTimer};
+use control::clock;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{leader::Leader, pace};
+use super::{leader::Leader, pace, progress::SLOW};
 
 /// Long enough for a standby trainer to take a failed one's place.
 const PATIENCE: Duration = Duration::from_secs(6);
@@ -26,13 +27,18 @@ impl Excusal {
         Self { member: None, from: matches!(job, Job::Rollback { .. }).then(|| Instant::now() + PATIENCE) }
     }
 
-    /// Returns once the run is paused for one member that can be done without. That one replaces whoever
+    /// Returns once the run waits for one member that can be done without. That one replaces whoever
     /// was excused before, who may be back by now.
     pub async fn outwait(&mut self, leader: &Leader) {
         let Some(from) = self.from else { return std::future::pending().await };
         sleep_until(from).await;
+        let mut unchanged = UnchangedTimer::default();
         loop {
-            let late = leader.progress.held_for().iter().filter(|&it| Some(it) != self.member).collect();
+            // A trainer that says it is busy causes no pause, but no honest one takes long to sign.
+            let working = leader.progress.working();
+            let is_stuck = unchanged.observe(working, clock::now()) > SLOW && !working.is_empty();
+            let late = if is_stuck { working } else { leader.progress.held_for() };
+            let late = late.iter().filter(|&it| Some(it) != self.member).collect();
             if let Some(member) = pace::sole(late).filter(|&it| it != leader.hub.charter().bank()) {
                 *self = Self { member: Some(member), from: Some(Instant::now() + PATIENCE) };
                 return;

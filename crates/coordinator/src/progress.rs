@@ -115,8 +115,13 @@ impl Progress {
         Hold { progress: self.clone(), number }
     }
 
+    /// Whom the run is paused for.
     pub fn held_for(&self) -> MemberSet {
         self.state().held().map_or(MemberSet::EMPTY, |pause| pause.members)
+    }
+
+    pub fn working(&self) -> MemberSet {
+        self.state().working
     }
 
     pub fn refuse(&self, reason: &str) {

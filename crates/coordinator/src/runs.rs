@@ -132,7 +132,10 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         let excused = excusal.member;
         let worked = tokio::select! {
             worked = term::work(leader, &mut queues, excused) => worked,
-            () = excusal.outwait(leader) => continue,
+            () = excusal.outwait(leader) => {
+                leader.progress.set_working(MemberSet::EMPTY);
+                continue;
+            }
             never = end_on_progress(leader, &before, &mut pause) => match never {},
         };
         let error = match worked {

@@ -110,7 +110,7 @@ async fn pin_labels(
             preprocessing: served
                 .map(|served| wire::Earlier::new(served.run, served.preprocessing[member.index()])),
         };
-        let trainers = queues.choose(leader).await;
+        let trainers = queues.choose(leader, None).await;
         join_all(trainers.iter().map(async |(member, mut trainer)| trainer.prepare(request(member)).await))
             .await;
         std::future::pending().await

@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, mem, pin::pin, time::Duration};
 
-use charter::{MemberId, MemberSet, Role};
+use charter::{MAX_MEMBERS, MemberId, MemberSet, Role};
 use cluster::{
     identity::Peer,
     net,
@@ -154,7 +154,7 @@ impl Trainers<'_> {
         working.changed().await.ok();
         let mut hold: Option<Hold> = None;
         loop {
-            let (others, mut idle_since) = (began.elapsed(), vec![Instant::now(); self.clients.len()]);
+            let (others, mut idle_since) = (began.elapsed(), [Instant::now(); MAX_MEMBERS]);
             while timeout(PING_EVERY, working.changed()).await.is_err() {
                 let may_be_busy = began.elapsed() < others + pace::call_allowance(others);
                 for member in self.busy.borrow().iter().filter(|_| may_be_busy) {
