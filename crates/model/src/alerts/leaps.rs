@@ -74,7 +74,7 @@ pub fn find(members: &[Examined], terms: Terms, history: &mut [MemberHistory]) -
         let wanted = rises[at].rare.max(history[at].threshold - history[at].fade);
         let threshold = wanted.clamp(FLOOR.on(member.scale), ceiling);
         let rows = leaps_of(members, history, at, threshold);
-        let rows = without_crowds(rows, members, (at, &history[at].peaks), terms.cutoff);
+        let rows = without_crowds(rows, members, (at, &history[at]), terms.cutoff);
         let leaps = Leaps { rows, threshold, warning: None };
         let moves_both_ways = rises[at].rare.min(rises[at].broad) > CEILING.on(member.scale);
         if terms.new_towers && moves_both_ways {
@@ -161,14 +161,14 @@ fn start_afresh(views: &[Steps], leaps: &[usize], past: &mut MemberHistory) {
 
 /// Customers with much the same columns, such as all whom a member does not know, move together when the
 /// weights change, and no rise mirrors them. A liar could imitate such a crowd, so only those in it who
-/// have little to gain from a lie are excused.
+/// have little to gain from a lie are excused, and no alert that has been raised ends in this way.
 fn without_crowds(
     mut leaps: Vec<usize>,
     members: &[Examined],
-    (member, peaks): (usize, &[Steps]),
+    (member, past): (usize, &MemberHistory),
     cutoff: f64,
 ) -> Vec<usize> {
-    let views = &members[member].views;
+    let (views, peaks) = (&members[member].views, &past.peaks);
     let are_many = |rows: &[usize]| rows.len() as f64 > CROWD_SHARE * views.len() as f64;
     // Even without the leap, these customers would be safer than average, and that is enough for approval.
     let average_is_approved = members[member].base_log_odds < log_odds(cutoff);
@@ -193,7 +193,7 @@ fn without_crowds(
                 many_leap && is_safe_anyway(row)
                     || are_identical && others_view(members, member, row) <= RISKY_IN_A_CROWD
             };
-            kept.extend(group.iter().filter(|&&row| !is_excused(row)));
+            kept.extend(group.iter().filter(|&&row| past.is_alerted(row) || !is_excused(row)));
         }
     }
     kept
