@@ -193,7 +193,9 @@ mod tests {
         let baselines =
             [(1, 1.0), (2, 2.0)].map(|(at, factor)| (Version(at), Baseline::of(risks(factor)).unwrap()));
         let mut tallies = Tallies::new(baselines.into(), Vec::new());
-        for (unix_us, version, factor) in [(0, 1, 1.0), (0, 2, 2.0), (0, 3, 3.0), (FEBRUARY_US, 1, 2.0)] {
+        for (unix_us, version, factor) in
+            [(0, 1, 1.0), (0, 2, 2.0), (0, 3, 3.0), (FEBRUARY_US, 1, 2.0), (FEBRUARY_US, 2, 3.9)]
+        {
             for risk in risks(factor).map(Some) {
                 tallies.add(Served {
                     unix_us,
@@ -208,7 +210,8 @@ mod tests {
         let [january, february] = ["1970-01", "1970-02"].map(|name| &monitoring.months[name]);
         assert!(january.drift.unwrap() < 1e-9 && february.drift.unwrap() > 0.25, "{monitoring:?}");
         assert_eq!((january.answers, january.without_baseline), (300, 100));
-        assert!(monitoring.page().unwrap().contains("1970-02"));
+        let page = monitoring.page().unwrap();
+        assert!(page.contains("In 1970-02, applicants had drifted") && page.contains("1970-01\n</text>"));
     }
 
     #[test]

@@ -131,7 +131,10 @@ pub fn by_month(
 ) -> Result<String> {
     let months: Vec<_> = monitoring.months.keys().cloned().collect();
     let most = lines.iter().flat_map(|(_, figures)| figures).flatten().fold(0.01, |most, it| it.max(most));
-    let name = |at: &f64| months.get(*at as usize).filter(|_| at.fract() == 0.0).cloned().unwrap_or_default();
+    let name = |at: &f64| {
+        let is_on_a_month = (at - at.round()).abs() < 0.01;
+        months.get(at.round() as usize).filter(|_| is_on_a_month).cloned().unwrap_or_default()
+    };
     svg(SIZE, title, |canvas| {
         let mut chart =
             frame(canvas, 66).build_cartesian_2d(-0.5..months.len() as f64 - 0.5, 0.0..1.4 * most)?;
