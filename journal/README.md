@@ -35,7 +35,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Ingest](ingest.md): from a file in any order to a byte a cell, in bounded memory.
 - [Customer IDs](customer-ids.md): any string in 16 bytes, so that not even a chosen pair collides.
 - [The synthetic world](synthetic-world.md): hard enough not to flatter the model.
-- [Broken data](broken-data.md): comparing each table with the served one, and accepting a change once.
+- [Broken data](broken-data.md): comparing each file with the last, accepting a change once, and keeping the roster out of it.
 
 ## Training, the ledger and the stores
 - [One round trip a step](one-round-trip-a-step.md): the trainer asks, and the coordinator only answers.
@@ -67,10 +67,10 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Operation
 - [The decision log](decision-log.md): syncing every answer before it leaves, stating gaps, and what that costs.
-- [Explaining a decision](explanations.md): members from the panels, and columns from one set of slopes.
+- [Explaining a decision](explanations.md): members from the panels, columns from one set of slopes, and one ranked notice.
 - [Metrics, readiness and logs](observability.md): one format, and what timing each request costs.
 - [Once a night](once-a-night.md), through failovers and jumps of the clock.
-- [Retention](retention.md): what grew with the nights, and how reports are found without a listing.
+- [Retention](retention.md): what grew with the nights, how reports are found without a listing, and 90 days of tables.
 - [Application fields](application-fields.md): the loan's terms enter at the refit, and how much of their worth that keeps.
 - [History](history.md): training on the past, and scoring the present.
 - [Held-out customers](held-out-customers.md): what they cost, and how the report values a member.

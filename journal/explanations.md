@@ -60,3 +60,15 @@ The price is more small and false reasons. With `scores`, the share of named col
 
 A run's table used to be deleted when the run ended. Checking today's file against the sealed embedding would cost no room, but could only
 refuse once the file had changed, which it does nightly. So the table and the roster now stay with the version: 16 GB a member at full size.
+
+## One ranked notice
+
+Five lists of four columns, with values, are no notice, and the bank could not be given them. So each member releases codes of its own, and the bank merges them. We chose between these by argument, and did not measure how often their orders differ.
+
+| what a member releases | verdict |
+|---|---|
+| Codes with their effects in log-odds | It ranks best. But an effect is a fine-grained function of a value, and a member could inflate its own. |
+| Codes in no order | The bank could not tell a member's main reason from its noise. |
+| **Codes in order** | The nth weighs an nth of the member's driver, which the bank has already. A member with one overwhelming reason may get its second placed too high. |
+
+A code's effect is the sum of its columns' effects, with their signs. Six months of late payments share one effect, and would each lose to a lone column. Summing only the adverse ones would favour large groups of noise.

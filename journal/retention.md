@@ -48,3 +48,35 @@ Listing a local folder is too quick for 400 versions to show in the times. We di
 The other folders, the ledger's file, the nodes' caches, open files and the lines of metrics stayed level. The memory of most roles wandered with no trend.
 That of the five embedders together rose from 125 MB to 161 MB by night 100, and stood at 180 MB on nights 175 and 200. Three quarters of it was transparent huge pages, so we suspect the allocator,
 but have not shown it. The decision log and the draw do grow, with applications and with customers.
+
+## Ninety days of tables
+
+A member gives its reasons from the table that a version sealed, and a lender needs those for about 90 days. At 40 million customers and 400 columns a table is 16 GB, so keeping each one would take 1.4 TB.
+Only the chosen option was built, and the verdicts on the others are reasons, not measurements.
+
+| option | verdict |
+|---|---|
+| Share the shards that have not changed | A shard has 65,536 rows, so almost any change touches them all, and one new customer shifts every row after it. |
+| Store the rows whose hashes have changed | One column that counts days changes every row, every night. So do new bins. |
+| Differences of cells from a base, with a new base now and then | A row that changed once is stored again every night, and two trainers must agree on when to rebase. |
+| **Keep the newest table whole, and each older one as its differences from the next** | Both are whole when the patch is made, it is made after the run, and nothing leans on the oldest. |
+
+`python3 bench/archive.py target/release/tribunal` uses 100,000 customers and 100 columns of random numbers, which do not compress. The table and its roster take 11.7 MB.
+
+| the night | its patch, as a share of that |
+|---|---|
+| nothing changes | 0.04% |
+| 1% of rows change, and 0.1% are new | 1.0% |
+| one column changes for everyone | 8.3% |
+| 1% of rows change, with new bins and towers | 16% |
+
+Each version also keeps its own bins and towers, which were 289 kB here and do not grow with the customers. At these shares, 90 nights of 1% with new towers every 30 would take about 40 GB at full size,
+and new towers every night about 250 GB. Nothing was run at that size.
+
+What it costs: each trainer reads two tables after a run, a reason under an old version reads a piece of every later patch, and a lost patch takes all older versions with it. A patch knows a customer by the first 64 bits of their
+ID's hash, since a roster's salt changes with its list. If two customers share those, `reasons` refuses both. By chance that happens on one roster of 40 million in 23,000.
+
+A version expires by the member's own clock, at most two after each run, so that a clock that jumps ahead cannot delete them all at once.
+
+**Recomputing a decision** needs its customer's sealed values. Keeping every bundle for as long as the log would cost gigabytes a night, so the record holds them itself. That took a decision from about 23 bytes to 45, with `scores`.
+Each version's charter and heads are kept for good, which is about 40 kB whenever the heads change.
