@@ -31,17 +31,14 @@ pub struct SampledEmbeddings {
     /// Each member's embeddings of the held-out customers.
     pub held_out: Vec<Vec<u8>>,
     pub alerts: Vec<Alerts>,
-    /// The bank's embeddings of the sample of training customers.
-    pub trained: Vec<u8>,
 }
 
 /// Whom a candidate is measured on, and against what.
 pub struct Assessment {
     pub held_out: Sample,
-    pub trained: Sample,
     customers: Vec<CustomerKey>,
     applications: Vec<f64>,
-    trained_applications: Vec<f64>,
+    bank_alone: Vec<f32>,
     served: Option<(Version, Vec<Answer>)>,
     history: Option<Box<(Self, SampledEmbeddings)>>,
 }
@@ -61,8 +58,7 @@ impl Assessment {
             alerts: &sampled.alerts,
             embeddings: &sampled.held_out,
             applications: self.applications.clone(),
-            trained_applications: self.trained_applications.clone(),
-            trained: (&sampled.trained, self.trained.labels.iter().copied().flatten().collect()),
+            bank_alone: &self.bank_alone,
         }
     }
 
@@ -92,12 +88,12 @@ impl Attempt<'_> {
             }
             _ => pinned.held_out.clone(),
         };
+        let bank_alone = hub.bank_alone().await;
         let labelled = Assessment {
             customers: held_out.rows.iter().map(|&row| customers.key(row)).collect(),
             applications: pinned.loan_terms.pick(&held_out.rows),
-            trained_applications: pinned.loan_terms.pick(&pinned.trained.rows),
+            bank_alone: held_out.rows.iter().filter_map(|row| bank_alone.get(row).copied()).collect(),
             held_out,
-            trained: pinned.trained.clone(),
             served: past,
             history: None,
         };
@@ -111,9 +107,8 @@ impl Attempt<'_> {
         Ok(Assessment {
             customers: watched.rows.iter().map(|&row| pinned.customers.key(row)).collect(),
             applications: vec![f64::NAN; watched.rows.len() * hub.charter().application.len()],
-            trained_applications: Vec::new(),
+            bank_alone: Vec::new(),
             held_out: watched,
-            trained: Sample::default(),
             // A model that learned from today's rows is no standard for the first one that has not.
             served: today.filter(|_| labelled.served.is_some()),
             history: Some(Box::new((labelled, embeddings))),
@@ -123,22 +118,18 @@ impl Attempt<'_> {
     /// Nothing is sealed from a history, so the members are asked for the rows that are needed.
     async fn embed_history(&self, assessment: &Assessment) -> Result<SampledEmbeddings, RunError> {
         let embed = self.trainers.each(async |member: MemberId, mut trainer| {
-            let trained = assessment.trained.filter(|_| member == self.leader.hub.charter().bank());
-            let mut sent = [Vec::new(), Vec::new()];
-            for (sent, sample) in sent.iter_mut().zip([&assessment.held_out, &trained]) {
-                let rows: Vec<_> = sample.rows.iter().map(|row| row.0).collect();
-                if !rows.is_empty() {
-                    let bytes = rows.len() * self.layout.embedding_bytes(member);
-                    let chunks = trainer.embed(wire::EmbedRequest { term: self.term.0, rows }).await?;
-                    *sent = collect(chunks.into_inner(), |chunk| chunk.data, bytes).await?;
-                }
+            let (rows, mut sent) =
+                (Vec::from_iter(assessment.held_out.rows.iter().map(|row| row.0)), Vec::new());
+            if !rows.is_empty() {
+                let bytes = rows.len() * self.layout.embedding_bytes(member);
+                let chunks = trainer.embed(wire::EmbedRequest { term: self.term.0, rows }).await?;
+                sent = collect(chunks.into_inner(), |chunk| chunk.data, bytes).await?;
             }
-            let digest = Digest::of(&sent[0]).then(Digest::of(&sent[1]));
-            self.pin(member, Reply::HeldOutEmbeddings, digest).await.map(|()| sent.into())
+            self.pin(member, Reply::HeldOutEmbeddings, Digest::of(&sent)).await.map(|()| sent)
         });
-        let (held_out, trained): (_, Vec<_>) = embed.await?.into_iter().unzip();
+        let held_out = embed.await?;
         let alerts = vec![Alerts::default(); assessment.held_out.rows.len()];
-        Ok(SampledEmbeddings { held_out, alerts, trained: trained.concat() })
+        Ok(SampledEmbeddings { held_out, alerts })
     }
 
     /// Their loss must not stop every later version, so it is no error.

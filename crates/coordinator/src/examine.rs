@@ -54,25 +54,23 @@ impl Attempt<'_> {
             let (salt_key, contents) = (Secret::new(wire::digest(&salt_key)?.0), contents.clone());
 
             let (roster, heads, secret) = (roster.clone(), heads.clone(), self.leader.hub.secret.clone());
-            let is_bank = member == self.leader.hub.charter().bank();
-            let samples = [assessment.held_out.clone(), assessment.trained.filter(|_| is_bank)];
+            let held_out = assessment.held_out.clone();
             let examined = blocking(move || {
                 let sealed =
                     SealedRows::new(&contents, Subject::Embeddings(member), &roster, &salt_key, &embeddings);
                 // The member has committed itself, and cannot work this out in any case.
                 let sample = secret.derive(&format!("alerts on {}", Digest::of(&embeddings)));
                 let seed = u64::from_le_bytes(std::array::from_fn(|at| sample.expose()[at]));
-                let [held_out, trained] =
-                    samples.map(|it| it.pick(&embeddings, embeddings.len() / roster.len()));
+                let held_out = held_out.pick(&embeddings, embeddings.len() / roster.len());
                 let examined = heads.examine(member, &embeddings, records, seed);
-                (sealed.to_bytes(), (sealed.seal(), examined, held_out, trained))
+                (sealed.to_bytes(), (sealed.seal(), examined, held_out))
             });
             let (file, examined) = examined.await;
             self.pin(member, Reply::Seal, examined.0.embeddings.then(records_digest)).await?;
             // The bank's own trouble must not be put down to the member.
             Ok(self.leader.hub.store().save(&bundle::folder(self.run), file).await.map(|_| examined))
         });
-        let (seals, examined, held_out, trained): (_, Vec<_>, _, Vec<_>) =
+        let (seals, examined, held_out): (_, Vec<_>, _) =
             examine.await?.into_iter().collect::<Result<_, _>>()?;
         let new_towers = matches!(self.pinned(|run| run.job), Job::Train { .. });
         let terms = Terms::new(self.leader.hub.charter(), new_towers);
@@ -87,7 +85,7 @@ impl Attempt<'_> {
         }
         let picked = assessment.held_out.pick(&alerts, Alerts::BYTES);
         let picked = picked.as_chunks().0.iter().copied().map(Alerts::from_bytes).collect();
-        let sampled = SampledEmbeddings { held_out, alerts: picked, trained: trained.concat() };
+        let sampled = SampledEmbeddings { held_out, alerts: picked };
 
         // The alerts pass through the heads. These salts hide them from members, and are new in every run.
         let salt_key =

@@ -5,6 +5,7 @@ mod alert_history;
 mod assess;
 mod attachments;
 mod attempt;
+mod bank_alone;
 mod draws;
 mod election;
 mod error;
@@ -53,7 +54,7 @@ use control::ledger::{
 use tokio::{net::TcpListener, sync::watch};
 use tonic::service::Routes;
 
-use self::{metrics::Metrics, registry::Registry};
+use self::{bank_alone::BankAlone, metrics::Metrics, registry::Registry};
 
 pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
@@ -67,6 +68,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         metrics: Metrics::new(&node),
         reach: watch::Sender::default(),
         founded: OnceLock::new(),
+        bank_alone: BankAlone::default(),
         node: node.clone(),
     });
     let admit = |peer: Peer| matches!(peer.role, Role::Trainer | Role::Embedder);
@@ -93,6 +95,7 @@ struct Hub {
     reach: watch::Sender<Option<Reach>>,
     /// A moment at which no version had ever been served, if this process was there to see it.
     founded: OnceLock<Moment>,
+    bank_alone: BankAlone,
 }
 
 impl Hub {

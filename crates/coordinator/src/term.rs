@@ -257,6 +257,7 @@ impl Attempt<'_> {
         epochs: Option<u32>,
         served: Option<&Contents>,
     ) -> Result<Vec<Ingested>, RunError> {
+        self.leader.hub.begin_bank_alone(self.run, pinned).await;
         let inputs = &pinned.inputs;
         let mut files =
             vec![(inputs.roster, pinned.roster.to_bytes()), (inputs.labelled, pinned.labelled.to_bytes())];

@@ -44,6 +44,7 @@ pub use fields::Applications;
 pub use heads::{HeadTraining, Heads, Outcomes};
 pub use layout::Layout;
 pub use levels::Levels;
+pub use logistic::calibration;
 pub use lone_tower::LoneTower;
 pub use plan::Plan;
 pub use privacy::{auc_behind, is_plausible, randomised_response};

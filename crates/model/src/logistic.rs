@@ -35,6 +35,13 @@ pub fn fit(priors: &[Prior], labels: &[bool], features: impl Fn(usize, &mut [f32
     weights.into_iter().map(|weight| weight as f32).collect()
 }
 
+/// From a score to the chance that its label is true, by a straight line in log-odds (Platt's scaling).
+pub fn calibration(scores: &[f32], labels: &[bool]) -> impl Fn(f32) -> f32 + use<> {
+    let vague = |mean| Prior { mean, deviation: 3.0, non_negative: false };
+    let line = fit(&[vague(0.0), vague(1.0)], labels, |row, out| out.copy_from_slice(&[1.0, scores[row]]));
+    move |score| sigmoid(line[0] + line[1] * score)
+}
+
 /// The loss near some weights.
 struct Quadratic {
     gradient: Vec<f64>,

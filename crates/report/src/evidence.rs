@@ -1,8 +1,8 @@
 //! From the held-out customers' sealed embeddings to a candidate's figures.
 
-use charter::{Charter, CustomerKey, Learning, MemberId, MemberSet};
+use charter::{Charter, CustomerKey, MemberId};
 use model::{
-    Applications, Heads, Layout, Outcomes,
+    Heads,
     alerts::Alerts,
     offer::OfferRule,
     verdict::{Rule, Standing, Verdict},
@@ -24,13 +24,11 @@ pub struct Evidence<'a> {
     pub alerts: &'a [Alerts],
     /// By member.
     pub embeddings: &'a [Vec<u8>],
-    /// The bank's embeddings of some training customers, and their true labels.
-    pub trained: (&'a [u8], Vec<bool>),
+    /// The risks by a model of the bank's own columns. There are none if it could not be made.
+    pub bank_alone: &'a [f32],
     /// The application fields that the bank recorded, row by row. A null is read as the median, and draws no
     /// alert, since a customer who has had no loan would name its terms on applying.
     pub applications: Vec<f64>,
-    /// The same for the training customers.
-    pub trained_applications: Vec<f64>,
 }
 
 impl Evidence<'_> {
@@ -68,7 +66,7 @@ impl Evidence<'_> {
         let alerted: Vec<_> = self.alerts.iter().map(|alerts| !alerts.is_empty()).collect();
         let scored =
             ScoredBatch::new(everyone, risks, alerted.iter().copied().zip(self.defaulted.iter().copied()));
-        let (bank_alone, rule) = (self.bank_alone(), OfferRule::of(self.charter));
+        let rule = OfferRule::of(self.charter);
         let offered =
             risks.chunks(self.heads.layout().panels().len()).map(|risks| rule.assess(risks).offer_risk);
         let applicants = Applicants {
@@ -76,7 +74,7 @@ impl Evidence<'_> {
             risks,
             alerted: &alerted,
             defaulted: self.defaulted,
-            bank_alone: &bank_alone,
+            bank_alone: self.bank_alone,
         };
         let served = scored.served();
         let approving = |parts| scored.at_approvals(f64::from(parts) / f64::from(CUTOFFS));
@@ -85,7 +83,7 @@ impl Evidence<'_> {
             labelled: self.defaulted.iter().flatten().count(),
             default_rate: share(self.defaulted.iter().flatten().copied()),
             bench: scored.bench(),
-            bank_alone: self.rank(bank_alone.iter().copied().map(f64::from)),
+            bank_alone: self.rank(self.bank_alone.iter().copied().map(f64::from)),
             calibration: scored.calibration(),
             offer_calibration: Calibration::of(self.known(offered)),
             baseline: Baseline::of(verdicts.iter().map(|verdict| verdict.risk)),
@@ -111,20 +109,6 @@ impl Evidence<'_> {
             could_flip: share(verdicts.iter().map(could_flip)).unwrap_or_default(),
             alerted: self.alerted(member),
         }
-    }
-
-    /// One more head, over all of the bank's towers as if they were one wide tower, and the application fields.
-    fn bank_alone(&self) -> Vec<f32> {
-        let (charter, bank, (trained, labels)) = (self.charter, self.charter.bank(), &self.trained);
-        let embedding_width = self.heads.layout().embedding_bytes(bank);
-        let layout =
-            Layout::new(vec![MemberSet::all(1)], &Learning { embedding_width, ..charter.learning.clone() });
-        let applications = Applications { fields: &charter.application, values: &self.trained_applications };
-        let customers: Vec<_> = (0..labels.len() as u64).collect();
-        let outcomes =
-            Outcomes { customers: &customers, embeddings: &[trained], applications, defaulted: labels };
-        let head = Heads::seeded(&layout, charter.seed).refit(outcomes, charter.seed);
-        head.risks_with(&[&self.embeddings[bank.index()]], &self.applications, self.customers.len())
     }
 
     /// A muted member gives every customer its average embedding.

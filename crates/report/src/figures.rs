@@ -13,7 +13,7 @@ pub struct Figures {
     pub default_rate: Option<f64>,
     pub served: Option<Ranking>,
     pub bench: Option<Ranking>,
-    /// From a head over the bank's embeddings, and nobody else's.
+    /// From a model of the bank's own columns, trained on the true labels.
     pub bank_alone: Option<Ranking>,
     pub calibration: Option<Calibration>,
     pub offer_calibration: Option<Calibration>,
@@ -48,6 +48,17 @@ impl Figures {
     /// Under the charter's policy and cut-off.
     pub fn as_served(&self) -> Option<&UnderPolicy> {
         Some(self.lending_at(self.at_cutoff.cutoff)?.under(self.policy))
+    }
+
+    /// Says so if the served risk ranks these customers no better than the bank could alone.
+    pub fn shortfall(&self) -> Option<String> {
+        let (served, alone) = (self.auc()?, self.bank_alone.as_ref()?.auc);
+        (served <= alone).then(|| {
+            format!(
+                "The consortium does not beat the bank alone: the served risk has an AUC of {served:.3}, and a model \
+                 of the bank's own columns has {alone:.3}."
+            )
+        })
     }
 
     pub fn auc(&self) -> Option<f64> {

@@ -98,7 +98,7 @@ pub struct Lending {
     pub cutoff: f64,
     /// In the order of [`FlaggedPolicy::ALL`].
     pub policies: [UnderPolicy; 3],
-    /// Had the bank lent in full wherever a head over its own embeddings was under the cut-off.
+    /// Had the bank lent in full wherever a model of its own columns was under the cut-off.
     pub bank_alone: Book,
 }
 

@@ -5,6 +5,7 @@ mod categories;
 mod exposure;
 mod layout;
 mod numbers;
+mod picked;
 mod sample;
 
 use std::cmp::Reverse;

@@ -118,6 +118,33 @@ fn a_quirky_csv_file_refreshes_a_model_trained_on_parquet() {
 }
 
 #[test]
+fn the_cells_of_a_few_customers_are_those_that_an_ingest_gives() {
+    let (rows, names) = (0..600u64, Vec::from_iter((0..300).map(|at| format!("c{at}"))));
+    let value = |id: u64, at: u64| (id * (at + 3) % 101) as f64;
+    let town = |id: u64| ["north", "south", "east"][id as usize % 3];
+    let numbers = (0..).zip(&names).map(|(at, name)| {
+        column(name.clone().leak(), Float64Array::from_iter_values(rows.clone().map(|id| value(id, at))))
+    });
+    let towns = column("town", StringArray::from_iter_values(rows.clone().map(town)));
+    let columns = [ids(rows.clone()), towns].into_iter().chain(numbers).collect();
+    let mut csv = format!("customer_id,town,{}\n", names.join(","));
+    for id in rows {
+        let values: String = (0..300).map(|at| format!(",{}", value(id, at))).collect();
+        writeln!(csv, "{id},{}{values}", town(id)).unwrap();
+    }
+
+    // The last of them is in neither file.
+    let (roster, mut chosen) = (roster(601), [0, 7, 250, 251, 599, 600].map(CustomerId::from));
+    chosen.sort_by_key(CustomerId::key);
+    for export in [Export::of("bank.parquet", parquet_bytes(columns, 250)), Export::csv(csv)] {
+        let fitted = export.fit().unwrap();
+        let table = Table::new(fitted.clone(), export.shards(&roster, &fitted).unwrap()).unwrap();
+        let cells = fitted.cells_of(&export.source().unwrap(), &chosen.map(|id| id.key())).unwrap();
+        assert_eq!(cells, chosen.map(|id| table.cells(roster.row(id).unwrap())));
+    }
+}
+
+#[test]
 fn a_csv_column_may_show_its_kind_in_the_last_row() {
     let mut csv = String::from("customer_id,code,late\n");
     (0..50_000).for_each(|id| writeln!(csv, "{id},{},", id % 3).unwrap());

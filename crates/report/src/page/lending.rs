@@ -33,7 +33,7 @@ pub fn section(figures: &Figures, at: &Lending, economics: Economics) -> Result<
             @if figures.bank_alone.is_some() {
                 @let lent = at.bank_alone.repaid + at.bank_alone.defaulted;
                 tr {
-                    td { "the bank alone (an estimate)" }
+                    td { "the bank alone" }
                     @for share in [lent, 0.0, 1.0 - lent, 0.0] { td { (percent(share)) } }
                     td { (percent((lent > 0.0).then(|| at.bank_alone.defaulted / lent))) }
                     td { (profit(at.bank_alone.profit(economics))) }

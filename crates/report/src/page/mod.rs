@@ -31,6 +31,12 @@ impl Assumptions {
 impl Report {
     pub fn page(&self, assumptions: Assumptions) -> Result<String> {
         let body = html! {
+            @if let Some(shortfall) = self.figures.as_ref().and_then(Figures::shortfall) {
+                p.warning {
+                    b { (shortfall) } " What the other members add, if anything, is spent on label privacy and on bounding \
+                    every member's influence, the bank's included."
+                }
+            }
             (self.origin())
             @if let Some(figures) = &self.figures {
                 (summary(figures))
@@ -209,16 +215,8 @@ fn ranking(figures: &Figures) -> Result<Markup> {
         [("served", &figures.served), ("the bench", &figures.bench), ("the bank alone", &figures.bank_alone)];
     let rankings: Vec<_> =
         named.iter().filter_map(|(name, ranking)| Some((*name, ranking.as_ref()?))).collect();
-    let bank_is_better =
-        figures.bank_alone.as_ref().zip(figures.auc()).is_some_and(|(bank, auc)| bank.auc >= auc);
     Ok(html! {
         h2 { "Ranking" }
-        @if bank_is_better {
-            p.warning {
-                "On these customers the bank alone ranks at least as well as the served risk. What the others add, if anything, \
-                 is spent on bounding every member's influence, the bank's included."
-            }
-        }
         div.pair {
             (PreEscaped(plots::ranking(&rankings)?))
             div {
@@ -230,10 +228,8 @@ fn ranking(figures: &Figures) -> Result<Markup> {
                 }
                 p.note { b { "The bench" } " is the split network over all members, unprotected: any one of them can steer it." }
                 p.note {
-                    b { "The bank alone" } " is an estimate: one more head, fitted to the true labels of training customers from \
-                    the bank's sealed embeddings and nobody else's. The towers behind those were trained beside the other \
-                    members', on noisy labels. A model that the bank built from its own columns could do better, so this \
-                    tends to overstate what the consortium adds."
+                    b { "The bank alone" } " is a small network over the bank's own columns, trained on the true labels of up to a \
+                    quarter of a million training customers. A model that the bank tuned by hand could do a little better."
                 }
             }
         }

@@ -57,6 +57,8 @@ impl Report {
         };
         let page = report.page(Assumptions { cutoff: self.cutoff, margin: self.margin, loss: self.loss })?;
         std::fs::write(out, page).with_context(|| format!("cannot write {}", out.display()))?;
-        self.target.print(&report, format!("The report on {which} is in {}.", out.display()))
+        let shortfall = report.figures.as_ref().and_then(|figures| Some(figures.shortfall()? + "\n"));
+        let shortfall = shortfall.unwrap_or_default();
+        self.target.print(&report, format!("{shortfall}The report on {which} is in {}.", out.display()))
     }
 }

@@ -4,6 +4,7 @@ mod answers;
 mod application_fields;
 mod attacks;
 mod bad_input;
+mod bank_alone;
 mod broken_data;
 mod commands;
 mod console;

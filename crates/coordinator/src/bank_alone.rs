@@ -1,0 +1,82 @@
+//! What the bank could do with no consortium: a model of its own columns, trained on the true labels.
+//!
+//! It is a yardstick for the report and nothing else. No gate reads it, no digest covers it, and a failure here
+//! stops nothing. So no member can learn anything from it, not even by whether a version is published.
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use charter::{Charter, Epsilon, Row, RunId};
+use cluster::blocking;
+use data::{CustomerList, DataError, Preprocessing, Source};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use model::LoneTower;
+use tokio::sync::Mutex;
+
+use super::{Hub, held_out::Sample, labels::Pinned};
+
+/// Each held-out customer's risk. It is empty if they could not be worked out.
+pub type Risks = Arc<BTreeMap<Row, f32>>;
+
+/// The latest run's, finished or not. Terms share it, so a member that ends many cannot multiply the work.
+#[derive(Default)]
+pub struct BankAlone(Mutex<Option<(RunId, Shared<BoxFuture<'static, Risks>>)>>);
+
+impl Hub {
+    /// Begins the work, unless an earlier term has. It goes on while the members ingest and train.
+    pub async fn begin_bank_alone(&self, run: RunId, pinned: &Pinned) {
+        let mut latest = self.bank_alone.0.lock().await;
+        latest.take_if(|(earlier, _)| *earlier != run);
+        let begin = || {
+            let (data, charter, customers) =
+                (self.data.clone(), self.node.charter.clone(), pinned.training().1.clone());
+            let (trained, held_out) = (pinned.trained.clone(), pinned.held_out.rows.clone());
+            let work = tokio::spawn(blocking(move || {
+                risks(&data, &charter, &customers, &trained, &held_out)
+                    .inspect_err(|error| tracing::warn!(%error, "the report will lack the bank alone"))
+            }));
+            (run, work.map(|done| done.ok().and_then(Result::ok).unwrap_or_default()).boxed().shared())
+        };
+        latest.get_or_insert_with(begin);
+    }
+
+    /// Waits for the work that was last begun.
+    pub async fn bank_alone(&self) -> Risks {
+        let Some((_, work)) = self.bank_alone.0.lock().await.clone() else { return Risks::default() };
+        work.await
+    }
+}
+
+/// The application fields count as ordinary columns here, since a model of the bank's own would read them.
+fn risks(
+    data: &Path,
+    charter: &Charter,
+    customers: &CustomerList,
+    trained: &Sample,
+    held_out: &[Row],
+) -> Result<Risks, DataError> {
+    if held_out.is_empty() || trained.rows.is_empty() {
+        return Ok(Risks::default());
+    }
+    let data = data::history_in(data).unwrap_or(data.into());
+    let source = Source::find(&data, &charter.label_holder)?.without(|column| charter.bans(column));
+    let preprocessing = Preprocessing::fit(&source, true)?;
+    let mut rows = [&trained.rows[..], held_out].concat();
+    rows.sort_unstable();
+    let cells =
+        preprocessing.cells_of(&source, &Vec::from_iter(rows.iter().map(|&row| customers.key(row))))?;
+    let cells_of =
+        |sample: &[Row]| Vec::from_iter(sample.iter().map(|row| &cells[rows.partition_point(|it| it < row)]));
+    let (taught, asked, decode) = (cells_of(&trained.rows), cells_of(held_out), preprocessing.decoder());
+
+    let keys: Vec<_> = trained.rows.iter().map(|&row| customers.key(row).prefix()).collect();
+    let labels: Vec<_> = trained.labels.iter().copied().flatten().collect();
+    let tower = LoneTower::fit(preprocessing.inputs(), &keys, &labels, Epsilon::Off, |at, out| {
+        decode(taught[at], out)
+    });
+    let scores = |cells: &[&Vec<u8>]| tower.scores(cells.len(), |at, out| decode(cells[at], out));
+    let risk = model::calibration(&scores(&taught), &labels);
+    Ok(Arc::new(held_out.iter().copied().zip(scores(&asked).into_iter().map(risk)).collect()))
+}
