@@ -95,11 +95,10 @@ async fn no_planted_value_shows_in_traffic_logs_errors_or_metrics() {
     let traffic = wiretap.heard();
     let holds =
         |haystack: &[u8], needle: &[u8]| haystack.windows(needle.len()).any(|window| window == needle);
-    // Fingerprints may cross, in the roster, and IDs in errors. Finding one shows that the search would find a value.
+    // Fingerprints may cross, in the roster, and a file's name in an error. Finding them shows that the
+    // search would find a value.
     assert!(holds(&traffic, &consortium.world.customer(0).key().0[..8]));
-    assert!(
-        [&traffic, &said, logs.as_bytes()].iter().all(|place| holds(place, twice.to_string().as_bytes()))
-    );
+    assert!([&traffic, &said, logs.as_bytes()].iter().all(|place| holds(place, b"payroll.parquet")));
     for (name, place) in [
         ("traffic", &traffic[..]),
         ("output", &said),
