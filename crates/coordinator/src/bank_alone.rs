@@ -17,6 +17,9 @@ use tokio::sync::Mutex;
 
 use super::{Hub, held_out::Sample, labels::Pinned};
 
+/// At the towers' own pace a small table is not learned in full, which would flatter the consortium.
+const PACE: f32 = 4.0;
+
 /// Each held-out customer's risk. It is empty if they could not be worked out.
 pub type Risks = Arc<BTreeMap<Row, f32>>;
 
@@ -73,7 +76,7 @@ fn risks(
 
     let keys: Vec<_> = trained.rows.iter().map(|&row| customers.key(row).prefix()).collect();
     let labels: Vec<_> = trained.labels.iter().copied().flatten().collect();
-    let tower = LoneTower::fit(preprocessing.inputs(), &keys, &labels, Epsilon::Off, |at, out| {
+    let tower = LoneTower::fit(preprocessing.inputs(), &keys, &labels, Epsilon::Off, PACE, |at, out| {
         decode(taught[at], out)
     });
     let scores = |cells: &[&Vec<u8>]| tower.scores(cells.len(), |at, out| decode(cells[at], out));

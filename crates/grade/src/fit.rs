@@ -156,7 +156,7 @@ fn learn(
         let kept: Vec<_> = (0..rows.len()).filter(|row| Some(row % FOLDS) != fold).collect();
         let (customers, labels): (Vec<_>, Vec<_>) =
             kept.iter().map(|&row| (customers[row], labels[row])).unzip();
-        LoneTower::fit(preprocessing.inputs(), &customers, &labels, epsilon, |at, out| {
+        LoneTower::fit(preprocessing.inputs(), &customers, &labels, epsilon, 1.0, |at, out| {
             decode(rows[kept[at]], out)
         })
     };

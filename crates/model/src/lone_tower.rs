@@ -22,7 +22,8 @@ pub struct LoneTower(Network);
 
 impl LoneTower {
     /// `labels` already carry the noise of `epsilon`, and the tower learns the risk behind them.
-    /// `customers` is as for a [`Schedule`], and `fill(row, out)` writes the inputs of one row.
+    /// `customers` is as for a [`Schedule`], `pace` multiplies the usual learning rate, and `fill(row, out)`
+    /// writes the inputs of one row.
     ///
     /// # Panics
     /// If there are no labels.
@@ -31,6 +32,7 @@ impl LoneTower {
         customers: &[u64],
         labels: &[bool],
         epsilon: Epsilon,
+        pace: f32,
         fill: impl Fn(usize, &mut [Input]) + Sync,
     ) -> Self {
         let (noise, shape) = (Noise::of(epsilon), shape(inputs));
@@ -39,7 +41,7 @@ impl LoneTower {
 
         let mut network = Network::seeded(shape, [SeededRng::new(0, "lone tower")]);
         network.weights[shape.ranges().output_weight].fill(0.0);
-        let mut learner = Learner::new(network, LearningRates::of_lone_tower(&plan, inputs));
+        let mut learner = Learner::new(network, LearningRates::of_lone_tower(&plan, inputs, pace));
         let mut schedule = Schedule::new(&plan, 0, customers.iter().copied());
         for step in (0..plan.steps).map(|step| schedule.positions(Step(step))) {
             let (network, rounded) = (&learner.network, Rounded::of(learner.network.hidden_weight()));

@@ -57,9 +57,14 @@ impl LearningRates {
 
     /// A tower that drops its weak inputs predicts as well on its own, but adds less to the other members' data.
     /// `journal/grading.md` has the measurements.
-    pub fn of_lone_tower(plan: &Plan, inputs: usize) -> Self {
+    pub fn of_lone_tower(plan: &Plan, inputs: usize, pace: f32) -> Self {
         let usual = Self::of_towers(plan, inputs);
-        Self { input_decay: usual.input_decay / 2.0, selection: 0.0, ..usual }
+        Self {
+            peak_rate: pace * usual.peak_rate,
+            input_decay: usual.input_decay / 2.0,
+            selection: 0.0,
+            ..usual
+        }
     }
 
     pub fn of_heads(plan: &Plan) -> Self {
