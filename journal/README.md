@@ -11,6 +11,8 @@ early model in PyTorch, whose figures are marked as such.
 - [Offers](offers.md): a decision for every flagged answer, and what each policy earns with and without a liar.
 - [A report in a lender's language](lenders-report.md): actions, profit and the worst liar at any cut-off, and rates by group.
 - [Learning defaults](learning-defaults.md) that suit any size of table, with no early stopping.
+- [Monotone heads](monotone-heads.md): more money never lowers a risk, small tables get real probabilities, and drivers agree with reasons.
+- [Steady nights](steady-nights.md): an order of rows that a few new labels do not disturb.
 - [Embedding precision](embedding-precision.md): one byte a value cost nothing that we could measure.
 - [Disclosure](disclosure.md): one rounded score a tower, so that embeddings do not give the columns away.
 - [The matrix kernel](matrix-kernel.md): our own, so that every processor gives the same bits.

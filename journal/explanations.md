@@ -10,7 +10,7 @@ bystander correlated with the strongest cause. Two members share an interaction.
 Shapley values over embeddings need an "average" embedding, which a version does not hold, and 32 passes through the heads. But the panels
 already are the model with and without each member, so we fit a sum to them. Their lean is taken off first: it nearly cancels among ten
 panels, but not among the four of a degraded answer. The drivers correlated 0.93 with the planted effects. The first was the right member
-80% of the time, among five equally strong. We did not measure Shapley values.
+80% of the time, among five equally strong. We did not measure Shapley values. [The drivers have since changed](monotone-heads.md#drivers-that-agree-with-the-reasons).
 
 ## Columns
 

@@ -27,8 +27,7 @@ question. So under gates, a run whose candidate changes after it has been number
 risk is unprotected and leans on the bank. Retraining without each member would take five more runs. So the member is muted, under the same rule: on a synthetic
 world that gives the bank .022 and the others .010 to .012.
 
-**The bank alone** is a head over its embeddings. On Taiwan it gave .734, where boosted trees on its columns gave .744, and the served risk .725.
-The page says which way the estimate errs, and says so plainly when the bank alone ranks better.
+**The bank alone** was a head over its embeddings, and [is now a model of its own](lenders-report.md). On Taiwan the head gave .734, where boosted trees on its columns gave .744, and the served risk .725.
 
 **Checked.** `audit/report.py` recomputed 122 of a report's figures from a gateway's answers, with scikit-learn, SciPy and pandas. None differed by more than 3e-16.
 Members' values and the bank alone cannot be had from answers, and are not among them.

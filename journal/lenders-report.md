@@ -20,5 +20,18 @@ The old curves could mislead, since training then depended on the cut-off. It no
 **What the curves showed at once.** The policies are usually compared at one cut-off, where `offer` earns far more than `strict`: 4.35 against 3.72 for each 100 asked, on the demo's data at 0.12. But `strict` at a cut-off
 near 0.22 earned about as much as `offer` at its best. A liar can sell more at that cut-off too, and we have not compared the two at equal risk.
 
-**What is missing.** "The bank alone" is still a head over the bank's embeddings, and not a model of its raw columns, because the coordinator has the labels but no features.
-So the page tends to overstate what the consortium adds, and says so. `bench/offers.py` has the comparison with a real model.
+**The bank alone** was at first a head over the bank's embeddings, whose towers had met only noisy labels, so the page flattered the consortium. Now the coordinator trains one tower on the bank's
+own file and the true labels, while the members ingest. These are AUCs on real clusters at ε = 1, with a quarter held out, and have a standard error of .007:
+
+| | served | the head over embeddings | the bank's own tower | LightGBM on the bank's columns, over four other folds |
+|---|---|---|---|---|
+| `synth`, 100,000 × 200 | .779 | .739 | .751 | .748 |
+| `synth`, 100,000 × 25 | .753 | .679 | .686 | .682 |
+| Taiwan | .747 | .748 | .753 | .765 |
+
+On 3,000 of Taiwan's rows the tower proved undertrained, so it now learns four times as fast as in that table. In one process, over four folds, that took it from .739 to .753 there, and from .759 to .761 on all of
+Taiwan, and cost .003 on 5,000 rows of `synth`. Boosted trees still do a little better on Taiwan. We did not have the bank's trainer fit it, because a trainer never sees a label.
+
+**Discounted bad news.** On `synth`, 100,000 × 200, `offer` gave 21 of 5,093 held-out customers a full approval that the bench would have declined on one member's word, and five of them defaulted. It gave 147 a limited one, and 8.8% of those defaulted.
+
+`bench/offers.py` compares the profits with those of boosted trees.
