@@ -91,8 +91,9 @@ pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError>
     if leader.hub.charter().privacy.label_epsilon == Epsilon::Off {
         return Err(RunError::LabelsNotNoisy);
     }
-    let Pinned { customers, labelled, labels, .. } = pin(leader, run).await?;
+    let pinned = pin(leader, run).await?;
     let file = blocking(move || {
+        let (Pinned { labelled, labels, .. }, (_, customers)) = (&pinned, pinned.training());
         let positions = Vec::from_iter(0..labelled.count() as u32);
         customers.to_labels_file(&labelled.rows(&positions), &labels.noisy(&positions))
     });

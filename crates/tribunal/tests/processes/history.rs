@@ -1,6 +1,6 @@
 //! Training on the past, and scoring the present.
 
-use std::fs;
+use std::{collections::HashMap, fs};
 
 use client::Status;
 use control::{operator::Published, reports::Report};
@@ -58,6 +58,15 @@ async fn a_history_makes_the_report_true_and_only_todays_customers_are_scored() 
     assert!(!page(&consortium).await.contains("There is no history"));
     let has_left = consortium.client().score_all(&[consortium.world.customer(0)], false).await.unwrap();
     assert_eq!(has_left[0].status, Status::Refused);
+
+    // A grader's labels are the history's too. At this ε, 2% of them are flipped.
+    let (exported, world) = (consortium.cluster.dir.join("labels.parquet"), &consortium.world);
+    success(consortium.command(&["export", "labels", "--out", text(&exported)]).await);
+    let truth: HashMap<_, _> =
+        (0..world.roster().end).map(|at| (world.customer(at), world.defaults(at))).collect();
+    let (customers, labels) = data::Source::at(&exported).unwrap().labels().unwrap();
+    let flipped = customers.iter().zip(&labels).filter(|&(id, &label)| label != Some(truth[&id])).count();
+    assert!(flipped * 30 < labels.len(), "{flipped} of {}", labels.len());
 
     // Today's rows reach the answers and the drift, and neither the weights nor the AUC.
     let (file, world) = (consortium.file("telecom"), &consortium.world);
