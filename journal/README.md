@@ -24,6 +24,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Receipts](receipts.md), and what a member checks before it signs.
 - [Label privacy](label-privacy.md): how to measure what gradients give away.
 - [Label coins](label-coins.md): why they are random, and how a bank that has lost its history still counts them.
+- [Grading](grading.md): a bound on what the bank learns that holds whatever it does, and the options that we rejected.
 - [The disclosure meter](disclosure-meter.md): why it was built, how a bank beat it, and the report that is left.
 - [Retries](retries.md): true labels read from a digest, and the space and time that a member could waste.
 - [The attack lab](attacks.md): one catalogue, run in one process and on a cluster.
