@@ -66,7 +66,7 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
     let scores = grader.scores(&cells);
     grader.bands = Bands::around(scores.iter().flatten().copied(), BAND_WIDTH);
     let limit = settings.max_exposure.unwrap_or(1.0);
-    let exposure = loop {
+    let (exposure, is_silent) = loop {
         let grades: Vec<_> = scores.iter().map(|&score| Some(grader.bands.grade(score?))).collect();
         let exposure = grader.preprocessing.exposure(&cells, &Vec::from_iter(known.iter().zip(&grades)));
         let exposure: BTreeMap<_, _> =
@@ -77,14 +77,13 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
                 "the earlier graders alone expose `{column}` at {exposure:.2}, and no new one can take that back; raise the limit"
             ),
             Some(_) => grader.bands.width *= WIDENING,
-            None => {
-                warnings.extend(is_silent.then(|| ONE_GRADE.into()));
-                break exposure;
-            }
+            None => break (exposure, is_silent),
         }
     };
+    warnings.extend(is_silent.then(|| ONE_GRADE.into()));
     let findings = Findings {
-        auc: lesson.auc(grader.bands.width),
+        // The folds' towers differ a little from this one, so a few of their rows may still leave the middle band.
+        auc: if is_silent { 0.5 } else { lesson.auc(grader.bands.width) },
         auc_without_limit: lesson.auc(BAND_WIDTH),
         exposure,
         band_width: grader.bands.width,

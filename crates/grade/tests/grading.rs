@@ -165,6 +165,16 @@ fn a_limit_holds_over_all_graders_together_and_its_cost_is_shown() {
 }
 
 #[test]
+fn a_limit_that_only_one_grade_can_meet_is_said_to_cost_everything() {
+    let member = Member::new();
+    let only_regions = member.table().without(|column| column != "region");
+    let labels = member.labels(|it| it.defaults || it.region == "west");
+    let (_, findings) =
+        grade::fit(only_regions, &labels, &Settings { max_exposure: Some(0.1), ..PLAIN }).unwrap();
+    assert!(findings.auc == 0.5 && findings.warnings[0].contains("the same grade"), "{findings:?}");
+}
+
+#[test]
 fn neither_a_banned_column_nor_the_order_of_rows_changes_a_grader() {
     let (member, mut charter) = (Member::new(), Charter::new(Vec::new(), "bank", 0));
     charter.banned_columns = vec!["LATE".into()];
