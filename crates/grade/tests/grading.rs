@@ -167,7 +167,7 @@ fn a_limit_holds_over_all_graders_together_and_its_cost_is_shown() {
 #[test]
 fn a_limit_that_only_one_grade_can_meet_is_said_to_cost_everything() {
     let member = Member::new();
-    let only_regions = member.table().without(|column| column != "region");
+    let only_regions = member.table().without(|column| ["late", "income", "height"].contains(&column));
     let labels = member.labels(|it| it.defaults || it.region == "west");
     let (_, findings) =
         grade::fit(only_regions, &labels, &Settings { max_exposure: Some(0.1), ..PLAIN }).unwrap();
