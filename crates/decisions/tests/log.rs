@@ -12,7 +12,9 @@ use std::{
 use charter::{Digest, MemberId, MemberSet, Version};
 use chrono::DateTime;
 use cluster::store::{Store, StoreConfig};
-use decisions::{Counts, Decision, Log, Loss, Origin, Search, Settings, Stream, Unavailable, Witnessed};
+use decisions::{
+    Counts, Decision, Log, Loss, Origin, Search, Settings, Stream, Unavailable, Witnessed, recent,
+};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -420,4 +422,26 @@ async fn files_wait_for_the_store_and_a_damaged_or_unreadable_one_holds_up_no_ot
     fs::rename(site.path("aside"), &waiting[0]).unwrap();
     site.recover().await;
     assert_eq!(site.logged().await, (vec![0, 1, 4, 5], vec![(2, Some(4), Loss::Missing)]));
+}
+
+#[tokio::test]
+async fn a_sample_of_recent_applications_is_evenly_spread_and_keeps_their_fields() {
+    let site = Site::new();
+    let log = site.start(&[0..5, 5..7, 7..11]).await;
+    let loan = Decision { application: vec![("amount", 900.0)], ..decision("11") };
+    log.record([loan, Decision { token: "operator", ..decision("12") }].into_iter()).await.unwrap();
+    stop(log).await;
+
+    let sample = async |days_later: u64, most| {
+        let unix_ms = MIDNIGHT_US as u64 / 1000 + days_later * 86_400_000;
+        recent::sample(&site.store, (unix_ms, 7), most).await.unwrap()
+    };
+    let all = sample(6, 100).await;
+    assert_eq!(
+        (all.len(), &all[0].fields[..], &all[11].fields[..]),
+        (12, &[][..], &[("amount".into(), 900.0)][..])
+    );
+    let thinned: Vec<_> = sample(0, 5).await.iter().map(|it| it.customer.to_string()).collect();
+    assert_eq!(thinned, ["0", "3", "6", "9"]);
+    assert_eq!(sample(7, 100).await, []);
 }
