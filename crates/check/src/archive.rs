@@ -28,7 +28,7 @@ pub struct Reference {
 impl Reference {
     /// One for each panel, if the customer is on the roster.
     pub fn risks(&self, customer: CustomerId, application: FieldValues) -> Option<Vec<f32>> {
-        Some(self.bundle.heads.risks_with(&self.embeddings(customer)?, application.of(&self.charter), 1))
+        Some(self.bundle.heads.risks(&self.embeddings(customer)?, application.of(&self.charter), 1))
     }
 
     /// The alerts that were published with the version, and those that the application draws, in the order in which an answer lists them.

@@ -45,7 +45,7 @@ fn main() {
     let mut risks = vec![0.0; layout.panels().len()];
     time("heads, one customer", rows, || {
         for embedding in embeddings.chunks(layout.embedding_bytes(MemberId(1))) {
-            heads.customer_risks(&[embedding; 5], black_box(&mut risks));
+            heads.customer_risks(&[embedding; 5], &[], black_box(&mut risks));
         }
     });
     let fields = ["amount", "term"].map(String::from);
@@ -61,7 +61,7 @@ fn main() {
     time("the same, two fields", rows, || {
         for (embedding, terms) in embeddings.chunks(layout.embedding_bytes(MemberId(1))).zip(values.chunks(2))
         {
-            heads.customer_risks_with(&[embedding; 5], terms, black_box(&mut risks));
+            heads.customer_risks(&[embedding; 5], terms, black_box(&mut risks));
         }
     });
     println!(

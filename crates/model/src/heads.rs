@@ -3,8 +3,8 @@
 //! Embeddings come as one slice for each member. Every function here panics if a slice is not
 //! [`Layout::embedding_bytes`] for each row, so check what arrives from the network first.
 //!
-//! Where the charter names application fields, the refit gives every head an input for each. The methods
-//! whose names end in `_with` take their values, and the others answer for the median loan.
+//! Where the charter names application fields, the refit gives every head an input for each. An `application`
+//! has a value for each, or NaN, which is read as the median. An empty one stands for the median loan.
 
 use std::ops::Range;
 
@@ -121,12 +121,7 @@ impl Heads {
 
     /// Writes each panel's probability of default for one customer, with the bench's last. It allocates
     /// nothing, and gives the same bits as [`Self::risks`].
-    pub fn customer_risks(&self, embeddings: &[&[u8]], risks: &mut [f32]) {
-        self.customer_risks_with(embeddings, &[], risks);
-    }
-
-    /// `application` has a value for each field, or NaN, which is read as the median.
-    pub fn customer_risks_with(&self, embeddings: &[&[u8]], application: &[f64], risks: &mut [f32]) {
+    pub fn customer_risks(&self, embeddings: &[&[u8]], application: &[f64], risks: &mut [f32]) {
         self.score_lanes(embeddings, &self.fields.inputs(application), risks);
         risks.iter_mut().for_each(|score| *score = sigmoid(*score));
     }
@@ -158,14 +153,9 @@ impl Heads {
         &self.own_heads[member.index()]
     }
 
-    /// Each panel's probability of default, row by row.
-    pub fn risks(&self, embeddings: &[&[u8]], rows: usize) -> Vec<f32> {
-        self.risks_with(embeddings, &[], rows)
-    }
-
-    /// `applications` has each row's values, end to end.
-    pub fn risks_with(&self, embeddings: &[&[u8]], applications: &[f64], rows: usize) -> Vec<f32> {
-        self.scores_with(embeddings, applications, rows).into_iter().map(sigmoid).collect()
+    /// Each panel's probability of default, row by row. `applications` has each row's values, end to end.
+    pub fn risks(&self, embeddings: &[&[u8]], applications: &[f64], rows: usize) -> Vec<f32> {
+        self.scores(embeddings, applications, rows).into_iter().map(sigmoid).collect()
     }
 
     /// Each panel's log-odds for one customer, if `value` gives what lies at each place in each member's embedding.
@@ -176,11 +166,7 @@ impl Heads {
     }
 
     /// Each panel's log-odds of default, row by row.
-    pub(crate) fn scores(&self, embeddings: &[&[u8]], rows: usize) -> Vec<f32> {
-        self.scores_with(embeddings, &[], rows)
-    }
-
-    fn scores_with(&self, embeddings: &[&[u8]], applications: &[f64], rows: usize) -> Vec<f32> {
+    fn scores(&self, embeddings: &[&[u8]], applications: &[f64], rows: usize) -> Vec<f32> {
         let fields = if applications.is_empty() { 0 } else { self.fields.len() };
         assert_eq!(applications.len(), rows * fields);
         let (layout, mut scores) = (&self.layout, vec![0.0; rows * self.networks.len()]);
@@ -415,7 +401,9 @@ impl HeadTraining {
                 .members()
                 .iter()
                 .map(|member| {
-                    slopes::measure(&self.layout, member, |embeddings, rows| heads.scores(embeddings, rows))
+                    slopes::measure(&self.layout, member, |embeddings, rows| {
+                        heads.scores(embeddings, &[], rows)
+                    })
                 })
                 .collect(),
             ..heads

@@ -63,7 +63,7 @@ impl Recipe {
     pub fn apply(&self, heads: &Heads, case: &Case, explain: bool) -> Option<Ruling> {
         let Case { embeddings, fields, missing, recently_present, .. } = *case;
         let risks = &mut [0.0; MAX_RISKS][..self.risk_count];
-        heads.customer_risks_with(embeddings, fields, risks);
+        heads.customer_risks(embeddings, fields, risks);
         let alerts = heads.alerts_with(case.alerts, fields);
         let verdict = self.rule.judge(missing, alerts, risks)?;
         let explanation = explain.then(|| {

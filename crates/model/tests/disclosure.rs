@@ -147,7 +147,7 @@ fn bytes_between_the_levels_achieve_nothing_that_the_levels_would_not() {
         let serve = |tables: Vec<Vec<u8>>| {
             let heads = Heads::seeded(&layout, 1)
                 .refit(model::Outcomes::without_fields(&customers, &slices(&tables), &labels), 1);
-            heads.risks(&slices(&tables), customers.len())
+            heads.risks(&slices(&tables), &[], customers.len())
         };
         assert!(serve(arbitrary(&layout)) == serve(on(layout.sealed_levels(TELECOM))));
     }

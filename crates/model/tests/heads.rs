@@ -85,7 +85,7 @@ impl World {
 
 fn risks(heads: &Heads, said: &[&[u8]], terms: &[f64]) -> [f32; PANELS] {
     let mut risks = [0.0; PANELS];
-    heads.customer_risks_with(said, terms, &mut risks);
+    heads.customer_risks(said, terms, &mut risks);
     risks
 }
 

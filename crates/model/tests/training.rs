@@ -155,7 +155,7 @@ impl<'a> Run<'a> {
     /// For each panel, its risk for every row.
     fn risks(&self, heads: &Heads) -> Vec<Vec<f32>> {
         let embeddings = self.embeddings();
-        let risks = heads.risks(&slices(&embeddings), self.world.plan.rows);
+        let risks = heads.risks(&slices(&embeddings), &[], self.world.plan.rows);
         let panels = self.world.layout.panels().len();
         (0..panels).map(|panel| risks.iter().copied().skip(panel).step_by(panels).collect()).collect()
     }
@@ -278,12 +278,12 @@ fn a_row_scores_the_same_alone_and_whatever_the_members_that_its_panel_lacks_say
                 assert_eq!(alone[..], all[row as usize * alone.len()..][..alone.len()]);
             }
             let mut risks = [0.0; 11];
-            heads.customer_risks(&slices(&alone), &mut risks);
+            heads.customer_risks(&slices(&alone), &[], &mut risks);
             assert!(risks.into_iter().eq(together.iter().map(|panel| panel[row as usize])));
             let (mut sent, lie) = (slices(&alone), vec![127; alone[liar.index()].len()]);
             sent[liar.index()] = &lie;
             for ((risk, panel), together) in
-                heads.risks(&sent, 1).into_iter().zip(world.layout.panels()).zip(&together)
+                heads.risks(&sent, &[], 1).into_iter().zip(world.layout.panels()).zip(&together)
             {
                 assert_eq!(risk != together[row as usize], panel.contains(liar));
             }

@@ -120,7 +120,7 @@ impl Evidence<'_> {
         if let Some((member, average)) = &average {
             embeddings[member.index()] = average;
         }
-        self.heads.risks_with(&embeddings, &self.applications, rows)
+        self.heads.risks(&embeddings, &self.applications, rows)
     }
 
     fn verdicts(&self, risks: &[f32]) -> Vec<Verdict> {

@@ -69,7 +69,7 @@ async fn contributions_are_the_values_that_answers_are_made_from() {
         let held: Vec<Vec<u8>> =
             tables.iter().map(|table| table.columns()[1..].iter().map(byte).collect()).collect();
         let mut risks = [0.0; 11];
-        heads.customer_risks(&held.iter().map(Vec::as_slice).collect::<Vec<_>>(), &mut risks);
+        heads.customer_risks(&held.iter().map(Vec::as_slice).collect::<Vec<_>>(), &[], &mut risks);
         assert!(
             answer.panels.iter().flatten().map(|panel| panel.risk).eq(risks.map(f64::from)),
             "{answer:?}"

@@ -144,7 +144,7 @@ impl<'a> Trained<'a> {
     /// Each panel's risk, row by row.
     pub fn risks(&self, said: &[Sheet]) -> Vec<f32> {
         let embeddings: Vec<_> = said.iter().map(|sheet| &sheet.bytes[..]).collect();
-        self.heads.risks(&embeddings, said[0].rows())
+        self.heads.risks(&embeddings, &[], said[0].rows())
     }
 
     /// The answers about some rows, if one member has sealed `forged` and one may be missing.
