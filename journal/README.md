@@ -8,6 +8,7 @@ early model in PyTorch, whose figures are marked as such.
 ## The model
 - [Ten panels](ten-panels.md): the top layer, and the ones it beat.
 - [The frontier](frontier.md): accuracy against referrals, and two dials that we built and then removed.
+- [Monitoring](monitoring.md): what counts as an application, and where a version's baseline is kept.
 - [Offers](offers.md): a decision for every flagged answer, and what each policy earns with and without a liar.
 - [A report in a lender's language](lenders-report.md): actions, profit and the worst liar at any cut-off, and rates by group.
 - [Learning defaults](learning-defaults.md) that suit any size of table, with no early stopping.
@@ -20,7 +21,7 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Defences
 - [Seals](seals.md): how much of the Merkle tree a gateway keeps.
-- [Alerts](alerts.md): why they look for leaps between versions, and no longer for copies.
+- [Alerts](alerts.md): why they look for leaps between versions, through a head for each member alone, and why they end.
 - [Receipts](receipts.md), and what a member checks before it signs.
 - [Label privacy](label-privacy.md): how to measure what gradients give away.
 - [Label coins](label-coins.md): why they are random, and how a bank that has lost its history still counts them.
