@@ -1,7 +1,7 @@
 //! What the leader is waiting for, so that a run never hangs without saying so.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
@@ -37,6 +37,8 @@ struct State {
     lapses: BTreeMap<MemberId, Lapse>,
     /// About the longest that each member's last ten pings have taken.
     round_trips: BTreeMap<MemberId, Duration>,
+    /// The members that are being sent a large input, which their pings queue behind.
+    supplied: BTreeSet<MemberId>,
     refusal: Option<String>,
 }
 
@@ -89,6 +91,23 @@ impl Progress {
 
     pub fn round_trip(&self, member: MemberId) -> Duration {
         self.state().round_trips.get(&member).copied().unwrap_or_default()
+    }
+
+    /// Flow control lets a piece of an input go only as the member takes in earlier ones, so each shows that it is there.
+    pub fn note_piece_sent(&self, member: MemberId) {
+        let mut state = self.state();
+        state.lapses.insert(member, Lapse::after(HEARD_LATELY));
+        state.supplied.insert(member);
+    }
+
+    pub fn end_supply(&self, member: MemberId) {
+        self.state().supplied.remove(&member);
+    }
+
+    pub fn is_taking_an_input(&self, member: MemberId) -> bool {
+        let state = self.state();
+        state.supplied.contains(&member)
+            && state.lapses.get(&member).is_some_and(|lapse| lapse.at > clock::now())
     }
 
     pub fn has_heard_everyone(&self) -> bool {

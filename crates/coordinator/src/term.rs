@@ -17,7 +17,7 @@ use control::{
     clock,
     reports::{self, Report},
 };
-use futures::{future::join_all, stream};
+use futures::{StreamExt, future::join_all, stream};
 use model::{Applications, Heads, Layout, Outcomes, Plan};
 use tracing::Instrument;
 
@@ -215,13 +215,17 @@ impl Attempt<'_> {
             chain_json: wire::json(&self.leader.record().chain),
             inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
         };
-        let begin = self.trainers.each(async |_, mut trainer| {
+        let begin = self.trainers.each(async |member, mut trainer| {
             let wire::BeginReply { lacking, signed, draw_note } =
                 trainer.begin(request.clone()).await?.into_inner();
             for (_, input) in inputs.iter().filter(|&&(digest, _)| lacking.contains(&wire::bytes(digest))) {
                 let pieces = wire::chunks(input.clone()).map(move |data| wire::SupplyRequest { term, data });
-                trainer.supply(stream::iter(pieces.collect::<Vec<_>>())).await?;
+                let progress = self.leader.progress.clone();
+                let pieces = stream::iter(pieces.collect::<Vec<_>>())
+                    .inspect(move |_| progress.note_piece_sent(member));
+                trainer.supply(pieces).await?;
             }
+            self.leader.progress.end_supply(member);
             Ok((Version(signed), draws::genuine_note(&self.leader.hub.secret, &draw_note)))
         });
         let (mut signed, notes): (Vec<_>, Vec<_>) = begin.await?.into_iter().unzip();

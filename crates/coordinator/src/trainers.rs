@@ -199,7 +199,11 @@ async fn watch(
     loop {
         let mut answer =
             pin!(leader.progress.hear(member, ping(client.clone(), leader.record().chain.clone())));
-        let is_busy = match timeout(SILENT, &mut answer).await {
+        let mut prompt = timeout(SILENT, &mut answer).await;
+        while prompt.is_err() && leader.progress.is_taking_an_input(member) {
+            prompt = timeout(SILENT, &mut answer).await;
+        }
+        let is_busy = match prompt {
             Ok(answer) => answer?,
             Err(_) => {
                 let _hold = silence(leader, member);
