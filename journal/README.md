@@ -37,6 +37,7 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Data
 - [Ingest](ingest.md): from a file in any order to a byte a cell, in bounded memory.
+- [A shorter night](a-shorter-night.md): reading before there is a roster, and decoding each file once.
 - [Customer IDs](customer-ids.md): any string in 16 bytes, so that not even a chosen pair collides.
 - [The synthetic world](synthetic-world.md): hard enough not to flatter the model.
 - [Broken data](broken-data.md): comparing each file with the last, accepting a change once, and keeping the roster out of it.

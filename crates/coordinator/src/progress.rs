@@ -7,7 +7,7 @@ use std::{
 };
 
 use charter::{Charter, MemberId, MemberSet, Step};
-use commit::{Moment, Record};
+use commit::{Moment, Record, Run};
 use control::{
     clock,
     ledger::keys::{Pause, Pulse, Reach},
@@ -155,7 +155,7 @@ impl Progress {
             run: record.last_run(),
             step: state.step,
             working: state.working,
-            resuming: state.resuming,
+            resuming_at: record.active_run().filter(|_| state.resuming).map(Run::committed_step),
             pause: state.held().or_else(|| state.unheard(self.bank).filter(|_| needs_trainers)),
             reach,
             refusal: state.refusal.clone(),

@@ -51,7 +51,7 @@ pub async fn work(
     if run.charter != leader.hub.charter().digest() {
         return Err(RunError::CharterChanged(run.id));
     }
-    leader.progress.set_resuming(run.stage() > Stage::Ingest);
+    leader.progress.set_resuming(run.stage() > Stage::Ingest && !run.is_approved());
     let began = Instant::now();
     let task = match run.job {
         _ if run.is_approved() => Task::Sign,

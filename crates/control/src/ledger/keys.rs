@@ -32,8 +32,8 @@ pub struct Pulse {
     pub step: Step,
     /// The members that have yet to finish what they were last asked.
     pub working: MemberSet,
-    /// A new term has begun in the middle of the run, and the members are loading their tables again.
-    pub resuming: bool,
+    /// The committed step, if a new term has begun in the middle of the run and the members are loading their tables again.
+    pub resuming_at: Option<Step>,
     pub pause: Option<Pause>,
     /// Measured during a pause.
     pub reach: Option<Reach>,

@@ -153,7 +153,9 @@ impl Operator {
                     training.paused_since_unix_ms = Some(pause.since_unix_ms);
                     (State::Paused, Some(pause.reason))
                 }
-                (.., None) => (State::Running, pulse.resuming.then(|| RESUMING.into())),
+                (.., None) => {
+                    (State::Running, (pulse.resuming_at == Some(committed_step)).then(|| RESUMING.into()))
+                }
             };
         if seen.active().is_some() && Some(pulse.run) == latest {
             training.step = pulse.step;

@@ -1,0 +1,50 @@
+# A shorter night
+
+## Problem
+
+At 40 million customers and 2,000 features a night took 612 s, of which the ingest was 404. Members waited 73 s for the coordinator's work on the roster and the labels. Then each read its file three times:
+the IDs, every cell to fit the bins on 32,768 rows, and every cell again to bin it. With only 200 features it still took 8 minutes, so much of the cost was for each row.
+
+## What changed
+
+- **Reading needs no roster.** Every roster is in the order of its customers' keys. So a member sorts its rows by key, and meets the roster only when it writes its shards.
+  That lets it start as soon as the run does, turns a random look-up for each row into a merge, and finds duplicate IDs in the same sort.
+- **The fit decodes only the sampled rows.** Parquet's pages are still decompressed. CSV is still read whole, since any cell can show that a column does not hold numbers. The streamed generator
+  makes only the sampled rows, which is a larger saving than a real file gets.
+- **A number's bin comes from a table of its leading bits**, and then from one or two steps of bisection where there were eight. The common types are widened without Arrow's cast.
+- The coordinator tosses coins on all its threads, and stores the roster while it draws the labels.
+
+| not built | why |
+|---|---|
+| Fit on the first rows, or on a few row groups | The model would depend on the order of the file. |
+| Bin under the served version's bins while fitting new ones | It saves a pass only if the data has not changed. |
+| Send the roster first and the labels later | Members would still wait for the roster, and the fit would gain nothing. |
+
+## Figures
+
+    tribunal synth --out data --customers 8000000 --features 200
+    bench/night.sh data
+
+The whole consortium ran on one machine of 32 cores that ran nothing else, with 4 threads a node. The builds took turns, three times each. Both gave the same model digests. The changes were not timed one by one.
+
+| seconds | `3eebdff` | `7873169` |
+|---|---|---|
+| Parquet, 8 million × 200: ingest | 12.1, 14.5, 14.8 | 6.6, 6.9, 6.6 |
+| the whole night | 34.7, 42.6, 42.3 | 34.1, 31.8, 30.7 |
+| streamed, 2 million × 2,000: ingest | 24.0, 21.9, 21.8 | 12.3, 12.7, 12.9 |
+| the whole night | 47.5, 46.9, 45.7 | 37.8, 39.2, 39.2 |
+
+On the streamed world, training took about a second longer in every run of the new build. We did not find out why. A trainer now holds 40 bytes for each row while it reads.
+
+## Pauses that were not
+
+`status` called a member late once it took three times as long as the others, which any member does beside one with a single column. A trainer now says in each ping whether it is working through its rows.
+Our first version said so whenever a call was open. An existing test then showed a member whose store hung as `running` for a minute, and named it for the time. A liar can still claim to be at work, but only until its quota of time runs out.
+
+At full size, pings also queued behind the roster on its way to each member. A piece of it that the member takes in now counts as an answer.
+
+After a fault, every member loads and checks its table before the next step. That is not much quicker than it was, but `status` now says that the run is resuming.
+
+## Wrong guesses
+
+We took the hottest symbol of the trainer's profile that was not a matrix product for the bisection. It was as hot after the bisection had gone.
