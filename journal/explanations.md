@@ -1,6 +1,6 @@
 # Explaining a decision
 
-    python bench/reasons.py target/release/tribunal SEED
+The figures come from `bench/reasons.py`, which read the stores as they were laid out in `9cd4707`, and runs only there.
 
 300,000 customers, 40 columns a member, ε = 1. Each member has three linear causes, a U-shaped one, a category, a null that matters, and a
 bystander correlated with the strongest cause. Two members share an interaction. Figures are for 300 declined customers, as means of three seeds.

@@ -14,6 +14,7 @@ mod labelled;
 mod loan_terms;
 mod preprocessing;
 mod profile;
+pub mod reasons;
 mod record;
 mod roster;
 mod source;

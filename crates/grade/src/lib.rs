@@ -14,4 +14,4 @@ mod sample;
 
 pub use fit::{Findings, Settings, fit};
 pub use grader::Grader;
-pub use reasons::{Notice, Reason};
+pub use reasons::Notice;

@@ -1,12 +1,14 @@
 //! Reasons for an adverse-action notice, in terms of the raw columns.
 //!
 //! The cluster can only say how much a member's grade counted against a customer. This says which columns
-//! made that grade high. As with `tribunal reasons`, a column's effect is how far the score would fall if the
-//! customer had, in that column alone, what their peers have.
+//! made that grade high.
 
 use anyhow::{Context, Result};
 use charter::CustomerId;
-use data::{MISSING, Record, Source};
+use data::{
+    Record, Source,
+    reasons::{PEERS, Reason, principal},
+};
 use serde::Serialize;
 
 use crate::{
@@ -14,11 +16,6 @@ use crate::{
     grader::{Grade, has_record},
     sample,
 };
-
-const REASONS: usize = 4;
-const PEERS: usize = 256;
-/// Anything less is printed as +0.00, and is no reason to give a customer.
-const NEGLIGIBLE_LOG_ODDS: f32 = 0.005;
 
 #[derive(Debug, Serialize)]
 pub struct Notice {
@@ -29,49 +26,27 @@ pub struct Notice {
     pub reasons: Vec<Reason>,
     /// Every column's effect, for grouping them into reason codes.
     #[serde(skip)]
-    pub effects: Vec<(String, f32)>,
-}
-
-#[derive(Debug, Serialize)]
-pub struct Reason {
-    pub column: String,
-    pub value: String,
-    /// By the grader's own tower, which knows no other member's data.
-    pub log_odds: f32,
+    pub effects: Vec<Reason>,
 }
 
 impl Grader {
     pub fn notices(&self, table: &Source, customers: &[CustomerId]) -> Result<Vec<Notice>> {
         let records = Record::find(table, &self.preprocessing, customers)?;
         let (peers, _) = sample::cells(table, &self.preprocessing, &table.sample(PEERS)?)?;
-        let peers: Vec<_> = peers.chunks(self.width()).filter(|peer| has_record(peer)).collect();
+        let peers: Vec<_> =
+            peers.chunks(self.width()).filter(|peer| has_record(peer)).map(<[u8]>::to_vec).collect();
+        // By the grader's own tower, which knows no other member's data.
+        let mean_score = |rows: &[Vec<u8>]| {
+            let scores: Vec<_> = self.scores(&rows.concat()).into_iter().flatten().collect();
+            scores.iter().sum::<f32>() / scores.len() as f32
+        };
         let notice = |customer: &CustomerId| {
             let record =
                 records.get(customer).with_context(|| format!("the table has no customer {customer}"))?;
-            let (grade, mut reasons) = (self.grades(&record.cells)[0], self.reasons(record, &peers));
-            let effects = reasons.iter().map(|reason| (reason.column.clone(), reason.log_odds)).collect();
-            reasons.retain(|reason| reason.log_odds > NEGLIGIBLE_LOG_ODDS);
-            reasons.sort_by(|a, b| b.log_odds.total_cmp(&a.log_odds));
-            reasons.truncate(REASONS);
+            let effects = self.preprocessing.effects((&record.cells, Some(record)), &peers, mean_score);
+            let (grade, reasons) = (self.grades(&record.cells)[0], principal(&effects, |it| it.log_odds));
             Ok(Notice { customer_id: customer.to_string(), grade, reasons, effects })
         };
         customers.iter().map(notice).collect()
-    }
-
-    fn reasons(&self, record: &Record, peers: &[&[u8]]) -> Vec<Reason> {
-        let Some(own) = self.scores(&record.cells)[0] else { return Vec::new() };
-        let reason = |(at, column): (usize, &str)| {
-            let mut swapped = record.cells.repeat(peers.len());
-            swapped.chunks_mut(self.width()).zip(peers).for_each(|(row, peer)| row[at] = peer[at]);
-            let falls: Vec<_> =
-                self.scores(&swapped).into_iter().flatten().map(|score| own - score).collect();
-            let value = if record.cells[at] == MISSING { "(missing)" } else { &record.values[at] };
-            Reason {
-                column: column.into(),
-                value: value.into(),
-                log_odds: falls.iter().sum::<f32>() / falls.len() as f32,
-            }
-        };
-        self.preprocessing.columns().enumerate().map(reason).collect()
     }
 }

@@ -10,8 +10,8 @@ use std::{
 use anyhow::{Context, ensure};
 use charter::{Charter, CustomerId, Epsilon};
 use clap::{Args, Subcommand};
-use data::Source;
-use grade::{Findings, Grader, Notice, Reason, Settings};
+use data::{Source, reasons::Reason};
+use grade::{Findings, Grader, Notice, Settings};
 
 use crate::common::{print, write_whole};
 

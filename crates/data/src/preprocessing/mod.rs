@@ -126,7 +126,7 @@ impl Preprocessing {
     }
 
     /// All that a cell tells of the value that it was made from.
-    pub fn describe(&self, column: usize, cell: u8) -> String {
+    pub(crate) fn describe(&self, column: usize, cell: u8) -> String {
         match &self.columns[column].bins {
             _ if cell == MISSING => "(missing)".into(),
             Bins::Numbers(bins) => format!("({})", bins.describe(cell)),

@@ -8,13 +8,10 @@ use cluster::{
     store::{Store, StoreError},
     wire,
 };
-use data::{Preprocessing, Roster, SHARD_ROWS, Table};
+use data::{Preprocessing, Roster, SHARD_ROWS, Table, reasons::PEERS};
 use serde::{Deserialize, Serialize};
 
 use crate::listing::Listing;
-
-/// How many customers stand for everyone, when a customer is compared with their peers.
-const PEERS: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TableId {

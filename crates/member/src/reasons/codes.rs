@@ -2,9 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use charter::{CustomerId, Version};
+use data::reasons::{Reason, principal};
 use serde::{Deserialize, Serialize};
-
-use super::{NEGLIGIBLE_LOG_ODDS, REASONS};
 
 /// A member's own grouping of its columns, as it writes that in TOML.
 #[derive(Deserialize)]
@@ -44,7 +43,7 @@ pub struct Release {
 
 impl Codebook {
     /// The codes whose columns together counted most against a customer. Takes every column's effect.
-    pub fn rank(&self, effects: &[(String, f32)]) -> Result<Vec<Code>> {
+    pub fn rank(&self, effects: &[Reason]) -> Result<Vec<Code>> {
         let mut totals: Vec<_> = self.groups.iter().map(|group| (group, 0.0)).collect();
         for (at, Group { code, .. }) in self.groups.iter().enumerate() {
             ensure!(
@@ -52,15 +51,13 @@ impl Codebook {
                 "the code {code} is there twice; merge the two"
             );
         }
-        for (column, effect) in effects {
+        for Reason { column, log_odds, .. } in effects {
             let total = totals.iter_mut().find(|(group, _)| group.has(column));
             let advice = || format!("the column `{column}` has no code; list it, or end with a code for `*`");
-            total.with_context(advice)?.1 += effect;
+            total.with_context(advice)?.1 += log_odds;
         }
-        totals.retain(|&(_, total)| total > NEGLIGIBLE_LOG_ODDS);
-        totals.sort_by(|a, b| b.1.total_cmp(&a.1));
         let code = |(group, _): (&Group, f32)| Code { code: group.code.clone(), text: group.text.clone() };
-        Ok(totals.into_iter().take(REASONS).map(code).collect())
+        Ok(principal(&totals, |&(_, total)| total).into_iter().map(code).collect())
     }
 }
 
@@ -86,7 +83,11 @@ mod tests {
         let mut book =
             Codebook { groups: vec![group("age", "tenure"), group("late", "late_*"), group("rest", "*")] };
         let effects = [("tenure", 0.3), ("late_1", 0.2), ("late_2", 0.2), ("tenure_2", 0.5), ("plan", -0.6)];
-        let effects = effects.map(|(column, effect)| (column.to_owned(), effect));
+        let effects = effects.map(|(column, log_odds)| Reason {
+            column: column.into(),
+            value: String::new(),
+            log_odds,
+        });
         assert!(book.rank(&effects).unwrap().iter().map(|it| &it.code).eq(["late", "age"]));
         book.groups.pop();
         assert!(book.rank(&effects).unwrap_err().to_string().contains("`tenure_2` has no code"));

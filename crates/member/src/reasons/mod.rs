@@ -1,9 +1,5 @@
 //! Reasons for an adverse-action notice: which of a member's own columns counted most against a
 //! customer. This is a command on the member's machine, and no node serves it.
-//!
-//! A column's effect is how far the risk would fall if the customer had, in that column alone, what
-//! their peers have. It is worked out on a table's cells, so a column is one thing however many inputs
-//! it becomes.
 
 mod codes;
 
@@ -14,16 +10,15 @@ use cluster::{
     config::{NodeConfig, RoleConfig, TrainerConfig},
     store::Store,
 };
-use data::{MISSING, Record, Source};
+use data::{
+    MISSING, Record, Source,
+    reasons::{Reason, principal},
+};
 use model::{Layout, Towers};
 use serde::{Deserialize, Serialize};
 
 pub use self::codes::{Code, Codebook, Release};
 use crate::archive::Snapshot;
-
-const REASONS: usize = 4;
-/// Anything less is printed as +0.00, and is no reason to give a customer.
-const NEGLIGIBLE_LOG_ODDS: f32 = 0.005;
 
 /// What one member holds against one customer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,15 +37,7 @@ pub struct Notice {
     pub changed: Option<String>,
     /// Every column's effect, for a [`Codebook`].
     #[serde(skip)]
-    pub effects: Vec<(String, f32)>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Reason {
-    pub column: String,
-    /// From the file if it still agrees with the snapshot, and otherwise as near as the snapshot can say.
-    pub value: String,
-    pub log_odds: f32,
+    pub effects: Vec<Reason>,
 }
 
 /// `config` is one of the member's trainers', which need not be running.
@@ -125,41 +112,21 @@ struct Scales {
 
 impl Scales {
     fn notice(&self, customer: CustomerId, cells: &[u8], record: Option<&Record>) -> Notice {
-        let (preprocessing, own) =
-            (&self.snapshot.preprocessing, self.push(&self.unrounded, &[cells.to_vec()]));
-        let names: Vec<_> = preprocessing.columns().collect();
-        let no_record = cells.iter().all(|&cell| cell == MISSING);
-        let agrees = |column: usize| record.map_or(MISSING, |record| record.cells[column]) == cells[column];
-
-        let swapped = |column: usize| {
-            let with =
-                |peer: &Vec<u8>| [&cells[..column], &peer[column..=column], &cells[column + 1..]].concat();
-            self.push(&self.unrounded, &self.peers.iter().map(with).collect::<Vec<_>>())
-        };
-        let mut effects: Vec<_> = (0..cells.len()).map(|column| (column, own - swapped(column))).collect();
-        let named =
-            effects.iter().filter(|_| !no_record).map(|&(column, effect)| (names[column].into(), effect));
-        let named = named.collect();
-        effects.retain(|&(_, effect)| effect > NEGLIGIBLE_LOG_ODDS && !no_record);
-        effects.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let reason = |(column, log_odds): (usize, f32)| {
-            let value = match record.filter(|_| agrees(column) && cells[column] != MISSING) {
-                Some(record) => record.values[column].clone(),
-                None => preprocessing.describe(column, cells[column]),
-            };
-            Reason { column: names[column].into(), value, log_odds }
-        };
-
+        let preprocessing = &self.snapshot.preprocessing;
+        let effects =
+            preprocessing.effects((cells, record), &self.peers, |rows| self.push(&self.unrounded, rows));
+        let differs =
+            |&(at, _): &(usize, &str)| record.map_or(MISSING, |record| record.cells[at]) != cells[at];
         let changed: Vec<_> =
-            (0..cells.len()).filter(|&column| !agrees(column)).map(|column| names[column]).collect();
+            preprocessing.columns().enumerate().filter(differs).map(|(_, name)| name).collect();
         Notice {
             customer_id: customer.to_string(),
             version: self.slopes.version,
             member: self.slopes.member.clone(),
             log_odds: self.push(&self.towers, &[cells.to_vec()]),
-            reasons: effects.into_iter().take(REASONS).map(reason).collect(),
-            no_record,
-            effects: named,
+            reasons: principal(&effects, |reason| reason.log_odds),
+            no_record: effects.is_empty(),
+            effects,
             changed: (!changed.is_empty()).then(|| match record {
                 Some(_) => format!("it now has other values in {}", changed.join(", ")),
                 None => "it no longer has this customer".into(),

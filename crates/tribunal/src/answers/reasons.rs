@@ -8,8 +8,9 @@ use std::{
 use anyhow::Context;
 use charter::{CustomerId, Role, Version};
 use clap::Args;
+use data::reasons::Reason;
 use local::LocalCluster;
-use member::reasons::{Notice, Reason, notices};
+use member::reasons::{Notice, notices};
 use serde::Serialize;
 
 use crate::common::{Target, enter_node};
