@@ -7,7 +7,10 @@ mod restore;
 mod status;
 mod versions;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use charter::Charter;
 use cluster::{config::OperatorConfig, ledger::Ledger, store::Store};
@@ -37,6 +40,8 @@ pub struct Operator {
     store: Store,
     /// The newest record seen, at first in the bank's store. The ledger must never be behind it.
     newest: Arc<Mutex<Option<Record>>>,
+    /// The store did not give its copy, so an old ledger may have been believed.
+    lacks_copy: Arc<AtomicBool>,
 }
 
 impl Operator {
@@ -47,7 +52,7 @@ impl Operator {
     }
 
     pub fn over(charter: Arc<Charter>, ledger: Ledger, store: Store) -> Self {
-        Self { charter, ledger, store, newest: Arc::default() }
+        Self { charter, ledger, store, newest: Arc::default(), lacks_copy: Arc::default() }
     }
 
     pub async fn record(&self) -> Result<Record, ReadError> {

@@ -1,7 +1,7 @@
 //! Recovering from losses: a ledger that has gone back in time is repaired from the [`mirror`], and
 //! noisy labels are drawn again.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use anyhow::{Context, ensure};
 use charter::{LabelPrivacy, Version};
@@ -21,6 +21,10 @@ const MIRROR_PATIENCE: Duration = Duration::from_secs(3);
 impl Operator {
     pub async fn is_ledger_stale(&self) -> Result<bool, ReadError> {
         Ok(self.newest_record().await?.1)
+    }
+
+    pub fn lacks_copy(&self) -> bool {
+        self.lacks_copy.load(Relaxed)
     }
 
     /// Brings a ledger that was restored from an old backup, or lost, up to the bank's own copy.
@@ -50,6 +54,7 @@ impl Operator {
         let mut known = self.newest.lock().await.clone();
         if known.is_none() {
             known = timeout(MIRROR_PATIENCE, mirror::newest(&self.store)).await.ok().and_then(Result::ok);
+            self.lacks_copy.store(known.is_none(), Relaxed);
         }
         let record = self.record().await?;
         let (newest, stale) = match known {

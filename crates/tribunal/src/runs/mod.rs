@@ -142,7 +142,13 @@ async fn explain_waiting(operator: &Operator) -> Infallible {
 }
 
 async fn status(target: &Reporting) -> anyhow::Result<()> {
-    let status = target.cluster.operator()?.status().await?;
+    let operator = target.cluster.operator()?;
+    let status = operator.status().await?;
+    if operator.lacks_copy() {
+        eprintln!(
+            "warning: the bank's store did not answer, so nothing shows that the ledger is not an old backup"
+        );
+    }
     let served = status
         .version
         .map_or("No version is served yet.".into(), |version| format!("Serving version {version}."));

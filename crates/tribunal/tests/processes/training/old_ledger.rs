@@ -58,6 +58,7 @@ async fn restored_in_mid_run(old: impl AsyncFnOnce(&mut Trial) -> Option<Vec<u8>
         (status.version, status.training.state) == (None, State::Halted)
     };
     eventually("status, without the bank's copy, names no version", says_no_version).await;
+    assert!(String::from_utf8_lossy(&trial.command(&["status"]).await.stderr).contains("an old backup"));
     copies.end().unwrap();
 
     success(trial.command(&["repair", "restore-ledger"]).await);
