@@ -86,7 +86,8 @@ impl Archive {
             }
         }
         signed::forget(&self.store, &expired).await?;
-        versions.retain(|version| !expired.contains(version));
+        // If the bank keeps a version after all, its days start again when it is retired.
+        versions.retain(|version| !expired.contains(version) && !kept.versions.contains(version));
         let is_spent = |name: &str| number_at(name, 1).is_some_and(|it| !versions.contains(&Version(it)));
         Ok(delete_where(&self.store, RETIRED, is_spent).await?)
     }

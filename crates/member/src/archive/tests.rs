@@ -122,6 +122,8 @@ async fn a_version_lasts_for_its_days_once_retired_and_longer_if_another_leans_o
         let has = futures::future::join_all((1..=9).map(|version| nights.has(version))).await;
         (1..).zip(has).filter_map(|(version, has)| has.then_some(version)).collect::<Vec<_>>()
     };
+    // The bank retires version 2 by mistake, and then says that it is kept.
+    nights.tidy(&[1, 3, 4, 5, 6, 7, 8, 9], 0).await;
     for day in [1000, 0, 1090] {
         nights.tidy(&[2, 9], day).await;
         assert_eq!(left().await, [1, 2, 3, 4, 5, 6, 7, 8, 9]);
@@ -134,6 +136,7 @@ async fn a_version_lasts_for_its_days_once_retired_and_longer_if_another_leans_o
     assert_eq!(left().await, [2, 9]);
 
     nights.tidy(&[9], 1091).await;
+    assert_eq!(left().await, [2, 9]);
     nights.tidy(&[9], 1182).await;
     assert_eq!(left().await, [9]);
     let names = nights.archive.store.list("").await.unwrap();

@@ -1,5 +1,7 @@
 //! Finding one decision in the log, and working it out again from its record.
 
+use std::collections::BTreeSet;
+
 use anyhow::Context;
 use charter::{CustomerId, Version};
 use clap::Args;
@@ -13,12 +15,15 @@ use crate::common::Target;
 
 #[derive(Args)]
 pub struct Logged {
-    /// The logged decision with this `application_id`. Of several, the latest is taken
+    /// The logged decision with this `application_id`. If the application was repeated, the latest is taken
     #[arg(long, value_name = "ID")]
     application_id: Option<String>,
     /// This customer's latest logged decision
     #[arg(long = "logged", value_name = "CUSTOMER", allow_negative_numbers = true)]
     logged: Option<CustomerId>,
+    /// Only decisions that the token of this name asked for
+    #[arg(long, value_name = "NAME")]
+    token: Option<String>,
     /// Search only this day of the log, in UTC, which is much quicker
     #[arg(long, value_name = "YYYY-MM-DD")]
     day: Option<Day>,
@@ -27,7 +32,7 @@ pub struct Logged {
 impl Logged {
     /// The answer, with its explanation. It needs only the bank's store, and fails unless it is as logged.
     pub async fn recompute(&self, cluster: &Target) -> anyhow::Result<Answer> {
-        let Self { application_id, logged: customer, day } = self;
+        let Self { application_id, logged: customer, token, day } = self;
         anyhow::ensure!(
             application_id.is_some() || customer.is_some(),
             "name a decision, with --application-id or --logged"
@@ -40,11 +45,26 @@ impl Logged {
         };
         let (store, mut lines) = (Store::open(&cluster.config()?.store)?, Vec::new());
         search.print(&store, &mut lines).await?;
-        let records: Vec<Map<String, Value>> =
+        let mut records: Vec<Map<String, Value>> =
             Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?;
-        let scored = records.into_iter().filter(|record| record.get("risk").is_some_and(Value::is_number));
-        let record =
-            scored.max_by_key(|record| record["time"].as_str().map(|it| it.trim_end_matches('Z').to_owned()));
+        records.retain(|record| {
+            record["risk"].is_number() && token.as_ref().is_none_or(|it| record["token"] == *it)
+        });
+        // Clients choose their IDs, so the latest record under one may be a stranger's.
+        let asker = |record: &Map<String, Value>| {
+            format!("customer {} by token {}", record["customer_id"], record["token"])
+        };
+        let askers: BTreeSet<_> = records.iter().map(asker).collect();
+        anyhow::ensure!(
+            askers.len() <= 1,
+            "that fits {} different applications, such as for {}; choose one with --logged and --token",
+            askers.len(),
+            Vec::from_iter(askers.into_iter().take(2)).join(", and for ")
+        );
+        let time = |record: &Map<String, Value>| {
+            record["time"].as_str().map(|it| it.trim_end_matches('Z').to_owned())
+        };
+        let record = records.into_iter().max_by_key(time);
         let record = record.context(
             "the log has no such decision, other than refusals. One takes a few seconds to arrive, and \
              `tribunal decisions --check` shows any gaps",

@@ -68,4 +68,13 @@ pub async fn check(consortium: &Consortium, planted: &Planted, told: &Answer) {
     assert!(without.contains("1. Information from telecom"), "{without}");
     ask(&planted.worst()[1].id.to_string()).await;
     assert_fails_naming(consortium.command(&write).await, &["no codes for customer", &told.customer_id]);
+
+    // Another customer's application under the same ID must not stand in for this one.
+    let body = json!({"customer_id": planted.worst()[1].id, "application_id": "A-1"});
+    consortium.client().post(0, "/v1/score", body.to_string().into()).await.unwrap();
+    let explain = || consortium.command(&["explain", "--application-id", "A-1"]);
+    eventually("the log has both", async || !explain().await.status.success()).await;
+    assert_fails_naming(explain().await, &["2 different applications", &told.customer_id]);
+    let chosen = ["explain", "--application-id", "A-1", "--logged", &told.customer_id, "--token", "trial"];
+    assert_eq!(&consortium.json::<Answer>(&chosen).await, told);
 }
