@@ -53,3 +53,6 @@ A held candidate keeps its run active, and waits between terms. A term that stay
 After the approval a term only signs. The test of that found that members had kept the profile of their file in memory until they signed, and so lost it.
 
 The swap set scores logged applications under both bundles. Taking the served side from the log would save reading one, but the log also has older versions' actions and those given in an outage.
+
+The first sample took every nth row of the log. An attacker logged one unknown ID 50,000 times, and a candidate that changed 17% of real actions passed at 1%. Now each token has its own sample of distinct customers.
+Weighing the tokens equally would still let one halve the figure, so the gate takes the worst. A token can then stop a version, but under its name, which seemed the safer failure.

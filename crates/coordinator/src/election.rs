@@ -7,7 +7,7 @@ use cluster::{
     ledger::{LedgerError, Revision},
     wire,
 };
-use commit::UnchangedTimer;
+use commit::{Moment, UnchangedTimer};
 use control::{
     clock,
     ledger::keys::{self, LEADER, PULSE, Pulse},
@@ -22,11 +22,14 @@ use super::{
 };
 
 const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
+/// A member can seem cut off from whoever leads, and a new leader has forgotten the terms that it wasted. So a
+/// standby waits twice as long each time that it unseats a live leader, up to this, until it has long been calm.
+const LONGEST_WAIT: Duration = Duration::from_mins(5);
 
 pub async fn stand(hub: Arc<Hub>) -> Infallible {
-    let mut last_seat = None;
+    let (mut last_seat, mut unseatings) = (None, Unseatings::default());
     loop {
-        let seat = win(&hub, last_seat).await;
+        let seat = win(&hub, last_seat, &mut unseatings).await;
         last_seat = Some(seat);
         tracing::info!("leading");
         hub.metrics.leading.set(1);
@@ -41,16 +44,27 @@ pub async fn stand(hub: Arc<Hub>) -> Infallible {
 }
 
 /// Returns the revision of the leader's key, once that names this coordinator.
-async fn win(hub: &Hub, last_seat: Option<Revision>) -> Revision {
+async fn win(hub: &Hub, last_seat: Option<Revision>, unseatings: &mut Unseatings) -> Revision {
     let mut watch = Watch::default();
     loop {
-        match watch.try_for_seat(hub, last_seat).await {
+        match watch.try_for_seat(hub, last_seat, unseatings).await {
             Ok(Some(seat)) => return seat,
             Ok(None) => {}
             // The leader may have been just as unable to reach the ledger, and is not to blame.
             Err(_) => watch = Watch::default(),
         }
         sleep(BEAT).await;
+    }
+}
+
+/// When this coordinator last unseated a live leader, and how long it had waited to.
+#[derive(Default)]
+struct Unseatings(Option<(Moment, Duration)>);
+
+impl Unseatings {
+    fn wait(&self, now: Moment) -> Duration {
+        let recent = self.0.filter(|&(at, _)| now.since(at) < 3 * LONGEST_WAIT);
+        recent.map_or(TAKE_OVER_AFTER, |(_, waited)| LONGEST_WAIT.min(2 * waited))
     }
 }
 
@@ -66,6 +80,7 @@ impl Watch {
         &mut self,
         hub: &Hub,
         last_seat: Option<Revision>,
+        unseatings: &mut Unseatings,
     ) -> Result<Option<Revision>, LedgerError> {
         let (leader, pulse) = tokio::try_join!(hub.ledger.get(LEADER), hub.ledger.get(PULSE))?;
         hub.node.note_contact();
@@ -81,7 +96,7 @@ impl Watch {
 
         let now = clock::now();
         let silent = self.pulse.observe((leader, pulse), now) >= TAKE_OVER_AFTER;
-        let unfit = self.outreached.observe((leader, outreached), now) >= TAKE_OVER_AFTER && outreached;
+        let unfit = self.outreached.observe((leader, outreached), now) >= unseatings.wait(now) && outreached;
         let unchanged: &[_] = if vacant || unfit {
             &[(LEADER, leader)]
         } else if silent {
@@ -89,7 +104,11 @@ impl Watch {
         } else {
             return Ok(None);
         };
-        hub.ledger.put(LEADER, hub.node.name.clone().into(), unchanged).await
+        let seat = hub.ledger.put(LEADER, hub.node.name.clone().into(), unchanged).await?;
+        if seat.is_some() && unfit {
+            unseatings.0 = Some((now, unseatings.wait(now)));
+        }
+        Ok(seat)
     }
 }
 

@@ -5,7 +5,7 @@ use std::{convert::Infallible, time::Duration};
 
 use bytes::Bytes;
 use charter::{MemberId, Role};
-use commit::Chain;
+use commit::{Chain, Job};
 use control::ledger::keys::{self, PULSE, Pulse, Reach};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
@@ -41,8 +41,10 @@ async fn measure(hub: &Hub) -> Option<Reach> {
     };
     let (store, members) =
         tokio::join!(timeout(PATIENCE, probe), join_all((0..).map(MemberId).zip(addresses).map(answers)));
-    Some(Reach {
-        store: matches!(store, Ok(Ok(()))),
-        members: members.into_iter().filter(|&answered| answered).count(),
-    })
+    // A rollback can do without one member, so that member must not be able to unseat its leader.
+    let (record, _) = keys::record(&hub.ledger).await.ok()?;
+    let is_rollback = record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. }));
+    let spared = usize::from(is_rollback && members[hub.charter().bank().index()]);
+    let answered = members.iter().filter(|&&answered| answered).count();
+    Some(Reach { store: matches!(store, Ok(Ok(()))), members: members.len().min(answered + spared) })
 }

@@ -11,8 +11,8 @@ use report::SwapSet;
 use super::{attempt::Attempt, error::RunError};
 
 const DAYS: usize = 7;
-/// Enough for a share to within about 0.3%.
-const MAX_APPLICATIONS: usize = 100_000;
+/// Of each token. It is enough for a share to within about 0.4%.
+const MAX_APPLICATIONS: usize = 50_000;
 
 impl Attempt<'_> {
     /// It reads both bundles, so it is done only for a charter that has a use for it. The logged actions
@@ -24,7 +24,9 @@ impl Attempt<'_> {
         let Some(served) = self.leader.record().serving.active.clone().filter(|_| is_wanted) else {
             return Ok(None);
         };
-        let applications = recent::sample(hub.store(), (clock::unix_ms(), DAYS), MAX_APPLICATIONS).await?;
+        let by_token = recent::sample(hub.store(), (clock::unix_ms(), DAYS), MAX_APPLICATIONS).await?;
+        let tokens: Vec<_> = by_token.iter().map(|(token, sample)| (token.clone(), sample.len())).collect();
+        let applications: Vec<_> = by_token.into_values().flatten().collect();
         if applications.is_empty() {
             return Ok(None);
         }
@@ -39,7 +41,7 @@ impl Attempt<'_> {
             }
         };
         let candidate = Bundle::of_candidate(&hub.cache, charter, candidate.clone()).await?;
-        Ok(SwapSet::new((version, &served), &actions(candidate, applications).await))
+        Ok(SwapSet::new((version, &served), &actions(candidate, applications).await, tokens))
     }
 }
 

@@ -1,9 +1,12 @@
-//! A sample of recent applications, for trying a candidate on real traffic.
+//! A sample of recent applicants, for trying a candidate on real traffic.
+//!
+//! Any token can fill the log with whatever it likes. So each token has a sample of its own, in which a
+//! customer appears once, and a refusal does not appear at all.
 
 use std::{collections::BTreeMap, iter};
 
-use arrow_array::{RecordBatch, cast::AsArray, types::Float64Type};
-use charter::CustomerId;
+use arrow_array::{Array, RecordBatch, cast::AsArray, types::Float64Type};
+use charter::{CustomerId, CustomerKey};
 use chrono::{DateTime, NaiveDate};
 use cluster::{
     blocking,
@@ -17,65 +20,90 @@ use crate::{
     file::{self, File, Kind, Name},
 };
 
-/// A day at full load has tens of thousands of files, so only this many are read.
-const MAX_FILES: usize = 256;
+/// A week at full load has billions of decisions. This much is read of the files of each size, so that a
+/// flood of large ones crowds out no small one.
+const MAX_FILES: usize = 2048;
+const MAX_ROWS: usize = 4 << 20;
 const PARALLEL_FILES: usize = 8;
 
-/// What a client asked, whatever it was answered.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Application {
     pub customer: CustomerId,
     pub fields: Vec<(String, f64)>,
 }
 
-/// At most `most` of the applications of so many days up to this time, evenly spread. Damaged files
-/// are passed over.
+/// By token, the first application that was read of each of the customers with the lowest keys.
+#[derive(Default)]
+struct Sample(BTreeMap<String, BTreeMap<CustomerKey, Application>>);
+
+/// By token, at most `most` applications of so many days up to this time. Damaged files are passed over.
 pub async fn sample(
     store: &Store,
     (unix_ms, days): (u64, usize),
     most: usize,
-) -> Result<Vec<Application>, StoreError> {
-    // An old disk can add a second file that starts at the same place in its stream.
-    let mut files = BTreeMap::new();
+) -> Result<BTreeMap<String, Vec<Application>>, StoreError> {
+    let mut by_size = BTreeMap::<_, Vec<_>>::new();
     let today = DateTime::from_timestamp_millis(unix_ms as i64).unwrap_or_default().date_naive();
     for day in iter::successors(Some(today), NaiveDate::pred_opt).take(days) {
         for name in store.list(&file::folder(day)).await? {
-            if let Some(Name { stream, kind: Kind::Decisions { first, rows }, .. }) = Name::parse(&name) {
-                files.insert((stream, first), (name, rows as usize));
+            if let Some(Name { kind: Kind::Decisions { rows, .. }, .. }) = Name::parse(&name) {
+                by_size.entry(rows.checked_ilog(16)).or_default().push((name, rows as usize));
             }
         }
     }
-    let file_stride = files.len().div_ceil(MAX_FILES).max(1);
-    let files: Vec<_> = files.into_values().step_by(file_stride).collect();
-    let stride = files.iter().map(|(_, rows)| rows).sum::<usize>().div_ceil(most).max(1);
-
-    // The stride runs on from one file into the next.
-    let places = files.into_iter().scan(0usize, |passed, (name, rows)| {
-        let first = passed.next_multiple_of(stride) - *passed;
-        *passed += rows;
-        Some((name, first))
-    });
-    let read = stream::iter(places).map(|(name, first)| async move {
+    let thin_out = |files: Vec<(String, usize)>| {
+        let rows: usize = files.iter().map(|(_, rows)| rows).sum();
+        let stride = files.len().div_ceil(MAX_FILES).max(rows.div_ceil(MAX_ROWS));
+        files.into_iter().step_by(stride).map(|(name, _)| name)
+    };
+    let names: Vec<_> = by_size.into_values().flat_map(thin_out).collect();
+    let read = stream::iter(names).map(|name| async move {
         let file = store.get(&name).await?;
-        Ok(blocking(move || read(File::checked(&name, file?)?, first, stride)).await.unwrap_or_default())
+        Ok(blocking(move || read(File::checked(&name, file?)?)).await.unwrap_or_default())
     });
-    read.buffered(PARALLEL_FILES).try_concat().await
+    let add =
+        async |sample: Sample, tables| Ok::<_, StoreError>(blocking(move || sample.with(tables, most)).await);
+    let Sample(by_token) = read.buffered(PARALLEL_FILES).try_fold(Sample::default(), add).await?;
+    Ok(by_token.into_iter().map(|(token, sample)| (token, sample.into_values().collect())).collect())
 }
 
-fn read(file: File, first: usize, stride: usize) -> Option<Vec<Application>> {
+fn read(file: File) -> Option<Vec<RecordBatch>> {
     let (_, reader) = file.open().ok()?;
-    let wanted = ProjectionMask::columns(reader.parquet_schema(), ["token", CUSTOMER_ID, APPLICATION]);
-    let tables = reader.with_projection(wanted).build().ok()?.map(|table| applications(&table?));
-    let tables: Vec<_> = tables.collect::<Result<_, _>>().ok()?;
-    let rows = tables.iter().flat_map(|table| (0..table.num_rows()).map(move |row| (table, row)));
-    Some(rows.skip(first).step_by(stride).filter_map(|(table, row)| application(table, row)).collect())
+    let wanted =
+        ProjectionMask::columns(reader.parquet_schema(), ["token", CUSTOMER_ID, APPLICATION, "risk"]);
+    reader.with_projection(wanted).build().ok()?.map(|table| applications(&table.ok()?).ok()).collect()
 }
 
-fn application(table: &RecordBatch, row: usize) -> Option<Application> {
-    let customer = table.column_by_name(CUSTOMER_ID)?.as_string_opt::<i32>()?.value(row).parse().ok()?;
-    let fields = table.column_by_name(APPLICATION)?.as_map_opt()?.value(row);
-    let (names, values) =
-        (fields.column(0).as_string_opt::<i32>()?, fields.column(1).as_primitive_opt::<Float64Type>()?);
-    let fields = names.iter().zip(values).filter_map(|(name, value)| Some((name?.to_owned(), value?)));
-    Some(Application { customer, fields: fields.collect() })
+impl Sample {
+    fn with(mut self, tables: Vec<RecordBatch>, most: usize) -> Self {
+        tables.iter().for_each(|table| _ = self.add(table, most));
+        self
+    }
+
+    /// `None` if a column is absent.
+    fn add(&mut self, table: &RecordBatch, most: usize) -> Option<()> {
+        let words = |name| table.column_by_name(name)?.as_string_opt::<i32>();
+        let (tokens, customers, risks) =
+            (words("token")?, words(CUSTOMER_ID)?, table.column_by_name("risk")?);
+        let applications = table.column_by_name(APPLICATION)?.as_map_opt()?;
+        for row in (0..table.num_rows()).filter(|&row| risks.is_valid(row)) {
+            let customer: CustomerId = customers.value(row).parse().ok()?;
+            let (sample, key) = (self.0.entry(tokens.value(row).to_owned()).or_default(), customer.key());
+            let is_beyond =
+                sample.len() >= most && sample.last_key_value().is_some_and(|(&last, _)| key > last);
+            if is_beyond || sample.contains_key(&key) {
+                continue;
+            }
+            let given = applications.value(row);
+            let (names, values) =
+                (given.column(0).as_string_opt::<i32>()?, given.column(1).as_primitive_opt::<Float64Type>()?);
+            let fields =
+                names.iter().zip(values).filter_map(|(name, value)| Some((name?.to_owned(), value?)));
+            sample.insert(key, Application { customer, fields: fields.collect() });
+            if sample.len() > most {
+                sample.pop_last();
+            }
+        }
+        Some(())
+    }
 }

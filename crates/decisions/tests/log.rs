@@ -425,23 +425,21 @@ async fn files_wait_for_the_store_and_a_damaged_or_unreadable_one_holds_up_no_ot
 }
 
 #[tokio::test]
-async fn a_sample_of_recent_applications_is_evenly_spread_and_keeps_their_fields() {
+async fn a_sample_of_recent_applicants_has_each_once_and_no_token_crowds_another_out() {
     let site = Site::new();
-    let log = site.start(&[0..5, 5..7, 7..11]).await;
-    let loan = Decision { application: vec![("amount", 900.0)], ..decision("11") };
-    log.record([loan, Decision { token: "operator", ..decision("12") }].into_iter()).await.unwrap();
+    let log = site.start(&[0..500, 0..20]).await;
+    let loan = Decision { token: "broker", application: vec![("amount", 900.0)], ..decision("11") };
+    let refused = Decision { token: "broker", risk: None, ..decision("x") };
+    log.record([loan, refused, Decision { token: "operator", ..decision("12") }].into_iter()).await.unwrap();
     stop(log).await;
 
     let sample = async |days_later: u64, most| {
         let unix_ms = MIDNIGHT_US as u64 / 1000 + days_later * 86_400_000;
         recent::sample(&site.store, (unix_ms, 7), most).await.unwrap()
     };
-    let all = sample(6, 100).await;
-    assert_eq!(
-        (all.len(), &all[0].fields[..], &all[11].fields[..]),
-        (12, &[][..], &[("amount".into(), 900.0)][..])
-    );
-    let thinned: Vec<_> = sample(0, 5).await.iter().map(|it| it.customer.to_string()).collect();
-    assert_eq!(thinned, ["0", "3", "6", "9"]);
-    assert_eq!(sample(7, 100).await, []);
+    let (all, few) = (sample(6, 1000).await, sample(0, 5).await);
+    assert_eq!((all.len(), all["branch"].len(), &few["branch"][..]), (2, 500, &all["branch"][..5]));
+    let loan = recent::Application { customer: 11u64.into(), fields: vec![("amount".into(), 900.0)] };
+    assert_eq!(few["broker"], [loan]);
+    assert!(sample(7, 1000).await.is_empty());
 }

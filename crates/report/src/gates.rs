@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Comparison, Figures, Pair, SwapSet};
 
-/// Among fewer applications than this, the share of changed actions is mostly chance.
-const MIN_APPLICATIONS: usize = 30;
-
 /// Named as in the charter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -50,7 +47,7 @@ pub fn check(
     let drop = |pair: Pair| pair.served - pair.candidate;
     let (auc, certified) = (figures.and_then(Figures::auc), figures.map(|it| it.at_cutoff.certified()));
     let (has_labels, has_customers) = (auc.is_some(), certified.is_some());
-    let changed = swap_set.filter(|it| it.applications >= MIN_APPLICATIONS).map(SwapSet::changed);
+    let changed = swap_set.and_then(SwapSet::changed);
     let measures = [
         (Gate::MinAuc, gates.min_auc, has_labels, auc),
         (Gate::MinCertified, gates.min_certified, has_customers, certified),

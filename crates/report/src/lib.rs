@@ -32,7 +32,7 @@ pub use ranking::{Ranking, auc};
 pub use scored::{AtCutoff, ScoredBatch};
 use serde::{Deserialize, Serialize};
 pub use stability::Baseline;
-pub use swap_set::{Swap, SwapSet};
+pub use swap_set::{Swap, SwapSet, TokenChanges};
 
 const FEW_APPROVALS: f64 = 0.05;
 

@@ -53,7 +53,7 @@ pub struct Pause {
 pub struct Reach {
     /// Whether the bank's store takes its writes.
     pub store: bool,
-    /// How many members have a trainer that answers it.
+    /// How many members have a trainer that answers it, or can be done without.
     pub members: usize,
 }
 

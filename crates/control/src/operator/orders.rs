@@ -11,15 +11,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::{Operator, Training, status::Seen};
-use crate::{
-    clock,
-    ledger::keys::{GATEWAYS, GatewayStatus, ORDER, ReadError},
-};
+use crate::ledger::keys::{GATEWAYS, GatewayStatus, ORDER, ReadError};
 
 const POLL: Duration = Duration::from_millis(100);
 /// A gateway that has not taken up a new version by then has died or frozen since the switch.
 const UPTAKE_PATIENCE: Duration = Duration::from_secs(2);
-/// A pause this long is more than a standby taking over.
+/// Pauses that add up to this are more than a standby taking over.
 const STALLED: Duration = Duration::from_secs(10);
 
 pub const AWAITS_APPROVAL: &str = "the candidate waits for approval";
@@ -101,7 +98,7 @@ impl Operator {
         waivers: &Waivers,
         report: impl Fn(Result<&Training, &ReadError>),
     ) -> anyhow::Result<Run> {
-        let (mut ordered, mut following) = (None, None);
+        let (mut ordered, mut following, mut stalled) = (None, None, Duration::ZERO);
         loop {
             match self.look().await {
                 Err(error) => report(Err(&error)),
@@ -111,7 +108,13 @@ impl Operator {
                     let attaches = seen
                         .active()
                         .filter(|&(_, its)| matches!(job, Job::Train { .. }) && its != Job::ExportLabels);
-                    let overtakes = matches!(job, Job::Rollback { .. }) && self.gives_way(&status.training);
+                    // A rollback does not wait for approval of another run, nor for a member that holds it up.
+                    let Training { stage, waiting_for, .. } = &status.training;
+                    if waiting_for.iter().any(|member| *member != self.charter.label_holder) {
+                        stalled += POLL;
+                    }
+                    let gives_way = stalled > STALLED || *stage == Some(Stage::Approval);
+                    let overtakes = gives_way && matches!(job, Job::Rollback { .. });
                     let mut known = seen.record.runs.iter().map(|run| (run.id, run.job)).chain(seen.active());
                     following = following.or(known.find(ours).or(attaches).map(|(run, _)| run));
                     match following {
@@ -127,14 +130,6 @@ impl Operator {
             }
             sleep(POLL).await;
         }
-    }
-
-    /// A rollback does not wait for a run that waits for approval, or that a member is holding up.
-    fn gives_way(&self, active: &Training) -> bool {
-        let paused_ms = active.paused_since_unix_ms.map_or(0, |since| clock::unix_ms().saturating_sub(since));
-        let is_stalled = Duration::from_millis(paused_ms) > STALLED
-            && !active.waiting_for.contains(&self.charter.label_holder);
-        is_stalled || active.stage == Some(Stage::Approval)
     }
 
     /// Until a gateway has seen that the switch is over, it holds no lease, and cannot outlive the ledger.

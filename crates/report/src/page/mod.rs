@@ -148,7 +148,13 @@ impl Report {
                     tr { td { (swap.from) } td { (swap.to) } td { (swap.applications) } td { (share(swap.applications)) } }
                 }
             }
-            p.note { "Both score each application as it was made, with every member present. New data, weights, alerts and terms of the charter all count." }
+            table {
+                tr { th { "token" } th { "applications" } th { "changed" } }
+                @for it in &set.tokens {
+                    tr { td { (it.token) } td { (it.applications) } td { (percent(it.changed as f64 / it.applications as f64)) } }
+                }
+            }
+            p.note { "A customer counts once for each token, and a refusal does not count. Both score each application as it was made, with every member present. New data, weights, alerts and terms of the charter all count." }
         }
     }
 

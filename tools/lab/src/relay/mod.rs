@@ -3,6 +3,7 @@
 //! A cut closes nothing and reports nothing. What was sent during it arrives once it heals, as it
 //! would by TCP's retransmission, unless the sender has hung up and the receiver no longer listens.
 
+mod snub;
 mod wiring;
 
 use std::{
@@ -14,6 +15,7 @@ use std::{
 };
 
 use bytes::BytesMut;
+pub use snub::snub_the_leader;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{

@@ -42,11 +42,15 @@ async fn a_candidate_waits_for_approval_through_a_failover_and_gives_way_to_a_ro
 
     let (applicants, client) = (&consortium.customers()[..2000], consortium.client());
     let before = client.score_all(applicants, false).await.unwrap();
+    // Neither unknown customers nor repeats may water the share down.
+    let padding = [vec!["nobody".parse().unwrap(); 10_000], vec![applicants[0]; 10_000]].concat();
+    client.score_all(&padding, false).await.unwrap();
     let log = consortium.cluster.dir.join("log.parquet");
     let is_logged = async || {
         let exported = consortium.command(&["decisions", "--out", text(&log)]).await;
         exported.status.success()
-            && Records::read(&log).is_ok_and(|rows| rows.customers().unwrap().len() == applicants.len())
+            && Records::read(&log)
+                .is_ok_and(|rows| rows.customers().unwrap().len() == applicants.len() + padding.len())
     };
     eventually("the decisions are in the store", is_logged).await;
 
@@ -61,7 +65,13 @@ async fn a_candidate_waits_for_approval_through_a_failover_and_gives_way_to_a_ro
             .unwrap();
     };
     shift(2000);
-    assert_fails_naming(consortium.command(&["refresh"]).await, &["run 2", "gates.max_changed_actions"]);
+    let rejected = tokio::spawn(consortium.command(&["refresh"]));
+    eventually("the run ends", async || {
+        assert_ne!(consortium.status().await.training.stage, Some(Stage::Approval), "it has passed");
+        rejected.is_finished()
+    })
+    .await;
+    assert_fails_naming(rejected.await.unwrap(), &["run 2", "gates.max_changed_actions"]);
 
     shift(300);
     let refresh = held(&consortium, &["refresh"]).await;

@@ -2,7 +2,11 @@
 
 use client::Status;
 use control::operator::Published;
-use lab::proxy::{Call, GoBetween, Message};
+use data::synth;
+use lab::{
+    proxy::{Call, GoBetween, Message},
+    relay::snub_the_leader,
+};
 use rustix::process::Signal;
 
 use super::damage::empty;
@@ -52,4 +56,28 @@ async fn a_rollback_does_without_a_member_that_is_frozen_refuses_stalls_or_is_go
 
     empty(&consortium.cluster.store("retailer").join("sealed/1/seals"));
     assert_fails_naming(consortium.command(&["rollback", "--to", "4"]).await, &["halted", "lost the seal"]);
+}
+
+#[tokio::test]
+async fn a_member_cannot_block_a_rollback_by_having_the_coordinators_depose_each_other() {
+    let mut consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |_| ()).await;
+    consortium.train().await;
+    consortium.kill("telecom-trainer-1").await;
+    let _snub = snub_the_leader(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
+    let depositions = || -> usize {
+        consortium.nodes("coordinator").iter().map(|node| node.log().matches("deposed").count()).sum()
+    };
+    let before = depositions();
+
+    // It holds up the run before the rollback in the same way.
+    let refresh = tokio::spawn(consortium.command(&["refresh"]));
+    eventually("a standby takes over", async || depositions() > before).await;
+    let rollback = tokio::spawn(consortium.command(&["rollback", "--to", "1"]));
+    eventually("the rollback ends", async || {
+        assert!(depositions() < before + 10, "the coordinators keep deposing each other");
+        rollback.is_finished()
+    })
+    .await;
+    success(rollback.await.unwrap());
+    assert_fails_naming(refresh.await.unwrap(), &["cancelled"]);
 }
