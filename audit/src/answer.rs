@@ -5,9 +5,9 @@ use serde::Deserialize;
 
 use crate::world::{MEMBERS, customer_id, mix};
 
-/// No HTTP reply came.
 /// The `application` of a reply to one of the clients that never fail over.
 pub const NOT_LOAD: u32 = u32::MAX;
+/// No HTTP reply came.
 pub const SILENCE: u8 = 0;
 /// A reply came that is not a sound answer about the customer who was asked for.
 pub const GARBLED: u8 = 1;

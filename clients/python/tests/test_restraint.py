@@ -1,5 +1,6 @@
 """How little the client asks of gateways that are in trouble. These use stand-ins, on real sockets."""
 
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -46,3 +47,12 @@ def test_the_deadline_ends_calls_that_wait_for_a_gateway_or_for_a_connection(tro
     with scorer, ThreadPoolExecutor(8) as threads:
         calls = [threads.submit(scorer.score, customer) for customer in range(8)]
         assert all(isinstance(call.exception(60), Unavailable) for call in calls)
+
+
+def test_so_it_does_over_http2():
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        url = f"http://127.0.0.1:{silent.getsockname()[1]}"
+        scorer = Client([url], "token", connections=2, timeout_s=3600, deadline_s=0.5)
+        with scorer, ThreadPoolExecutor(8) as threads:
+            calls = [threads.submit(scorer.score, customer) for customer in range(8)]
+            assert all(isinstance(call.exception(60), Unavailable) for call in calls)

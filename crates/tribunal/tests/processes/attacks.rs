@@ -1,6 +1,6 @@
 //! A member attacks a running cluster, with its real keys. `tribunal-lab attack` does all this at length.
 
-use std::sync::Arc;
+use std::{fs, sync::Arc};
 
 use arrow_array::{ArrayRef, Float32Array, Int64Array, StringArray, UInt64Array};
 use charter::Epsilon;
@@ -13,7 +13,7 @@ use lab::{
 };
 use local::Records;
 
-use crate::support::{Consortium, PROGRAM, turn};
+use crate::support::{Consortium, PROGRAM, assert_fails_naming, turn};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn silence_only_refers_and_no_sealed_lie_gets_a_flip_certified() {
@@ -85,6 +85,21 @@ async fn no_planted_value_shows_in_traffic_logs_errors_or_metrics() {
         assert!(!refusal.status.success(), "{member}'s file was accepted");
         said.extend([refusal.stderr, consortium.command(&["status", "--json"]).await.stdout].concat());
         records.write(&file).unwrap();
+    }
+    // A parser of text would quote the whole line.
+    fs::remove_file(consortium.file("telecom")).unwrap();
+    let word = WORD.as_bytes();
+    for line in [
+        [b"2,", word, b",surplus"].concat(),
+        [b"2,\xff", word].concat(),
+        [&word.repeat(30), &b",a"[..]].concat(),
+        [b"\"2,", word].concat(),
+    ] {
+        let file = consortium.file("telecom").with_extension("csv");
+        fs::write(file, [&b"customer_id,word\n1,other\n"[..], &line].concat()).unwrap();
+        let refusal = consortium.command(&["train"]).await;
+        said.extend(&refusal.stderr);
+        assert_fails_naming(refusal, &["telecom"]);
     }
     let (mut logs, mut metrics) = (String::new(), String::new());
     for node in &consortium.cluster.nodes {

@@ -15,7 +15,7 @@ async fn a_bad_file_halts_the_run_by_name_and_leaves_the_version_served() {
 
     let (a, b) = (consortium.customers()[0], consortium.customers()[1]);
     let truncated = fs::read(consortium.file("insurer")).unwrap()[..5000].to_vec();
-    let cases: [(&str, Vec<u8>, &[&str]); 6] = [
+    let cases: [(&str, Vec<u8>, &[&str]); 11] = [
         (
             "payroll.csv",
             format!("customer_id,pay\n{a},1\n{b},2\n{a},3\n").into(),
@@ -26,6 +26,11 @@ async fn a_bad_file_halts_the_run_by_name_and_leaves_the_version_served() {
         ("telecom.csv", b"id,calls\n1,2\n".into(), &["customer_id"]),
         ("bank.csv", b"customer_id,debt\n1,2\n".into(), &["default"]),
         ("bank.csv", b"customer_id,default\n1,0\n2,7\n".into(), &["default"]),
+        ("bank.csv", b"customer_id,default\n1,0\n2,0.5\n".into(), &["default"]),
+        ("bank.csv", b"customer_id,default\n1,0\n1,1\n".into(), &["customer_id"]),
+        ("bank.csv", b"customer_id,default\n".into(), &[]),
+        ("payroll.csv", b"customer_id,pay\n1,2\n,3\n".into(), &["customer_id"]),
+        ("retailer.csv", Vec::new(), &[]),
     ];
     for (name, contents, words) in cases {
         let bad = consortium.settings.data.join(name);
@@ -49,11 +54,18 @@ async fn a_bad_request_is_told_which_field_is_wrong() {
     let too_many = format!(r#"{{"customer_ids": {:?}}}"#, vec!["1"; 10_001]);
     let too_long = format!(r#"{{"customer_id": "{}"}}"#, "1".repeat(129));
     let huge = format!(r#"{{"customer_id": "{}"}}"#, "1".repeat(20 << 20));
+    let nested = format!(r#"{{"customer_id": {}"#, "[".repeat(2000));
     let cases = [
         ("/v1/score", "{", 400, "line 1"),
         ("/v1/score", r#"["42"]"#, 400, "object"),
         ("/v1/score", "{}", 400, "customer_id"),
         ("/v1/score", r#"{"customer_id": 42}"#, 400, "customer_id"),
+        ("/v1/score", r#"{"customer_id": null}"#, 400, "customer_id"),
+        ("/v1/score", r#"{"customer_id": ""}"#, 400, "customer_id"),
+        ("/v1/score", "", 400, ""),
+        ("/v1/score", &nested, 400, ""),
+        ("/v1/score/batch", r#"{"customer_ids": "42"}"#, 400, "customer_ids"),
+        ("/v1/score/batch", r#"{"customer_ids": ["42", null]}"#, 400, "customer_ids[1]"),
         ("/v1/score", &too_long, 400, "customer_id"),
         ("/v1/score", r#"{"customer_id": "42", "explain": "yes"}"#, 400, "explain"),
         ("/v1/score", r#"{"customer_id": "42", "explian": true}"#, 400, "explian"),
@@ -68,9 +80,15 @@ async fn a_bad_request_is_told_which_field_is_wrong() {
         let reply = String::from_utf8_lossy(&reply);
         assert!(got == status && reply.contains(word), "{got} {reply}");
     }
-    let stranger = client::Gateways { token: "not the token".into(), ..consortium.gateways() };
-    let refused = client::Client::new(stranger).unwrap().post(0, "/v1/score", "{}".into()).await;
-    assert_eq!(refused.unwrap().0, 401);
+    assert_eq!(consortium.client().post(0, "/v1/score", vec![0xff, 0xfe].into()).await.unwrap().0, 400);
+    let whole = &consortium.cluster.token;
+    for token in ["not the token".into(), String::new(), whole[..whole.len() - 1].into(), format!("{whole}0")]
+    {
+        let stranger = client::Client::new(client::Gateways { token, ..consortium.gateways() }).unwrap();
+        for path in ["/v1/score", "/v1/score/batch"] {
+            assert_eq!(stranger.post(0, path, "{}".into()).await.unwrap().0, 401);
+        }
+    }
 }
 
 #[tokio::test]

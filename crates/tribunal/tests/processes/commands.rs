@@ -40,9 +40,16 @@ async fn the_commands_take_a_consortium_from_nothing_to_answers_and_back() {
     let answered = ["certified", "flagged"].map(|status| report["by_status"][status].as_u64().unwrap());
     assert_eq!((answered[0] + answered[1], fs::read_to_string(history).unwrap().lines().count()), (200, 200));
 
-    // The same folder comes up again with what it had published.
+    assert_fails_naming(consortium.command(&["load", "--rate", "0", "--seconds", "1"]).await, &["rate"]);
+    let again = consortium.command(&["up", "--data", text(&consortium.settings.data), "--detach"]).await;
+    assert_fails_naming(again, &["down"]);
+    assert_eq!(scored[0], consortium.client().score(customer, false).await.unwrap());
+
+    // Even a frozen node is taken down, and the same folder comes up again with what it had published.
+    consortium.signal("gateway-0", Signal::STOP);
     success(consortium.command(&["down"]).await);
     assert!(consortium.cluster.nodes.iter().all(|node| node.running().is_none()));
+    success(consortium.command(&["down"]).await);
     consortium.cluster =
         local::LocalCluster::up(&consortium.settings, local::Lifetime::Tethered).await.unwrap();
     assert_eq!(scored[0], consortium.client().score(customer, false).await.unwrap());

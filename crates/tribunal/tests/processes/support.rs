@@ -261,7 +261,7 @@ pub fn success(output: Output) -> String {
 #[track_caller]
 pub fn assert_fails_naming(output: Output, words: &[&str]) {
     let stderr = String::from_utf8(output.stderr).unwrap();
-    assert!(!output.status.success(), "it succeeded: {stderr}");
+    assert!(matches!(output.status.code(), Some(1 | 2)), "it ended with {}: {stderr}", output.status);
     let error = stderr.rsplit_once("error: ").map_or("", |(_, error)| error);
     assert!(words.iter().all(|word| error.contains(word)), "expected {words:?} in: {stderr}");
 }
