@@ -42,12 +42,18 @@ strike kill 45.5 ledger coordinator
 night 2
 next_order
 
-everything=(kill wipe old-disk)
+RANDOM=$seed
+everything=(kill wipe old-disk) kinds=(kill terminate pause wipe old-disk corrupt)
+nodes=($(basename -s .toml trial/nodes/*.toml))
 for ((round = 0; round < rounds; round++)); do
   rest
   night $(((round + 1) % 2))
   strike random 60 --seed $((seed * 100 + round))
-  strike pause 3 "${members[round % 5]}-embedder" "${members[(round + 2) % 5]}-embedder"
+  # Short faults without a break, so that they land in each other's recovery.
+  for _ in {1..10}; do
+    strike "${kinds[RANDOM % 6]}" 0.1 "${nodes[RANDOM % 25]}" "${nodes[RANDOM % 25]}" "${nodes[RANDOM % 25]}"
+  done
+  strike "${kinds[RANDOM % 6]}" 3 "${members[round % 5]}-embedder" "${members[(round + 2) % 5]}-embedder"
   strike "${everything[(seed + round) % 3]}" 1
   strike random 20 --seed $((seed * 100 + 50 + round)) gateway coordinator ledger
 done
@@ -61,6 +67,7 @@ tribunal doctor --dir trial >doctor.txt || { echo "a node did not come through: 
 ! grep -l panicked trial/nodes/*.log || exit 1
 tribunal down --dir trial
 trap - EXIT
+! grep -qs "$PWD/trial/nodes" /proc/[0-9]*/cmdline || { echo "a node outlived down" && exit 1; }
 cp faults.jsonl record/
 audit twins --tribunal "$(command -v tribunal)" "${world[@]}" --record record -- "${charter[@]}"
 audit check record
