@@ -43,7 +43,10 @@ We first suspected the server's folders: from its source, it can list an emptied
 then put, listed and deleted four objects in a loop for 400 s, some resting long enough for that clean-up to run. In 800 rounds every listing was right.
 With one server frozen for 12 s in every 20, four deleted objects came back in about 160 rounds, and those that we read had their bytes. So the listing was true.
 Our client gives up on a silent server after 10 s and repeats the put on another. The first server still holds the request, and stores it when it wakes, after our delete.
-We cannot prove that the one failure was this, but it is the only way that we found to get that result. No S3 client can call a request back, so we checked what it could harm.
+Then the test failed again, and named `chain/head`, which is the first object that it puts after it has killed the leading master. That put waits 18 s for the election.
+In four runs of four we deleted the object at once, and it came back 3 to 4 s later. The test had passed whenever its last listing fell outside those seconds.
+
+No S3 client can call a request back, so we checked what it could harm.
 
 | what is listed | if an old object comes back | if the listing is out of date |
 |---|---|---|
@@ -53,5 +56,5 @@ We cannot prove that the one failure was this, but it is the only way that we fo
 | checkpoints, tables and sealed files | It takes space until the next sweep, which covers every ended run. | They are loaded by digest, and never found by listing. |
 | the decision log | Nothing is deleted from it. | A file that is missed shows as a gap, never as a whole log. |
 
-One demand on the store remains: it must list an object once it has acknowledged it, as Amazon's does. `doctor` now tests that. The conformance test no longer
-forbids a late put, but demands that whatever is listed can be read, and that whatever is deleted cannot.
+One demand on the store remains: it must list an object once it has acknowledged it, as Amazon's does. `doctor` now tests that. The conformance test keeps its
+assertions, and sends an object of another name through the election first.

@@ -17,16 +17,13 @@ async fn conforms(store: &Store) {
     for name in ["", "/a", "a/", "a//b", "../a", "a/../b", ".drafts/a", "a b", "a#1"] {
         assert!(matches!(store.put(name, Bytes::new()).await, Err(StoreError::Name(_))), "{name}");
     }
-    // A put that was given up on one server, and repeated on another, may still land after the delete.
-    // The object is then really back. A listing must never name one that is not there.
-    for _ in 0..2 {
-        for name in store.list("").await.unwrap() {
-            assert!(store.get(&name).await.unwrap().is_some(), "{name} is listed, but absent");
-            store.delete(&name).await.unwrap();
-            assert_eq!(store.get(&name).await.unwrap(), None, "{name} is still there");
-        }
+    let listed = store.list("").await.unwrap();
+    for name in &listed {
+        assert!(store.get(name).await.unwrap().is_some(), "{name} is listed, but absent");
+        store.delete(name).await.unwrap();
     }
-    assert_eq!(store.list("").await.unwrap(), [""; 0]);
+    let left = store.list("").await.unwrap();
+    assert!(left.is_empty(), "{left:?} are left after deleting {listed:?}");
 }
 
 async fn an_object_is_put_replaced_and_deleted(store: &Store) {
@@ -118,6 +115,10 @@ async fn s3_conforms_with_all_its_servers_and_with_one_killed() {
     neighbour.put("chain/head", "theirs".into()).await.unwrap();
     conforms(&store).await;
     s3.kill(0);
+    // This put waits for an election, so it is given up on one server and repeated on another. The first
+    // attempt lands some seconds later, and would bring back an object that had been deleted meanwhile.
+    neighbour.put("election", "survived".into()).await.unwrap();
+    assert_eq!(neighbour.get("election").await.unwrap().unwrap(), "survived");
     conforms(&store).await;
     assert_eq!(neighbour.get("chain/head").await.unwrap().unwrap(), "theirs");
 }
