@@ -50,8 +50,9 @@ async fn a_policy_changes_the_action_and_neither_the_status_nor_the_prediction()
         let actions: BTreeSet<_> = disputed.map(|answer| answer.action).collect();
         assert!(actions.iter().eq(expected), "{policy:?} gives {actions:?}");
 
-        let verdicts: Vec<_> =
-            answers.into_iter().map(|it| Answer { action: Refer, offer: None, ..it }).collect();
+        // Whose news an offer discounts belongs to the offer.
+        let verdict = |answer| Answer { action: Refer, offer: None, discounted: None, ..answer };
+        let verdicts: Vec<_> = answers.into_iter().map(verdict).collect();
         assert!(*first.get_or_insert_with(|| verdicts.clone()) == verdicts, "{policy:?} changed a verdict");
     }
 }
