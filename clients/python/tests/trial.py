@@ -1,5 +1,6 @@
 """The cluster under test, whose nodes a test may kill, pause or configure otherwise."""
 
+import concurrent.futures
 import contextlib
 import json
 import os
@@ -7,7 +8,6 @@ import signal
 import socket
 import ssl
 import subprocess
-import threading
 import time
 import tomllib
 from functools import cached_property
@@ -20,6 +20,16 @@ import tomli_w
 
 # Only there to turn a hang into a failure.
 PATIENCE_S = 120
+# A process that preloads this cannot sync while the file that `HUNG` names exists.
+HANGING_DISK = """
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    while (!access(getenv("HUNG"), F_OK)) usleep(1000);
+    return syscall(SYS_fdatasync, file);
+}
+"""
 UNKNOWN = 2**64 - 1
 PLAIN_TOKEN = "a token that may not explain"
 
@@ -68,12 +78,12 @@ class Node:
             self.process.kill()
             self.process.communicate()
 
-    def restart(self, config, *, ready=True):
+    def restart(self, config, *, ready=True, environment=None):
         self.kill()
         self.stop()
         with self.config.with_suffix(".log").open("a") as log:
             command = [self.program, "node", "--config", config, "--tethered"]
-            self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log)
+            self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment)
         self.pid, self.running_config = self.process.pid, config
         eventually(lambda: self.status() == (200 if ready else 503))
 
@@ -132,44 +142,43 @@ class Cluster:
         gateway["tokens"] = str(self.write("altered-tokens.toml", {"tokens": tokens}))
         if not tls:
             del gateway["tls"]
+        environment = None
         if hasty:
+            library = node.config.with_name("hanging-disk.so")
+            subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=HANGING_DISK.encode(), check=True)
+            environment = os.environ | {"LD_PRELOAD": str(library), "HUNG": str(node.config.with_name("hung"))}
             config["threads"], gateway["limits"]["deadline_ms"] = 1, 1
         if not ledger:
             gateway["ledger"]["urls"] = ["embedded://127.0.0.1:1"]
             gateway["limits"]["deadline_ms"] = 10
-        node.restart(self.write("altered-gateway.toml", config), ready=ledger)
+        node.restart(self.write("altered-gateway.toml", config), ready=ledger, environment=environment)
         return node.address
 
     @contextlib.contextmanager
     def overloading_first_gateway(self):
-        """It must be `hasty`: no thread reads hundreds of requests within a deadline of 1 ms."""
+        """It must be `hasty`, and so has few places. They are all taken by answers that wait for the disk."""
         host, port = self.gateways[0].address.split(":")
         body = json.dumps({"customer_id": str(self.customers[0])})
         head = f"POST /v1/score HTTP/1.1\r\nhost: {host}\r\nauthorization: Bearer {self.token}\r\n"
-        flood = f"{head}content-length: {len(body)}\r\n\r\n{body}".encode() * 20
         settings = tomllib.loads(self.gateways[0].running_config.read_text())["role"]["gateway"]
-        lines = [socket.create_connection((host, int(port))) for _ in range(800)]
+        lines = [socket.create_connection((host, int(port))) for _ in range(20)]
         if "tls" in settings:
             context = ssl.create_default_context(cafile=self.authority)
             lines = [context.wrap_socket(line, server_hostname=host) for line in lines]
-        done = threading.Event()
-
-        def keep_flooding():
-            while not done.is_set():
-                for line in lines:
-                    line.sendall(flood)
-                for line in lines:
-                    replies = b""
-                    while replies.count(b"HTTP/1.1 ") < 20:
-                        replies += line.recv(1 << 16)
-
-        flooding = threading.Thread(target=keep_flooding)
-        flooding.start()
+        hung = self.gateways[0].config.with_name("hung")
+        hung.touch()
         try:
-            yield
+            for line in lines:
+                line.sendall(f"{head}content-length: {len(body)}\r\n\r\n{body}".encode())
+            # The first refusal shows that every place is taken.
+            with concurrent.futures.ThreadPoolExecutor(len(lines)) as pool:
+                replies = [pool.submit(line.recv, 1 << 16) for line in lines]
+                try:
+                    assert b" 429 " in next(concurrent.futures.as_completed(replies, PATIENCE_S)).result()
+                    yield
+                finally:
+                    hung.unlink()
         finally:
-            done.set()
-            flooding.join()
             for line in lines:
                 line.close()
 
