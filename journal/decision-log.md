@@ -85,7 +85,8 @@ which it did not read. With that record deleted too, the full check passed. So d
 | **An index in the store, outside the log's folder, and the newest 4,096 streams in the ledger.** | Chosen. Hiding a stream now takes the ledger as well as the store. It is less code, since opening records are gone. |
 
 Nothing is now taken to have been deleted on purpose: the operator says so, with `--since`. Each gateway repeats its announcement every minute. Otherwise a ledger
-from a backup would go on calling an old stream open, and an open stream is allowed to have no files.
+from a backup would go on calling an old stream open, and an open stream needs no closing record. An independent check then deleted an open stream
+while its gateway was idle, and nothing noticed. So the entry in the ledger now also says how many decisions have been stored.
 
 ## The first design
 

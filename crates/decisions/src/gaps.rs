@@ -67,15 +67,20 @@ impl<'a> Chain<'a> {
     }
 
     /// A closing record that counts fewer decisions than the store holds was made from an old image of
-    /// the disk, and says nothing about where the stream ended.
-    pub fn end(mut self, closing: Option<Closing>, is_open: bool) {
+    /// the disk, and says nothing about where the stream ended. An open stream has `stored` in its place.
+    pub fn end(mut self, closing: Option<Closing>, stored: Option<u64>) {
         let stream = self.stream.clone();
         match closing.filter(|closing| closing.decisions >= self.last.end) {
             Some(closing) => {
                 self.link(closing.decisions, closing.last);
                 self.coverage.recovered.extend(closing.recovered.then_some(stream));
             }
-            None if is_open => self.coverage.open.push(stream),
+            None if let Some(stored) = stored => {
+                if stored > self.last.end {
+                    self.report(self.last.end..stored, Loss::Missing);
+                }
+                self.coverage.open.push(stream);
+            }
             None => {
                 self.coverage.gaps.push(Gap {
                     stream,

@@ -109,6 +109,11 @@ impl Log {
         self.shared.stream.subscribe()
     }
 
+    /// How far into a stream the store has been given its decisions.
+    pub async fn stored(&self, stream: &Stream) -> u64 {
+        self.outbox.stored.lock().await.get(stream).copied().unwrap_or_default()
+    }
+
     /// Moves finished segments to the store, those of earlier processes too. Returns once the log has
     /// been closed, and what is left has been offered to the store.
     pub async fn ship(&self) {

@@ -1,6 +1,11 @@
 //! From a gateway to the bank's store, by way of the node's disk, where files wait out any outage.
 
-use std::{collections::BTreeSet, convert::Infallible, path::Path, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    path::Path,
+    time::Duration,
+};
 
 use cluster::store::{Store, StoreConfig, StoreError};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
@@ -9,7 +14,10 @@ use tokio::{
     time::sleep,
 };
 
-use crate::file::{self, FOLDER, File};
+use crate::{
+    file::{self, FOLDER, File, Kind, Name},
+    stream::Stream,
+};
 
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -32,6 +40,8 @@ pub struct Outbox {
     posted: Notify,
     /// Done with, but still on a disk that has turned read-only, say.
     undeleted: Mutex<BTreeSet<String>>,
+    /// For each stream, the sequence number after the last decision that this process has stored.
+    pub stored: Mutex<BTreeMap<Stream, u64>>,
 }
 
 impl Outbox {
@@ -40,7 +50,14 @@ impl Outbox {
         let disk = Store::open(&StoreConfig::folder(dir))?;
         let left = disk.list(FOLDER).await.unwrap_or_default();
         counts.waiting.set(left.iter().map(|name| i64::from(file::rows(name))).sum());
-        Ok(Self { disk, store, counts, posted: Notify::new(), undeleted: Mutex::default() })
+        Ok(Self {
+            disk,
+            store,
+            counts,
+            posted: Notify::new(),
+            undeleted: Mutex::default(),
+            stored: Mutex::default(),
+        })
     }
 
     /// Returns once the file is durable: on the disk, or if that will not take it, in the store.
@@ -109,7 +126,10 @@ impl Outbox {
 
     async fn store(&self, file: &File) -> Result<(), StoreError> {
         self.store.put(&file.name, file.bytes.clone()).await?;
-        self.counts.stored.inc_by(file::rows(&file.name).into());
+        if let Some(Name { stream, kind: Kind::Decisions { first, rows }, .. }) = Name::parse(&file.name) {
+            self.counts.stored.inc_by(rows.into());
+            self.stored.lock().await.insert(stream, first + u64::from(rows));
+        }
         Ok(())
     }
 }

@@ -45,8 +45,9 @@ pub struct Search {
 pub struct Witnessed {
     /// These exist, even if the store has never heard of them.
     pub begun: BTreeSet<Stream>,
-    /// These are still being written, so they are not expected to have a closing record.
-    pub open: BTreeSet<Stream>,
+    /// These are still being written, so they are not expected to have a closing record. Each comes with
+    /// the number of decisions that its gateway says it has stored.
+    pub open: BTreeMap<Stream, u64>,
 }
 
 /// What the store holds of one stream.
@@ -118,7 +119,7 @@ impl Search {
                     None => chain.add_damaged(part.rows),
                 }
             }
-            chain.end(closing, self.witnessed.open.contains(&stream));
+            chain.end(closing, self.witnessed.open.get(&stream).copied());
         }
         Ok(coverage)
     }

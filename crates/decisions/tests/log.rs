@@ -282,7 +282,9 @@ async fn a_stream_that_left_no_file_is_missed_by_the_index_or_by_a_witness() {
     fs::remove_dir_all(site.path("disk")).unwrap();
     search.witnessed.begun.insert(stream.clone());
     assert_eq!(site.search(search.clone()).await.1, [(0, None, Loss::Unclosed)]);
-    search.witnessed.open.insert(stream.clone());
+    search.witnessed.open.insert(stream.clone(), 2);
+    assert_eq!(site.search(search.clone()).await.1, [(0, Some(2), Loss::Missing)]);
+    search.witnessed.open.insert(stream.clone(), 0);
     assert_eq!(site.search(search).await.1, []);
 
     let next = site.start(&[2..3, 3..4]).await;

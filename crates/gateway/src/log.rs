@@ -1,9 +1,13 @@
 //! The gateway's side of the decision log: which answers are recorded, and what happens if one cannot be.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use cluster::{Node, config::Limits, ledger::Ledger, store::Store};
-use control::ledger::streams;
+use control::ledger::streams::{self, Note};
 use decisions::{Counts, Origin, Settings, Stream};
 use tokio::{task::JoinHandle, time::timeout};
 
@@ -61,26 +65,41 @@ impl Log {
         }
     }
 
-    /// Makes each new stream known outside this disk, so that losing it shows as a gap. That is repeated
-    /// now and then, since a ledger or a store that was restored from a backup has forgotten it.
+    /// Makes each new stream known outside this disk, with how much of it is in the store, so that any loss
+    /// shows as a gap. That is repeated now and then, since a restored ledger or store has forgotten it.
     pub async fn keep_announcing(&self, ledger: &Ledger) -> Infallible {
-        let mut streams = self.log.stream();
+        let (mut streams, mut last) = (self.log.stream(), None::<(Stream, Instant)>);
+        let mut noted = 0;
         loop {
-            let (stream, mut pause) = (streams.borrow_and_update().clone(), limits::ANNOUNCE_EVERY);
-            if let Some(stream) = stream
-                && let Err(error) = self.announce(ledger, &stream).await
-            {
-                tracing::warn!(%stream, "cannot announce the decision log's stream yet: {error:#}");
-                pause = limits::ANNOUNCE_RETRY;
+            let stream = streams.borrow_and_update().clone();
+            if let Some(stream) = stream {
+                let note = Note { gateway: self.gateway.clone(), stored: self.log.stored(&stream).await };
+                if last.as_ref().is_none_or(|(it, at)| *it != stream || at.elapsed() > limits::ANNOUNCE_EVERY)
+                {
+                    match self.announce(ledger, &stream, &note).await {
+                        Ok(()) => (last, noted) = (Some((stream, Instant::now())), note.stored),
+                        Err(error) => {
+                            tracing::warn!(%stream, "cannot announce the log's stream yet: {error:#}")
+                        }
+                    }
+                } else if note.stored != noted
+                    && streams::enter(ledger, &stream.to_string(), &note).await.is_ok()
+                {
+                    noted = note.stored;
+                }
             }
-            timeout(pause, streams.changed()).await.ok();
+            timeout(limits::ANNOUNCE_RETRY, streams.changed()).await.ok();
         }
     }
 
     /// Either the ledger or the store is told even if the other is away. The store's index also gains the
     /// streams that it missed in such an outage.
-    async fn announce(&self, ledger: &Ledger, stream: &Stream) -> anyhow::Result<()> {
-        let entered = streams::enter(ledger, &self.gateway, &stream.to_string()).await;
+    async fn announce(&self, ledger: &Ledger, stream: &Stream, note: &Note) -> anyhow::Result<()> {
+        let entered = async {
+            streams::enter(ledger, &stream.to_string(), note).await?;
+            streams::trim(ledger).await
+        };
+        let entered = entered.await;
         let known = entered.iter().flatten().filter_map(|name| name.parse().ok());
         decisions::index::add(&self.store, &known.chain([stream.clone()]).collect()).await?;
         Ok(entered.map(drop)?)

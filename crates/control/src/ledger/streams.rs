@@ -6,7 +6,11 @@
 use std::time::Duration;
 
 use charter::Role;
-use cluster::ledger::{Entry, Ledger, LedgerError};
+use cluster::{
+    ledger::{Entry, Ledger, LedgerError},
+    wire,
+};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -24,11 +28,23 @@ pub struct Listed {
     pub stream: String,
     /// It is the latest stream of a gateway that is running.
     pub open: bool,
+    pub stored: u64,
 }
 
-/// Enters a stream as its gateway's latest, and returns every stream that the ledger knows.
-pub async fn enter(ledger: &Ledger, gateway: &str, stream: &str) -> Result<Vec<String>, LedgerError> {
-    ledger.put(&format!("{LOG_STREAMS}{stream}"), gateway.to_owned().into(), &[]).await?;
+/// What a gateway says of its latest stream.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Note {
+    pub gateway: String,
+    /// How many decisions the store has taken.
+    pub stored: u64,
+}
+
+pub async fn enter(ledger: &Ledger, stream: &str, note: &Note) -> Result<(), LedgerError> {
+    ledger.put(&format!("{LOG_STREAMS}{stream}"), wire::json(note), &[]).await.map(drop)
+}
+
+/// Removes the entries that are too many, and returns every stream that the ledger knew.
+pub async fn trim(ledger: &Ledger) -> Result<Vec<String>, LedgerError> {
     let entries = newest_first(ledger).await?;
     for entry in entries.iter().skip(MAX_ENTRIES) {
         ledger.delete(&entry.key, &[]).await?;
@@ -40,8 +56,9 @@ pub async fn enter(ledger: &Ledger, gateway: &str, stream: &str) -> Result<Vec<S
 pub async fn list(ledger: &Ledger) -> Result<Vec<Listed>, LedgerError> {
     let mut running = running_gateways(ledger).await?;
     let listed = |entry: &Entry| {
-        let gateway = running.iter().position(|beat| entry.value == beat.name);
-        Listed { stream: name(entry), open: gateway.map(|at| running.swap_remove(at)).is_some() }
+        let Note { gateway, stored } = wire::document(&entry.value).unwrap_or_default();
+        let gateway = running.iter().position(|beat| gateway == beat.name);
+        Listed { stream: name(entry), open: gateway.map(|at| running.swap_remove(at)).is_some(), stored }
     };
     Ok(newest_first(ledger).await?.iter().map(listed).collect())
 }

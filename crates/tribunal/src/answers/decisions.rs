@@ -77,7 +77,7 @@ pub async fn witnessed(cluster: &Target) -> Witnessed {
             timeout(LEDGER_PATIENCE, operator.log_streams()).await.context("it is not answering")??
         {
             let stream: Stream = listed.stream.parse()?;
-            witnessed.open.extend(listed.open.then(|| stream.clone()));
+            witnessed.open.extend(listed.open.then(|| (stream.clone(), listed.stored)));
             witnessed.begun.insert(stream);
         }
         anyhow::Ok(witnessed)

@@ -137,7 +137,14 @@ async fn a_stream_that_is_deleted_after_midnight_is_missed_whatever_goes_with_it
     fs::remove_dir_all(folder(lost)).unwrap();
     is_missed().await;
 
-    // Now nothing in the store names it, and no older day is left.
+    // A stream that is still open is missed too, although its gateway is idle.
+    let (open, aside) = (folder(&streams[2]), consortium.cluster.dir.join("aside"));
+    fs::rename(&open, &aside).unwrap();
+    let gap = json!({"stream": streams[2], "from": 0, "until": 1, "loss": "missing"});
+    eventually("it is missed", async || coverage(&consortium).await["gaps"][1] == gap).await;
+    fs::rename(aside, open).unwrap();
+
+    // Now nothing in the store names the first, and no older day is left.
     consortium.signal(GATEWAY, Signal::TERM);
     eventually("it stops", async || consortium.nodes(GATEWAY)[0].running().is_none()).await;
     fs::remove_dir_all(store.join("decision-streams")).unwrap();
