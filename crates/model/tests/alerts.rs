@@ -39,14 +39,17 @@ static HEADS: LazyLock<[Heads; 2]> = LazyLock::new(|| {
     [Disclosure::Scores, Disclosure::Rich].map(|disclosure| {
         let mut charter = Charter::new((0..MEMBERS).map(member).collect(), "0", 0);
         charter.privacy.disclosure = disclosure;
-        let untrained = Heads::seeded(&Layout::of(&charter), 0);
-        let embeddings = World::new(&untrained).embeddings();
-        let labels: Vec<_> = (0..ROWS).map(|row| risk(row) + noise(row, 99, 1) > 1.5).collect();
-        let customers: Vec<_> = (0..ROWS as u64).collect();
-        let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
-        untrained.refit(model::Outcomes::without_fields(&customers, &embeddings, &labels), 0)
+        let layout = Layout::of(&charter);
+        fit(&layout, &World::new(&Heads::seeded(&layout, 0)).embeddings())
     })
 });
+
+fn fit(layout: &Layout, embeddings: &[Vec<u8>]) -> Heads {
+    let labels: Vec<_> = (0..ROWS).map(|row| risk(row) + noise(row, 99, 1) > 1.5).collect();
+    let customers: Vec<_> = (0..ROWS as u64).collect();
+    let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
+    Heads::seeded(layout, 0).refit(model::Outcomes::without_fields(&customers, &embeddings, &labels), 0)
+}
 
 #[derive(Clone)]
 struct World<'a> {
@@ -419,6 +422,34 @@ fn towers_that_pull_opposite_ways_are_an_anomaly() {
         }
         let alerts = world.publish_sealed(&embeddings);
         assert_eq!(share(&alerts, &victims, |alerts| alerts.anomaly.contains(LIAR)), 1.0);
+    }
+}
+
+/// The liar blurs its panels' values and keeps the bench's sharp, so that a free fit would heed the bench's alone.
+/// It also sends some wild rows to the refit, to make outliers its norm. It then lies in all or half of the panels.
+#[test]
+fn a_liar_cannot_blind_its_own_head() {
+    let (layout, honest) = (HEADS[0].layout(), World::new(&HEADS[0]));
+    let (width, levels) = (layout.embedding_bytes(LIAR), layout.sealed_levels(LIAR));
+    let byte = |value: f32| levels.nearest(value.clamp(-127.0, 127.0) as i8 as u8);
+    let mut sealed = honest.embeddings();
+    for (row, values) in sealed[LIAR.index()].chunks_mut(width).enumerate() {
+        let opinion = 35.0 * honest.opinions[LIAR.index()][row];
+        values.fill(byte(opinion));
+        let blurred = |at| byte(opinion + 30.0 * noise(row, 77, 0) + 9.0 * noise(row, 78, at));
+        (0..width - 1).for_each(|at| values[at] = blurred(at));
+    }
+    let mut refit = sealed.clone();
+    for (at, value) in refit[LIAR.index()][..ROWS / 500 * width].iter_mut().enumerate() {
+        *value = byte(127f32.copysign(noise(at, 79, 0)));
+    }
+    let heads = fit(layout, &refit);
+    for (count, panels) in [(100, width - 1), (1000, width - 1), (100, width / 2)] {
+        let (mut world, mut lie, victims) = (World::new(&heads), sealed.clone(), victims(count));
+        world.publish_sealed(&sealed);
+        victims.iter().for_each(|row| lie[LIAR.index()][row * width..][..panels].fill(byte(-127.0)));
+        let caught = replayed(&world.publish_sealed(&lie), &victims);
+        assert!(caught > 0.9, "{caught} of {count} victims, in {panels} panels");
     }
 }
 

@@ -23,8 +23,8 @@ pub struct Served {
     pub action: Action,
     /// A refusal has none.
     pub risk: Option<f64>,
-    /// The application's place among the outcomes, if it is there.
-    pub outcome: Option<usize>,
+    /// The application's place among the outcomes, if it is there, and a hash of its token and its customer.
+    pub outcome: Option<(usize, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub struct Monitoring {
     pub calibration: Option<Calibration>,
     /// The outcomes whose application has no prediction in the log.
     pub unmatched_outcomes: usize,
+    /// The outcomes whose `application_id` was used for several customers, or by several tokens.
+    pub ambiguous_outcomes: usize,
     /// What the log lacks, in words.
     pub gaps: Vec<String>,
 }
@@ -70,9 +72,22 @@ pub struct Outcomes {
 pub struct Tallies {
     baselines: BTreeMap<Version, Baseline>,
     defaulted: Vec<Option<bool>>,
-    /// For each outcome, the time and the risk of the last prediction that its application got.
-    predictions: Vec<Option<(i64, f64)>>,
+    /// One for each outcome.
+    predictions: Vec<Prediction>,
     months: BTreeMap<(i32, u32), Sums>,
+}
+
+/// What the log holds under one `application_id`.
+#[derive(Clone, Copy)]
+enum Prediction {
+    Absent,
+    Last {
+        unix_us: i64,
+        risk: f64,
+        asker: u64,
+    },
+    /// Lenders choose their own IDs, so two may choose the same, and one must not replace the other's decision.
+    Ambiguous,
 }
 
 #[derive(Default)]
@@ -89,7 +104,12 @@ struct Sums {
 impl Tallies {
     /// An outcome that is not known yet is `None`.
     pub fn new(baselines: BTreeMap<Version, Baseline>, defaulted: Vec<Option<bool>>) -> Self {
-        Self { baselines, predictions: vec![None; defaulted.len()], defaulted, months: BTreeMap::new() }
+        Self {
+            baselines,
+            predictions: vec![Prediction::Absent; defaulted.len()],
+            defaulted,
+            months: BTreeMap::new(),
+        }
     }
 
     pub fn add(&mut self, served: Served) {
@@ -104,21 +124,25 @@ impl Tallies {
             }
             None => sums.without_baseline += 1,
         }
-        if let Some(last) = served.outcome.map(|at| &mut self.predictions[at])
-            && *last < Some((served.unix_us, risk))
-        {
-            *last = Some((served.unix_us, risk));
-        }
+        let Some((at, asker)) = served.outcome else { return };
+        self.predictions[at] = match self.predictions[at] {
+            Prediction::Ambiguous => Prediction::Ambiguous,
+            Prediction::Last { asker: earlier, .. } if earlier != asker => Prediction::Ambiguous,
+            last @ Prediction::Last { unix_us, .. } if unix_us > served.unix_us => last,
+            _ => Prediction::Last { unix_us: served.unix_us, risk, asker },
+        };
     }
 
     pub fn finish(self, gaps: Vec<String>) -> Monitoring {
-        let (mut known, mut unmatched_outcomes) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        let (mut known, mut unmatched_outcomes, mut ambiguous_outcomes) =
+            (BTreeMap::<_, Vec<_>>::new(), 0, 0);
         for pair in self.predictions.into_iter().zip(self.defaulted) {
             match pair {
-                (Some((time, risk)), Some(defaulted)) => {
-                    known.entry(month_of(time)).or_default().push((risk, defaulted))
+                (Prediction::Last { unix_us, risk, .. }, Some(defaulted)) => {
+                    known.entry(month_of(unix_us)).or_default().push((risk, defaulted))
                 }
-                (None, Some(_)) => unmatched_outcomes += 1,
+                (Prediction::Absent, Some(_)) => unmatched_outcomes += 1,
+                (Prediction::Ambiguous, Some(_)) => ambiguous_outcomes += 1,
                 (_, None) => {}
             }
         }
@@ -133,6 +157,7 @@ impl Tallies {
             outcomes: Outcomes::of(&known),
             calibration: Calibration::of(known),
             unmatched_outcomes,
+            ambiguous_outcomes,
             gaps,
         }
     }
@@ -216,7 +241,8 @@ mod tests {
 
     #[test]
     fn an_outcome_counts_once_against_the_last_prediction_for_its_application() {
-        let mut tallies = Tallies::new(BTreeMap::new(), vec![Some(true), Some(false), None, Some(true)]);
+        let mut tallies =
+            Tallies::new(BTreeMap::new(), vec![Some(true), Some(false), None, Some(true), Some(true)]);
         let answers = [
             (FEBRUARY_US, Some(0.3), 0),
             (FEBRUARY_US - 1, Some(0.9), 0),
@@ -230,13 +256,18 @@ mod tests {
                 version: Version(1),
                 action: Action::Refer,
                 risk,
-                outcome: Some(at),
+                outcome: Some((at, 0)),
             });
         }
-        let Monitoring { months, outcomes, unmatched_outcomes, .. } = tallies.finish(Vec::new());
+        for asker in [1, 2, 1] {
+            let (version, outcome) = (Version(1), Some((4, asker)));
+            tallies.add(Served { unix_us: 0, version, action: Action::Refer, risk: Some(0.5), outcome });
+        }
+        let Monitoring { months, outcomes, unmatched_outcomes, ambiguous_outcomes, .. } =
+            tallies.finish(Vec::new());
         let Outcomes { applications, default_rate, predicted_rate, auc, .. } = outcomes.unwrap();
         assert_eq!((applications, default_rate, predicted_rate, auc), (2, 0.5, 0.2, Some(1.0)));
         assert_eq!((months["1970-01"].outcomes, months["1970-02"].outcomes), (None, outcomes));
-        assert_eq!((unmatched_outcomes, months["1970-02"].refused), (1, 1));
+        assert_eq!((unmatched_outcomes, ambiguous_outcomes, months["1970-02"].refused), (1, 1, 1));
     }
 }

@@ -1,14 +1,13 @@
 //! A member's *own head*, and the *view* that it gives: how risky a customer is by that member's values alone.
 //!
 //! The panels' heads will not do for this, since a liar that sits on a panel can teach its head to misread an
-//! honest member. The own head is Fisher's linear discriminant, fitted in the refit to one member's values and
-//! the true labels. A liar can still spoil the towers that train beside its own, but the head then leans on the
-//! others. A view means the same whatever the embeddings look like, so it can be compared across versions.
+//! honest member. The own head is linear, and is fitted in the refit to one member's values and the true labels.
+//! A view means the same whatever the embeddings look like, so it can be compared across versions.
 
 use charter::MemberId;
 use rayon::prelude::*;
 
-use super::spread::Spread;
+use super::spread::{Spread, discriminant, dot};
 use crate::{
     Layout,
     tensors::{Reader, WeightsError, Writer},
@@ -20,6 +19,10 @@ pub type Steps = i16;
 const STEPS_PER_DEVIATION: f32 = 256.0;
 /// A member whose values say nothing has no spread at all, and this stands in for it. In log-odds.
 const MIN_DEVIATION: f32 = 0.01;
+/// A tower's say in the view is at most this many times an even share, and at least that share over this.
+const LEEWAY: f64 = 2.0;
+/// Keeps a tower that says nothing from being divided by.
+const MIN_VARIANCE: f64 = 1e-9;
 
 /// So many of a member's standard deviations, in steps.
 pub const fn deviations(count: f32) -> Steps {
@@ -62,7 +65,8 @@ impl OwnHead {
 
     pub fn fit(layout: &Layout, member: MemberId, embeddings: &[u8], defaulted: &[bool]) -> Self {
         let spread = Spread::fit(layout, member, embeddings);
-        let weights = spread.discriminant(embeddings, defaulted);
+        let Some(gaps) = spread.gaps(embeddings, defaulted) else { return Self::unfitted(layout, member) };
+        let weights = weights(&spread.covariance, &gaps, layout.embedding_width());
         let head = Self {
             weights,
             rare_distance: spread.rare_distance(embeddings),
@@ -107,6 +111,32 @@ impl OwnHead {
             rare_distance: reader.number(&name(member, "rare_distance"))?,
         })
     }
+}
+
+/// Reads each tower as log-odds by itself, and then takes a weighted mean of the towers.
+///
+/// Another member can spoil the towers that train beside its own, so the mean leans on those that predict best.
+/// But a liar could blur most of its own towers to have them ignored, and then lie in those. So it leans only so far.
+fn weights(covariance: &[Vec<f64>], gaps: &[f64], tower_width: usize) -> Vec<f32> {
+    let between =
+        |a: &[f64], b: &[f64]| covariance.iter().zip(a).map(|(row, a)| a * dot(row, b)).sum::<f64>();
+    let tower = |start: usize| {
+        let (values, mut weights) = (start..start + tower_width, vec![0.0; gaps.len()]);
+        let alone = discriminant(|i, j| covariance[start + i][start + j], &gaps[values.clone()]);
+        weights[values].copy_from_slice(&alone);
+        weights
+    };
+    let towers: Vec<_> = (0..gaps.len()).step_by(tower_width).map(tower).collect();
+    let says = discriminant(
+        |i, j| between(&towers[i], &towers[j]) + if i == j { MIN_VARIANCE } else { 0.0 },
+        &towers.iter().map(|tower| dot(tower, gaps)).collect::<Vec<_>>(),
+    );
+    let even = 1.0 / towers.len() as f64;
+    let weight =
+        |at: usize| towers[at / tower_width][at] * says[at / tower_width].clamp(even / LEEWAY, even * LEEWAY);
+    let weights: Vec<_> = (0..gaps.len()).map(weight).collect();
+    let to_log_odds = dot(&weights, gaps) / (between(&weights, &weights) + MIN_VARIANCE);
+    weights.into_iter().map(|weight| (weight * to_log_odds) as f32).collect()
 }
 
 fn name(member: MemberId, part: &str) -> String {

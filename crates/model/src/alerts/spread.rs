@@ -14,6 +14,8 @@ const FAR: f32 = 6.0;
 /// A liar can teach an honest member's towers to disagree about some kind of customer. So no distance makes
 /// an outlier if more than this share of the refit's rows went beyond it.
 const RARE_SHARE: f64 = 0.001;
+/// A member could lift that distance with a few wild rows in the refit, so it rises only this far.
+const FARTHEST: f32 = 9.0;
 /// The bank's own values are not rounded, but are measured as if they were rounded to this many levels.
 /// Otherwise any rare category would stand out, however little it mattered.
 const MAX_LEVELS: usize = 13;
@@ -33,7 +35,7 @@ pub fn outliers(
     let sample = (0..rows.min(SAMPLE_ROWS)).map(pick).flat_map(|row| &embeddings[row * width..][..width]);
     let distances = Spread::fit(layout, member, &sample.copied().collect::<Vec<_>>()).distances(embeddings);
     // The margin keeps the rows that tie at the rare distance inside it, though the seal's spread differs a little.
-    let far = (FAR * width as f32).max(1.2 * rare_distance);
+    let far = (1.2 * rare_distance).clamp(FAR * width as f32, FARTHEST * width as f32);
     distances.into_par_iter().positions(|distance| distance > far).map(|row| Row(row as u32)).collect()
 }
 
@@ -42,7 +44,8 @@ pub struct Spread {
     /// What the heads read each byte as.
     values: [f32; 256],
     mean: Vec<f32>,
-    /// The rows of the covariance's Cholesky factor, each up to its diagonal.
+    pub covariance: Vec<Vec<f64>>,
+    /// The covariance's Cholesky factor.
     factor: Vec<Vec<f32>>,
 }
 
@@ -61,41 +64,24 @@ impl Spread {
                 products.iter_mut().zip(&centred).for_each(|(product, other)| *product += one * other);
             }
         }
-        let mut factor: Vec<Vec<f64>> = Vec::new();
-        for i in 0..width {
-            let covariance = |j: usize| products[i * width + j] / (embeddings.len() / width) as f64;
-            let mut row = Vec::new();
-            for (j, earlier) in factor.iter().enumerate() {
-                row.push((covariance(j) - dot(&row, earlier)) / earlier[j]);
-            }
-            row.push((covariance(i) + rounding_variance - dot(&row, &row)).sqrt());
-            factor.push(row);
+        let mut covariance: Vec<Vec<_>> = products.chunks(width).map(Vec::from).collect();
+        for (at, row) in covariance.iter_mut().enumerate() {
+            row.iter_mut().for_each(|product| *product /= (embeddings.len() / width) as f64);
+            row[at] += rounding_variance;
         }
         let narrow = |values: &Vec<f64>| values.iter().map(|&value| value as f32).collect();
-        Self { values, mean: narrow(&mean), factor: factor.iter().map(narrow).collect() }
+        let factor = cholesky(width, |i, j| covariance[i][j]).iter().map(narrow).collect();
+        Self { values, mean: narrow(&mean), covariance, factor }
     }
 
-    /// Fisher's weights: the inverse of the covariance, times the gap between the two outcomes' means.
-    pub fn discriminant(&self, embeddings: &[u8], defaulted: &[bool]) -> Vec<f32> {
+    /// How much higher each value is, on average, for those who defaulted. There is none with only one outcome.
+    pub fn gaps(&self, embeddings: &[u8], defaulted: &[bool]) -> Option<Vec<f64>> {
         let width = self.mean.len();
-        if !defaulted.contains(&true) || !defaulted.contains(&false) {
-            return vec![0.0; width];
-        }
         let [bad, good] = [true, false].map(|outcome| {
             let rows = embeddings.chunks(width).zip(defaulted).filter(|&(_, &label)| label == outcome);
-            mean(&self.values, width, rows.map(|(row, _)| row))
+            defaulted.contains(&outcome).then(|| mean(&self.values, width, rows.map(|(row, _)| row)))
         });
-        let mut weights: Vec<_> = bad.iter().zip(good).map(|(bad, good)| (bad - good) as f32).collect();
-        // Solves with the factor, and then with its transpose.
-        for i in 0..width {
-            let known: f32 = (0..i).map(|j| self.factor[i][j] * weights[j]).sum();
-            weights[i] = (weights[i] - known) / self.factor[i][i];
-        }
-        for i in (0..width).rev() {
-            let known: f32 = (i + 1..width).map(|j| self.factor[j][i] * weights[j]).sum();
-            weights[i] = (weights[i] - known) / self.factor[i][i];
-        }
-        weights
+        Some(bad?.iter().zip(good?).map(|(bad, good)| bad - good).collect())
     }
 
     pub fn rare_distance(&self, embeddings: &[u8]) -> f32 {
@@ -126,7 +112,34 @@ impl Spread {
     }
 }
 
-fn dot(a: &[f64], b: &[f64]) -> f64 {
+/// The rows of a positive definite matrix's Cholesky factor, each up to its diagonal.
+fn cholesky(size: usize, matrix: impl Fn(usize, usize) -> f64) -> Vec<Vec<f64>> {
+    let mut factor: Vec<Vec<f64>> = Vec::new();
+    for i in 0..size {
+        let mut row = Vec::new();
+        for (j, earlier) in factor.iter().enumerate() {
+            row.push((matrix(i, j) - dot(&row, earlier)) / earlier[j]);
+        }
+        row.push((matrix(i, i) - dot(&row, &row)).sqrt());
+        factor.push(row);
+    }
+    factor
+}
+
+/// Fisher's discriminant: the inverse of a covariance, times the gaps between two outcomes' means.
+pub fn discriminant(covariance: impl Fn(usize, usize) -> f64, gaps: &[f64]) -> Vec<f64> {
+    let (factor, mut weights) = (cholesky(gaps.len(), covariance), gaps.to_vec());
+    for i in 0..gaps.len() {
+        weights[i] = (weights[i] - dot(&factor[i][..i], &weights)) / factor[i][i];
+    }
+    for i in (0..gaps.len()).rev() {
+        let known: f64 = (i + 1..gaps.len()).map(|j| factor[j][i] * weights[j]).sum();
+        weights[i] = (weights[i] - known) / factor[i][i];
+    }
+    weights
+}
+
+pub fn dot(a: &[f64], b: &[f64]) -> f64 {
     a.iter().zip(b).map(|(a, b)| a * b).sum()
 }
 

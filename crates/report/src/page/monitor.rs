@@ -46,6 +46,12 @@ impl Monitoring {
                 "{count} outcomes are left out, as the log has no prediction under their `application_id`."
             ));
         }
+        if self.ambiguous_outcomes > 0 {
+            let count = self.ambiguous_outcomes;
+            warnings.push(format!(
+                "{count} outcomes are left out, as several tokens or customers share their `application_id`."
+            ));
+        }
         if let Some(first) = self.gaps.first() {
             warnings.push(format!(
                 "The figures are incomplete. The log has {} gaps, and the first is: {first}.",

@@ -1,6 +1,9 @@
 //! `tribunal monitor`: how the served versions have done with real applicants.
 
-use std::path::{Path, PathBuf};
+use std::{
+    hash::{BuildHasher, RandomState},
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
@@ -36,12 +39,14 @@ impl Monitor {
         let store = Store::open(&self.target.cluster.config()?.store)?;
         let baselines = self.target.cluster.operator()?.reports().baselines().await?;
         let mut tallies = Tallies::new(baselines, defaulted.unwrap_or_default());
-        let add = |Logged { unix_us, version, action, risk, application_id, .. }: Logged<'_>| {
-            let row = || applications.as_ref()?.row(application_id?.parse().ok()?);
-            let outcome = row().map(|row| row.0 as usize);
-            tallies.add(Served { unix_us, version, action: action_named(action)?, risk, outcome });
-            Ok(())
-        };
+        let hasher = RandomState::new();
+        let add =
+            |Logged { unix_us, version, action, risk, application_id, token, customer_id }: Logged<'_>| {
+                let row = || applications.as_ref()?.row(application_id?.parse().ok()?);
+                let outcome = row().map(|row| (row.0 as usize, hasher.hash_one((token, customer_id))));
+                tallies.add(Served { unix_us, version, action: action_named(action)?, risk, outcome });
+                Ok(())
+            };
         let witnessed = witnessed(&self.target.cluster).await;
         let search = Search { since: self.since, witnessed, ..Search::default() };
         let coverage = search.for_each_application(&store, add).await?;
