@@ -45,3 +45,6 @@ Random coins turn an exact leak into a second draw, which must be counted, and a
 
 The note carries a tag that only the bank can make, so one member's word is enough and none can inflate the count. A note changes only when the draw does, so going back
 to a backup that lost no noisy label costs nothing. The count is for the worst-placed customer: one more draw is charged to everyone, though only the newcomers had one.
+
+At first `export labels` left no note, so a draw that was exported, forgotten and made again was counted once. An export now opens a term with every member, and they store the note before the file is handed out.
+We could not ask that of the first export, because a member that grades has nothing to start its trainer with until it has those labels. So the rule begins with the first training.

@@ -63,7 +63,11 @@ pub async fn work(
                 served.into(),
             )
         }
-        Job::ExportLabels => return labels::export(leader, run).await.map(Ending::Exported),
+        // Members that grade need their first labels before they start any node, so none can keep a note of those.
+        Job::ExportLabels if record.draw_note.is_none() => {
+            return labels::export(leader, run).await.map(Ending::Exported);
+        }
+        Job::ExportLabels => Task::Export(labels::export(leader, run).await?),
         // It is the operator's way out of trouble, so it meets no gate and needs no approval.
         Job::Rollback { to } => {
             let (candidate, report) = (earlier(&record, Some(to))?, record.report_on(to).map(|it| it.stored));
@@ -126,6 +130,8 @@ enum Task {
     Refresh(Pinned, Box<Candidate>),
     /// The run has its candidate already.
     Sign,
+    /// This file of noisy labels is handed out once every member has a note of their draw.
+    Export(Digest),
 }
 
 /// What a kept version was made of, or the served one.
@@ -141,8 +147,13 @@ impl Attempt<'_> {
             Task::Train(pinned, epochs) => self.train(&pinned, epochs).await?,
             Task::Refresh(pinned, served) => self.refresh(&pinned, &served).await?,
             Task::Sign => {
-                self.begin(&[]).await?;
+                self.begin(&[], None).await?;
                 return self.announce(excused).await;
+            }
+            Task::Export(file) => {
+                // The note can be written only once the members' own have been read.
+                self.begin(&[], None).await?;
+                return self.begin(&[], self.draw_note()).await.map(|()| Ending::Exported(file));
             }
         };
         if self.pinned(|run| run.candidate.as_ref() != Some(&candidate)) {
@@ -206,7 +217,11 @@ impl Attempt<'_> {
         self.seal(pinned, &ingested, towers, heads).await
     }
 
-    async fn begin(&self, inputs: &[(Digest, Bytes)]) -> Result<(), RunError> {
+    async fn begin(
+        &self,
+        inputs: &[(Digest, Bytes)],
+        draw_note: Option<wire::DrawNote>,
+    ) -> Result<(), RunError> {
         let term = self.term.0;
         let request = wire::BeginRequest {
             term,
@@ -214,6 +229,7 @@ impl Attempt<'_> {
             charter: wire::bytes(self.leader.hub.charter().digest()),
             chain_json: wire::json(&self.leader.record().chain),
             inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
+            draw_note,
         };
         let begin = self.trainers.each(async |member, mut trainer| {
             let wire::BeginReply { lacking, signed, draw_note } =
@@ -238,6 +254,10 @@ impl Attempt<'_> {
             self.leader.update(move |record| record.numbered = spent).await;
         }
         Ok(())
+    }
+
+    fn draw_note(&self) -> Option<wire::DrawNote> {
+        self.leader.record().draw_note.as_ref().map(|it| draws::tag_note(&self.leader.hub.secret, it))
     }
 
     /// Counts any draws that the members remember and the bank has forgotten.
@@ -266,11 +286,9 @@ impl Attempt<'_> {
         let mut files =
             vec![(inputs.roster, pinned.roster.to_bytes()), (inputs.labelled, pinned.labelled.to_bytes())];
         files.extend(inputs.history.map(|digest| (digest, pinned.training().0.to_bytes())));
-        self.begin(&files).await?;
+        self.begin(&files, None).await?;
         let (known, accepted) = self.pinned(|run| (run.ingested.clone(), run.accepted_changes));
         let charter = self.leader.hub.charter();
-        let draw_note =
-            self.leader.record().draw_note.as_ref().map(|it| draws::tag_note(&self.leader.hub.secret, it));
         let ingest = self.trainers.each_after(self.head_start, async |member, mut trainer| {
             let at = member.index();
             let request = wire::IngestRequest {
@@ -281,7 +299,7 @@ impl Attempt<'_> {
                 epochs,
                 preprocessing: served.map(|served| wire::Earlier::new(served.run, served.preprocessing[at])),
                 pinned: known[at].map(Into::into),
-                draw_note: draw_note.clone(),
+                draw_note: self.draw_note(),
                 accept_change: accepted.contains(member),
             };
             let wire::IngestReply { ingested, warning, columns, records } =

@@ -203,6 +203,9 @@ impl trainer_server::Trainer for Trainer {
         }
         self.witness.vouch(&wire::document(&request.chain_json)?).await?;
         let session = self.open(RunId(request.run), Term(request.term))?;
+        if let Some(note) = request.draw_note {
+            draw_notes::keep(session.store(), note).await.map_err(TrainerError::from)?;
+        }
         let mut lacking = Vec::new();
         for input in request.inputs {
             if !session.in_turn(session.has_input(wire::digest(&input)?)).await? {

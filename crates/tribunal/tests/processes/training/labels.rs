@@ -218,6 +218,20 @@ async fn a_forgotten_draw_is_counted_even_if_its_run_never_committed_a_step() {
 }
 
 #[tokio::test]
+async fn a_forgotten_draw_is_counted_even_if_it_was_only_exported() {
+    let mut bank = Bank::up().await;
+    let file = bank.consortium.cluster.dir.join("labels.parquet");
+    bank.consortium.train().await;
+    let backup = bank.back_up().await;
+    bank.label_newcomers(|_| Some(false));
+    for draws in [1, 2, 3] {
+        success(bank.consortium.command(&["export", "labels", "--out", text(&file)]).await);
+        assert_eq!(bank.draws().await, draws);
+        bank.restore(&backup).await;
+    }
+}
+
+#[tokio::test]
 async fn a_lost_draw_is_replaced_only_when_the_operator_says_so() {
     let bank = Bank::up().await;
     let (consortium, draws) = (&bank.consortium, bank.consortium.cluster.store("bank").join("draws"));
