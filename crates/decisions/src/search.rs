@@ -37,6 +37,8 @@ pub struct Search {
     pub since: Option<NaiveDate>,
     pub customer: Option<CustomerId>,
     pub application_id: Option<String>,
+    /// The name of the token that asked.
+    pub token: Option<String>,
     pub witnessed: Witnessed,
 }
 
@@ -175,7 +177,11 @@ impl Search {
         let Some(bytes) = store.get(&part.name).await? else { return Ok(None) };
         let (name, rows) = (part.name.clone(), part.rows.end - part.rows.start);
         let customer = self.customer.map(|customer| customer.to_string());
-        let wanted = [(CUSTOMER_ID, customer), (APPLICATION_ID, self.application_id.clone())];
+        let wanted = [
+            (CUSTOMER_ID, customer),
+            (APPLICATION_ID, self.application_id.clone()),
+            ("token", self.token.clone()),
+        ];
         Ok(blocking(move || {
             let (previous, reader) = File::checked(&name, bytes)?.open().ok()?;
             (reader.metadata().file_metadata().num_rows() as u64 == rows).then_some(())?;

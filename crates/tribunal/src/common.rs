@@ -1,8 +1,9 @@
 //! What many commands share: finding a cluster or a node, and printing.
 
 use std::{
-    fs::File,
+    fs::{File, Permissions},
     io::Write,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf, absolute},
 };
 
@@ -10,9 +11,11 @@ use anyhow::Context;
 use charter::{Charter, MemberId};
 use clap::Args;
 use client::Gateways;
-use cluster::config::{self, NodeConfig, OperatorConfig};
+use cluster::{
+    config::{self, NodeConfig, OperatorConfig},
+    files::Readers,
+};
 use control::operator::Operator;
-use tempfile::NamedTempFile;
 
 #[derive(Args)]
 pub struct Target {
@@ -63,13 +66,17 @@ pub fn print(
     Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
 }
 
-/// Has `write` fill a draft, which replaces `out` only once it is complete.
+/// Has `write` fill a draft, which replaces `out` only once it is complete. The umask narrows `readers`.
 pub async fn write_whole<T>(
     out: &Path,
+    readers: Readers,
     write: impl AsyncFnOnce(&File) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let (out, unwritable) = (absolute(out)?, || format!("cannot write {}", out.display()));
-    let draft = NamedTempFile::new_in(out.parent().unwrap_or(&out)).with_context(unwritable)?;
+    let draft = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(readers as u32))
+        .tempfile_in(out.parent().unwrap_or(&out))
+        .with_context(unwritable)?;
     let written = write(draft.as_file()).await?;
     draft.persist(&out).with_context(unwritable)?;
     Ok(written)

@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, ensure};
 use charter::{Charter, CustomerId, Epsilon};
 use clap::{Args, Subcommand};
+use cluster::files::Readers;
 use data::{Source, reasons::Reason};
 use grade::{Findings, Grader, Notice, Settings};
 
@@ -114,7 +115,8 @@ impl Fit {
         };
         let (grader, findings) =
             grade::fit(Source::at(&self.raw.table)?, &Source::at(&self.labels)?, &settings)?;
-        write_whole(&self.out, async |mut file| Ok(file.write_all(&grader.to_json()?)?)).await?;
+        write_whole(&self.out, Readers::Owner, async |mut file| Ok(file.write_all(&grader.to_json()?)?))
+            .await?;
         findings.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         print(self.json, &findings, self.describe(&findings)?)
     }
@@ -147,7 +149,7 @@ impl Apply {
     async fn run(self) -> anyhow::Result<()> {
         keep_inputs(&self.out, [&self.raw.table, &self.grader])?;
         let (grader, table) = (read_grader(&self.grader)?, Source::at(&self.raw.table)?);
-        let rows = write_whole(&self.out, async |file| grader.apply(&table, file)).await?;
+        let rows = write_whole(&self.out, Readers::Anyone, async |file| grader.apply(&table, file)).await?;
         eprintln!("wrote the grades of {rows} customers to {}", self.out.display());
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Context;
 use charter::CustomerId;
 use clap::Args;
-use cluster::store::Store;
+use cluster::{files::Readers, store::Store};
 use decisions::{Coverage, Day, Search, Stream, Witnessed};
 use model::offer::Action;
 use tokio::time::timeout;
@@ -49,7 +49,7 @@ impl Decisions {
         let store = Store::open(&self.cluster.config()?.store)?;
         let witnessed = witnessed(&self.cluster).await;
         let Self { day, since, customer, application_id, check, out, .. } = self;
-        let search = Search { day, since, customer, application_id, witnessed };
+        let search = Search { day, since, customer, application_id, token: None, witnessed };
         let coverage = match out {
             Some(out) => export(&search, &store, &out).await?,
             None if check => search.check(&store).await?,
@@ -93,7 +93,8 @@ pub fn action_named(name: &str) -> anyhow::Result<Action> {
 }
 
 async fn export(search: &Search, store: &Store, out: &Path) -> anyhow::Result<Coverage> {
-    let (rows, coverage) = write_whole(out, async |file| Ok(search.export(store, file).await?)).await?;
+    let (rows, coverage) =
+        write_whole(out, Readers::Owner, async |file| Ok(search.export(store, file).await?)).await?;
     eprintln!("wrote {rows} decisions to {}", out.display());
     Ok(coverage)
 }

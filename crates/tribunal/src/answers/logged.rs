@@ -41,15 +41,14 @@ impl Logged {
             day: *day,
             customer: *customer,
             application_id: application_id.clone(),
+            token: token.clone(),
             ..Search::default()
         };
         let (store, mut lines) = (Store::open(&cluster.config()?.store)?, Vec::new());
         search.print(&store, &mut lines).await?;
         let mut records: Vec<Map<String, Value>> =
             Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?;
-        records.retain(|record| {
-            record["risk"].is_number() && token.as_ref().is_none_or(|it| record["token"] == *it)
-        });
+        records.retain(|record| record["risk"].is_number());
         // Clients choose their IDs, so the latest record under one may be a stranger's.
         let asker = |record: &Map<String, Value>| {
             format!("customer {} by token {}", record["customer_id"], record["token"])

@@ -6,6 +6,7 @@ use anyhow::Context;
 use arrow_array::{ArrayRef, Float32Array, RecordBatch, StringArray};
 use charter::{Row, Version};
 use clap::Args;
+use cluster::files::Readers;
 use control::operator::Contributions as Held;
 use model::{Layout, decode_embedding};
 use parquet::arrow::ArrowWriter;
@@ -34,7 +35,7 @@ impl Contributions {
         let operator = self.cluster.operator()?;
         let held =
             operator.contributions(self.version, member_named(&operator.charter, &self.member)?).await?;
-        write_whole(&self.out, async |file| write(&held, file)).await?;
+        write_whole(&self.out, Readers::Owner, async |file| write(&held, file)).await?;
         let (customers, version) = (held.customers.len(), held.version);
         eprintln!(
             "wrote {}'s values for the {customers} customers of version {version} to {}",

@@ -3,6 +3,7 @@
 use std::{io::Write, path::PathBuf};
 
 use clap::Args;
+use cluster::files::Readers;
 
 use crate::{
     common::{Target, write_whole},
@@ -21,7 +22,7 @@ pub struct Labels {
 impl Labels {
     pub async fn run(self) -> anyhow::Result<()> {
         let (operator, progress) = (self.cluster.operator()?, Progress::new());
-        write_whole(&self.out, async |mut file| {
+        write_whole(&self.out, Readers::Owner, async |mut file| {
             Ok(file.write_all(&operator.noisy_labels(|training| progress.show(training)).await?)?)
         })
         .await?;

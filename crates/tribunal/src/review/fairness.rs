@@ -40,6 +40,9 @@ pub struct Fairness {
     /// Only this day's decisions, in UTC
     #[arg(long, value_name = "YYYY-MM-DD")]
     day: Option<Day>,
+    /// Count only what the token of this name asked for
+    #[arg(long, value_name = "NAME")]
+    token: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -113,8 +116,8 @@ impl Fairness {
     /// A refusal is left out, since it says nothing of how the model treats a customer.
     async fn logged_actions(&self) -> anyhow::Result<HashMap<CustomerKey, Counts>> {
         let store = Store::open(&self.target.cluster.config()?.store)?;
-        let search =
-            Search { day: self.day, witnessed: witnessed(&self.target.cluster).await, ..Search::default() };
+        let witnessed = witnessed(&self.target.cluster).await;
+        let search = Search { day: self.day, token: self.token.clone(), witnessed, ..Search::default() };
         let mut by_customer = HashMap::<_, Counts>::new();
         let count = |Logged { customer_id, action, risk, .. }: Logged<'_>| {
             if risk.is_some() {

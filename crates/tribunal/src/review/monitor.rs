@@ -28,6 +28,9 @@ pub struct Monitor {
     /// Leave out the decisions before this day, in UTC
     #[arg(long, value_name = "YYYY-MM-DD")]
     since: Option<Day>,
+    /// Count only what the token of this name asked for
+    #[arg(long, value_name = "NAME")]
+    token: Option<String>,
     /// Write the page to this HTML file [default: monitor.html, or none with --json]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -48,7 +51,7 @@ impl Monitor {
                 Ok(())
             };
         let witnessed = witnessed(&self.target.cluster).await;
-        let search = Search { since: self.since, witnessed, ..Search::default() };
+        let search = Search { since: self.since, token: self.token, witnessed, ..Search::default() };
         let coverage = search.for_each_application(&store, add).await?;
 
         let monitoring = tallies.finish(coverage.gaps.iter().map(ToString::to_string).collect());

@@ -1,6 +1,6 @@
 //! A member that gives its trainer only grades.
 
-use std::fs;
+use std::{fs, os::unix::fs::MetadataExt};
 
 use data::synth;
 use lab::{
@@ -60,6 +60,11 @@ async fn a_member_adopts_a_grader_and_then_another_with_no_flood_of_alerts() {
         json(grade(&["fit", "--labels", &noisy, "--label-epsilon", "1", "--out", &first, "--json"]).await);
     assert_fails_naming(grade(&["apply", "--grader", &first, "--out", &raw]).await, &["another file"]);
     success(grade(&["apply", "--grader", &first, "--out", text(&graded)]).await);
+    // A trainer that runs as another user may read the grades, if the umask allows it, but never the grader.
+    let plain = consortium.cluster.dir.join("plain");
+    fs::write(&plain, "").unwrap();
+    let readers = |file: &str| fs::metadata(file).unwrap().mode() & 0o444;
+    assert_eq!([readers(text(&graded)), readers(&first)], [readers(text(&plain)), 0o400]);
     consortium.train_accepting(&["telecom"]).await;
     assert_no_flood("with its first grader").await;
 

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use client::{Action, Application};
+use client::{Action, Answer, Application, Client, Gateways};
+use cluster::config::{self, Token, Tokens};
 use report::Monitoring;
 use serde_json::Value;
 
@@ -64,6 +65,68 @@ async fn the_page_counts_real_applications_and_none_of_the_operators_questions()
     );
     fs::write(&file, "customer_id,default\n7,0\n").unwrap();
     assert_fails_naming(consortium.command(&command).await, &["no `application_id` column"]);
+}
+
+#[tokio::test]
+async fn no_application_is_mistaken_for_another_with_the_same_id() {
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    let [tokens_file, outcomes] =
+        ["tokens.toml", "outcomes.csv"].map(|name| consortium.cluster.dir.join(name));
+    let (mut tokens, token) = (config::read::<Tokens>(&tokens_file).unwrap(), "the token of a rival lender");
+    tokens.tokens.push(Token { name: "rival".into(), token: token.into(), ..tokens.tokens[0].clone() });
+    fs::write(&tokens_file, toml::to_string(&tokens).unwrap()).unwrap();
+    let rival = Client::new(Gateways { token: token.into(), ..consortium.gateways() }).unwrap();
+    let (own, customers) = (consortium.client(), consortium.customers());
+    let apply = async |client: &Client, id, at: usize| {
+        client
+            .decide(&Application { application_id: Some(id), ..Application::new(customers[at], true) })
+            .await
+    };
+
+    // The rival reuses one ID for a stranger, and one for the same customer. The last is only sent twice.
+    let told = apply(&own, "A-1", 1).await.unwrap();
+    for (id, at) in [("A-2", 2), ("A-3", 3), ("A-3", 4), ("A-4", 5), ("A-4", 5)] {
+        apply(&own, id, at).await.unwrap();
+    }
+    eventually("the token is known", async || apply(&rival, "A-1", 0).await.is_ok()).await;
+    apply(&rival, "A-2", 2).await.unwrap();
+    fs::write(&outcomes, "application_id,default\nA-1,0\nA-2,0\nA-3,0\nA-4,1\n").unwrap();
+    let monitor = ["monitor", "--outcomes", text(&outcomes), "--json", "--token", "trial"];
+    eventually("the decisions are in the store", async || {
+        let printed = consortium.command(&monitor[..4]).await.stdout;
+        serde_json::from_slice(&printed).is_ok_and(|it| count(&it, None) == 8)
+    })
+    .await;
+
+    let explain = async |how: &[&str]| consortium.command(&[&["explain"], how].concat()).await;
+    for id in ["A-1", "A-2"] {
+        assert_fails_naming(explain(&["--application-id", id]).await, &["rival", "trial", "--token"]);
+    }
+    assert_fails_naming(explain(&["--logged", customers[2].as_str()]).await, &["rival"]);
+    assert_fails_naming(explain(&["--application-id", "A-3"]).await, &[customers[4].as_str(), "--logged"]);
+    assert_fails_naming(
+        consortium.command(&["notice", "write", "--application-id", "A-1"]).await,
+        &["rival"],
+    );
+    success(explain(&["--application-id", "A-3", "--logged", customers[3].as_str()]).await);
+    success(explain(&["--application-id", "A-4"]).await);
+    assert_eq!(
+        consortium.json::<Answer>(&["explain", "--application-id", "A-1", "--token", "trial"]).await,
+        told
+    );
+
+    let groups = consortium.cluster.dir.join("groups.csv");
+    fs::write(&groups, format!("customer_id,band\n{},young\n", customers[0])).unwrap();
+    let fairness = ["review", "fairness", "--groups", text(&groups), "--token", "rival"];
+    assert_eq!(consortium.json::<Value>(&fairness).await["applications"], 2);
+    for (command, counted) in [(&monitor[..4], 1), (&monitor[..], 3)] {
+        let output = consortium.command(command).await;
+        let warning = format!("{} outcomes are left out", 4 - counted);
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&warning), "{output:?}");
+        let monitoring: Monitoring = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(monitoring.outcomes.unwrap().applications, counted);
+    }
 }
 
 /// The answers of all months, or only those with one action.
