@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import json
 import os
+import re
 import signal
 import socket
 import ssl
@@ -87,6 +88,10 @@ class Node:
         self.pid, self.running_config = self.process.pid, config
         eventually(lambda: self.status() == (200 if ready else 503))
 
+    def holds_a_lease(self):
+        metrics = requests.get(self.readiness.replace("/readyz", "/metrics"), timeout=PATIENCE_S).text
+        return float(re.search(r"^tribunal_lease_remaining_seconds (\S+)", metrics, re.MULTILINE)[1]) > 0
+
     def status(self):
         assert self.process.poll() is None, f"{self.name} did not start"
         try:
@@ -152,6 +157,9 @@ class Cluster:
             gateway["ledger"]["urls"] = ["embedded://127.0.0.1:1"]
             gateway["limits"]["deadline_ms"] = 10
         node.restart(self.write("altered-gateway.toml", config), ready=ledger, environment=environment)
+        if hasty:
+            # Until it holds a lease it asks the ledger before each answer, and 1 ms is too short for that.
+            eventually(node.holds_a_lease)
         return node.address
 
     @contextlib.contextmanager
