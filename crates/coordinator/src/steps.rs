@@ -43,6 +43,8 @@ use super::{
 /// A run that makes no step in this long is reported as paused.
 const STALL: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(50);
+/// Ample for all that a trainer's message holds beside its embeddings.
+const ENVELOPE_BYTES: usize = 1 << 10;
 
 /// Trains from wherever everyone can resume. Returns the heads, and the commit of the last step.
 pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Result<(Heads, Commit), RunError> {
@@ -79,6 +81,8 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     };
     let course = Course::new(attempt.run, attempt.term, plan);
     let widths = charter.everyone().iter().map(|member| Widths::of(layout, member)).collect();
+    // A trainer repeats itself from when its own stream opens, however long another's takes to.
+    let allowance = MessageAllowance::new(Rows::queue_bound(plan), Step(step), charter.members.len());
     let (outboxes, inboxes) = open_streams(attempt, course, plan, from).await?.into_iter().unzip();
     let machine = Coordinator::resume(course, widths, heads, commits.clone(), from);
     let transcripts = hub.store().series(&folders::scratch(attempt.run, "transcripts"));
@@ -90,7 +94,7 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
         checkpoints: checkpoints.clone(),
         outboxes,
         writes: JoinSet::new(),
-        allowance: MessageAllowance::new(Rows::queue_bound(plan), machine.step(), charter.members.len()),
+        allowance,
     };
     on_own_thread(driver.drive(machine, inboxes).in_current_span()).await?;
 
@@ -134,7 +138,9 @@ async fn open_streams(
     plan: &Plan,
     from: Option<&Commit>,
 ) -> Result<Vec<(mpsc::Sender<wire::ToTrainer>, Streaming<wire::FromTrainer>)>, RunError> {
-    let open = attempt.trainers.each(async |member, mut trainer| {
+    let open = attempt.trainers.each(async |member, trainer| {
+        let batch_bytes = plan.batch_rows.min(plan.step_rows) * attempt.layout.embedding_bytes(member);
+        let mut trainer = trainer.max_decoding_message_size(batch_bytes + ENVELOPE_BYTES);
         let (step, checkpoint) =
             from.map(|c| (c.step.0, wire::bytes(c.towers[member.index()]))).unwrap_or_default();
         let body = Some(wire::to_trainer::Body::Resume(checkpoint));

@@ -6,11 +6,12 @@ use std::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use client::Answer;
 use cluster::wire::{Batch, FromTrainer, from_trainer::Body};
-use lab::proxy::{Call, Message};
+use lab::proxy::{Call, GoBetween, Message};
 
 use super::{damage::empty, trap::Trap, trial::*};
 use crate::support::*;
@@ -51,8 +52,9 @@ async fn halts_under_its_name(trial: &Trial, train: Train, offence: &str) {
 #[tokio::test]
 async fn a_breach_of_the_protocol_halts_the_run_under_the_liars_name() {
     let trial = Trial::up().await;
-    let forgeries: [(&str, Forgery); 4] = [
+    let forgeries: [(&str, Forgery); 5] = [
         ("wrong shape", |batch| vec![Batch { values: batch.values.slice(1..), ..batch }]),
+        ("too large", |batch| vec![Batch { values: vec![0; 1 << 20].into(), ..batch }]),
         ("other rows", |batch| vec![Batch { rows: vec![7; 32].into(), ..batch }]),
         ("other rows", |batch| vec![Batch { index: u32::MAX, ..batch }]),
         ("32 bytes", |batch| vec![Batch { rows: Default::default(), ..batch }]),
@@ -121,6 +123,27 @@ async fn a_trainer_that_dawdles_over_every_step_is_named() {
     let counter = r#"tribunal_quota_breaches_total{member="telecom",resource="time"}"#;
     assert!(trial.leader().await.metric(counter).await > Some(0.0));
     trial.finish(train).await;
+}
+
+/// The others repeat their first step meanwhile, and the coordinator then reads all of that at once.
+#[tokio::test]
+async fn a_trainer_that_is_late_to_begin_gets_nobody_else_named() {
+    let mut consortium = Consortium::up_with(small_world(), |settings| {
+        settings.replicas = 1;
+        settings.amendments.extend(["learning.step_rows = 256", "learning.batch_rows = 1"].map(String::from));
+    })
+    .await;
+    consortium.flooder = Some("telecom");
+    let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
+    let mut asked = None;
+    telecom.meddle(move |message| {
+        let is_held = message == Message::Call(Call::Train)
+            && asked.get_or_insert_with(Instant::now).elapsed() < Duration::from_secs(12);
+        if is_held { Vec::new() } else { vec![message] }
+    });
+    success(consortium.command(&["train", "--epochs", "1"]).await);
+    let breaches = consortium.status().await.quota_breaches;
+    assert!(breaches.iter().all(|it| it.breach.spender.to_string() == "telecom"), "{breaches:?}");
 }
 
 #[tokio::test]
