@@ -69,13 +69,14 @@ impl SortedFile {
     }
 
     /// Emits the rows of the roster's customers, and returns what was found in the whole file. A customer
-    /// whom the file lacks is all missing, as is one who is out of order in the roster.
+    /// whom the file lacks is all missing.
     pub fn into_shards(
         self,
         roster: &Roster,
         cancelled: &AtomicBool,
         mut emit: impl FnMut(Bytes) -> io::Result<()>,
     ) -> Result<(Profile, Vec<Doubt>), DataError> {
+        roster.check_order()?;
         let Spill { scratch, columns: width, parts, .. } = self.spill;
         let (mut shard, mut cells, mut emitted) =
             (vec![MISSING; SHARD_ROWS.min(roster.len()) * width], Vec::new(), 0);

@@ -97,6 +97,12 @@ impl Roster {
         Ok(Self { file, fingerprints, buckets, salt, list_digest })
     }
 
+    /// A member must not take the bank's word for it: its archive compares tables by merging their rosters.
+    pub(crate) fn check_order(&self) -> Result<(), DataError> {
+        let rises = self.fingerprints().is_sorted_by_key(Fingerprint::stable);
+        if rises { Ok(()) } else { Err(ROSTER.damaged("its keys do not rise")) }
+    }
+
     pub fn to_bytes(&self) -> Bytes {
         self.file.clone()
     }

@@ -3,7 +3,7 @@ use charter::{CustomerId, Row, Secret};
 use data::{CustomerList, Roster};
 use proptest::prelude::*;
 
-use crate::support::{assert_refused, roster, roster_of};
+use crate::support::{Export, assert_refused, roster, roster_of};
 
 fn any_id() -> impl Strategy<Value = CustomerId> {
     let text = prop_oneof!["[+-]?0?[0-9]{1,3}", "\\PC{1,32}", "x{120}[ab]{1,8}"];
@@ -74,4 +74,14 @@ fn refuses_a_damaged_roster() {
     assert_refused(new(&[1, 0]), &["do not rise"]);
     assert_refused(new(&[1, 1]), &["do not rise"]);
     assert_refused(new(&[]), &["0 customers"]);
+}
+
+#[test]
+fn no_table_is_made_under_a_roster_that_is_out_of_order() {
+    let roster = roster(20);
+    let (mut file, first) = (roster.to_bytes().to_vec(), roster.fingerprint(Row(0)).0);
+    let start = file.windows(first.len()).position(|bytes| bytes == first).unwrap();
+    file[start..][..2 * first.len()].rotate_left(first.len());
+    let swapped = Roster::from_bytes(file.into()).unwrap();
+    assert_refused(Export::csv("customer_id,pay\n1,2\n").inputs(&swapped), &["do not rise"]);
 }
