@@ -13,13 +13,15 @@ impl Session {
     /// Returns every customer's embedding, and the key to the seal's salts.
     pub async fn seal(&self, contents: &Contents) -> Result<(Bytes, Secret), TrainerError> {
         let (material, (towers_digest, towers)) = (self.material()?, self.frozen()?);
-        let at = self.member().index();
+        let (at, members) = (self.member().index(), self.charter().members.len());
+        // A signed manifest is kept outside the store's quota, so it may not be padded.
+        let lists = |digests: &[Digest], own| digests.len() == members && digests[at] == own;
         let as_made = (contents.run, contents.charter, contents.roster)
             == (self.run, self.charter().digest(), material.roster_digest)
             && contents.salt == material.current.roster.salt()
-            && contents.towers.get(at) == Some(&towers_digest)
-            && contents.preprocessing.get(at) == Some(&material.ingested.preprocessing)
-            && contents.tables.get(at) == Some(&material.ingested.table);
+            && lists(&contents.towers, towers_digest)
+            && lists(&contents.preprocessing, material.ingested.preprocessing)
+            && lists(&contents.tables, material.ingested.table);
         if !as_made {
             return Err(TrainerError::OtherContents);
         }

@@ -5,7 +5,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
-use charter::{Digest, Row, Secret};
+use charter::{Contents, Digest, Row, RunId, Secret};
 use cluster::wire::{self, from_trainer, to_trainer, trainer_client::TrainerClient};
 use data::{CustomerList, Labelled, Roster};
 use futures::{channel::mpsc, stream};
@@ -17,6 +17,11 @@ const RUN: u64 = 9;
 struct Bank {
     consortium: Consortium,
     term: AtomicU64,
+}
+
+fn roster_of(customers: &[u64]) -> Roster {
+    let customers = CustomerList::sorted(customers.iter().copied().map(CustomerId::from));
+    Roster::new(&customers, &Secret::new([1; 32])).unwrap()
 }
 
 impl Bank {
@@ -59,8 +64,7 @@ impl Bank {
             .await
             .unwrap();
 
-        let customers = CustomerList::sorted(customers.iter().copied().map(CustomerId::from));
-        let roster = Roster::new(&customers, &Secret::new([1; 32])).unwrap();
+        let roster = roster_of(customers);
         let rows: Vec<_> = (0..labelled.len() as u32).map(Row).collect();
         // `Labelled` would refuse to repeat a row, so the rows are written over those of a sound list.
         let mut list = Labelled::new(&rows, &roster).unwrap().to_bytes().to_vec();
@@ -164,5 +168,29 @@ async fn digests_of_weights_do_not_show_whose_rows_are_equal() {
     assert_eq!(bank.train((twins, &[0]), 0).await, swapped_customers[0]);
     for [one, other] in [swapped_customers, swapped_gradients] {
         assert!(one[0] != other[0] && one[1] != other[1]);
+    }
+}
+
+/// Signed manifests lie outside the store's quota.
+#[tokio::test]
+async fn padded_contents_are_not_sealed() {
+    let (bank, lists) = (Bank::new().await, (&[0, 1][..], &[0][..]));
+    let ingested = bank.ingest("telecom", lists, None).await.unwrap().ingested.unwrap();
+    let [_, towers] = bank.train(lists, 0).await;
+    let (roster, charter) = (roster_of(lists.0), bank.consortium.operator().charter);
+    for padding in [0, 1] {
+        let list = |digest: &Bytes| vec![wire::digest(digest).unwrap(); charter.members.len() + padding];
+        let contents_json = wire::json(&Contents {
+            run: RunId(RUN),
+            charter: charter.digest(),
+            roster: Digest::of(&roster.to_bytes()),
+            salt: roster.salt(),
+            towers: list(&towers),
+            preprocessing: list(&ingested.preprocessing),
+            tables: list(&ingested.table),
+            ..Contents::default()
+        });
+        let request = wire::SealRequest { term: bank.term.load(Ordering::Relaxed), contents_json };
+        assert_eq!(bank.trainer("telecom").seal(request).await.is_ok(), padding == 0);
     }
 }
