@@ -129,8 +129,10 @@ impl Written<'_> {
         }
         let of_kind = |kind| self.alerts.iter().filter(move |alert| alert.kind == kind);
         let alerted = |kind| set(of_kind(kind).map(|alert| alert.member.unwrap_or_default()));
-        let (replay, anomaly, no_record) =
-            (alerted("replay")?, alerted("anomaly")?, of_kind("no_record").count() as u32);
+        let (replay, anomaly) = (alerted("replay")?, alerted("anomaly")?);
+        // Either one alert that names nobody, or one for each member that has withdrawn a record.
+        let is_unnamed = of_kind("no_record").any(|alert| alert.member.is_none());
+        let no_record = if is_unnamed { 1 } else { alerted("no_record")?.count_ones() };
         if (replay.count_ones() + anomaly.count_ones() + no_record) as usize != self.alerts.len() {
             return None;
         }
