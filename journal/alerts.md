@@ -65,29 +65,46 @@ applicant can wait a night. Fading by the threshold's height needs no further st
 Views were first read from the panels' heads, with the other members held at zero. But a liar sits on four of an honest member's seven panels, and helps to fit their heads. We put
 seven such lies in the lab (`08b6633`, the last commit with those views). The best sends the label plus the victim's own value, so that the heads learn to *subtract* the victim.
 
-| the most alerts on one honest member | panels' heads | own head | with a threshold that fades | as it is now |
+| the most alerts on one honest member | panels' heads | own head | with a threshold that fades | with a higher honest share |
 |---|---|---|---|---|
 | Taiwan, `scores` | 16.6% | 1.34% | 0.43% | 0.61% |
 | Taiwan, `rich` | 10.0% | 1.22% (five lies) | 0.64% (four lies) | 1.01% |
 | `synth` 30,000 × 50, `scores` | 14.8% | 0.76% | not run | 0.66% |
 | the same, `rich` | 26.3% | 1.04% (four lies) | not run | 0.29% |
 
-- **The own head is Fisher's discriminant.** It has a closed form, and shares its covariance with the test for outliers. We chose it by argument over one head for each tower, which a liar that
+- **The first own head was Fisher's discriminant.** It has a closed form, and shares its covariance with the test for outliers. We chose it by argument over one head for each tower, which a liar that
   spoils four towers would still move. A joint fit leans on the other three.
 - **We thought that the own head would be enough.** The liar's best move then became to *raise* a crowd's views through the victim's towers, and stop: the honest night after looked like a crowd of
   leaps. Now the threshold fades no faster than the peaks.
 - **The threshold uses the member's own rises alone.** It used to subtract the others', which a liar could fake. That cost sensitivity: on Taiwan, 93% of replays of a moderate donor were caught where the old alerts caught 96%.
   We raised the honest share from 0.4% to 0.6%, and got 97% back. The last column pays for that, and so do honest applicants. The worst case of shared "no record" codes
-  on `synth` went from 0.95% to 1.15%, which is over our limit of 1%.
+  on `synth` went from 0.95% to 1.23%, and one night of six with new towers reached 1.38%. Both are over our limit of 1%.
 
-Against the old figures, a night's replays are caught about as well. Over thirty retrains some cells are better and some worse. On `synth`, a moderate replay still alerted on night 30 rose from 54% to 77%, and the
+### A liar could blind that head
+
+A free fit lets a member choose its own weights. A liar blurred its six panels' values and kept the bench's sharp, so that the bench's got all the weight. It then lied in the panels alone, and
+316 of 1,000 victims flipped with no alert. We had foreseen this, and wrongly trusted the test for outliers to stop it: a few wild rows in the refit disarmed that too, so their effect is now capped.
+Each tower is now read by itself, and its say is bounded (`3f0853c`). The same lie gets 998 alerts of 1,000. The bound trades one attack against the other:
+
+| a tower's say, against an even share | blinded, with a lie in three panels | framed on Taiwan, `scores` | `rich` |
+|---|---|---|---|
+| free | 0% caught | 0.61% | 1.01% |
+| from a third to three times | 93% | not run | 1.92% |
+| **from half to double** | **100%** | **0.65%** | **2.57%** |
+| even | 100% | 3.70% | 5.23% (bounding each value, not each tower) |
+
+So with `rich`, framing is over our limit of 1%. We accepted that, because framing costs referrals and blinding costs the alerts altogether.
+
+### Against the old figures
+
+A night's replays are caught about as well. Over thirty retrains some cells are better and some worse. On `synth`, a moderate replay still alerted on night 30 rose from 54% to 79%, and the
 strongest donor on night 5 fell from 100% to 91%. On Taiwan, a moderate creep over 30 nights fell from 34% to 24%. On a first version of `synth`, 30 victims of the strongest donor went from 53% to none.
 The towers' order of rows and the heads changed in the same period, so not all of that need be the alerts'.
 
 ## Alerts that end
 
 When late payments only age out, nothing rises, so nothing fades. With 5% of Taiwan's ageing out in a year, the old alerts reached 3.2% of customers and were still climbing. With an end after
-30 versions the worst was 0.60%. That is a rate times a duration, and no guarantee: ten times the rate gives 2.9%, where the old alerts reached 9.7% in four months. An honest recovery at one member and a replay are the same event to the bank.
+30 versions the worst was 0.46%. That is a rate times a duration, and no guarantee: ten times the rate gave 2.9% with the first own head, where the old alerts reached 9.7% in four months. An honest recovery at one member and a replay are the same event to the bank.
 
 A sliding window would take thirty times the history. We keep a count and a view for the few customers who have an alert. The view is what gets accepted, so that a member cannot deepen its lie on the night
 that the bank clears it.
@@ -95,7 +112,7 @@ that the bank clears it.
 ## A change of grader
 
 A new grader moves most views, and its falls pass the threshold's ceiling. We first lifted the ceiling to five times the root mean square of the rises. That caught 96% of replays that hid in the change, but
-a real second grader on Taiwan has a heavy tail on one side, and 1.23% of honest customers were alerted. A quota of 0.4% gives 0.56%, and catches 69%. A liar can swap rows exactly as a grader does, so no test can separate
+a real second grader on Taiwan has a heavy tail on one side, and 1.23% of honest customers were alerted. A quota of 0.4% gives 0.54%, and catches 47%. A liar can swap rows exactly as a grader does, so no test can separate
 them. The run therefore names the member, and counts what it excused.
 
 ## Withdrawn records
