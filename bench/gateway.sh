@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # What a gateway serves, and what it does with more than that. Needs Linux, curl, jq, wrk and nginx.
 #
-#     bench/gateway.sh [PART...]      parts: efficiency peak batches overload (the default), floods, stock and proxy
+#     bench/gateway.sh [PART...]      parts: efficiency peak batches overload (the default), turns, floods, stock and proxy
 #
 # The gateway gets THREADS (2) cores from FIRST_CORE (0), and everything else the rest up to LAST_CORE.
 # Each run lasts RUN_SECONDS (5). RATES replaces the rates of `efficiency`. HTTP ("1.1 2") lists the versions
@@ -168,6 +168,16 @@ peak() {
   kill "$nginx" && nginx=
 }
 
+# For a close comparison of two settings or two binaries. Copies of this script that run at once take turns on the same cores:
+#     bench/gateway.sh turns & FIELDS=1 bench/gateway.sh turns
+turns() {
+  sleep 5
+  for _ in $(seq "${TURNS:-10}"); do
+    { flock 9 && KIND=${FIELDS:+fields} hammer "$tribunal${FIELDS:+:fields}" "$url" "${CONNECTIONS:-512}" "${PER_CALL:-1}" "$gateway"; } 9<bench/gateway.lua
+    sleep 0.1
+  done
+}
+
 # Single requests beside eight clients that send 1,000 customers a call without a rest.
 batches() {
   hammer batches "$url" 8 1000 "$gateway" >"$work/batches" &
@@ -175,22 +185,25 @@ batches() {
   wait $! && cat "$work/batches"
 }
 
-# An honest lender sends 10,000 requests a second, and after 2 s another token, or a client with none, floods the gateway.
+# A token, or a client with none, floods the gateway. After 3 s an honest lender dials, and sends 10,000 requests a second.
+# FLOODS is a pattern that picks some of them by name.
 floods() {
   echo "flood connections honest_on_time p99_ms flood_calls/s log_MB threads named"
   cp "$dir/tokens.toml" "$work/tokens.toml"
   while read -r name kind connections per_call; do
+    [[ $name =~ ${FLOODS:-.} ]] || continue
     local secret=the-secret-of-$name logged=$(du -sm "$dir/stores/bank" | cut -f1)
     [ "$name" = strangers ] || printf '[[tokens]]\nname = "%s"\ntoken = "%s"\npermissions = ["score", "explain", "receipts"]\n' \
       "$name" "$secret" >>"$dir/tokens.toml"
-    offer 2 10000 $((RUN_SECONDS + 2)) >"$work/honest" &
-    sleep 2
-    wrk -t4 -c"$connections" -d"$RUN_SECONDS" --timeout 20 -s bench/gateway.lua "$url" -- "$secret" "$work/customers" "$per_call" "$kind" |
-      tail -1 >"$work/flood"
+    sleep 1.5
+    wrk -t4 -c"$connections" -d$((RUN_SECONDS + 4)) --timeout 20 -s bench/gateway.lua "$url" -- "$secret" "$work/customers" "$per_call" "$kind" |
+      tail -1 >"$work/flood" &
+    sleep 3
+    offer 1.1 10000 "$RUN_SECONDS" >"$work/honest"
     local threads=$(ls "/proc/$gateway/task" | wc -l)
     wait $! && sleep 3
     echo "$name $connections $(jq -r '"\(.on_time / .sent * 1000 | floor / 10)% \(.p99_ms | round)"' "$work/honest")" \
-      "$(($(cut -d' ' -f1 "$work/flood") / RUN_SECONDS)) $(($(du -sm "$dir/stores/bank" | cut -f1) - logged)) $threads" \
+      "$(($(cut -d' ' -f1 "$work/flood") / (RUN_SECONDS + 4))) $(($(du -sm "$dir/stores/bank" | cut -f1) - logged)) $threads" \
       "$($tribunal status --dir "$dir" --json | jq -r --arg name "${name/strangers/(none)}" \
         '[.quota_breaches[] | select(.token == $name or .token == "trial" or .token == "operator") | "\(.token):\(.resource)"] | join(",")')"
   done <<END
