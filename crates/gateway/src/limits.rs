@@ -55,9 +55,11 @@ pub const MAX_WAIT_DEADLINES: u32 = 100;
 
 // The rates of one token at one gateway. A token's `quota_factor` multiplies them.
 
-/// Eight times the consortium's peak. The burst lets a lender score 40 million customers ten times over,
-/// as fast as the gateway can.
-pub const APPLICATIONS: Rate = Rate::per_second(250_000).with_burst(400_000_000);
+/// An honest lender may send the consortium's peak of 30,000 a second all day, and score 40 million customers
+/// again each night, as fast as the gateway can. A token that adds more to the log is named, but still answered.
+pub const DECISIONS: Rate = Rate::per_second(40_000).with_burst(50_000_000);
+/// Refusal comes much later. It holds the log's lasting growth to twice an honest lender's.
+pub const APPLICATIONS: Rate = Rate::per_second(60_000).with_burst(400_000_000);
 /// The text that a client chooses and the decision log keeps: application IDs, and the IDs of unknown
 /// customers. It is enough for 230,000 UUIDs a second.
 pub const LOG_BYTES: Rate = Rate::per_second(8 << 20).with_burst(16 << 20);
@@ -81,9 +83,9 @@ pub const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 pub const DISCARDED_BYTES_DISCOUNT: usize = 16;
 /// However small a piece of a body is, it counts as this many bytes.
 pub const LEAST_CHUNK_BYTES: usize = 64;
-/// A connection with no valid token is never held back if it has rested for this long since its last reply.
-/// So a flood cannot make a gateway fail its health checks.
-pub const PROBE_INTERVAL: Duration = Duration::from_millis(900);
+/// A health check never waits for what other connections have spent, so a flood cannot make a gateway fail it.
+/// During a flood, one connection's checks are held to this rate.
+pub const HEALTH_CHECKS: Rate = Rate::per_second(2).with_burst(4);
 
 // The rest runs in the background. First the lease, which `commit::rollout` says how often to renew.
 

@@ -14,9 +14,12 @@ use cluster::{
 };
 use tokio::sync::Semaphore;
 
-use crate::limits::{APPLICATIONS, BUFFER_BYTES_PER_TOKEN, LOG_BYTES, OVERHEAD_BYTES, RECEIPTS, REPORTS};
+use crate::limits::{
+    APPLICATIONS, BUFFER_BYTES_PER_TOKEN, DECISIONS, LOG_BYTES, OVERHEAD_BYTES, RECEIPTS, REPORTS,
+};
 
-const RATES: [(Resource, Rate); 5] = [
+const RATES: [(Resource, Rate); 6] = [
+    (Resource::Decisions, DECISIONS),
     (Resource::Applications, APPLICATIONS),
     (Resource::LogBytes, LOG_BYTES),
     (Resource::Receipts, RECEIPTS),
@@ -127,6 +130,7 @@ mod tests {
         for second in 0..86_400 {
             let rescored = if second < 20 { 2_000_000 } else { 0 };
             account.spend(Resource::Applications, 30_000 + rescored).unwrap();
+            assert_eq!(account.charge(Resource::Decisions, 30_000 + rescored), None);
             assert_eq!(account.charge(Resource::LogBytes, 30_000 * 128), None);
             advance(Duration::from_secs(1)).await;
         }

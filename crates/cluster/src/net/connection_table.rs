@@ -13,13 +13,13 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::Poll,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use futures::task::AtomicWaker;
 
 use super::pace::{Owner, Pace};
-use crate::quota::Resource;
+use crate::quota::{Rate, Resource, TokenBucket};
 
 /// An HTTP/2 connection can hold about as much memory as this many of HTTP/1.1.
 const MULTIPLEXED_WEIGHT: usize = 32;
@@ -48,7 +48,7 @@ pub struct Caller {
     arrival: u64,
     last_heard: AtomicU64,
     pub(super) pace: Pace,
-    resting_since: Mutex<Option<Instant>>,
+    health_checks: Mutex<Option<TokenBucket>>,
     multiplexed: AtomicBool,
     pub(super) dismissed: Signal,
     /// The listener is stopping, so the connection should end after the requests under way.
@@ -91,10 +91,10 @@ impl Caller {
         self.pace.account_for(bytes + bytes / 16);
     }
 
-    /// How long it is since this was last called. The first time, that is for ever.
-    pub fn end_rest(&self) -> Duration {
-        let mut since = self.resting_since.lock().unwrap_or_else(PoisonError::into_inner);
-        since.replace(Instant::now()).map_or(Duration::MAX, |since| since.elapsed())
+    /// If this connection's health checks have exceeded the rate, returns how long this one should wait.
+    pub fn charge_health_check(&self, rate: Rate) -> Option<Duration> {
+        let mut checks = self.health_checks.lock().unwrap_or_else(PoisonError::into_inner);
+        checks.get_or_insert_with(|| TokenBucket::new(rate)).charge(1)
     }
 
     /// Closes the connection at once.
@@ -119,7 +119,7 @@ impl ConnectionTable {
             arrival,
             last_heard: arrival.into(),
             pace: Pace::default(),
-            resting_since: Mutex::default(),
+            health_checks: Mutex::default(),
             multiplexed: false.into(),
             dismissed: Signal::default(),
             draining: Signal::default(),

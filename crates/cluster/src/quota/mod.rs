@@ -140,6 +140,8 @@ pub enum Resource {
     /// How long a run waits for one member after all the others have answered.
     Time,
     Applications,
+    /// The decisions that a token adds to the log.
+    Decisions,
     LogBytes,
     Receipts,
     Reports,
@@ -149,10 +151,11 @@ pub enum Resource {
 }
 
 impl Resource {
-    const OF_TOKENS: [Self; 8] = [
+    const OF_TOKENS: [Self; 9] = [
         Self::Connections,
         Self::BytesPerSecond,
         Self::Applications,
+        Self::Decisions,
         Self::LogBytes,
         Self::Receipts,
         Self::Reports,

@@ -46,6 +46,15 @@ use super::{
     versions::Versions,
 };
 
+const HEALTH_PATHS: [&str; 6] = [
+    "/healthz",
+    "/readyz",
+    "/v2/health/live",
+    "/v2/health/ready",
+    "/inference.GRPCInferenceService/ServerLive",
+    "/inference.GRPCInferenceService/ServerReady",
+];
+
 pub struct Edge {
     pub node: Arc<Node>,
     pub tokens: Arc<Tokens>,
@@ -79,6 +88,7 @@ impl Api {
 
     /// Every request passes here, so none can cost anything that its token is not charged for.
     async fn attend(&self, visit: Arc<Visit>, mut request: Request) -> Response {
+        let is_health_check = HEALTH_PATHS.contains(&request.uri().path());
         // Nearly every request is this one, and the router would add a tenth to its cost.
         let mut reply = if request.uri().path() == "/v1/score" {
             v1::score(&self.edge, &visit, request).await.into_response()
@@ -86,7 +96,7 @@ impl Api {
             request.extensions_mut().insert(visit.clone());
             Box::pin(self.routes.respond(request, &visit.caller)).await
         };
-        visit.settle(&mut reply).await;
+        visit.settle(&mut reply, is_health_check).await;
         tracing::debug!(status = reply.status().as_u16(), "replied");
         reply
     }
@@ -139,6 +149,7 @@ impl Edge {
         let wants_receipt = scorer.is_ok() && applications.iter().any(|application| application.receipt);
         let mut answers = account.work(is_large(&applications), move || judge(applications, scorer)).await;
         tracing::debug!(applications = answers.len(), elapsed = ?began.elapsed(), "scored");
+        account.charge(Resource::Decisions, answers.iter().filter(|it| it.version.is_some()).count());
         account.charge(Resource::LogBytes, answers.iter().map(Answer::chosen_bytes).sum());
         self.log.record(&mut answers, &account.name).await;
         tracing::debug!(elapsed = ?began.elapsed(), "logged");

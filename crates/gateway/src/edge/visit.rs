@@ -19,7 +19,7 @@ use super::{
     tokens::{Holder, Tokens},
 };
 use crate::{
-    limits::{MAX_SINGLE_BYTES, PROBE_INTERVAL, REQUEST_OVERHEAD_BYTES},
+    limits::{HEALTH_CHECKS, MAX_SINGLE_BYTES, REQUEST_OVERHEAD_BYTES},
     quota::Account,
 };
 
@@ -67,16 +67,17 @@ impl Visit {
     }
 
     /// Charges the request's overhead, and returns once its reply may leave.
-    pub async fn settle(&self, reply: &mut Response) {
+    pub async fn settle(&self, reply: &mut Response, is_health_check: bool) {
         let mut overhead = self.take_excess_bytes();
         if self.applications.load(Relaxed) == 0 {
             overhead += REQUEST_OVERHEAD_BYTES + reply.body().size_hint().lower() as usize;
         }
-        let debt = self.account().charge(Resource::Overhead, overhead);
-        let is_probe = self.holder.get().is_none() && self.caller.end_rest() >= PROBE_INTERVAL;
-        if let Some(debt) = debt.filter(|_| !is_probe) {
+        let mut debt = self.account().charge(Resource::Overhead, overhead);
+        if is_health_check {
+            debt = debt.and_then(|_| self.caller.charge_health_check(HEALTH_CHECKS));
+        }
+        if let Some(debt) = debt {
             sleep(debt).await;
-            self.caller.end_rest();
         }
     }
 

@@ -79,6 +79,41 @@ async fn loiterers_displace_neither_newcomers_nor_the_idle_connections_of_client
 }
 
 #[tokio::test]
+async fn health_checks_do_not_wait_for_what_other_strangers_have_spent() {
+    let mut consortium = serving(|_| ()).await;
+    consortium.flooder = Some("token (none)");
+    let gateway = &consortium.nodes("gateway")[0];
+    let get = |path: &str| format!("GET {path} HTTP/1.1\r\nhost: gateway\r\n\r\n").into_bytes();
+    // Strangers stay in debt while this runs, so a request that waits for their debt waits for about 10 s.
+    let flood = async {
+        loop {
+            let mut streams = loiter(&gateway.address, 100, &get("/openapi.json")).await;
+            let replies = join_all(streams.iter_mut().map(|stream| stream.read_u8()));
+            timeout(Duration::from_millis(50), replies).await.ok();
+        }
+    };
+    let checks = async {
+        let breaches = r#"tribunal_quota_breaches_total{token="(none)",resource="overhead"}"#;
+        eventually("strangers are deep in debt", async || gateway.metric(breaches).await > Some(3000.0))
+            .await;
+        let mut held = loiter(&gateway.address, 1, &get("/openapi.json")).await.remove(0);
+        let mut balancer = TcpStream::connect(&gateway.address).await.unwrap();
+        for path in ["/healthz", "/readyz", "/v2/health/ready"] {
+            balancer.write_all(&get(path)).await.unwrap();
+            let mut reply = Vec::with_capacity(1024);
+            balancer.read_buf(&mut reply).await.unwrap();
+            assert!(reply.starts_with(b"HTTP/1.1 200"), "{path}");
+        }
+        let is_held = timeout(Duration::from_millis(100), held.read_u8()).await.is_err();
+        assert!(is_held, "the request that came before the checks is answered after them");
+    };
+    tokio::select! {
+        () = flood => {}
+        () = checks => {}
+    }
+}
+
+#[tokio::test]
 async fn a_gateway_that_froze_between_head_and_body_does_not_call_the_request_malformed() {
     let consortium = serving(|_| ()).await;
     let request = post("/v1/score", &consortium.cluster.token, &single(consortium.customers()[0], false));

@@ -24,12 +24,39 @@ fn token(resource: &str) -> Token {
     }
 }
 
+fn add_tokens(consortium: &Consortium, added: impl IntoIterator<Item = Token>) {
+    let file = consortium.cluster.dir.join("tokens.toml");
+    let mut tokens: Tokens = config::read(&file).unwrap();
+    tokens.tokens.extend(added);
+    fs::write(&file, toml::to_string(&tokens).unwrap()).unwrap();
+}
+
 /// Our client would give up on a reply that is held back.
 async fn exchange(address: &str, request: &str) -> String {
     let (mut stream, mut reply) = (TcpStream::connect(address).await.unwrap(), String::new());
     stream.write_all(request.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes()).await.unwrap();
     stream.read_to_string(&mut reply).await.unwrap();
     reply
+}
+
+#[tokio::test]
+async fn a_token_that_logs_more_than_an_honest_day_is_named_before_it_is_refused() {
+    let mut consortium = serving(|_| ()).await;
+    consortium.flooder = Some("greedy");
+    // It is named after 50,000 decisions, and refused after 400,000.
+    add_tokens(&consortium, [Token { quota_factor: Some(0.001), ..token("decisions") }]);
+    let greedy = Client::new(Gateways { token: token("decisions").token, ..consortium.gateways() }).unwrap();
+    let (customer, gateway) = (consortium.customers()[0], &consortium.nodes("gateway")[0]);
+    let is_known = async || status(&greedy, "/v1/score", single(customer, false)).await == 200;
+    eventually("the file is read", is_known).await;
+    let breaches = r#"tribunal_quota_breaches_total{token="decisions greedy",resource="decisions"}"#;
+    for is_named in [false, true] {
+        for _ in 0..4 {
+            assert_eq!(status(&greedy, "/v1/score/batch", batch(&[customer; 10_000], false)).await, 200);
+        }
+        assert_eq!(gateway.metric(breaches).await > Some(0.0), is_named);
+    }
+    assert!(is_known().await);
 }
 
 #[tokio::test]
@@ -53,10 +80,7 @@ async fn a_token_that_floods_is_refused_and_named_and_another_is_answered() {
         ("log_bytes", "/v1/score/batch", long_ids, 1, "overload"),
         ("overhead", "/v2/models/tribunal/infer", malformed, 20, "quota of overhead"),
     ];
-    let file = consortium.cluster.dir.join("tokens.toml");
-    let mut tokens: Tokens = config::read(&file).unwrap();
-    tokens.tokens.extend(floods.iter().map(|flood| token(flood.0)));
-    fs::write(&file, toml::to_string(&tokens).unwrap()).unwrap();
+    add_tokens(&consortium, floods.iter().map(|flood| token(flood.0)));
 
     let gateway = &consortium.nodes("gateway")[0];
     let withstand = async |(resource, path, body, at_once, refusal): (&str, &str, String, usize, &str)| {
