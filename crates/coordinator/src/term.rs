@@ -289,7 +289,7 @@ impl Attempt<'_> {
         self.begin(&files, None).await?;
         let (known, accepted) = self.pinned(|run| (run.ingested.clone(), run.accepted_changes));
         let charter = self.leader.hub.charter();
-        let ingest = self.trainers.each_after(self.head_start, async |member, mut trainer| {
+        let ingest = self.trainers.each_at_length(self.head_start, async |member, mut trainer| {
             let at = member.index();
             let request = wire::IngestRequest {
                 term: self.term.0,

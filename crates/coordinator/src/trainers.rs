@@ -103,16 +103,25 @@ impl Trainers<'_> {
         &self,
         ask: impl AsyncFn(MemberId, Client) -> Result<T, RunError>,
     ) -> Result<Vec<T>, RunError> {
-        self.each_after(Duration::ZERO, ask).await
+        self.ask_all(None, ask).await
     }
 
-    /// The same, for work that the members began this long ago, which is when their times are compared from.
-    pub async fn each_after<T>(
+    /// The same, for work that takes as long as a member's table is large. Only here does it help a member
+    /// to say that it is busy. The members began `head_start` ago, which is when their times are compared from.
+    pub async fn each_at_length<T>(
         &self,
         head_start: Duration,
         ask: impl AsyncFn(MemberId, Client) -> Result<T, RunError>,
     ) -> Result<Vec<T>, RunError> {
-        let (progress, began) = (&self.leader.progress, Instant::now() - head_start);
+        self.ask_all(Some(head_start), ask).await
+    }
+
+    async fn ask_all<T>(
+        &self,
+        long_work: Option<Duration>,
+        ask: impl AsyncFn(MemberId, Client) -> Result<T, RunError>,
+    ) -> Result<Vec<T>, RunError> {
+        let (progress, began) = (&self.leader.progress, Instant::now() - long_work.unwrap_or_default());
         let everyone = self.clients.iter().map(|&(member, _)| member).collect();
         self.working.send_replace(everyone);
         progress.set_working(everyone);
@@ -125,7 +134,7 @@ impl Trainers<'_> {
         }));
         tokio::select! {
             answers = answers => answers,
-            never = self.name_stragglers(began, self.working.subscribe()) => match never {},
+            never = self.name_stragglers(began, long_work.is_some(), self.working.subscribe()) => match never {},
             never = self.time_the_last(began) => match never {},
         }
     }
@@ -150,13 +159,18 @@ impl Trainers<'_> {
 
     /// Nobody knows how long a call should take, so a member is late only beside those that have answered.
     /// One that says it is at work may have a far larger table, and gets as long as its quota of time allows.
-    async fn name_stragglers(&self, began: Instant, mut working: watch::Receiver<MemberSet>) -> Infallible {
+    async fn name_stragglers(
+        &self,
+        began: Instant,
+        is_long_work: bool,
+        mut working: watch::Receiver<MemberSet>,
+    ) -> Infallible {
         working.changed().await.ok();
         let mut hold: Option<Hold> = None;
         loop {
             let (others, mut idle_since) = (began.elapsed(), [Instant::now(); MAX_MEMBERS]);
             while timeout(PING_EVERY, working.changed()).await.is_err() {
-                let may_be_busy = began.elapsed() < others + pace::call_allowance(others);
+                let may_be_busy = is_long_work && began.elapsed() < others + pace::call_allowance(others);
                 for member in self.busy.borrow().iter().filter(|_| may_be_busy) {
                     idle_since[member.index()] = Instant::now();
                 }

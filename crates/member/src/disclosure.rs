@@ -40,8 +40,14 @@ impl View {
         Self(sample.map(|(row, values)| (roster.fingerprint(row).stable(), values.to_vec())).collect())
     }
 
+    /// The bank chooses the roster, so a view of few customers must not displace one of many.
     pub async fn keep(&self, store: &Store, towers: Digest) -> Result<(), StoreError> {
-        store.put(&format!("{VIEWS}/{towers}"), wire::json(self)).await
+        let name = format!("{VIEWS}/{towers}");
+        let kept = store.get(&name).await?.and_then(|json| wire::document::<Self>(&json).ok());
+        if kept.is_some_and(|kept| 2 * self.0.len() < kept.0.len()) {
+            return Ok(());
+        }
+        store.put(&name, wire::json(self)).await
     }
 
     /// Each value, for all of these customers. It is 0 for one who was not in the sample.
@@ -143,5 +149,26 @@ impl fmt::Display for Report {
             f,
             "An honest bank learns at least this much. One that cheats can read any column that is not graded."
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::store::StoreConfig;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_seal_under_a_tiny_roster_does_not_erase_what_was_disclosed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, towers) = (Store::open(&StoreConfig::folder(folder.path())).unwrap(), Digest::default());
+        for (sealed, kept) in [(1000, 1000), (1, 1000), (900, 900)] {
+            View((0..sealed).map(|customer| (customer, vec![1])).collect())
+                .keep(&store, towers)
+                .await
+                .unwrap();
+            let json = store.get(&format!("{VIEWS}/{towers}")).await.unwrap().unwrap();
+            assert_eq!(wire::document::<View>(&json).unwrap().0.len(), kept);
+        }
     }
 }

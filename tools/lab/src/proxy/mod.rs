@@ -65,6 +65,7 @@ pub enum Call {
 pub struct GoBetween {
     meddler: Meddler,
     signer: watch::Sender<Option<Secret>>,
+    feigns_work: watch::Sender<bool>,
     _serving: DropGuard,
 }
 
@@ -74,15 +75,16 @@ impl GoBetween {
         let imposter = Imposter::displace(cluster.node(trainer)?).await?;
         let channel = imposter.line_as(cluster, Role::Coordinator)?;
         let meddler = Meddler(Arc::new(Mutex::new(Box::new(|message| vec![message]))));
-        let signer = watch::Sender::default();
+        let (signer, feigns_work) = (watch::Sender::default(), watch::Sender::default());
         let service = service::Service {
             signer: signer.subscribe(),
+            feigns_work: feigns_work.subscribe(),
             trainer: TrainerClient::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES),
             meddler: meddler.clone(),
         };
         let routes =
             Routes::new(TrainerServer::new(service).max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
-        Ok(Self { meddler, signer, _serving: imposter.serve(cluster, routes)? })
+        Ok(Self { meddler, signer, feigns_work, _serving: imposter.serve(cluster, routes)? })
     }
 
     /// From now on, `meddle` gets each message and returns what is sent in its place. So it can
@@ -96,7 +98,13 @@ impl GoBetween {
         self.signer.send_replace(Some(secret));
     }
 
+    /// From now on, answers every ping by saying that the trainer is busy.
+    pub fn feign_work(&self) {
+        self.feigns_work.send_replace(true);
+    }
+
     pub fn stop_meddling(&self) {
+        self.feigns_work.send_replace(false);
         self.signer.send_replace(None);
         self.meddle(|message| vec![message]);
     }

@@ -16,6 +16,7 @@ pub struct Service {
     pub trainer: TrainerClient<Channel>,
     pub meddler: Meddler,
     pub signer: watch::Receiver<Option<Secret>>,
+    pub feigns_work: watch::Receiver<bool>,
 }
 
 impl Service {
@@ -69,7 +70,9 @@ impl Trainer for Service {
     type SealStream = BoxStream<'static, Result<wire::SealReply, Status>>;
 
     async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::PingReply> {
-        self.pass(Call::Ping, self.trainer.clone().ping(request.into_inner())).await
+        let mut reply = self.pass(Call::Ping, self.trainer.clone().ping(request.into_inner())).await?;
+        reply.get_mut().busy |= *self.feigns_work.borrow();
+        Ok(reply)
     }
 
     async fn prepare(&self, request: Request<wire::PrepareRequest>) -> Reply<wire::Empty> {

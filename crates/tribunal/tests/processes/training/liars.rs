@@ -260,3 +260,16 @@ async fn a_trainer_that_floods_its_stream_with_repeats_loses_the_term_and_is_nam
     })
     .await;
 }
+
+#[tokio::test]
+async fn saying_that_it_is_busy_hides_no_delay_in_a_short_call() {
+    let mut trial = Trial::up().await;
+    trial.feign_work();
+    trial.set(Trap::Call(Call::Freeze));
+    let train = trial.order();
+    trial.sprung().await;
+    trial.paused_for("telecom", "taking").await;
+    assert!(trial.status().await.quota_breaches.is_empty(), "it was believed until its minute was up");
+    success(trial.command(&["cancel"]).await);
+    assert_fails_naming(train.await.unwrap(), &["cancelled"]);
+}

@@ -151,6 +151,10 @@ impl Trial {
         }
     }
 
+    pub fn feign_work(&self) {
+        self.go_betweens.iter().for_each(|(_, go_between)| go_between.feign_work());
+    }
+
     /// Waits for the trap to spring, and returns the telecom's trainer that sprang it.
     pub async fn sprung(&self) -> LocalNode {
         self.until("the trap springs", async || self.caught.lock().unwrap().is_some()).await;
