@@ -232,7 +232,9 @@ async fn read(
             None => Ok((training, None)),
         }
     };
-    let ((), (scored, history)) = tokio::try_join!(draw_labels, save_rosters)?;
+    // A draw is never abandoned halfway because a roster could not be stored.
+    let (drawn, rosters) = tokio::join!(draw_labels, save_rosters);
+    let (scored, history) = drawn.and(rosters)?;
 
     let inputs = Inputs {
         roster: scored,
