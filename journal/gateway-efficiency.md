@@ -31,6 +31,10 @@ An applicant in a batch of 1,000 cost 3.3 to 3.4 µs, and we aimed to halve that
 and 18% to make Arrow's columns, Parquet and zstd of it. Copying memory is 14%, the kernel 14%, the model 14% and JSON 7%. So even a log that cost nothing would not have been enough.
 We took only what was simple: a batch adds to each counter once, a set of members is walked by its bits, and only the application fields that were given are logged.
 
+A second profile, of a release build on a busy Xeon, said the same: the kernel 20%, the model 12%, Arrow and Parquet 10%, JSON 10%, copying memory 10%, reading MessagePack 9% and writing it 3%, zstd 8%,
+finding the customer 5%, and the allocator 4%. Keeping the columns in memory would avoid reading MessagePack back. But that saves 9% at most, and recovery would no longer take the path
+that runs every two seconds, so we did not build it. Do not profile a development build: it leaves the heads unvectorised, and they seem to take 18%. [The cost is now 3.35 µs](../docs/one-machine.md#what-an-answer-costs).
+
 ## The heads
 Scoring one customer first took 2.2 µs, about a tenth of a request. Each lane of a vector register was meant to hold another head. But the loop took eight hidden units at a time, and
 the compiler vectorised across those units instead, with gathers. Without that tiling it takes 55 ns, measured in isolation on a busy machine.

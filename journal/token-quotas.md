@@ -28,7 +28,28 @@ The gateway had two cores of a quiet machine, and an honest client sent 10,000 r
 | valid single requests | 12,000 | not run | **73%, 5 s** | nothing |
 | no valid token | 12,000 | not run | 100%, 2 ms | `overhead` |
 
-The likely cause of the miss is that the honest client's new connections waited behind the flood's, since a busy thread accepts only 16 in each pass. The script now starts the honest client first.
+## One token on 12,000 connections
+This is not cured. Three more runs (`FLOODS=singles`) left the honest client 85.7%, 97.9% and 98.8% on time. The flood is within every quota, so nobody is named.
+
+We first blamed the accept queue, since a busy thread accepts only 16 connections in each pass. But accepting 256 gave 63.1%, 95.8% and 65.7%, each on a gateway that had just restarted. And in two runs
+on a shared machine, `ss` showed that the queue was empty before the honest client dialled.
+
+More of it lies in the thread's own queue. Admission gives the honest token a place at once, but the thread still works through the flood's thousand applications in every pass. So an honest request takes
+over 30 ms, and its client needs about 900 connections, and sheds requests that find none. On the shared machine, `deadline_ms = 25` leaves a thread 250 places, and the two settings took turns:
+
+| places | median, ms | on time |
+|---|---|---|
+| 1,000 | 37, 36, 40 | 99.3%, 91.0%, 98.1% |
+| 250 | 11, 10, 11 | 100%, 97.4%, 100% |
+
+That helps, and does not cure it. We kept 1,000, because fewer places would lower the peak on a slow disk, and we have not measured by how much.
+
+## The log, and health checks
+A second attack sent batches of known customers, and grew the log by 280 MB in 8 s within its quota. For its first 40 million decisions, that cannot be told from an honest lender that scores everyone again.
+So a token is named once it has gone beyond an honest day, at 50 million, and refused only at 400 million. The lasting rate fell from 250,000 a second to 60,000.
+
+We also took the first request on any connection for a health check, and never held it. So a stranger who dialled for each request went free, while a load balancer's second request waited 10 s for that stranger's debt.
+A health check is now known by its path, and waits only for its own connection's excess.
 
 ## Wrong at first
 We began by counting only requests. With a valid token, 64 connections then sent HTTP/2 frames of no known kind, which no handler ever sees. They took both of a gateway's threads, and an honest
