@@ -56,3 +56,12 @@ answer, so that a new field cannot compile unchecked, and counts the evidence fo
 `missing`, since a history does not show who was present. The audit checks that against its fault log.
 
 The results are in [the promises](../docs/promises.md).
+
+## One judge, and one cause of faults
+
+The audit used to strike a local cluster with code of its own, and the lab's campaign had another copy. The audit also had thirteen cases that needed no record, most of
+which the process tests repeated. We could keep either injector. The audit's had richer episodes, but the lab's can cut links and stores, and runs in every `cargo test`.
+So the lab causes the faults, through `tribunal-lab strike`, and the audit only records and judges. `audit/local.sh` joins the two by the steps that a person takes on several machines.
+
+Our first version was weaker than what it replaced. An independent review counted 36 faults against 49, no flurry, and a dozen kinds of bad input that no test had taken over.
+Those are back, except for bad files through `refresh`, and three `train` commands racing to start one run. Commit `74d337d` has the old code.

@@ -65,3 +65,5 @@ Sealing was not timed. It does not hash IDs, and reads the fingerprints as they 
 - An error for a duplicate ID used to quote it. Now that any text is an ID, that would send the bank a cell of whatever column a member had
   mislabelled. An ID that is not on the roster is therefore reported by its row numbers alone.
 - CSV cells used to be trimmed. Trimming an ID would make "42 " and "42" one customer in a CSV file and two in Parquet, so IDs are not trimmed.
+
+The example `throughput` has since been deleted. Commit `74d337d` has it.

@@ -88,3 +88,5 @@ and giving all panels one spread or one 80th percentile.
 - We thought that independence was the obstacle. Training all ten together, straight for certified share, gained 3 points for .02 of AUC.
   That is evidence that this world has little more to give, not a proof.
 - We thought that wider embeddings would let the refit win back what ε = 1 costs. They gained nothing.
+
+`bench/panel_ideas.py` has since been deleted. Commit `74d337d` has it.

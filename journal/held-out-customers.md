@@ -31,3 +31,5 @@ world that gives the bank .022 and the others .010 to .012.
 
 **Checked.** `audit/report.py` recomputed 122 of a report's figures from a gateway's answers, with scikit-learn, SciPy and pandas. None differed by more than 3e-16.
 Members' values and the bank alone cannot be had from answers, and are not among them.
+
+`bench/held_out.py` and `audit/report.py` have since been deleted. Commit `74d337d` has them.

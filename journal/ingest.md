@@ -59,3 +59,5 @@ abort. The parquet crate panicked on 9; those are caught and become errors, thou
 Not caught: damage to a page with no checksum can read as other data, and one stray word in a CSV column of numbers
 makes it a column of categories (on `refresh` it is an error). Among IDs outside the roster, only the first 8M are
 checked for duplicates.
+
+The example `throughput` has since been deleted. Commit `74d337d` has it.

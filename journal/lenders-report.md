@@ -35,3 +35,5 @@ Taiwan, and cost .003 on 5,000 rows of `synth`. Boosted trees still do a little 
 **Discounted bad news.** On `synth`, 100,000 × 200, `offer` gave 21 of 5,093 held-out customers a full approval that the bench would have declined on one member's word, and five of them defaulted. It gave 147 a limited one, and 8.8% of those defaulted.
 
 `bench/offers.py` compares the profits with those of boosted trees.
+
+`audit/report.py` has since been deleted. Commit `74d337d` has it.

@@ -124,3 +124,5 @@ Several figures for one gateway are different machines. The last two clients wer
   in the same 200 µs lifted eight gateways from 320,000 to 416,000.
 - **A gateway that refuses at once looks the quickest.** So a refusal counts as a burden until its deadline.
 - **What stopped it then** was each gateway's processor. Embedders used a tenth of a core.
+
+`bench/scaling.sh` has since been deleted. Commit `74d337d` has it.

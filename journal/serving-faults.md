@@ -106,3 +106,5 @@ At 30,000 a second, a 100 ms wait holds 3,000 connections, and is past the 60 ms
 member's embedders have let a whole deadline pass, batches wait a quarter of it, or until they would hedge if that is
 longer. One lookup or probe in time ends this. Not asking at all would be quicker still, but one hiccup would then cost
 answers until the next probe.
+
+The example `serving_faults` has since been deleted. Commit `74d337d` has it.

@@ -22,3 +22,5 @@ AUC and the certified share both begin to fall.
 **A wrong guess.** We expected more steps to be better, as they were at 4 million rows, where 245 lost .001 against 1,000
 ([learning defaults](learning-defaults.md)). Here 165 did as well as 659. The default's 1,000 round trips cost 20 s, which is not
 worth tuning on one seed.
+
+The example `step_size` has since been deleted. Commit `74d337d` has it.

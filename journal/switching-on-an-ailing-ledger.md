@@ -60,3 +60,5 @@ Coordinators and commands still allow 1 s, so training stalls until the leader i
   search noticed, by no longer finding a planted flaw.
 
 **What is left.** An election during a switch still costs answers, and so does a leader whose reads take longer than 150 ms.
+
+`bench/switches.sh` has since been deleted. Commit `74d337d` has it.

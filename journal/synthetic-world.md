@@ -45,3 +45,5 @@ busy shared Xeon:
 ## What it lacks
 No drift over time, and no single dominant column such as real data often has. Whether a member lacks a customer says
 nothing about their risk. The factors are sums of five uniforms, so they stop at 3.9 standard deviations.
+
+The example `throughput` has since been deleted. Commit `74d337d` has it.
