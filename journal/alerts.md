@@ -131,3 +131,5 @@ Five members of 40 million rows, in release builds, on four threads of a very bu
 | the same, with `rich` | 169 s |
 
 We have not timed the own heads, which need one dot product for each row. The last two figures include decoding and encoding the history, but not moving its 400 MB to and from the store. `cargo run --release -p lab --example alerts -- 40000000` times the same steps on trained towers' embeddings.
+
+The example `alerts` has since been deleted. Commit `ef536b1` has it.

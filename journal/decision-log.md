@@ -128,4 +128,4 @@ Later we timed `03a1a45` against `9aa7a9e` in turns, on a quiet machine. Between
 **So a full core serves about a tenth less.** A profile puts 5 points on the log, its page faults and timing, and does not explain the rest.
 At the users' rate the cost shows only in the last thousandth.
 
-`bench/lost_answers.py` has since been deleted. Commit `74d337d` has it.
+`bench/lost_answers.py` and the example that measured the log alone have since been deleted. Commit `74d337d` has them.

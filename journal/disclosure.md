@@ -87,3 +87,5 @@ These are medians. They are from before the disclosure meter, and sealing also g
 A gateway scores one customer at a time, and a matrix kernel wastes most of each register on that. `head_lanes.rs` puts a different head in each lane instead, and does
 the same multiply-adds in the same order. All eleven risks take 206 ns with `scores` and 790 ns with `rich`, on the same busy machine
 (`cargo run --release -p model --example speed`).
+
+The example `speed` has since been deleted. Commit `ef536b1` has it.

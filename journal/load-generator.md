@@ -57,4 +57,4 @@ The old generator's one recording thread took 0.7 of a core at 300,000 a second,
 Two lessons from the first generator still shape this one. A sender that is behind starts only 64 requests before it reads answers again, or it spreads over thousands of cold connections. And outcomes go to the recorder in
 batches, since waking it costs more than recording one. When a load looks bad, read `send_lag_p99_ms` before blaming the cluster.
 
-The example `generate` has since been deleted. Commit `74d337d` has it.
+The examples `generate` and `constant` have since been deleted. Commit `74d337d` has them.

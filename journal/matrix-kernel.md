@@ -40,3 +40,5 @@ processor rounds alike; `exp`, `ln` and powers come from `libm`.
 - We thought that fixed-size arrays under `#[target_feature]` would vectorise by themselves. The compiler mixed register widths,
   kept bounds checks, and reached 25 GFLOP/s.
 - We aimed for 0.5 µs a row in the heads. Batches of ten reach it. A lone row takes 2.3 µs, because a chain must wait for each link.
+
+The example `speed` has since been deleted. Commit `ef536b1` has it.
