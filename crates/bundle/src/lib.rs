@@ -8,6 +8,7 @@
 mod excerpt;
 mod receipt;
 mod seal;
+mod watch;
 
 use arrayvec::ArrayVec;
 use charter::{

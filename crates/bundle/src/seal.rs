@@ -53,7 +53,7 @@ impl Subject {
 pub struct SealedRows {
     file: Bytes,
     /// Row by row.
-    values: Bytes,
+    pub(crate) values: Bytes,
     width: usize,
     salt_key: Secret,
     cap: Bytes,

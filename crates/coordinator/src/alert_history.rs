@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use super::{attachments, attempt::Attempt, error::RunError, labels::Pinned};
 
-const KIND: &str = "alert-history";
+pub const KIND: &str = "alert-history";
 
 impl Attempt<'_> {
     /// The history to compare this run's seals with, in the order of this run's roster. Its loss must not

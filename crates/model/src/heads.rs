@@ -149,7 +149,7 @@ impl Heads {
         )
     }
 
-    fn own_head(&self, member: MemberId) -> &OwnHead {
+    pub(crate) fn own_head(&self, member: MemberId) -> &OwnHead {
         &self.own_heads[member.index()]
     }
 

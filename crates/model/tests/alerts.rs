@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use charter::{Charter, Disclosure, Member, MemberId, MemberSet, PublicKey, Row, Secret};
 use model::{
     Heads, Layout,
-    alerts::{Alerts, History, Records, Terms, Warning, raise},
+    alerts::{Alerts, History, Records, Terms, Warning, Watch, raise},
     verdict::{Rule, Standing},
 };
 use proptest::prelude::*;
@@ -113,6 +113,25 @@ impl<'a> World<'a> {
         raised.alerts
     }
 
+    /// Publishes a version, and watches the updates to it.
+    fn watch(&mut self) -> Watch {
+        let sealed = self.publish().into_iter().flat_map(Alerts::to_bytes).collect();
+        let examine = |(member, embeddings): (u8, Vec<u8>)| {
+            self.heads.examine(MemberId(member), &embeddings, Records::from_fn(ROWS, |_| true), 2)
+        };
+        let examined = (0..).zip(self.embeddings()).map(examine).collect();
+        Watch::new(self.heads.clone(), examined, sealed, Some(self.history.clone()))
+    }
+
+    /// Sends a member's present opinions of these rows as an update.
+    fn send(&self, watch: &mut Watch, member: MemberId, rows: &[usize], has_record: bool) {
+        let (all, width) = (&self.embeddings()[member.index()], self.heads.layout().embedding_bytes(member));
+        let embeddings: Vec<_> = rows.iter().flat_map(|&row| &all[row * width..][..width]).copied().collect();
+        watch.update(member, &Vec::from_iter(rows.iter().map(|&row| Row(row as u32))), &embeddings, |_| {
+            has_record
+        });
+    }
+
     fn publish_with_new_towers(&mut self) -> Vec<Alerts> {
         self.terms.new_towers = true;
         let alerts = self.publish();
@@ -194,6 +213,71 @@ fn honest_members_raise_few_alerts_however_alike_their_customers() {
             assert_few(&world.publish(), &Vec::from_iter(0..rows));
         }
     }
+}
+
+fn watched(watch: &Watch) -> Vec<Alerts> {
+    (0..watch.rows() as u32).map(|row| watch.alerts(Row(row))).collect()
+}
+
+#[test]
+fn an_update_that_polishes_a_row_is_alerted_at_once_or_in_steps_until_it_is_taken_back() {
+    for (mut world, steps) in World::published().flat_map(|world| [(world.clone(), 1), (world, 10)]) {
+        let (mut watch, victims, honest) = (world.watch(), victims(100), world.opinions.clone());
+        world.pass_a_night();
+        for member in world.heads.layout().members().iter() {
+            world.send(&mut watch, member, &everyone_but(&[]), true);
+        }
+        assert_few(&watched(&watch), &everyone_but(&[]));
+
+        let truth = &honest[LIAR.index()];
+        for step in 1..=steps {
+            world.set(LIAR, &victims, |row| truth[row] + (GOOD - truth[row]) * step as f32 / steps as f32);
+            world.send(&mut watch, LIAR, &victims, true);
+        }
+        assert!(replayed(&watched(&watch), &victims) > 0.95);
+        assert_few(&watched(&watch), &everyone_but(&victims));
+
+        world.set(LIAR, &victims, |row| truth[row]);
+        world.send(&mut watch, LIAR, &victims, true);
+        assert!(replayed(&watched(&watch), &victims) < 0.05);
+    }
+}
+
+#[test]
+fn updates_lift_a_threshold_only_so_far_and_end_no_sealed_alert() {
+    for mut world in World::published() {
+        let (victims, honest) = (victims(200), world.opinions[LIAR.index()].clone());
+        let (sealed, later) = victims.split_at(100);
+        world.set(LIAR, sealed, |row| honest[row] - 0.9);
+        let mut watch = world.watch();
+        let before = replayed(&watched(&watch), sealed);
+        assert!(before > 0.5);
+
+        let decoys: Vec<_> = everyone_but(&victims).into_iter().take(2000).collect();
+        world.set(LIAR, &decoys, |_| 3.0);
+        world.set(LIAR, later, |_| STRONGEST);
+        world.send(&mut watch, LIAR, &decoys, true);
+        world.send(&mut watch, LIAR, &victims, true);
+        assert!(replayed(&watched(&watch), sealed) >= before);
+        assert!(replayed(&watched(&watch), later) > 0.95);
+    }
+}
+
+#[test]
+fn a_new_customer_has_no_record_until_a_majority_hold_one_and_all_but_one_have_answered() {
+    let mut world = World::published().next().unwrap();
+    let mut watch = world.watch();
+    watch.add_row();
+    world.opinions.iter_mut().for_each(|opinions| opinions.push(0.0));
+    let mut after = |member, has_record| {
+        world.send(&mut watch, MemberId(member), &[ROWS], has_record);
+        watch.alerts(Row(ROWS as u32))
+    };
+    let nameless = Alerts { no_record: true, ..Alerts::default() };
+    assert_eq!([after(0, true), after(1, true), after(2, true)], [nameless; 3]);
+    assert_eq!(after(3, false), Alerts::default());
+    assert_eq!(after(2, false), Alerts { withdrawn: MemberSet::EMPTY.with(LIAR), ..nameless });
+    assert_eq!(after(4, true), Alerts::default());
 }
 
 #[test]

@@ -34,8 +34,10 @@ impl Records {
         Self(vec![0; Self::bytes(rows)])
     }
 
-    pub(super) fn add(&mut self, row: usize) {
-        self.0[row / 8] |= 1 << (row % 8);
+    /// The bitmap grows to hold the row.
+    pub(super) fn set(&mut self, row: usize, holds: bool) {
+        self.0.resize(self.0.len().max(row / 8 + 1), 0);
+        self.0[row / 8] = self.0[row / 8] & !(1 << (row % 8)) | u8::from(holds) << (row % 8);
     }
 
     pub(super) fn count(&self) -> usize {

@@ -58,6 +58,21 @@ pub fn disputed(members: &[Examined], member: usize) -> Vec<Row> {
     disputed
 }
 
+/// The same test for one changed row, which is ranked among the views that the member has sealed.
+pub struct Safest([Steps; SAFEST.len()]);
+
+impl Safest {
+    pub fn among(sealed: &[Steps], members: usize) -> Self {
+        let mut views = sealed.to_vec();
+        let rank = |share: f64| (share * sealed.len() as f64) as usize / members;
+        Self(SAFEST.map(|(share, _)| FAVOURITE.min(*views.select_nth_unstable(rank(share)).1)))
+    }
+
+    pub fn is_disputed(&self, view: Steps, others: Steps) -> bool {
+        self.0.iter().zip(SAFEST).any(|(&edge, (_, limit))| view < edge && others > limit)
+    }
+}
+
 /// Customers who share a code for "no record", such as -9, look alike to every member. The others then
 /// hold a single opinion about all of them, which is no evidence however often it is repeated.
 fn is_mostly_risky(band: &[Favourite]) -> bool {

@@ -117,7 +117,7 @@ impl History {
             writer.bits(&format!("{index}.records"), member.records.into_bytes());
             writer.bits(&format!("{index}.withdrawn"), member.withdrawn.into_bytes());
             let mut aged = Records::none(member.peaks.len());
-            member.ages.keys().for_each(|row| aged.add(row.0 as usize));
+            member.ages.keys().for_each(|row| aged.set(row.0 as usize, true));
             let ages: Vec<_> = member.ages.values().flat_map(|age| [age.versions, age.view]).collect();
             writer.bits(&format!("{index}.aged"), aged.into_bytes());
             writer.integers(&format!("{index}.ages"), &ages);

@@ -51,8 +51,38 @@ impl Distance {
 }
 
 /// The rule for one customer. `borne_out` is how far at least half of the other members' views have fallen.
-fn is_leap(fall: Steps, borne_out: Steps, threshold: Steps) -> bool {
+pub fn is_leap(fall: Steps, borne_out: Steps, threshold: Steps) -> bool {
     fall > threshold && borne_out < fall / 2
+}
+
+/// A member's threshold between versions. It starts as the version's, and follows the rises that updates bring.
+pub struct Threshold {
+    pub sealed: Steps,
+    pub now: Steps,
+    /// How many rises of each size there have been, up to the ceiling.
+    rises: Vec<usize>,
+    exceeding: usize,
+    allowed: usize,
+}
+
+impl Threshold {
+    pub fn new(sealed: Steps, member: &Examined, members: usize) -> Self {
+        let sealed = sealed.max(FLOOR.on(member.scale));
+        let allowed = (HONEST_SHARE / members as f64 * member.views.len() as f64) as usize;
+        let rises = vec![0; CEILING.on(member.scale).max(sealed) as usize + 1];
+        Self { sealed, now: sealed, rises, exceeding: 0, allowed }
+    }
+
+    pub fn note_rise(&mut self, rise: Steps) {
+        if rise > self.now {
+            self.exceeding += 1;
+            self.rises.get_mut(rise as usize).into_iter().for_each(|count| *count += 1);
+        }
+        while self.exceeding > self.allowed && (self.now as usize) < self.rises.len() - 1 {
+            self.now += 1;
+            self.exceeding -= self.rises[self.now as usize];
+        }
+    }
 }
 
 /// One member's leaps.

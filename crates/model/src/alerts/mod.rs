@@ -12,7 +12,8 @@
 //! | `anomaly` | an embedding is far from all the member's others | `spread` |
 //! | `no_record` | no majority of the members knows the customer; it names those that used to | `records` |
 //!
-//! `own_head` turns a member's values into its view, and `lifetime` says when an alert ends.
+//! `own_head` turns a member's values into its view, and `lifetime` says when an alert ends. Between
+//! versions, a [`Watch`] puts each changed row through the same tests.
 
 mod bitmap;
 mod favourites;
@@ -22,16 +23,18 @@ mod lifetime;
 mod own_head;
 mod records;
 mod spread;
+mod watch;
 
 use std::collections::BTreeMap;
 
 use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, Row};
 
 pub(crate) use self::own_head::OwnHead;
-pub use self::{bitmap::Records, history::History};
+pub use self::{bitmap::Records, history::History, watch::Watch};
 use self::{
     lifetime::Age,
     own_head::{Scale, Steps},
+    spread::Boundary,
 };
 use crate::Layout;
 
@@ -87,6 +90,7 @@ pub struct Examined {
     /// The log-odds of default among all customers.
     base_log_odds: f32,
     records: Records,
+    boundary: Boundary,
     outliers: Vec<Row>,
 }
 
@@ -100,12 +104,14 @@ impl Examined {
         records: Records,
         seed: u64,
     ) -> Self {
+        let boundary = Boundary::of(layout, member, embeddings, own_head.rare_distance, seed);
         Self {
             views: own_head.views(layout, member, embeddings),
             scale: own_head.scale,
             base_log_odds,
             records,
-            outliers: spread::outliers(layout, member, embeddings, own_head.rare_distance, seed),
+            outliers: boundary.outliers(embeddings).into_iter().map(|row| Row(row as u32)).collect(),
+            boundary,
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A member's towers all read the same columns, so their outputs move together. Noise does not, and
 //! nor do values that were crafted to pull some panels one way and the rest the other.
 
-use charter::{MemberId, Row};
+use charter::MemberId;
 use rayon::prelude::*;
 
 use crate::{Layout, rng::SeededRng};
@@ -22,24 +22,32 @@ const MAX_LEVELS: usize = 13;
 /// Rows measured side by side, so that the compiler can use vectors without reordering a sum.
 const LANES: usize = 16;
 
-pub fn outliers(
-    layout: &Layout,
-    member: MemberId,
-    embeddings: &[u8],
-    rare_distance: f32,
-    seed: u64,
-) -> Vec<Row> {
-    let width = layout.embedding_bytes(member);
-    let (rows, mut rng) = (embeddings.len() / width, SeededRng::new(seed, "alerts"));
-    let pick = |at| if rows <= SAMPLE_ROWS { at } else { rng.below(rows) };
-    let sample = (0..rows.min(SAMPLE_ROWS)).map(pick).flat_map(|row| &embeddings[row * width..][..width]);
-    let distances = Spread::fit(layout, member, &sample.copied().collect::<Vec<_>>()).distances(embeddings);
-    // The margin keeps the rows that tie at the rare distance inside it, though the seal's spread differs a little.
-    let far = (1.2 * rare_distance).clamp(FAR * width as f32, FARTHEST * width as f32);
-    distances.into_par_iter().positions(|distance| distance > far).map(|row| Row(row as u32)).collect()
+/// Where a member's usual embeddings end.
+#[derive(Clone)]
+pub struct Boundary {
+    spread: Spread,
+    far: f32,
+}
+
+impl Boundary {
+    pub fn of(layout: &Layout, member: MemberId, embeddings: &[u8], rare_distance: f32, seed: u64) -> Self {
+        let width = layout.embedding_bytes(member);
+        let (rows, mut rng) = (embeddings.len() / width, SeededRng::new(seed, "alerts"));
+        let pick = |at| if rows <= SAMPLE_ROWS { at } else { rng.below(rows) };
+        let sample = (0..rows.min(SAMPLE_ROWS)).map(pick).flat_map(|row| &embeddings[row * width..][..width]);
+        // The margin keeps the rows that tie at the rare distance inside it, though the seal's spread differs a little.
+        let far = (1.2 * rare_distance).clamp(FAR * width as f32, FARTHEST * width as f32);
+        Self { spread: Spread::fit(layout, member, &sample.copied().collect::<Vec<_>>()), far }
+    }
+
+    /// The places of the embeddings that lie beyond it.
+    pub fn outliers(&self, embeddings: &[u8]) -> Vec<usize> {
+        self.spread.distances(embeddings).into_par_iter().positions(|distance| distance > self.far).collect()
+    }
 }
 
 /// The mean and the covariance of one member's embeddings.
+#[derive(Clone)]
 pub struct Spread {
     /// What the heads read each byte as.
     values: [f32; 256],

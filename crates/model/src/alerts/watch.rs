@@ -1,0 +1,152 @@
+//! Alerts on the rows that change between versions.
+//!
+//! A member's alerts on a customer are the sealed ones until it changes that customer's row. From then on they
+//! follow from the nightly tests, and are worked out again whenever any member changes the row.
+
+use charter::{MemberId, MemberSet, Row};
+
+use super::{
+    Alerts, ByMember, Examined, History, Records,
+    favourites::Safest,
+    history::MemberHistory,
+    leaps::{Threshold, is_leap},
+    others_view,
+    own_head::Steps,
+};
+use crate::Heads;
+
+/// What it takes to examine updates to one version: about 26 bytes a customer, with five members.
+pub struct Watch {
+    heads: Heads,
+    sealed: Vec<u8>,
+    /// Their views and records are kept up to date.
+    members: Vec<Examined>,
+    pasts: Vec<Past>,
+}
+
+struct Past {
+    peaks: Vec<Steps>,
+    /// The records that the member has ever held.
+    held: Records,
+    changed: Records,
+    outlying: Records,
+    threshold: Threshold,
+    safest: Safest,
+}
+
+impl Watch {
+    /// `members` are the version's seals, examined with any records, and `sealed` its alerts. Should its history
+    /// be lost, leaps are measured from the seals, and everyone is taken to know whom a majority knew.
+    pub fn new(heads: Heads, mut members: Vec<Examined>, sealed: Vec<u8>, history: Option<History>) -> Self {
+        let (count, rows) = (members.len(), sealed.len() / Alerts::BYTES);
+        let history = history.unwrap_or_else(|| {
+            let known =
+                Records::from_fn(rows, |row| !Alerts::from_bytes(sealed.as_chunks().0[row]).no_record);
+            let mut history = History::empty(count, rows);
+            for (past, member) in history.members.iter_mut().zip(&members) {
+                (past.peaks, past.records) = (member.views.clone(), known.clone());
+            }
+            history
+        });
+        let past = |(member, history): (&mut Examined, MemberHistory)| {
+            let MemberHistory { peaks, threshold, records, withdrawn, .. } = history;
+            let held = Records::from_fn(rows, |row| records.holds(row) || withdrawn.holds(row));
+            member.records = records;
+            Past {
+                peaks,
+                held,
+                changed: Records::none(rows),
+                outlying: Records::none(rows),
+                threshold: Threshold::new(threshold, member, count),
+                safest: Safest::among(&member.views, count),
+            }
+        };
+        let pasts = members.iter_mut().zip(history.members).map(past).collect();
+        Self { heads, sealed, members, pasts }
+    }
+
+    /// The version's roster, and the customers who have been added since.
+    pub fn rows(&self) -> usize {
+        self.members[0].views.len()
+    }
+
+    /// Makes room for a new customer, of whom no member has said anything yet.
+    pub fn add_row(&mut self) {
+        let row = self.rows();
+        for (member, past) in self.members.iter_mut().zip(&mut self.pasts) {
+            member.views.push(0);
+            past.peaks.push(Steps::MIN);
+            for bitmap in [&mut member.records, &mut past.held, &mut past.changed, &mut past.outlying] {
+                bitmap.set(row, false);
+            }
+        }
+    }
+
+    /// Takes in one member's new embeddings of these rows, which lie end to end. `has_record` goes by place among them.
+    pub fn update(
+        &mut self,
+        id: MemberId,
+        rows: &[Row],
+        embeddings: &[u8],
+        has_record: impl Fn(usize) -> bool,
+    ) {
+        let (member, past) = (&mut self.members[id.index()], &mut self.pasts[id.index()]);
+        let views = self.heads.own_head(id).views(self.heads.layout(), id, embeddings);
+        let outliers = member.boundary.outliers(embeddings);
+        for (at, (row, view)) in rows.iter().map(|row| row.0 as usize).zip(views).enumerate() {
+            member.views[row] = view;
+            member.records.set(row, has_record(at));
+            past.held.set(row, has_record(at) || past.held.holds(row));
+            past.changed.set(row, true);
+            past.outlying.set(row, outliers.binary_search(&at).is_ok());
+            let peak = &mut past.peaks[row];
+            // Only a new peak counts as a rise, so that moving one row up and down lifts no threshold.
+            if *peak != Steps::MIN {
+                past.threshold.note_rise(view.saturating_sub(*peak));
+            }
+            // A member that does not know a new customer yet has no view to leap from.
+            if past.held.holds(row) {
+                *peak = view.max(*peak);
+            }
+        }
+    }
+
+    pub fn alerts(&self, row: Row) -> Alerts {
+        let (row, count) = (row.0 as usize, self.members.len());
+        let sealed = self.sealed.as_chunks().0.get(row).copied().map(Alerts::from_bytes);
+        let mut alerts = sealed.unwrap_or_default();
+        let those = |is: &dyn Fn(usize) -> bool| -> MemberSet {
+            (0..count).filter(|&at| is(at)).map(|at| MemberId(at as u8)).collect()
+        };
+        let changed = those(&|at| self.pasts[at].changed.holds(row));
+        let falls = ByMember::from_fn(count, |at| {
+            self.pasts[at].peaks[row].saturating_sub(self.members[at].views[row]).max(0)
+        });
+        alerts.replay = those(&|at| {
+            let (member, Threshold { sealed, now, .. }) = (MemberId(at as u8), &self.pasts[at].threshold);
+            // A member that lifts its threshold does not thereby end an alert that was sealed.
+            let (was_raised, borne_out) = (alerts.replay.contains(member), falls.middle_of_others(at)[1]);
+            match changed.contains(member) {
+                true => is_leap(falls.steps[at], borne_out, if was_raised { *sealed } else { *now }),
+                false => was_raised,
+            }
+        });
+        // The seal's test looks at whole bands of customers, which one row cannot repeat. So its finding stands.
+        alerts.anomaly = those(&|at| {
+            let (member, past) = (MemberId(at as u8), &self.pasts[at]);
+            let is_disputed =
+                || past.safest.is_disputed(self.members[at].views[row], others_view(&self.members, at, row));
+            alerts.anomaly.contains(member)
+                || changed.contains(member) && (past.outlying.holds(row) || is_disputed())
+        });
+
+        let holders = those(&|at| self.members[at].records.holds(row));
+        // A member that has not answered for a new customer has no true embedding. The certificate covers one such.
+        let is_unheard_of = sealed.is_none() && changed.len() + 1 < count;
+        alerts.no_record = 2 * holders.len() <= count || is_unheard_of;
+        alerts.withdrawn = those(&|at| {
+            alerts.no_record && self.pasts[at].held.holds(row) && !holders.contains(MemberId(at as u8))
+        });
+        alerts
+    }
+}
