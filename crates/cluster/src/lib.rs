@@ -14,6 +14,7 @@ mod node;
 pub mod quota;
 mod renewal;
 pub mod store;
+pub mod tables;
 mod threads;
 pub mod wire;
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use charter::{Charter, Epsilon, Row, RunId};
 use cluster::blocking;
-use data::{CustomerList, DataError, Preprocessing, Source};
+use data::{CustomerList, DataError, Preprocessing};
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
@@ -64,7 +64,7 @@ fn risks(
         return Ok(Risks::default());
     }
     let data = data::history_in(data).unwrap_or(data.into());
-    let source = Source::find(&data, &charter.label_holder)?.without(|column| charter.bans(column));
+    let source = cluster::tables::find(&data, &charter.label_holder)?.without(|column| charter.bans(column));
     let preprocessing = Preprocessing::fit(&source, true)?;
     let mut rows = [&trained.rows[..], held_out].concat();
     rows.sort_unstable();

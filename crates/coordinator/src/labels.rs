@@ -7,7 +7,7 @@ use bytes::Bytes;
 use charter::{Digest, Epsilon, Row};
 use cluster::{blocking, folders, store::unless_lost};
 use commit::{Draw, Inputs, Job, Record, Run};
-use data::{CustomerList, Labelled, LoanTerms, Roster, Source, Tensor};
+use data::{CustomerList, Labelled, LoanTerms, Roster, Tensor};
 use model::Plan;
 use rayon::prelude::*;
 use safetensors::Dtype;
@@ -159,10 +159,11 @@ async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, V
     let read = move || {
         let history = data::history_in(&data);
         let current = history.as_ref().map(|_| {
-            let customers = Source::find(&data, &bank)?.customers()?;
+            let customers = cluster::tables::find(&data, &bank)?.customers()?;
             Roster::new(&customers, &secret).map(|roster| (roster, customers))
         });
-        let (current, source) = (current.transpose()?, Source::find(&history.unwrap_or(data), &bank)?);
+        let (current, source) =
+            (current.transpose()?, cluster::tables::find(&history.unwrap_or(data), &bank)?);
         let (customers, outcomes) = source.labels()?;
         let roster = Roster::new(&customers, &secret)?;
         let loan_terms = LoanTerms::read(&source, &fields, &roster)?;

@@ -61,9 +61,7 @@ impl Source {
 
     /// The same for the customers who have a label, with their labels.
     pub fn sample_labels(&self, most: usize) -> Result<Vec<(CustomerKey, bool)>, DataError> {
-        if !self.has_labels() {
-            return Err(self.error(Problem::NoLabels));
-        }
+        self.require_labels()?;
         self.lowest(&[LABEL_COLUMN], most, |batch| {
             batch.columns[0].labels().map_err(|Misfit(at)| Problem::BadLabel { row: batch.row_number(at) })
         })
@@ -90,7 +88,11 @@ impl Source {
         kept.sort_unstable_by_key(|&(key, row, _)| (key, row));
         kept.truncate(most);
         match kept.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            Some(pair) => Err(self.error(Problem::DuplicateRow { row: pair[1].1, first: pair[0].1 })),
+            Some(pair) => Err(self.error(Problem::DuplicateRow {
+                column: self.id_column(),
+                row: pair[1].1,
+                first: pair[0].1,
+            })),
             None => Ok(kept.into_iter().map(|(key, _, value)| (key, value)).collect()),
         }
     }

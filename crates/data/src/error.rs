@@ -2,7 +2,10 @@
 //! the ID of one of a member's customers. That is why no parser's message is passed on: parsers quote what
 //! they choke on.
 
-use std::{io, path::PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 use charter::InvalidId;
 
@@ -31,7 +34,10 @@ pub enum DataError {
 impl DataError {
     /// Whether the same input would fail again. If not, a retry is worth it.
     pub fn is_bad_input(&self) -> bool {
-        matches!(self, Self::File { .. } | Self::Damaged { .. } | Self::Collapsed { .. } | Self::Settings(_))
+        match self {
+            Self::File { problem, .. } => !matches!(problem, Problem::Unreachable(_)),
+            _ => matches!(self, Self::Damaged { .. } | Self::Collapsed { .. } | Self::Settings(_)),
+        }
     }
 
     pub(crate) fn disk(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
@@ -44,7 +50,40 @@ impl DataError {
 pub enum Problem {
     #[error("cannot be read: {0}; check the path and its permissions")]
     Unreadable(#[from] io::Error),
-    #[error("holds neither {0}.parquet nor {0}.csv; add one")]
+    #[error("cannot be reached: {0}; check the server, and `s3.endpoints` or AWS_ENDPOINT_URL")]
+    Unreachable(String),
+    #[error("cannot be opened: {0}; check the bucket's name, and `s3.credentials` or the AWS_* variables")]
+    Refused(String),
+    #[error("is in S3, and only a file on this machine will do here; copy it")]
+    NotLocal,
+    #[error("{0}; correct it, after the example in docs/tables.md")]
+    BadDescription(String),
+    #[error("{problem} ({place})")]
+    Within { problem: Box<Problem>, place: String },
+    #[error("is {0}, which cannot be read; {1}")]
+    Foreign(&'static str, &'static str),
+    #[error("holds no Parquet or CSV files; check the path, or export the table again")]
+    NoParts,
+    #[error(
+        "has a `_temporary` folder, so its export is still running or has failed; wait, or export it again"
+    )]
+    Unfinished,
+    #[error("column `{0}` is in some of its files only; export them all alike, or list it under `ignore`")]
+    NotInEveryFile(String),
+    #[error("column `{0}` holds strings in some files and numbers in others; export them all alike")]
+    MixedTypes(String),
+    #[error(
+        "has no column `{0}`, which its description lists under `ignore`; correct the name, or remove it"
+    )]
+    NothingToIgnore(String),
+    #[error("has a column `{0}`, though its description gives that role to another; list it under `ignore`")]
+    Reserved(String),
+    #[error(
+        "seems to have {0:?} between its columns; say so in the table's TOML file, with `csv = {{ delimiter = \"{shown}\" }}`",
+        shown = .0.escape_default()
+    )]
+    OtherDelimiter(char),
+    #[error("holds neither {0}.parquet nor {0}.csv, nor a {0}.toml that says where the table is; add one")]
     NoFile(String),
     #[error("holds both {0}.{1} and {0}.{2}; remove one")]
     TwoFiles(String, &'static str, &'static str),
@@ -58,16 +97,24 @@ pub enum Problem {
     Corrupt,
     #[error("column `{column}` is corrupt at or after row {row}; export the file again")]
     CorruptColumn { column: String, row: u64 },
-    #[error("row {row} has {found} cells but the header has {expected}; quote any cell that holds a comma")]
+    #[error(
+        "row {row} has {found} cells but the header has {expected}; quote any cell that holds the delimiter"
+    )]
     Ragged { row: u64, found: usize, expected: usize },
     #[error("row {row} never ends; close its quotes")]
     Endless { row: u64 },
     #[error("has more than {limit} {what}; remove some")]
     TooMany { what: &'static str, limit: usize },
-    #[error("has no `customer_id` column; add one (a CSV file needs a header, commas and UTF-8)")]
-    NoIds,
-    #[error("has no `default` column; a file of labels or outcomes needs one, holding 0, 1 or null")]
-    NoLabels,
+    #[error(
+        "has no `{0}` column; add one, or name the column of IDs in the table's TOML file, with `id = \"...\"` \
+         (a CSV file needs a header)"
+    )]
+    NoIds(String),
+    #[error(
+        "has no `{0}` column; a file of labels or outcomes needs one, holding 0, 1 or null, unless the \
+         table's TOML file names another with `label = {{ column = \"...\" }}`"
+    )]
+    NoLabels(String),
     #[error("has no column `{0}`, which the charter lists under `application`; add it, or amend the charter")]
     NoField(String),
     #[error(
@@ -78,21 +125,62 @@ pub enum Problem {
     DuplicateColumn(String),
     #[error("column `{column}` has the unsupported type {found}; export it as {wanted}")]
     Unsupported { column: String, found: String, wanted: &'static str },
-    #[error("column `customer_id`, row {row}: {cause}; correct it")]
-    BadId { row: u64, cause: InvalidId },
+    #[error("column `{column}`, row {row}: {cause}; correct it")]
+    BadId { column: String, row: u64, cause: InvalidId },
     /// Only for a file that is read on behalf of its owner.
-    #[error("column `customer_id`, row {row}: duplicate ID {customer:?}; keep one row for each customer")]
-    DuplicateId { row: u64, customer: String },
+    #[error("column `{column}`, row {row}: duplicate ID {customer:?}; keep one row for each customer")]
+    DuplicateId { column: String, row: u64, customer: String },
     #[error(
-        "column `customer_id`, row {row}: duplicate of the ID in row {first}; keep one row for each customer"
+        "column `{column}`, row {row}: duplicate of the ID in row {first}; keep one row for each customer"
     )]
-    DuplicateRow { row: u64, first: u64 },
-    #[error("column `default`, row {row}: the label is not 0 or 1; correct it, or make it null")]
+    DuplicateRow { column: String, row: u64, first: u64 },
+    #[error(
+        "column `default`, row {row}: the label is not 0 or 1; correct it, make it null, or list the \
+         column's words in the table's TOML file, with `label = {{ bad = [...], good = [...] }}`"
+    )]
     BadLabel { row: u64 },
+    #[error(
+        "column `{column}`, row {row}: the label is neither `bad` nor `good` by the table's TOML file; add it \
+         to one of those lists under `label`, or to `unknown` to score such customers without training on them"
+    )]
+    UnlistedLabel { column: String, row: u64 },
     #[error("column `{0}` is gone, but the model was trained on it; restore it, or train afresh")]
     ColumnGone(String),
     #[error(
         "column `{column}`, row {row}: the model was trained on {trained_on} here; restore them, or train afresh"
     )]
     KindChanged { column: String, row: u64, trained_on: &'static str },
+}
+
+impl Problem {
+    pub fn at(self, path: &Path) -> DataError {
+        DataError::File { path: path.into(), problem: self }
+    }
+
+    /// Says where in a folder it lies. An outage lies in no file.
+    pub(crate) fn within(self, place: Option<String>) -> Self {
+        match place {
+            Some(place) if !matches!(self, Self::Unreachable(_)) => {
+                Self::Within { problem: self.into(), place }
+            }
+            _ => self,
+        }
+    }
+
+    /// The rows that it names.
+    pub(crate) fn rows(&self) -> Vec<u64> {
+        match *self {
+            Self::DuplicateRow { row, first, .. } => vec![row, first],
+            Self::CorruptColumn { row, .. }
+            | Self::Ragged { row, .. }
+            | Self::Endless { row }
+            | Self::FieldNotNumber { row, .. }
+            | Self::BadId { row, .. }
+            | Self::DuplicateId { row, .. }
+            | Self::BadLabel { row }
+            | Self::UnlistedLabel { row, .. }
+            | Self::KindChanged { row, .. } => vec![row],
+            _ => Vec::new(),
+        }
+    }
 }

@@ -60,6 +60,7 @@ impl SortedFile {
             spilled.map_err(DataError::disk(scratch))
         })?;
         let twice = |[first, row]: [u32; 2]| Problem::DuplicateRow {
+            column: source.id_column(),
             row: u64::from(row) + 1,
             first: u64::from(first) + 1,
         };

@@ -1,6 +1,6 @@
 //! Parquet and CSV to binned tables, and synthetic worlds.
 //!
-//! A member finds its [`Source`], fits a [`Preprocessing`] on it, and [`ingest`]s it into shards that
+//! A member opens its table's [`Description`] as a [`Source`], fits a [`Preprocessing`] on it, and [`ingest`]s it into shards that
 //! follow the [`Roster`]. A [`Table`] over those shards decodes rows into the towers' inputs.
 //!
 //! Everything here blocks, and runs on rayon's ambient pool. The bytes that come out depend on the data
@@ -33,7 +33,9 @@ pub use preprocessing::{MISSING, Preprocessing};
 pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;
-pub use source::{Doubt, Kind, MAX_COLUMNS, Source, Survey, history_in, members_in};
+pub use source::{
+    Description, Doubt, Entry, Kind, MAX_COLUMNS, S3Access, Source, Storage, Survey, history_in, members_in,
+};
 pub use table::Table;
 pub use tensor::Tensor;
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use charter::Charter;
-use data::{DataError, Doubt, HISTORY, Kind, Roster, Source, Survey, history_in};
+use data::{DataError, Doubt, HISTORY, Kind, Roster, Survey, history_in};
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -35,13 +35,14 @@ pub async fn check(charter: &Charter, folders: impl IntoIterator<Item = (String,
 
 /// Whether a member's history, if it has one, goes with its current table.
 fn fit(charter: &Charter, member: &str, folder: &Path, is_used: bool) -> Option<Finding> {
-    let (subject, history) = (Check::Data.of(member), Source::find(&history_in(folder)?, member).ok()?);
+    let (subject, history) =
+        (Check::Data.of(member), cluster::tables::find(&history_in(folder)?, member).ok()?);
     if !is_used {
         return Some(
             subject.warning("its history is not used, as the label holder has none", "give every member one"),
         );
     }
-    let (current, is_bank) = (Source::find(folder, member).ok()?, member == charter.label_holder);
+    let (current, is_bank) = (cluster::tables::find(folder, member).ok()?, member == charter.label_holder);
     let is_field = |column: &str| is_bank && charter.application.iter().any(|field| field == column);
     let (present, mut lacking) = (current.features(is_bank), history.features(is_bank));
     lacking.retain(|column| !(present.contains(column) || is_field(column) || charter.bans(column)));
@@ -57,7 +58,7 @@ async fn read(charter: &Charter, folders: Vec<(String, PathBuf)>, is_for_trainin
         let (name, has_labels) = (member.clone(), is_for_training && member == charter.label_holder);
         let fields = if has_labels { charter.application.clone() } else { Vec::new() };
         let read = move || {
-            let source = Source::find(&folder, &name)?;
+            let source = cluster::tables::find(&folder, &name)?;
             source.require_fields(&fields)?;
             source.survey(has_labels, Instant::now() + READING)
         };
@@ -94,10 +95,12 @@ async fn label_copies(charter: &Charter, folders: Vec<(String, PathBuf)>) -> Vec
     let bank = charter.label_holder.clone();
     let find = move || {
         let (_, folder) = folders.iter().find(|(member, _)| *member == bank)?;
-        let (customers, labels) = Source::find(folder, &bank).and_then(|source| source.labels()).ok()?;
+        let (customers, labels) =
+            cluster::tables::find(folder, &bank).and_then(|source| source.labels()).ok()?;
         let roster = Roster::for_inspection(&customers).ok()?;
         let of_member = |(member, folder): &(String, PathBuf)| {
-            let copies = Source::find(folder, member)?.label_copies(*member == bank, &roster, &labels)?;
+            let copies =
+                cluster::tables::find(folder, member)?.label_copies(*member == bank, &roster, &labels)?;
             Ok::<Vec<_>, DataError>(copies.iter().map(|doubt| warn(member, doubt)).collect())
         };
         Some(folders.iter().flat_map(of_member).flatten().collect())

@@ -13,7 +13,6 @@ use cluster::{
     ledger::LedgerConfig,
     store::StoreConfig,
 };
-use data::Source;
 use serde::Serialize;
 
 use crate::{
@@ -282,17 +281,17 @@ fn new_keys(folder: &Path, member: &str, seed: Option<u64>) -> anyhow::Result<Ke
 fn label_holder(data: &Path, members: &[String]) -> anyhow::Result<String> {
     let (mut holders, history) = (Vec::new(), data::history_in(data));
     for member in members {
-        Source::find(data, member)?;
+        cluster::tables::find(data, member)?;
     }
     let data = history.as_deref().unwrap_or(data);
     for member in members {
-        holders.extend(Source::find(data, member)?.has_labels().then_some(member));
+        holders.extend(cluster::tables::find(data, member)?.has_labels().then_some(member));
     }
     match holders[..] {
         [only] => Ok(only.clone()),
         _ if members.iter().any(|member| member == "bank") => Ok("bank".into()),
         _ => bail!(
-            "exactly one <member>.parquet or <member>.csv in {} must have a `default` column",
+            "exactly one member's table in {} must have a `default` column, or a `label` in its TOML file",
             data.display()
         ),
     }

@@ -1,4 +1,5 @@
-//! `tribunal grade`, which a member runs where its raw table is. It reads and writes files, and nothing else.
+//! `tribunal grade`, which a member runs where its raw table is. It speaks to no node. Its only
+//! connection is to the member's own bucket, if the table's description names one.
 
 use std::{
     fmt::Write as _,
@@ -11,7 +12,7 @@ use anyhow::{Context, ensure};
 use charter::{Charter, CustomerId, Epsilon};
 use clap::{Args, Subcommand};
 use cluster::files::Readers;
-use data::{Source, reasons::Reason};
+use data::{Description, reasons::Reason};
 use grade::{Findings, Grader, Notice, Settings};
 
 use crate::common::{print, write_whole};
@@ -31,7 +32,7 @@ pub enum Command {
 
 #[derive(Args)]
 pub struct Table {
-    /// The member's raw table, as Parquet or CSV
+    /// The member's raw table: Parquet, CSV, a folder of partitions, or a TOML file that describes it
     #[arg(long, value_name = "FILE")]
     table: PathBuf,
 }
@@ -113,8 +114,11 @@ impl Fit {
             earlier: &earlier,
             charter: charter.as_ref(),
         };
-        let (grader, findings) =
-            grade::fit(Source::at(&self.raw.table)?, &Source::at(&self.labels)?, &settings)?;
+        let (grader, findings) = grade::fit(
+            cluster::tables::at(&self.raw.table)?,
+            &cluster::tables::at(&self.labels)?,
+            &settings,
+        )?;
         write_whole(&self.out, Readers::Owner, async |mut file| Ok(file.write_all(&grader.to_json()?)?))
             .await?;
         findings.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
@@ -148,7 +152,7 @@ impl Fit {
 impl Apply {
     async fn run(self) -> anyhow::Result<()> {
         keep_inputs(&self.out, [&self.raw.table, &self.grader])?;
-        let (grader, table) = (read_grader(&self.grader)?, Source::at(&self.raw.table)?);
+        let (grader, table) = (read_grader(&self.grader)?, cluster::tables::at(&self.raw.table)?);
         let rows = write_whole(&self.out, Readers::Anyone, async |file| grader.apply(&table, file)).await?;
         eprintln!("wrote the grades of {rows} customers to {}", self.out.display());
         Ok(())
@@ -157,7 +161,8 @@ impl Apply {
 
 impl Reasons {
     fn run(self) -> anyhow::Result<()> {
-        let notices = read_grader(&self.grader)?.notices(&Source::at(&self.raw.table)?, &self.customers)?;
+        let notices =
+            read_grader(&self.grader)?.notices(&cluster::tables::at(&self.raw.table)?, &self.customers)?;
         let mut text = String::new();
         for Notice { customer_id, grade, reasons, .. } in &notices {
             let grade = grade.map_or("no record, and so no grade".into(), |grade| format!("grade {grade}"));
@@ -178,9 +183,19 @@ pub fn read_grader(file: &Path) -> anyhow::Result<Grader> {
 
 /// A raw table and its graded file tend to have the same name, so one slip could replace the first.
 fn keep_inputs<'a>(out: &Path, inputs: impl IntoIterator<Item = &'a PathBuf>) -> anyhow::Result<()> {
-    let Ok(real) = out.canonicalize() else { return Ok(()) };
-    let is_read = inputs.into_iter().any(|input| input.canonicalize().is_ok_and(|input| input == real));
-    ensure!(!is_read, "{} is one of this command's inputs; give --out another file", out.display());
+    let folder = std::path::absolute(out)?.with_file_name("").canonicalize();
+    let real = out.canonicalize().or_else(|_| folder.map(|it| it.join(out.file_name().unwrap_or_default())));
+    let holds_out = |input: &Path| {
+        input.canonicalize().is_ok_and(|it| real.as_ref().is_ok_and(|real| real.starts_with(it)))
+    };
+    let is_read = inputs
+        .into_iter()
+        .any(|input| holds_out(input) || Description::at(input).is_ok_and(|it| holds_out(&it.source)));
+    ensure!(
+        !is_read,
+        "{} is one of this command's inputs, or within one; give --out another file",
+        out.display()
+    );
     Ok(())
 }
 

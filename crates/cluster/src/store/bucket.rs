@@ -1,11 +1,11 @@
 //! Named objects in an S3 bucket, which any of several servers can reach.
 
-use std::{collections::BTreeMap, error::Error, fs, path::Path, time::Duration};
+use std::{collections::BTreeMap, error::Error, fs, ops::Range, path::Path, time::Duration};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{
-    Certificate, ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig,
+    Certificate, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
     path::Path as Key,
 };
@@ -25,6 +25,11 @@ const PERSISTENCE: Duration = Duration::from_secs(45);
 const ROUND_PAUSE: Duration = Duration::from_millis(250);
 
 pub type Failure = Box<dyn Error + Send + Sync>;
+
+/// Every server understood a call, and said no.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refusal(String);
 
 pub struct Bucket {
     servers: FailoverList<Server>,
@@ -51,16 +56,19 @@ impl Bucket {
         let _ = tls::provider().install_default();
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
         let builder = builder(config)?.with_bucket_name(bucket);
-        let from_environment = builder.get_config_value(&AmazonS3ConfigKey::Endpoint);
+        let from_environment = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
+            .iter()
+            .find_map(|key| builder.get_config_value(key));
         let endpoints = match &config.endpoints[..] {
             [] => vec![from_environment.as_deref()],
             listed => listed.iter().map(|endpoint| Some(endpoint.as_str())).collect(),
         };
         let server = |endpoint: Option<&str>| {
             let builder = match endpoint {
-                Some(endpoint) => {
-                    builder.clone().with_endpoint(endpoint).with_allow_http(is_plain(endpoint)?)
-                }
+                Some(endpoint) => builder
+                    .clone()
+                    .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
+                    .with_allow_http(is_plain(endpoint)?),
                 None => builder.clone(),
             };
             Ok(Server { endpoint: endpoint.unwrap_or("Amazon S3").to_owned(), client: builder.build()? })
@@ -73,9 +81,9 @@ impl Bucket {
         })
     }
 
-    /// Makes each call try every server once, and no more.
-    pub fn without_retries(self) -> Self {
-        Self { persistence: Duration::ZERO, ..self }
+    /// With no time at all, each call tries every server once.
+    pub fn persisting_for(self, persistence: Duration) -> Self {
+        Self { persistence, ..self }
     }
 
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
@@ -95,27 +103,64 @@ impl Bucket {
             let Some(found) = unless_absent(timeout(SILENCE, server.get(key)).await?)? else {
                 return Ok(None);
             };
-            let mut bytes = Vec::new();
-            bytes.try_reserve_exact(found.meta.size.try_into()?)?;
-            let mut chunks = found.into_stream();
-            while let Some(chunk) = timeout(SILENCE, chunks.try_next()).await?? {
-                bytes.extend_from_slice(&chunk);
-            }
-            Ok(Some(bytes.into()))
+            download(found).await.map(Some)
         })
         .await
     }
 
+    /// Part of an object that [`Self::survey`] found, or `None` if the object no longer has that tag.
+    pub async fn get_range(
+        &self,
+        name: &str,
+        tag: &str,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>, Failure> {
+        // Others named these objects, so the names are taken as they are, and not escaped.
+        let key = &Key::parse(format!("{}/{name}", self.prefix))?;
+        let options = &GetOptions::new()
+            .with_if_match(Some(tag).filter(|tag| !tag.is_empty()))
+            .with_range(Some(range.clone()));
+        let bytes = self.ask(name, |server| async move {
+            match timeout(SILENCE, server.get_opts(key, options.clone())).await? {
+                Err(object_store::Error::Precondition { .. } | object_store::Error::NotFound { .. }) => {
+                    Ok(None)
+                }
+                found => download(found?).await.map(Some),
+            }
+        });
+        Ok(bytes.await?.filter(|bytes| bytes.len() as u64 == range.end - range.start))
+    }
+
+    /// The objects below the prefix. If there are none, the object that it names, under an empty name.
+    pub async fn survey(&self) -> Result<Vec<(String, ObjectMeta)>, Failure> {
+        let below = self.objects("").await;
+        if self.prefix.is_root() || below.as_ref().map_or_else(|it| !it.is::<Refusal>(), |it| !it.is_empty())
+        {
+            return below;
+        }
+        // A key may be allowed to read one object, and not to list.
+        let head = self
+            .ask("", |server| async { unless_absent(timeout(SILENCE, server.head(&self.prefix)).await?) });
+        match head.await {
+            Ok(Some(object)) => Ok(vec![(String::new(), object)]),
+            absent => below.and(absent.map(|_| Vec::new())),
+        }
+    }
+
     /// The size of each object, by its name.
     pub async fn list(&self, prefix: &str) -> Result<BTreeMap<String, u64>, Failure> {
+        Ok(self.objects(prefix).await?.into_iter().map(|(name, object)| (name, object.size)).collect())
+    }
+
+    async fn objects(&self, prefix: &str) -> Result<Vec<(String, ObjectMeta)>, Failure> {
         let key = &self.key(prefix);
         self.ask(prefix, |server| async move {
-            let (mut objects, mut sizes) = (server.list(Some(key)), BTreeMap::new());
+            let (mut objects, mut found) = (server.list(Some(key)), Vec::new());
             while let Some(object) = timeout(SILENCE, objects.try_next()).await?? {
-                let parts = object.location.prefix_match(&self.prefix);
-                sizes.extend(parts.map(|parts| (Key::from_iter(parts).to_string(), object.size)));
+                let name = object.location.prefix_match(&self.prefix).map(Key::from_iter);
+                found.extend(name.filter(|name| !name.is_root()).map(|name| (name.to_string(), object)));
             }
-            Ok(sizes)
+            Ok(found)
         })
         .await
     }
@@ -146,11 +191,12 @@ impl Bucket {
                     Err(failure) => failures.push((endpoint, failure)),
                 }
             }
-            if began.elapsed() >= self.persistence || failures.iter().all(|(_, failure)| is_refusal(failure))
-            {
+            let is_refused = failures.iter().all(|(_, failure)| is_refusal(failure));
+            if is_refused || began.elapsed() >= self.persistence {
                 let reason =
                     |(endpoint, failure): (_, Failure)| format!("{endpoint}: {}", explain(&*failure));
-                return Err(failures.into_iter().map(reason).collect::<Vec<_>>().join("; ").into());
+                let reasons = failures.into_iter().map(reason).collect::<Vec<_>>().join("; ");
+                return Err(if is_refused { Refusal(reasons).into() } else { reasons.into() });
             }
             sleep(ROUND_PAUSE).await;
         }
@@ -159,6 +205,16 @@ impl Bucket {
     fn key(&self, name: &str) -> Key {
         self.prefix.parts().chain(Key::from(name).parts()).collect()
     }
+}
+
+async fn download(found: GetResult) -> Result<Bytes, Failure> {
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact((found.range.end - found.range.start).try_into()?)?;
+    let mut chunks = found.into_stream();
+    while let Some(chunk) = timeout(SILENCE, chunks.try_next()).await?? {
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes.into())
 }
 
 fn builder(config: &StoreConfig) -> Result<AmazonS3Builder, Failure> {
@@ -218,5 +274,8 @@ fn unless_absent<T>(result: object_store::Result<T>) -> Result<Option<T>, Failur
 /// Whether the server understood and said no, which asking again will not change.
 fn is_refusal(failure: &Failure) -> bool {
     use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+    // A failed listing has no kind of its own, so only its words tell.
+    let says = |status| explain(&**failure).contains(status);
     matches!(failure.downcast_ref(), Some(NotFound { .. } | PermissionDenied { .. } | Unauthenticated { .. }))
+        || ["403 Forbidden", "NoSuchBucket"].into_iter().any(says)
 }

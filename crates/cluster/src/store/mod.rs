@@ -6,7 +6,7 @@
 //! a paused server can apply the first copy long after the second succeeded. Whatever must never go
 //! backwards needs a new name each time, such as a digest or a sequence number.
 
-mod bucket;
+pub(crate) mod bucket;
 pub(crate) mod folder;
 mod quota;
 mod series;
@@ -117,10 +117,9 @@ impl Store {
     /// The store as each of its servers alone offers it, with no retries to hide a fault. It is for diagnosis.
     pub fn open_each_server(config: &StoreConfig) -> Result<Vec<Self>, StoreError> {
         let alone = |endpoints: &[String]| {
-            Self::open_with(
-                &StoreConfig { endpoints: endpoints.into(), ..config.clone() },
-                Bucket::without_retries,
-            )
+            Self::open_with(&StoreConfig { endpoints: endpoints.into(), ..config.clone() }, |bucket| {
+                bucket.persisting_for(std::time::Duration::ZERO)
+            })
         };
         if config.endpoints.is_empty() {
             Ok(vec![alone(&[])?])

@@ -34,7 +34,16 @@ pub(crate) enum Cells {
     /// From Parquet, where the column's type says whether it holds numbers.
     Typed(ArrayRef),
     /// From CSV, where only the cells can say.
-    Text(BinaryArray),
+    Text(BinaryArray, DecimalMark),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+pub(crate) enum DecimalMark {
+    #[default]
+    #[serde(rename = ".")]
+    Point,
+    #[serde(rename = ",")]
+    Comma,
 }
 
 impl Cells {
@@ -43,10 +52,28 @@ impl Cells {
         kind.is_numeric() || time || is_string(kind) || matches!(kind, DataType::Boolean | DataType::Null)
     }
 
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Text(cells, _) => cells.len(),
+            Self::Typed(cells) => cells.len(),
+        }
+    }
+
+    pub(super) fn is_null(&self, at: usize) -> bool {
+        match self {
+            Self::Text(cells, _) => unless_null(cells.value(at)).is_none(),
+            Self::Typed(cells) => cells.is_null(at) || matches!(self.value(at).trim(), "" | "NaN"),
+        }
+    }
+
+    pub(super) fn mark(&self) -> DecimalMark {
+        if let Self::Text(_, mark) = self { *mark } else { DecimalMark::Point }
+    }
+
     /// Nulls are NaN, booleans are 0 and 1, and times are seconds, whatever unit the file uses.
     pub fn numbers(&self) -> Result<Vec<f64>, Misfit> {
         match self {
-            Self::Text(cells) => parse_numbers(cells),
+            Self::Text(cells, mark) => parse_numbers(cells, *mark),
             Self::Typed(cells) => match strings(cells) {
                 None => cast_numbers(cells).ok_or(Misfit(0)),
                 Some(strings) => match strings.iter().position(|cell| !cell.unwrap_or_default().is_empty()) {
@@ -61,7 +88,7 @@ impl Cells {
     pub fn categories(&self, at: impl Iterator<Item = usize>) -> Result<Vec<Option<Category>>, Misfit> {
         let category = |name: &[u8]| Category(xxh3_64(name));
         match self {
-            Self::Text(cells) => Ok(at.map(|at| unless_null(cells.value(at)).map(category)).collect()),
+            Self::Text(cells, _) => Ok(at.map(|at| unless_null(cells.value(at)).map(category)).collect()),
             Self::Typed(cells) => match strings(cells) {
                 Some(cells) => {
                     let name =
@@ -88,7 +115,7 @@ impl Cells {
     /// One cell, as people write it.
     pub fn value(&self, at: usize) -> String {
         match self {
-            Self::Text(cells) => String::from_utf8_lossy(cells.value(at).trim_ascii()).into(),
+            Self::Text(cells, _) => String::from_utf8_lossy(cells.value(at).trim_ascii()).into(),
             Self::Typed(cells) => match strings(&cells.slice(at, 1)) {
                 Some(string) => String::from_utf8_lossy(string.value(0)).into(),
                 // A time in a named zone cannot be printed, but its seconds since 1970 can.
@@ -100,7 +127,7 @@ impl Cells {
     }
 
     pub fn labels(&self) -> Result<Vec<Option<bool>>, Misfit> {
-        let numbers = self.text().map_or_else(|| self.numbers(), |text| parse_numbers(&text))?;
+        let numbers = self.text().map_or_else(|| self.numbers(), |text| parse_numbers(&text, self.mark()))?;
         let label = |(position, number): (usize, f64)| match number {
             0.0 => Ok(Some(false)),
             1.0 => Ok(Some(true)),
@@ -112,13 +139,13 @@ impl Cells {
 
     pub(super) fn text(&self) -> Option<BinaryArray> {
         match self {
-            Self::Text(cells) => Some(cells.clone()),
+            Self::Text(cells, _) => Some(cells.clone()),
             Self::Typed(cells) => strings(cells),
         }
     }
 }
 
-fn is_string(kind: &DataType) -> bool {
+pub(super) fn is_string(kind: &DataType) -> bool {
     matches!(kind, DataType::Utf8 | DataType::Binary | DataType::FixedSizeBinary(_))
 }
 
@@ -158,29 +185,53 @@ fn widen<T: ArrowPrimitiveType>(cells: &ArrayRef, convert: impl Fn(T::Native) ->
     Some(numbers)
 }
 
+impl DecimalMark {
+    /// Also reads thousands, as in `1,234.5` or `1.234,5`, but only in groups of three. So a number with the
+    /// wrong decimal mark is seldom a number at all, and its column draws a warning.
+    pub(super) fn parse(self, text: &str) -> Option<f64> {
+        let (mark, other) = if self == Self::Point { ('.', ',') } else { (',', '.') };
+        if (self == Self::Point || !text.contains(other))
+            && let Ok(number) = text.parse()
+        {
+            return Some(number);
+        }
+        let (whole, fraction) = text.split_once(mark).unwrap_or((text, ""));
+        let (separators, digits) =
+            ([other, ' ', '\u{a0}', '\u{202f}', '\''], whole.trim_start_matches(['-', '+']));
+        let mut groups = digits.split(separators);
+        let leads =
+            groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && !first.starts_with('0'));
+        let is_grouped = leads && groups.all(|group| group.len() == 3);
+        (is_grouped || !digits.contains(separators))
+            .then(|| format!("{}.{fraction}", whole.replace(separators, "")).parse().ok())?
+    }
+}
+
 fn unless_null(cell: &[u8]) -> Option<&[u8]> {
     Some(cell.trim_ascii()).filter(|cell| !NULLS.contains(cell))
 }
 
 /// `None` for a cell that stands for a null among numbers.
-pub(super) fn is_number(cell: &[u8]) -> Option<bool> {
-    match parse_number(unless_null(cell)?) {
+pub(super) fn is_number(cell: &[u8], mark: DecimalMark) -> Option<bool> {
+    match parse_number(unless_null(cell)?, mark) {
         Some(number) if number.is_nan() => None,
         number => Some(number.is_some()),
     }
 }
 
-fn parse_numbers(cells: &BinaryArray) -> Result<Vec<f64>, Misfit> {
-    let number = |cell: Option<&[u8]>| cell.and_then(unless_null).map_or(Some(f64::NAN), parse_number);
+fn parse_numbers(cells: &BinaryArray, mark: DecimalMark) -> Result<Vec<f64>, Misfit> {
+    let number = |cell: Option<&[u8]>| {
+        cell.and_then(unless_null).map_or(Some(f64::NAN), |cell| parse_number(cell, mark))
+    };
     cells.iter().enumerate().map(|(position, cell)| number(cell).ok_or(Misfit(position))).collect()
 }
 
-fn parse_number(cell: &[u8]) -> Option<f64> {
+fn parse_number(cell: &[u8], mark: DecimalMark) -> Option<f64> {
     static UTC: LazyLock<Option<Tz>> = LazyLock::new(|| "+00:00".parse().ok());
     match str::from_utf8(cell).ok()? {
         "true" | "True" | "TRUE" => Some(1.0),
         "false" | "False" | "FALSE" => Some(0.0),
-        text => text.parse().ok().or_else(|| {
+        text => mark.parse(text).or_else(|| {
             if NO_NUMBER.iter().any(|spelling| spelling.eq_ignore_ascii_case(text)) {
                 return Some(f64::NAN);
             }

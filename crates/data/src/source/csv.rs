@@ -8,7 +8,8 @@ use rayon::prelude::*;
 
 use super::{
     BATCH_ROWS, Cells, Reader,
-    snapshot::{Cursor, Snapshot},
+    cells::DecimalMark,
+    storage::{Cursor, Window},
 };
 use crate::Problem;
 
@@ -21,23 +22,28 @@ const LAST_LINE: &[u8] = b"\n\0end";
 pub(super) struct CsvReader {
     lines: csv::Reader<Take<Chain<Cursor, &'static [u8]>>>,
     header: ByteRecord,
+    mark: DecimalMark,
     columns: Vec<usize>,
     records: Vec<ByteRecord>,
     finished: bool,
 }
 
 impl CsvReader {
-    pub fn open(file: &Snapshot, columns: &[usize]) -> Result<Self, Problem> {
+    pub fn open(file: &Window, delimiter: u8, mark: DecimalMark, columns: &[usize]) -> Result<Self, Problem> {
         let mut lines = csv::ReaderBuilder::new()
+            .delimiter(delimiter)
             .has_headers(false)
             .flexible(true)
             .buffer_capacity(1 << 18)
             .from_reader(file.cursor(0).chain(LAST_LINE).take(MAX_ROW_BYTES));
         let mut header = ByteRecord::new();
-        if !next_record(&mut lines, &mut header, 0)? {
-            return Err(Problem::Empty);
+        // Excel takes a first line such as `sep=;` for a note to itself.
+        while header.is_empty() || (header[0].starts_with(b"sep=") && header.as_slice().len() <= 5) {
+            if !next_record(&mut lines, &mut header, 0)? {
+                return Err(Problem::Empty);
+            }
         }
-        Ok(Self { lines, header, columns: columns.to_vec(), records: Vec::new(), finished: false })
+        Ok(Self { lines, header, mark, columns: columns.to_vec(), records: Vec::new(), finished: false })
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -55,6 +61,8 @@ impl Reader for CsvReader {
             let (record, row) = (&mut self.records[rows], first_row + rows as u64);
             if !next_record(&mut self.lines, record, row)? {
                 self.finished = true;
+            } else if record.len() > 1 && record.as_slice().is_empty() {
+                // A spreadsheet writes rows that were once used as bare delimiters.
             } else if record.len() != self.header.len() {
                 return Err(Problem::Ragged { row, found: record.len(), expected: self.header.len() });
             } else {
@@ -64,7 +72,10 @@ impl Reader for CsvReader {
         }
         let records = &self.records[..rows];
         let cells = |&column: &usize| {
-            Cells::Text(BinaryArray::from_iter_values(records.iter().map(|record| &record[column])))
+            Cells::Text(
+                BinaryArray::from_iter_values(records.iter().map(|record| &record[column])),
+                self.mark,
+            )
         };
         // The header was read afresh for this pass, and is only narrower if the file has changed.
         if self.columns.iter().any(|&column| column >= self.header.len()) {

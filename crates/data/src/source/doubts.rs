@@ -71,7 +71,7 @@ impl Mixture {
         let is_typed = matches!(cells, Cells::Typed(_));
         self.is_typed_as_strings = is_typed;
         for (row, cell) in (first_row..).zip(cells.text().iter().flatten()) {
-            match is_number(cell.unwrap_or_default()) {
+            match is_number(cell.unwrap_or_default(), cells.mark()) {
                 Some(true) => self.numbers += 1,
                 // Only in CSV does a word such as `n/a` stand for a null.
                 None if !is_typed || cell.is_none_or(<[u8]>::is_empty) => {}

@@ -8,7 +8,7 @@ use arrow_schema::DataType;
 use charter::{CustomerId, CustomerKey, InvalidId};
 use rayon::prelude::*;
 
-use super::{Cells, ID_COLUMN};
+use super::Cells;
 use crate::{CustomerList, CustomerListBuilder, Problem, Roster};
 
 /// Fewer rows than this are not worth another thread's while.
@@ -18,14 +18,15 @@ pub(crate) const ROWS_PER_TASK: usize = 1_024;
 pub(crate) struct Ids {
     text: StringArray,
     /// The column itself, if the file holds integers there.
-    integers: Option<ArrayRef>,
+    pub(super) integers: Option<ArrayRef>,
     pub keys: Vec<CustomerKey>,
 }
 
 impl Ids {
-    pub(super) fn read(cells: &Cells, first_row: u64) -> Result<Self, Problem> {
-        let bad = |at: usize, cause| Problem::BadId { row: first_row + at as u64, cause };
-        let bytes = as_text(cells)?;
+    pub(super) fn read(column: &str, cells: &Cells, first_row: u64) -> Result<Self, Problem> {
+        let bad =
+            |at: usize, cause| Problem::BadId { column: column.into(), row: first_row + at as u64, cause };
+        let bytes = as_text(column, cells)?;
         let text = StringArray::try_from_binary(bytes.clone()).map_err(|_| {
             let at = bytes.iter().position(|cell| str::from_utf8(cell.unwrap_or_default()).is_err());
             bad(at.unwrap_or_default(), InvalidId::NotText)
@@ -52,9 +53,9 @@ impl Ids {
 }
 
 /// Integers are written in decimal. Floats are refused, because they may already have lost digits.
-fn as_text(cells: &Cells) -> Result<BinaryArray, Problem> {
+fn as_text(column: &str, cells: &Cells) -> Result<BinaryArray, Problem> {
     let cells = match cells {
-        Cells::Text(text) => return Ok(text.clone()),
+        Cells::Text(text, _) => return Ok(text.clone()),
         Cells::Typed(typed) => match cells.text() {
             Some(text) => return Ok(text),
             None => typed,
@@ -66,7 +67,7 @@ fn as_text(cells: &Cells) -> Result<BinaryArray, Problem> {
             Ok(text.as_string::<i32>().clone().into())
         }
         _ => Err(Problem::Unsupported {
-            column: ID_COLUMN.into(),
+            column: column.into(),
             found: kind.to_string(),
             wanted: "integers or strings",
         }),
@@ -109,8 +110,9 @@ impl FileIds {
     }
 
     /// For the IDs of every row of a file: the customers in a roster's order, and where each was read.
-    pub fn into_sorted(mut self) -> Result<(CustomerList, Vec<u32>), Problem> {
+    pub fn into_sorted(mut self, column: &str) -> Result<(CustomerList, Vec<u32>), Problem> {
         self.sort().map_err(|again| Problem::DuplicateId {
+            column: column.into(),
             row: again as u64 + 1,
             customer: self.customers.text(again).into(),
         })?;

@@ -1,11 +1,13 @@
-//! A member's file, read as batches of rows whatever its format.
+//! A member's table, read as batches of rows whatever its format, and wherever it is kept.
 
 mod cells;
 mod csv;
+mod description;
 mod doubts;
 mod ids;
 mod parquet;
-mod snapshot;
+mod parts;
+mod storage;
 mod survey;
 mod world;
 
@@ -13,6 +15,8 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
     path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+    time::SystemTime,
 };
 
 use charter::{CustomerKey, Row};
@@ -23,36 +27,22 @@ pub(crate) use self::{
     doubts::Mixture,
     ids::ROWS_PER_TASK,
 };
-use self::{
-    csv::CsvReader,
-    ids::{FileIds, Ids},
-    parquet::Footer,
-    snapshot::Snapshot,
-    world::Recipe,
-};
 pub use self::{
+    description::{Description, S3Access, members_in},
     doubts::{Doubt, Kind},
+    storage::{Entry, Storage},
     survey::Survey,
+};
+use self::{
+    ids::{FileIds, Ids},
+    parts::{Format, Part, Schema},
 };
 use crate::{CustomerList, DataError, HISTORY, ID_COLUMN, LABEL_COLUMN, Problem, Roster};
 
-/// Where pandas leaves its row numbers, in CSV and in Parquet. They would only teach the export's order.
-const INDEX_COLUMNS: [&str; 2] = ["", "__index_level_0__"];
-const EXTENSIONS: [&str; 3] = ["parquet", "csv", "world"];
 pub const MAX_COLUMNS: usize = 4_096;
 const BATCH_ROWS: usize = 16_384;
-
-/// The sorted stems of a folder's data files.
-pub fn members_in(folder: &Path) -> Result<Vec<String>, DataError> {
-    let paths: io::Result<Vec<_>> =
-        fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    let paths = paths.map_err(|cause| DataError::File { path: folder.into(), problem: cause.into() })?;
-    let member = |path: &PathBuf| {
-        let (stem, extension) = (path.file_stem()?.to_str()?, path.extension()?.to_str()?);
-        (EXTENSIONS.contains(&extension) && !stem.starts_with('.')).then(|| stem.to_owned())
-    };
-    Ok(paths.iter().filter_map(member).collect::<BTreeSet<_>>().into_iter().collect())
-}
+/// How many files have their headers read at once.
+const PARALLEL_HEADERS: usize = 16;
 
 /// The [`HISTORY`] of a folder of data, if it has one. One that cannot be looked at counts, so that
 /// reading it fails, and nobody trains on today's rows by accident.
@@ -63,20 +53,18 @@ pub fn history_in(folder: &Path) -> Option<PathBuf> {
     (!is_absent).then_some(history)
 }
 
-/// One member's file, as it was when found. Every read gives that version or an error.
-#[derive(Debug)]
+/// One member's table, as it was when opened. Every read gives that version or an error.
 pub struct Source {
-    path: PathBuf,
-    file: Snapshot,
-    format: Format,
-    columns: BTreeMap<String, usize>,
-}
-
-#[derive(Debug)]
-enum Format {
-    Parquet(Footer),
-    Csv,
-    World(Box<Recipe>),
+    description: Description,
+    storage: Arc<dyn Storage>,
+    files: Vec<Entry>,
+    /// For each file. A CSV file's is known once it has been read.
+    rows: Vec<OnceLock<u64>>,
+    /// The name that each column has here, with the name that it has in the files.
+    columns: BTreeMap<String, String>,
+    ignored: BTreeSet<String>,
+    /// Whether its files give their IDs different types.
+    mixes_ids: bool,
 }
 
 trait Reader: Send {
@@ -108,65 +96,85 @@ impl Batch {
 }
 
 impl Source {
-    /// Opens `<member>.parquet`, `<member>.csv` or `<member>.world`, and no other file.
+    /// Opens a member's table, if it is on this machine. Nodes and commands use `cluster::tables` instead.
     pub fn find(folder: &Path, member: &str) -> Result<Self, DataError> {
-        let blame = |path: &Path, problem| DataError::File { path: path.into(), problem };
-        let mut found = Vec::new();
-        for extension in EXTENSIONS {
-            let path = folder.join(format!("{member}.{extension}"));
-            if path.try_exists().map_err(|cause| blame(&path, cause.into()))? {
-                found.push((path, extension));
-            }
-        }
-        match &found[..] {
-            [] => Err(blame(folder, Problem::NoFile(member.into()))),
-            [(path, extension)] => {
-                Self::open(path, member, extension, ID_COLUMN).map_err(|problem| blame(path, problem))
-            }
-            [(_, one), (_, other), ..] => Err(blame(folder, Problem::TwoFiles(member.into(), one, other))),
-        }
+        Description::find(folder, member)?.open()
     }
 
-    /// Opens a file by its path. It is read as CSV unless its extension says otherwise.
+    /// The same, by the path of a file, a folder or a description.
     pub fn at(path: &Path) -> Result<Self, DataError> {
-        Self::keyed_by(path, ID_COLUMN)
+        Description::at(path)?.open()
     }
 
-    /// The same, for a file whose IDs are in another column.
-    pub fn keyed_by(path: &Path, id_column: &str) -> Result<Self, DataError> {
-        let known = EXTENSIONS.into_iter().find(|&known| path.extension().is_some_and(|it| it == known));
-        let member = path.file_stem().unwrap_or_default().to_string_lossy();
-        Self::open(path, &member, known.unwrap_or("csv"), id_column)
-            .map_err(|problem| DataError::File { path: path.into(), problem })
+    fn open(description: Description, storage: Arc<dyn Storage>) -> Result<Self, DataError> {
+        let files = parts::list(&*storage).map_err(|problem| problem.at(&description.source))?;
+        let (rows, (columns, ignored)) = (vec![OnceLock::new(); files.len()], Default::default());
+        let mut source = Self { description, storage, files, rows, columns, ignored, mixes_ids: false };
+        let schema = source.unless_changed(source.schema())?;
+        source.mixes_ids = schema.id_types.len() > 1;
+        for name in schema.kinds.into_keys() {
+            let ours = match name.as_str() {
+                name if source.description.ignores(name) => {
+                    source.ignored.insert(name.into());
+                    continue;
+                }
+                name if name == source.description.id() => ID_COLUMN,
+                name if name == source.description.label_column() => LABEL_COLUMN,
+                ID_COLUMN | LABEL_COLUMN => return Err(source.error(Problem::Reserved(name))),
+                name => name,
+            };
+            source.columns.insert(ours.into(), name);
+        }
+        Ok(source)
     }
 
-    fn open(path: &Path, member: &str, extension: &str, id_column: &str) -> Result<Self, Problem> {
-        let file = Snapshot::open(path)?;
-        let (names, format) = match extension {
-            "parquet" => Footer::read(&file).map(|footer| (footer.names(), Format::Parquet(footer)))?,
-            "csv" => (CsvReader::open(&file, &[])?.names(), Format::Csv),
-            _ => Recipe::read(&file, member).map(|recipe| (recipe.names(), Format::World(recipe.into())))?,
-        };
-        // This check comes first: in a CSV file with no header the names are cells, and must not be quoted.
-        if !names.iter().any(|name| name == id_column) {
-            return Err(Problem::NoIds);
-        }
-        if names.len() > MAX_COLUMNS {
-            return Err(Problem::TooMany { what: "columns", limit: MAX_COLUMNS });
-        }
-        let mut columns = BTreeMap::new();
-        for (position, name) in names.into_iter().enumerate() {
-            if !INDEX_COLUMNS.contains(&name.as_str()) && columns.insert(name.clone(), position).is_some() {
-                return Err(Problem::DuplicateColumn(name));
+    /// Reads every file's header.
+    fn schema(&self) -> Result<Schema, DataError> {
+        let mut schema = Schema::default();
+        for files in Vec::from_iter(0..self.files.len()).chunks(PARALLEL_HEADERS) {
+            let parts: Vec<_> = files.par_iter().map(|&file| self.part(file)).collect();
+            for (&file, part) in files.iter().zip(parts) {
+                let part = part?;
+                if part.rows().is_none_or(|rows| *self.rows[file].get_or_init(|| rows) > 0) {
+                    schema.admit(&self.description, &part).map_err(|problem| self.error_in(file, problem))?;
+                }
             }
         }
-        let ids = columns.remove(id_column).ok_or(Problem::NoIds)?;
-        columns.insert(ID_COLUMN.into(), ids);
-        Ok(Self { path: path.into(), file, format, columns })
+        if schema.kinds.is_empty() { Err(self.error(Problem::Empty)) } else { Ok(schema) }
+    }
+
+    fn part(&self, file: usize) -> Result<Part, DataError> {
+        let part = Part::open(&self.description, &self.storage, &self.files[file]);
+        part.map_err(|problem| self.error_in(file, problem))
+    }
+
+    /// The files that may have rows.
+    fn filled(&self) -> impl Iterator<Item = usize> {
+        (0..self.files.len()).filter(|&file| self.rows[file].get() != Some(&0))
+    }
+
+    /// A column that the description ignores, and the table does not have.
+    fn ignored_in_vain(&self) -> Option<String> {
+        self.description.ignore.iter().find(|&column| !self.ignored.contains(column)).cloned()
+    }
+
+    /// When the oldest of its files was written, by the clock of the disk or the bucket.
+    pub fn written(&self) -> SystemTime {
+        self.files.iter().map(|file| file.written).min().unwrap_or(SystemTime::UNIX_EPOCH)
     }
 
     pub fn has_labels(&self) -> bool {
         self.columns.contains_key(LABEL_COLUMN)
+    }
+
+    pub(crate) fn require_labels(&self) -> Result<(), DataError> {
+        let lacking = || self.error(Problem::NoLabels(self.description.label_column().into()));
+        self.has_labels().then_some(()).ok_or_else(lacking)
+    }
+
+    /// The name of the column of IDs in the files.
+    pub(crate) fn id_column(&self) -> String {
+        self.description.id().into()
     }
 
     /// Fails unless there is a column for each of the charter's application fields.
@@ -184,16 +192,15 @@ impl Source {
 
     /// The label holder's customers in a roster's order, and their labels.
     pub fn labels(&self) -> Result<(CustomerList, Vec<Option<bool>>), DataError> {
-        if !self.has_labels() {
-            return Err(self.error(Problem::NoLabels));
-        }
+        self.require_labels()?;
         let (mut ids, mut labels) = (FileIds::default(), Vec::new());
         self.scan(&[LABEL_COLUMN], |batch| {
             let bad = |Misfit(at)| self.error(Problem::BadLabel { row: batch.row_number(at) });
             labels.extend(batch.columns[0].labels().map_err(bad)?);
             ids.extend(&batch.ids).map_err(|problem| self.error(problem))
         })?;
-        let (customers, positions) = ids.into_sorted().map_err(|problem| self.error(problem))?;
+        let (customers, positions) =
+            ids.into_sorted(self.description.id()).map_err(|problem| self.error(problem))?;
         Ok((customers, positions.par_iter().map(|&position| labels[position as usize]).collect()))
     }
 
@@ -201,7 +208,7 @@ impl Source {
     pub fn customers(&self) -> Result<CustomerList, DataError> {
         let mut ids = FileIds::default();
         self.scan(&[], |batch| ids.extend(&batch.ids).map_err(|problem| self.error(problem)))?;
-        Ok(ids.into_sorted().map_err(|problem| self.error(problem))?.0)
+        Ok(ids.into_sorted(self.description.id()).map_err(|problem| self.error(problem))?.0)
     }
 
     /// Gives `visit` each row's customer, and a way to read the named columns' cells as text, by their
@@ -218,12 +225,13 @@ impl Source {
             }
             ids.extend(&batch.ids).map_err(|problem| self.error(problem))
         })?;
-        ids.into_sorted().map(drop).map_err(|problem| self.error(problem))
+        ids.into_sorted(self.description.id()).map(drop).map_err(|problem| self.error(problem))
     }
 
     /// The names of the feature columns, sorted.
     pub fn features(&self, is_label_holder: bool) -> Vec<&str> {
-        let reserved = |name: &str| name == ID_COLUMN || (is_label_holder && name == LABEL_COLUMN);
+        let has_label = is_label_holder || self.description.label.is_some();
+        let reserved = |name: &str| name == ID_COLUMN || (has_label && name == LABEL_COLUMN);
         self.columns.keys().map(String::as_str).filter(|name| !reserved(name)).collect()
     }
 
@@ -235,17 +243,47 @@ impl Source {
         mut visit: impl FnMut(Batch) -> Result<(), DataError> + Send,
     ) -> Result<(), DataError> {
         let mut scan = || {
-            let mut reader = self.reader(names).map_err(|problem| self.error(problem))?;
-            let mut read = |row| next_batch(reader.as_mut(), row).map_err(|problem| self.error(problem));
-            let mut next = Some(read(1)?.ok_or_else(|| self.error(Problem::Empty))?);
-            while let Some(batch) = next {
-                let next_row = batch.row_number(batch.ids.keys.len());
-                let (ahead, visited) = rayon::join(|| read(next_row), || visit(batch));
-                next = visited.and(ahead)?;
+            let (names, mut next_row) = (self.names_in_files(&[names, &[ID_COLUMN]].concat())?, 1);
+            for file in self.filled() {
+                let (part, first_row) = (self.part(file)?, next_row);
+                let blame = |problem| self.error_in(file, part.file.blame(problem));
+                let mut reader = part.reader(&names).map_err(blame)?;
+                let mut read = |row| self.next_batch(&part, reader.as_mut(), &names, row).map_err(blame);
+                let mut next = read(next_row)?;
+                while let Some(batch) = next {
+                    next_row = batch.row_number(batch.ids.keys.len());
+                    let (ahead, visited) = rayon::join(|| read(next_row), || visit(batch));
+                    next = visited.and(ahead)?;
+                }
+                self.rows[file].get_or_init(|| next_row - first_row);
             }
-            Ok(())
+            if next_row == 1 { Err(self.error(Problem::Empty)) } else { Ok(()) }
         };
         self.unless_changed(scan())
+    }
+
+    /// `names` are the files' own, and the last is that of the IDs.
+    fn next_batch(
+        &self,
+        part: &Part,
+        reader: &mut dyn Reader,
+        names: &[&str],
+        first_row: u64,
+    ) -> Result<Option<Batch>, Problem> {
+        let Some(stored) = reader.read(first_row)? else { return Ok(None) };
+        let rows = stored.first().map_or(0, Cells::len);
+        let mut columns = part.complete(names, stored, rows)?;
+        let mut ids = Ids::read(self.description.id(), &columns.pop().ok_or(Problem::Changed)?, first_row)?;
+        ids.integers.take_if(|_| self.mixes_ids);
+        let column = self.description.label_column();
+        if let Some(label) = &self.description.label
+            && let Some((cells, _)) = columns.iter_mut().zip(names).find(|(_, name)| **name == column)
+        {
+            let unlisted =
+                |Misfit(at)| Problem::UnlistedLabel { column: column.into(), row: first_row + at as u64 };
+            *cells = label.translate(cells).map_err(unlisted)?;
+        }
+        Ok(Some(Batch { first_row, ids, columns }))
     }
 
     /// Visits some rows alone, given in rising order and counted from 0. Each call gets columns, and the
@@ -257,52 +295,77 @@ impl Source {
         mut rows: &[u64],
         mut visit: impl FnMut(&[Cells], &[usize]) + Send,
     ) -> Result<(), DataError> {
-        let columns = self.positions(names).map_err(|problem| self.error(problem))?;
-        let mut visit_all = |columns: &[Cells], rows: usize| visit(columns, &Vec::from_iter(0..rows));
-        match &self.format {
-            Format::Parquet(footer) => {
-                let picked = footer.pick(&self.file, &columns, rows).map_err(|problem| self.error(problem));
-                self.unless_changed(picked.map(|columns| visit_all(&columns, rows.len())))
+        let (in_files, mut first) = (self.names_in_files(names)?, 0);
+        for file in self.filled() {
+            let part = self.unless_changed(self.part(file))?;
+            let mut visit_all = |columns: &[Cells], rows: usize| visit(columns, &Vec::from_iter(0..rows));
+            match &part.format {
+                Format::Parquet(footer) => {
+                    let within = take_within(&mut rows, first, footer.rows() as usize);
+                    first += footer.rows();
+                    if !within.is_empty() {
+                        let picked = footer.pick(&part.file, &part.stored(&in_files), &within);
+                        let picked = picked.and_then(|it| part.complete(&in_files, it, within.len()));
+                        match picked.map_err(|problem| self.error_in(file, part.file.blame(problem))) {
+                            Ok(columns) => visit_all(&columns, within.len()),
+                            Err(error) => return self.unless_changed(Err(error)),
+                        }
+                    }
+                }
+                Format::World(recipe) => recipe.pick(&part.stored(&in_files), rows, visit_all),
+                Format::Csv(..) => {
+                    return self.scan(names, |batch| {
+                        visit(
+                            &batch.columns,
+                            &take_within(&mut rows, batch.first_row - 1, batch.ids.keys.len()),
+                        );
+                        Ok(())
+                    });
+                }
             }
-            Format::World(recipe) => {
-                recipe.pick(&columns, rows, visit_all);
-                Ok(())
-            }
-            Format::Csv => self.scan(names, |batch| {
-                visit(&batch.columns, &take_within(&mut rows, batch.first_row - 1, batch.ids.keys.len()));
-                Ok(())
-            }),
         }
+        self.unless_changed(Ok(()))
     }
 
     /// A change explains any other error, so it takes precedence.
-    fn unless_changed(&self, outcome: Result<(), DataError>) -> Result<(), DataError> {
-        match self.file.has_changed() {
-            Ok(false) => outcome,
-            Ok(true) => Err(self.error(Problem::Changed)),
-            Err(cause) => Err(self.error(cause.into())),
+    fn unless_changed<T>(&self, outcome: Result<T, DataError>) -> Result<T, DataError> {
+        match parts::list(&*self.storage) {
+            Ok(files) if files == self.files => outcome,
+            Err(problem @ Problem::Unreachable(_)) => Err(self.error(problem)),
+            Ok(_) | Err(_) => Err(self.error(Problem::Changed)),
         }
     }
 
-    fn positions(&self, names: &[&str]) -> Result<Vec<usize>, Problem> {
+    fn names_in_files(&self, names: &[&str]) -> Result<Vec<&str>, DataError> {
+        let gone = |name: &str| self.error(Problem::ColumnGone(name.into()));
         names
             .iter()
-            .map(|&name| self.columns.get(name).copied().ok_or(Problem::ColumnGone(name.into())))
+            .map(|&name| self.columns.get(name).map(String::as_str).ok_or_else(|| gone(name)))
             .collect()
     }
 
-    /// A reader of the named columns, and after them the IDs.
-    fn reader(&self, names: &[&str]) -> Result<Box<dyn Reader + '_>, Problem> {
-        let columns = self.positions(&[names, &[ID_COLUMN]].concat())?;
-        Ok(match &self.format {
-            Format::Parquet(footer) => Box::new(footer.reader(&self.file, &columns)?),
-            Format::Csv => Box::new(CsvReader::open(&self.file, &columns)?),
-            Format::World(recipe) => Box::new(recipe.reader(columns)),
-        })
+    /// Rows are numbered through all of a folder's files, so this says in which of them they are.
+    pub(crate) fn error(&self, problem: Problem) -> DataError {
+        let locate = |row: u64| {
+            let (mut file, mut within) = (0, row);
+            while let Some(&rows) = self.rows.get(file)?.get().filter(|&&rows| rows < within) {
+                (file, within) = (file + 1, within - rows);
+            }
+            Some(format!("row {row} is row {within} of {}", self.name_of(file)?))
+        };
+        let places: Vec<_> = problem.rows().into_iter().filter_map(locate).collect();
+        problem.within((!places.is_empty()).then(|| places.join(", and "))).at(&self.description.source)
     }
 
-    pub(crate) fn error(&self, problem: Problem) -> DataError {
-        DataError::File { path: self.path.clone(), problem }
+    fn error_in(&self, file: usize, problem: Problem) -> DataError {
+        let place = self.name_of(file).filter(|_| problem.rows().is_empty());
+        self.error(problem.within(place.map(|name| format!("see {name}"))))
+    }
+
+    /// `None` if the table is a single file.
+    fn name_of(&self, file: usize) -> Option<String> {
+        let (name, files) = (parts::discreet_name(&self.files[file]), self.files.len());
+        (!name.is_empty()).then(|| format!("{name}, which is file {} of {files} by name", file + 1))
     }
 }
 
@@ -311,10 +374,4 @@ fn take_within(rows: &mut &[u64], first: u64, count: usize) -> Vec<usize> {
     let (within, later) = rows.split_at(rows.partition_point(|&row| row < first + count as u64));
     *rows = later;
     within.iter().map(|&row| (row - first) as usize).collect()
-}
-
-fn next_batch(reader: &mut dyn Reader, first_row: u64) -> Result<Option<Batch>, Problem> {
-    let Some(mut columns) = reader.read(first_row)? else { return Ok(None) };
-    let ids = Ids::read(&columns.pop().ok_or(Problem::NoIds)?, first_row)?;
-    Ok(Some(Batch { first_row, ids, columns }))
 }

@@ -3,6 +3,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use arrow_schema::DataType;
 use parquet::arrow::{
     ProjectionMask,
     arrow_reader::{
@@ -10,47 +11,82 @@ use parquet::arrow::{
         RowSelection,
     },
 };
+use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use rayon::prelude::*;
 
-use super::{BATCH_ROWS, Cells, Reader, snapshot::Snapshot};
+use super::{BATCH_ROWS, Cells, Kind, Reader, cells::is_string, storage::Window};
 use crate::Problem;
 
-type Builder = ParquetRecordBatchReaderBuilder<Snapshot>;
+type Builder = ParquetRecordBatchReaderBuilder<Window>;
 
 #[derive(Debug)]
 pub(super) struct Footer(ArrowReaderMetadata);
 
 impl Footer {
-    pub fn read(file: &Snapshot) -> Result<Self, Problem> {
+    pub fn read(file: &Window) -> Result<Self, Problem> {
         // Without the writer's Arrow schema, dictionary, large and view strings all read as plain strings.
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-        guarded(|| ArrowReaderMetadata::load(file, options)).map(Self).ok_or(Problem::Corrupt)
+        guarded(|| ArrowReaderMetadata::load(file, options))
+            .map(Self)
+            .filter(|footer| i64::try_from(footer.rows()).is_ok())
+            .ok_or(Problem::Corrupt)
     }
 
     pub fn names(&self) -> Vec<String> {
         self.0.schema().fields().iter().map(|field| field.name().clone()).collect()
     }
 
-    pub fn reader(&self, file: &Snapshot, columns: &[usize]) -> Result<ParquetReader, Problem> {
-        let rows = self.0.metadata().file_metadata().num_rows().try_into().map_err(|_| Problem::Corrupt)?;
-        let open = |&column: &usize| self.open(file, column, |builder| builder.with_batch_size(BATCH_ROWS));
-        Ok(ParquetReader { columns: columns.iter().map(open).collect::<Result<_, _>>()?, rows })
+    pub fn rows(&self) -> u64 {
+        self.0.metadata().file_metadata().num_rows() as u64
+    }
+
+    pub fn type_of(&self, column: usize) -> &DataType {
+        self.0.schema().field(column).data_type()
+    }
+
+    /// A writer gives a column of nulls whatever type it likes, so that counts as holding nothing.
+    pub fn kind(&self, column: usize) -> Kind {
+        let schema = self.0.parquet_schema();
+        let leaf = (0..schema.num_columns()).find(|&leaf| schema.get_column_root_idx(leaf) == column);
+        let is_null = |group: &RowGroupMetaData| {
+            let nulls = leaf.and_then(|leaf| group.columns().get(leaf)?.statistics()?.null_count_opt());
+            nulls == Some(group.num_rows() as u64)
+        };
+        match self.type_of(column) {
+            kind if kind.is_null() || self.0.metadata().row_groups().iter().all(is_null) => Kind::Nothing,
+            kind if is_string(kind) => Kind::Categories,
+            _ => Kind::Numbers,
+        }
+    }
+
+    fn windows<'a>(&self, file: &'a Window) -> Result<impl Fn() -> Window + Sync + use<'a>, Problem> {
+        let chunks = self.0.metadata().row_groups().iter().flat_map(RowGroupMetaData::columns);
+        let end = |chunk: &ColumnChunkMetaData| {
+            let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
+            start.saturating_add(chunk.compressed_size()) as u64
+        };
+        file.for_columns(chunks.map(end).collect())
+    }
+
+    pub fn reader(&self, file: &Window, columns: &[usize]) -> Result<ParquetReader, Problem> {
+        let window = self.windows(file)?;
+        let open =
+            |&column: &usize| self.open(window(), column, |builder| builder.with_batch_size(BATCH_ROWS));
+        Ok(ParquetReader { columns: columns.iter().map(open).collect::<Result<_, _>>()?, left: self.rows() })
     }
 
     /// These rows of these columns. The pages between are still decompressed, but their values are skipped.
-    pub fn pick(&self, file: &Snapshot, columns: &[usize], rows: &[u64]) -> Result<Vec<Cells>, Problem> {
-        let ranges = rows.iter().map(|&row| row as usize..row as usize + 1);
+    pub fn pick(&self, file: &Window, columns: &[usize], rows: &[usize]) -> Result<Vec<Cells>, Problem> {
+        let (window, ranges) = (self.windows(file)?, rows.iter().map(|&row| row..row + 1));
         let selection =
-            RowSelection::from_consecutive_ranges(ranges, rows.last().map_or(0, |&last| last as usize + 1));
+            RowSelection::from_consecutive_ranges(ranges, rows.last().map_or(0, |&last| last + 1));
         let pick = |&column: &usize| {
             let select =
                 |builder: Builder| builder.with_batch_size(rows.len()).with_row_selection(selection.clone());
-            let (name, mut reader) = self.open(file, column, select)?;
+            let (_, mut reader) = self.open(window(), column, select)?;
             let batch = guarded(|| reader.next().transpose()).flatten();
             let batch = batch.filter(|batch| batch.num_rows() == rows.len() && batch.num_columns() == 1);
-            batch
-                .map(|batch| Cells::Typed(batch.column(0).clone()))
-                .ok_or(Problem::CorruptColumn { column: name, row: 1 })
+            batch.map(|batch| Cells::Typed(batch.column(0).clone())).ok_or(Problem::Corrupt)
         };
         // Collected twice, so that the error is the first column's whichever thread finishes first.
         columns.par_iter().map(pick).collect::<Vec<_>>().into_iter().collect()
@@ -58,7 +94,7 @@ impl Footer {
 
     fn open(
         &self,
-        file: &Snapshot,
+        file: Window,
         column: usize,
         adjust: impl FnOnce(Builder) -> Builder,
     ) -> Result<(String, ParquetRecordBatchReader), Problem> {
@@ -67,11 +103,11 @@ impl Footer {
             return Err(Problem::Unsupported {
                 column: field.name().clone(),
                 found: field.data_type().to_string(),
-                wanted: "flat columns of numbers, booleans, dates or strings",
+                wanted: "flat columns of numbers, booleans, dates or strings, or list it under `ignore`",
             });
         }
         let reader = guarded(|| {
-            let builder = Builder::new_with_metadata(file.clone(), self.0.clone());
+            let builder = Builder::new_with_metadata(file, self.0.clone());
             adjust(builder.with_projection(ProjectionMask::roots(self.0.parquet_schema(), [column]))).build()
         });
         Ok((field.name().clone(), reader.ok_or(Problem::Corrupt)?))
@@ -80,13 +116,15 @@ impl Footer {
 
 pub(super) struct ParquetReader {
     columns: Vec<(String, ParquetRecordBatchReader)>,
-    rows: u64,
+    /// The rows that are still to be read.
+    left: u64,
 }
 
 impl Reader for ParquetReader {
     fn read(&mut self, first_row: u64) -> Result<Option<Vec<Cells>>, Problem> {
         // Every column must yield just the rows that the footer promised, or they would fall out of step.
-        let due = (self.rows + 1 - first_row).min(BATCH_ROWS as u64) as usize;
+        let due = self.left.min(BATCH_ROWS as u64) as usize;
+        self.left -= due as u64;
         let columns: Vec<_> = (self.columns.par_iter_mut())
             .map(|(name, reader)| match guarded(|| reader.next().transpose()) {
                 Some(None) if due == 0 => Ok(None),

@@ -32,8 +32,8 @@ impl Survey {
 impl Source {
     /// Decodes every column until the end or the `deadline`, and checks the IDs and the labels.
     pub fn survey(&self, is_label_holder: bool, deadline: Instant) -> Result<Survey, DataError> {
-        if is_label_holder && !self.has_labels() {
-            return Err(self.error(Problem::NoLabels));
+        if is_label_holder {
+            self.require_labels()?;
         }
         let mut names = self.features(is_label_holder);
         let (features, mut labelled, mut ids) = (names.len(), 0, FileIds::default());
@@ -53,7 +53,7 @@ impl Source {
             Err(DataError::Cancelled) => false,
             scanned => scanned.map(|()| true)?,
         };
-        let (customers, _) = ids.into_sorted().map_err(|problem| self.error(problem))?;
+        let (customers, _) = ids.into_sorted(self.description.id()).map_err(|problem| self.error(problem))?;
         let doubts = mixtures.iter().zip(names).filter_map(|(mixture, name)| mixture.doubt(name)).collect();
         let features = mixtures.iter().map(Mixture::kind).collect();
         Ok(Survey { customers, features, doubts, labelled: is_label_holder.then_some(labelled), is_whole })

@@ -5,7 +5,7 @@ use std::io::Read;
 
 use arrow_array::ArrayRef;
 
-use super::{BATCH_ROWS, Cells, Reader, snapshot::Snapshot, take_within};
+use super::{BATCH_ROWS, Cells, Reader, storage::Window, take_within};
 use crate::{
     Problem,
     synth::{MemberFile, World},
@@ -20,7 +20,7 @@ pub(super) struct Recipe {
 }
 
 impl Recipe {
-    pub fn read(file: &Snapshot, member: &str) -> Result<Self, Problem> {
+    pub fn read(file: &Window, member: &str) -> Result<Self, Problem> {
         let settings = serde_json::from_reader(file.cursor(0).take(MAX_FILE_BYTES)).ok();
         let world = settings.and_then(|settings| World::new(settings).ok()).ok_or(Problem::NotAWorld)?;
         let member = world.members().position(|name| name == member).ok_or(Problem::NotAWorld)?;

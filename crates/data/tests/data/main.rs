@@ -1,5 +1,6 @@
 mod bad_input;
 mod decoding;
+mod descriptions;
 mod formats;
 mod roster;
 mod support;

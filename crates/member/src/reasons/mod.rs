@@ -11,7 +11,7 @@ use cluster::{
     store::Store,
 };
 use data::{
-    MISSING, Record, Source,
+    MISSING, Record,
     reasons::{Reason, principal},
 };
 use model::{Layout, Towers};
@@ -52,7 +52,7 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
         customers.iter().map(|&it| Ok(sample.cells_of(it)?.to_vec())).collect::<Result<_>>()?;
     let peers = sample.peers();
     Ok(blocking(move || {
-        let records = Source::find(&trainer.data, &slopes.member)
+        let records = cluster::tables::find(&trainer.data, &slopes.member)
             .and_then(|source| Record::find(&source, &snapshot.preprocessing, &customers));
         let scales = Scales { snapshot, unrounded: towers.clone().unrounded(), towers, slopes, peers };
         let notice = |(&customer, cells): (&CustomerId, Vec<u8>)| match &records {

@@ -10,7 +10,7 @@ use std::{
 
 use charter::{Digest, RunId};
 use cluster::{blocking, folders, wire};
-use data::{HISTORY, Preprocessing, SortedFile, Source};
+use data::{HISTORY, Preprocessing, SortedFile};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Home;
@@ -99,7 +99,8 @@ impl Home {
             let fields = if is_label_holder { &charter.application[..] } else { &[] };
             let is_left_out =
                 |column: &str| fields.iter().any(|field| field == column) || charter.bans(column);
-            let find = |folder: &Path| Source::find(folder, name).map(|source| source.without(is_left_out));
+            let find =
+                |folder: &Path| cluster::tables::find(folder, name).map(|source| source.without(is_left_out));
             let current = find(&self.data)?;
             let history = wanted.history.then(|| find(&self.data.join(HISTORY))).transpose()?;
             let preprocessing = match earlier {

@@ -10,7 +10,6 @@ use anyhow::{Context, ensure};
 use charter::CustomerId;
 use clap::{Args, Subcommand};
 use client::{Action, Answer};
-use data::Source;
 use member::reasons::{self, Code, Codebook, Release};
 use serde::Serialize;
 
@@ -81,7 +80,7 @@ impl Releasing {
             (cluster::config::read::<Codebook>(&self.codes)?, read_slopes(&self.slopes)?);
         let (member, version) = (slopes.member.clone(), slopes.version);
         let effects: Vec<_> = if let Some((grader, table)) = self.grader.as_ref().zip(self.table.as_ref()) {
-            let notices = read_grader(grader)?.notices(&Source::at(table)?, &self.customers)?;
+            let notices = read_grader(grader)?.notices(&cluster::tables::at(table)?, &self.customers)?;
             let grades = self.customers.iter().copied().zip(notices.iter().map(|notice| notice.grade));
             reasons::confirm_grades(enter_node(&self.config)?, &slopes, grades.collect()).await?;
             notices.into_iter().map(|notice| notice.effects).collect()

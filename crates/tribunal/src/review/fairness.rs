@@ -10,7 +10,6 @@ use anyhow::ensure;
 use charter::CustomerKey;
 use clap::Args;
 use cluster::store::Store;
-use data::Source;
 use decisions::{Day, Logged, Search};
 use model::offer::Action;
 use serde::Serialize;
@@ -72,7 +71,7 @@ struct Group {
 
 impl Fairness {
     pub async fn run(self) -> anyhow::Result<()> {
-        let source = Source::at(&self.groups)?;
+        let source = cluster::tables::at(&self.groups)?;
         let attributes = source.features(false);
         ensure!(
             !attributes.is_empty(),

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use cluster::store::Store;
-use data::{Roster, Source};
+use data::{Description, Roster};
 use decisions::{Day, Logged, Search};
 use report::{Served, Tallies};
 
@@ -72,10 +72,11 @@ impl Monitor {
 
 /// The file is read as a table of labels, with applications in the place of customers. Its errors are reworded to match.
 fn read_outcomes(file: &Path) -> anyhow::Result<(Roster, Vec<Option<bool>>)> {
-    let read = Source::keyed_by(file, "application_id").and_then(|source| source.labels());
-    let reword = |text: String| {
-        text.replace("`customer_id`", "`application_id`").replace("each customer", "each application")
-    };
+    let read = Description::at(file).and_then(|mut table| {
+        table.id.get_or_insert("application_id".into());
+        cluster::tables::open(table)?.labels()
+    });
+    let reword = |text: String| text.replace("each customer", "each application");
     let (applications, defaulted) = read.map_err(|error| anyhow!(reword(error.to_string())))?;
     Ok((Roster::for_inspection(&applications)?, defaulted))
 }

@@ -1,0 +1,91 @@
+//! Opens a member's table wherever it is kept. The `data` crate reads it, and is given only bytes, so that
+//! it and `grade` have no network code. Every call here blocks.
+
+use std::{
+    ops::Range,
+    path::Path,
+    sync::{Arc, LazyLock, mpsc},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use data::{DataError, Description, Entry, Problem, S3Access, Source, Storage};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{
+    explain,
+    store::{
+        StoreConfig,
+        bucket::{Bucket, Failure, Refusal},
+    },
+};
+
+/// A run that meets a longer outage pauses, and reads the table again when it is over.
+const PERSISTENCE: Duration = Duration::from_secs(10);
+
+/// A member's table in a folder of data.
+pub fn find(folder: &Path, member: &str) -> Result<Source, DataError> {
+    open(Description::find(folder, member)?)
+}
+
+/// A table by the path of a file, a folder or a description.
+pub fn at(path: &Path) -> Result<Source, DataError> {
+    open(Description::at(path)?)
+}
+
+pub fn open(table: Description) -> Result<Source, DataError> {
+    let Some(location) = table.bucket() else { return table.open() };
+    let S3Access { endpoints, region, credentials, authority } = table.s3.clone();
+    let config = StoreConfig { url: format!("s3://{location}"), endpoints, region, credentials, authority };
+    let bucket = Bucket::open(location, &config);
+    let bucket = bucket.map_err(|failure| Problem::Refused(explain(&*failure)).at(&table.source))?;
+    table.open_in(Arc::new(Objects(Arc::new(bucket.persisting_for(PERSISTENCE)))))
+}
+
+/// One object, or all those below a prefix.
+struct Objects(Arc<Bucket>);
+
+impl Storage for Objects {
+    fn list(&self) -> Result<Vec<Entry>, Problem> {
+        let bucket = self.0.clone();
+        let objects = wait(async move { bucket.survey().await }).map_err(|failure| {
+            let problem = if failure.is::<Refusal>() { Problem::Refused } else { Problem::Unreachable };
+            problem(explain(&*failure))
+        })?;
+        let entry = |(name, object): (String, object_store::ObjectMeta)| Entry {
+            name,
+            len: object.size,
+            written: object.last_modified.into(),
+            stamp: object.e_tag.unwrap_or_default(),
+        };
+        Ok(objects.into_iter().map(entry).collect())
+    }
+
+    fn read(&self, file: &Entry, range: Range<u64>) -> Result<Bytes, Problem> {
+        let (bucket, Entry { name, stamp, .. }) = (self.0.clone(), file.clone());
+        let bytes = wait(async move { bucket.get_range(&name, &stamp, range).await }).map_err(|failure| {
+            // The failure names the object, and so the values of its partition, which the bank must not hear.
+            tracing::warn!("cannot read an object of the table: {}", explain(&*failure));
+            match failure.is::<Refusal>() {
+                true => Problem::Refused("it may be listed, but not read".into()),
+                false => Problem::Unreachable("a read failed".into()),
+            }
+        })?;
+        bytes.ok_or(Problem::Changed)
+    }
+
+    fn is_remote(&self) -> bool {
+        true
+    }
+}
+
+/// The readers run on plain threads, and in commands on the runtime's own. So requests have a runtime apart.
+fn wait<T: Send + 'static>(
+    request: impl Future<Output = Result<T, Failure>> + Send + 'static,
+) -> Result<T, Failure> {
+    static RUNTIME: LazyLock<std::io::Result<Runtime>> =
+        LazyLock::new(|| Builder::new_multi_thread().worker_threads(2).enable_all().build());
+    let (sender, reply) = mpsc::channel();
+    RUNTIME.as_ref().map_err(ToString::to_string)?.spawn(async move { sender.send(request.await).is_ok() });
+    reply.recv()?
+}

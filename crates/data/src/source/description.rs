@@ -1,0 +1,238 @@
+//! `<member>.toml`, which describes a table as its owner already keeps it.
+
+use std::{
+    collections::BTreeSet,
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use arrow_array::BooleanArray;
+use bytes::Bytes;
+use serde::Deserialize;
+
+use super::{
+    Cells, Misfit, Source,
+    cells::DecimalMark,
+    storage::{self, Storage},
+};
+use crate::{DataError, ID_COLUMN, LABEL_COLUMN, Problem};
+
+const EXTENSIONS: [&str; 4] = ["parquet", "csv", "world", "toml"];
+
+/// Where a table is, and how to read it. A plain file has one too, with every default.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Description {
+    /// A file, a folder of partitions, or `s3://bucket/prefix`.
+    pub source: PathBuf,
+    pub id: Option<String>,
+    #[serde(default)]
+    pub(super) ignore: Vec<String>,
+    #[serde(default)]
+    pub(super) csv: Dialect,
+    pub(super) label: Option<Label>,
+    #[serde(default)]
+    pub s3: S3Access,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Dialect {
+    pub delimiter: Option<char>,
+    pub decimal: DecimalMark,
+}
+
+/// With no lists, the column holds 0 and 1.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Label {
+    column: Option<String>,
+    bad: Vec<Word>,
+    good: Vec<Word>,
+    /// Outcomes that are not known yet, such as a loan that is still running.
+    unknown: Vec<Word>,
+}
+
+/// One of a label's values. TOML may give it as a string, a number or a boolean.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(from = "toml::Value")]
+struct Word(String);
+
+/// How to reach a source in S3. The fields mean what they do for a store, and so do their defaults.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct S3Access {
+    pub endpoints: Vec<String>,
+    pub region: Option<String>,
+    pub credentials: Option<PathBuf>,
+    pub authority: Option<PathBuf>,
+}
+
+/// The sorted names of the members that have a table in a folder. A file that one of the descriptions
+/// refers to is not a member of its own.
+pub fn members_in(folder: &Path) -> Result<Vec<String>, DataError> {
+    let paths: io::Result<Vec<_>> =
+        fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let mut paths = paths.map_err(|cause| Problem::from(cause).at(folder))?;
+    let described = paths.iter().filter(|path| is_toml(path)).flat_map(|path| Description::at(path));
+    let referred: Vec<_> = described.flat_map(|it| [Some(it.source), it.s3.credentials]).flatten().collect();
+    paths.retain(|path| !referred.iter().any(|other| is_same_file(path, other)));
+    let member = |path: &PathBuf| {
+        let (stem, extension) = (path.file_stem()?.to_str()?, path.extension()?.to_str()?);
+        (EXTENSIONS.contains(&extension) && !stem.starts_with('.')).then(|| stem.to_owned())
+    };
+    Ok(paths.iter().filter_map(member).collect::<BTreeSet<_>>().into_iter().collect())
+}
+
+impl Description {
+    /// Of a member's table in a folder of data: `<member>.parquet`, `.csv`, `.world` or `.toml`.
+    pub fn find(folder: &Path, member: &str) -> Result<Self, DataError> {
+        let mut found = Vec::new();
+        for extension in EXTENSIONS {
+            let path = folder.join(format!("{member}.{extension}"));
+            if path.try_exists().map_err(|cause| Problem::from(cause).at(&path))? {
+                found.push((path, extension));
+            }
+        }
+        let (last, _) = found.last().ok_or(Problem::NoFile(member.into()).at(folder))?;
+        let description = Self::at(last)?;
+        if is_toml(last) {
+            // A description may well be of the file beside it.
+            found.retain(|(path, _)| !is_same_file(path, &description.source));
+        }
+        match &found[..] {
+            [(_, one), (_, other), ..] => Err(Problem::TwoFiles(member.into(), one, other).at(folder)),
+            _ => Ok(description),
+        }
+    }
+
+    /// Reads a TOML file. Any other path is taken for the table itself.
+    pub fn at(path: &Path) -> Result<Self, DataError> {
+        if !is_toml(path) {
+            return Ok(Self { source: path.into(), ..Self::default() });
+        }
+        let text = fs::read_to_string(path).map_err(|cause| Problem::from(cause).at(path))?;
+        let mut description = Self::parse(&text).map_err(|fault| Problem::BadDescription(fault).at(path))?;
+        let source = description.bucket().is_none().then_some(&mut description.source);
+        for relative in [source, description.s3.credentials.as_mut(), description.s3.authority.as_mut()] {
+            relative.into_iter().for_each(|relative| *relative = path.with_file_name("").join(&relative));
+        }
+        Ok(description)
+    }
+
+    fn parse(text: &str) -> Result<Self, String> {
+        let description: Self = toml::from_str(text).map_err(|error| {
+            let before = text.get(..error.span().unwrap_or_default().start).unwrap_or_default();
+            format!("line {}: {}", before.matches('\n').count() + 1, error.message().trim_end())
+        })?;
+        let source = description.source.to_string_lossy();
+        let Label { bad, good, unknown, .. } = &description.label.clone().unwrap_or_default();
+        let in_use = [Some(description.id()), description.label.as_ref().map(Label::column)];
+        let fault = if source.contains("://") && description.bucket().is_none() {
+            "`source` must be a path, or begin with s3://"
+        } else if source.is_empty() || source.contains('*') {
+            "`source` must name one file or one folder, with no wildcards"
+        } else if description.csv.delimiter.is_some_and(|it| !it.is_ascii() || "\"\r\n".contains(it)) {
+            "`csv.delimiter` must be one character, such as \";\", \"|\" or \"\\t\""
+        } else if bad.is_empty() != good.is_empty() || (bad.is_empty() && !unknown.is_empty()) {
+            "`label` needs both `bad` and `good`, or no list at all if its column holds 0 and 1"
+        } else if bad.iter().any(|it| good.contains(it))
+            || unknown.iter().any(|it| bad.contains(it) || good.contains(it))
+        {
+            "`label` has the same value in two of its lists"
+        } else if in_use[0] == in_use[1] || in_use.iter().flatten().any(|&it| description.ignores(it)) {
+            "`id`, `label` and `ignore` must name different columns"
+        } else {
+            return Ok(description.clone());
+        };
+        Err(fault.into())
+    }
+
+    /// `bucket/prefix`, if the source is in S3.
+    pub fn bucket(&self) -> Option<&str> {
+        let source = self.source.to_str()?;
+        source.strip_prefix("s3://").or(source.strip_prefix("s3a://"))
+    }
+
+    /// Opens a table on this machine. This crate has no network code, so one in S3 needs [`Self::open_in`].
+    pub fn open(self) -> Result<Source, DataError> {
+        let local = if self.bucket().is_some() { Err(Problem::NotLocal) } else { storage::at(&self.source) };
+        let local = local.map_err(|problem| problem.at(&self.source))?;
+        self.open_in(local)
+    }
+
+    pub fn open_in(self, storage: Arc<dyn Storage>) -> Result<Source, DataError> {
+        let (path, source) = (self.source.clone(), Source::open(self, storage)?);
+        // A misspelt name would leave in the very column that the owner meant to keep out.
+        source.ignored_in_vain().map_or(Ok(()), |column| Err(Problem::NothingToIgnore(column).at(&path)))?;
+        Ok(source)
+    }
+
+    /// Reads a few more rows, as Parquet or CSV, that are shaped like this table. They need not have the
+    /// ignored columns, and may also be plain, with `customer_id` and commas. Errors call them `name`.
+    pub fn open_rows(&self, name: &Path, rows: Bytes) -> Result<Source, DataError> {
+        let open = |like: Self| Source::open(Self { source: name.into(), ..like }, Arc::new(rows.clone()));
+        open(self.clone()).or_else(|error| {
+            open(Self { id: None, csv: Dialect::default(), ..self.clone() }).map_err(|_| error)
+        })
+    }
+
+    pub(crate) fn id(&self) -> &str {
+        self.id.as_deref().unwrap_or(ID_COLUMN)
+    }
+
+    pub(crate) fn label_column(&self) -> &str {
+        self.label.as_ref().map_or(LABEL_COLUMN, Label::column)
+    }
+
+    pub(super) fn ignores(&self, column: &str) -> bool {
+        self.ignore.iter().any(|ignored| ignored == column)
+    }
+}
+
+impl Label {
+    fn column(&self) -> &str {
+        self.column.as_deref().unwrap_or(LABEL_COLUMN)
+    }
+
+    /// Turns the owner's words into booleans, where true is a default.
+    pub fn translate(&self, cells: &Cells) -> Result<Cells, Misfit> {
+        let lists = [(&self.bad, Some(true)), (&self.good, Some(false)), (&self.unknown, None)];
+        let label = |at: usize| {
+            let word = cells.value(at);
+            let list = lists.iter().find(|(words, _)| words.iter().any(|it| it.matches(word.trim())));
+            list.map(|&(_, label)| label).or_else(|| cells.is_null(at).then_some(None)).ok_or(Misfit(at))
+        };
+        let labels = match self.bad[..] {
+            [] => cells.labels()?,
+            _ => (0..cells.len()).map(label).collect::<Result<_, _>>()?,
+        };
+        Ok(Cells::Typed(Arc::new(BooleanArray::from(labels))))
+    }
+}
+
+impl From<toml::Value> for Word {
+    fn from(value: toml::Value) -> Self {
+        Self(value.as_str().map_or_else(|| value.to_string(), |word| word.trim().into()))
+    }
+}
+
+impl Word {
+    /// A column of codes that has a null is written by pandas as 2.0, and its booleans as True.
+    fn matches(&self, cell: &str) -> bool {
+        let is_boolean = matches!(self.0.as_str(), "true" | "false");
+        self.0 == cell
+            || (is_boolean && self.0.eq_ignore_ascii_case(cell))
+            || self.0.parse::<f64>().is_ok_and(|code| cell.parse() == Ok(code))
+    }
+}
+
+fn is_toml(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "toml")
+}
+
+fn is_same_file(one: &Path, other: &Path) -> bool {
+    let real = |path: &Path| Some(path.with_file_name(".").canonicalize().ok()?.join(path.file_name()?));
+    real(one).is_some_and(|one| Some(one) == real(other))
+}

@@ -1,0 +1,231 @@
+//! The files that make up a table: which of a folder's count, and the columns that each one gives.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Read,
+    iter,
+    path::Path,
+    sync::Arc,
+};
+
+use arrow_array::BinaryArray;
+use arrow_schema::DataType;
+use percent_encoding::percent_decode_str;
+
+use super::{
+    Cells, Description, Kind, MAX_COLUMNS, Reader,
+    cells::DecimalMark,
+    csv::CsvReader,
+    parquet::Footer,
+    storage::{Entry, Storage, Window},
+    world::Recipe,
+};
+use crate::Problem;
+
+/// Where pandas leaves its row numbers. They would only teach the export's order.
+const INDEX_COLUMNS: [&str; 3] = ["", "Unnamed: 0", "__index_level_0__"];
+const PARQUET_EXTENSIONS: [&str; 3] = ["parquet", "parq", "pq"];
+/// How Hive and Spark write a null in a folder's name.
+const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+
+/// The files that hold rows, by name. Like Spark and Arrow, it passes over names that begin with `_` or `.`.
+pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
+    let mut files = storage.list()?;
+    if let [only] = &files[..]
+        && only.name.is_empty()
+    {
+        return Ok(files);
+    }
+    let has = |folder| files.iter().any(|file| file.name.split('/').any(|name| name == folder));
+    if has("_temporary") {
+        return Err(Problem::Unfinished);
+    }
+    // Their folders also hold the files of earlier versions, which only their logs can tell apart.
+    if has("_delta_log") || files.iter().any(|it| it.name.ends_with(".metadata.json")) {
+        return Err(Problem::Foreign("a Delta or Iceberg table", "export it as plain Parquet"));
+    }
+    let is_hidden = |name: &str| name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
+    files.retain(|file| !file.name.split('/').any(is_hidden));
+    // Hive and Athena give their files no extension. An empty one stands for a folder in S3.
+    let is_parquet = |file: &Entry| match extension(&file.name) {
+        Some(extension) => PARQUET_EXTENSIONS.contains(&extension.as_str()),
+        None => file.len > 0 && file.name.contains(|c: char| c.is_ascii_digit()),
+    };
+    let is_csv = |file: &Entry| extension(&file.name).is_some_and(|it| it == "csv") && file.len > 0;
+    match (files.iter().any(is_parquet), files.iter().any(is_csv)) {
+        (true, true) => return Err(Problem::Foreign("a mixture of Parquet and CSV", "keep only one kind")),
+        (false, false) => return Err(Problem::NoParts),
+        _ => files.retain(|file| is_parquet(file) || is_csv(file)),
+    }
+    files.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(files)
+}
+
+fn extension(name: impl AsRef<Path>) -> Option<String> {
+    Some(name.as_ref().extension()?.to_string_lossy().to_lowercase())
+}
+
+/// A file's name without the values of its partition, which are cells.
+pub(super) fn discreet_name(file: &Entry) -> String {
+    let hide = |name: &str| name.split_once('=').map_or(name.into(), |(column, _)| format!("{column}=*"));
+    file.name.split('/').map(hide).collect::<Vec<_>>().join("/")
+}
+
+/// One open file. A table may have thousands, so each is opened when its turn comes.
+pub(super) struct Part {
+    pub file: Window,
+    pub format: Format,
+    names: Vec<String>,
+    /// The columns that a path such as `region=north/part-0.parquet` gives to every row.
+    partition: Vec<(String, Vec<u8>)>,
+}
+
+pub(super) enum Format {
+    Parquet(Footer),
+    Csv(u8, DecimalMark),
+    World(Box<Recipe>),
+}
+
+impl Part {
+    pub fn open(table: &Description, storage: &Arc<dyn Storage>, entry: &Entry) -> Result<Self, Problem> {
+        let file = Window::new(storage.clone(), entry.clone());
+        let path = if entry.name.is_empty() { &table.source } else { Path::new(&entry.name) };
+        let (names, format) = header(table, path, &file).map_err(|problem| file.blame(problem))?;
+        let value = |text| percent_decode_str(if text == NULL_PARTITION { "" } else { text });
+        let pairs = entry.name.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
+        let pairs =
+            pairs.map(|(column, text)| (value(column).decode_utf8_lossy().into(), value(text).collect()));
+        let partition = pairs.filter(|(column, _)| !names.contains(column)).collect();
+        let part = Self { file, format, names, partition };
+        // This check comes first: in a CSV file with no header the names are cells, and must not be quoted.
+        if !part.names().any(|name| name == table.id()) {
+            let holds = |delimiter| part.names().any(|name| name.contains(delimiter));
+            let other = [';', '\t', '|', ',']
+                .into_iter()
+                .find(|&it| matches!(part.format, Format::Csv(..)) && holds(it));
+            return Err(other.map_or(Problem::NoIds(table.id().into()), Problem::OtherDelimiter));
+        }
+        if part.names().count() > MAX_COLUMNS + table.ignore.len() {
+            return Err(Problem::TooMany { what: "columns", limit: MAX_COLUMNS });
+        }
+        Ok(part)
+    }
+
+    fn names(&self) -> impl Iterator<Item = &str> {
+        let names = self.names.iter().chain(self.partition.iter().map(|(column, _)| column));
+        names.map(String::as_str).filter(|name| !INDEX_COLUMNS.contains(name))
+    }
+
+    /// What a column holds, as far as the file says without being read.
+    fn kind_of(&self, name: &str) -> Kind {
+        match (&self.format, self.position(name)) {
+            (Format::Parquet(footer), Some(column)) => footer.kind(column),
+            _ => Kind::Nothing,
+        }
+    }
+
+    /// `None` for a column of text.
+    fn type_of(&self, name: &str) -> Option<DataType> {
+        let Format::Parquet(footer) = &self.format else { return None };
+        Some(footer.type_of(self.position(name)?).clone())
+    }
+
+    /// `None` if only reading it can tell.
+    pub fn rows(&self) -> Option<u64> {
+        if let Format::Parquet(footer) = &self.format { Some(footer.rows()) } else { None }
+    }
+
+    fn position(&self, name: &str) -> Option<usize> {
+        self.names.iter().position(|stored| stored == name)
+    }
+
+    /// The positions of those of these columns that the file itself stores.
+    pub fn stored(&self, names: &[&str]) -> Vec<usize> {
+        names.iter().filter_map(|name| self.position(name)).collect()
+    }
+
+    /// A reader of the [`Self::stored`] columns.
+    pub fn reader(&self, names: &[&str]) -> Result<Box<dyn Reader + '_>, Problem> {
+        let mut columns = self.stored(names);
+        if columns.is_empty() {
+            // Something has to count the rows.
+            columns.push(0);
+        }
+        Ok(match &self.format {
+            Format::Parquet(footer) => Box::new(footer.reader(&self.file, &columns)?),
+            &Format::Csv(delimiter, mark) => {
+                Box::new(CsvReader::open(&self.file, delimiter, mark, &columns)?)
+            }
+            Format::World(recipe) => Box::new(recipe.reader(columns)),
+        })
+    }
+
+    /// Puts the partition's columns in their places among the stored ones.
+    pub fn complete(&self, names: &[&str], stored: Vec<Cells>, rows: usize) -> Result<Vec<Cells>, Problem> {
+        let mut stored = stored.into_iter();
+        let column = |&name: &&str| match self.partition.iter().find(|(column, _)| column == name) {
+            Some((_, value)) => Ok(Cells::Text(
+                BinaryArray::from_iter_values(iter::repeat_n(value, rows)),
+                DecimalMark::Point,
+            )),
+            None => stored.next().ok_or(Problem::Changed),
+        };
+        names.iter().map(column).collect()
+    }
+}
+
+/// The columns that a table's files agree on, in whatever order each has them.
+#[derive(Default)]
+pub(super) struct Schema {
+    pub kinds: BTreeMap<String, Kind>,
+    pub id_types: BTreeSet<Option<DataType>>,
+}
+
+impl Schema {
+    pub fn admit(&mut self, table: &Description, part: &Part) -> Result<(), Problem> {
+        let (is_first, mut own) = (self.kinds.is_empty(), BTreeSet::new());
+        self.id_types.insert(part.type_of(table.id()));
+        for name in part.names() {
+            let (is_new, kind) = (!self.kinds.contains_key(name), part.kind_of(name));
+            let known = self.kinds.entry(name.into()).or_insert(kind);
+            if table.ignores(name) {
+                continue;
+            } else if !own.insert(name) {
+                return Err(Problem::DuplicateColumn(name.into()));
+            } else if is_new && !is_first {
+                return Err(Problem::NotInEveryFile(name.into()));
+            } else if *known == Kind::Nothing {
+                *known = kind;
+            } else if ![*known, Kind::Nothing].contains(&kind) && name != table.id() {
+                return Err(Problem::MixedTypes(name.into()));
+            }
+        }
+        let lacking = self.kinds.keys().find(|name| !own.contains(name.as_str()) && !table.ignores(name));
+        lacking.map_or(Ok(()), |name| Err(Problem::NotInEveryFile(name.clone())))
+    }
+}
+
+/// The format goes by the file's first bytes, unless its extension promises Parquet.
+fn header(table: &Description, path: &Path, file: &Window) -> Result<(Vec<String>, Format), Problem> {
+    let (mut magic, extension) = (Vec::new(), extension(path).unwrap_or_default());
+    file.cursor(0).take(4).read_to_end(&mut magic)?;
+    if magic == b"PAR1" || PARQUET_EXTENSIONS.contains(&extension.as_str()) {
+        return Footer::read(file).map(|footer| (footer.names(), Format::Parquet(footer)));
+    }
+    match magic[..] {
+        [0x1f, 0x8b, ..] | [0x28, 0xb5, 0x2f, 0xfd] => Err(Problem::Foreign("compressed", "unpack it")),
+        [b'P', b'K', 3, 4] | [0xd0, 0xcf, 0x11, 0xe0] => {
+            Err(Problem::Foreign("a workbook or a zip file", "save the table as \"CSV UTF-8\""))
+        }
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => Err(Problem::Foreign("UTF-16", "save it as \"CSV UTF-8\"")),
+        _ if extension == "world" => {
+            let recipe = Recipe::read(file, &path.file_stem().unwrap_or_default().to_string_lossy())?;
+            Ok((recipe.names(), Format::World(recipe.into())))
+        }
+        _ => {
+            let usual = if extension == "tsv" { '\t' } else { ',' };
+            let (delimiter, mark) = (table.csv.delimiter.unwrap_or(usual) as u8, table.csv.decimal);
+            Ok((CsvReader::open(file, delimiter, mark, &[])?.names(), Format::Csv(delimiter, mark)))
+        }
+    }
+}

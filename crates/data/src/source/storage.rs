@@ -1,0 +1,229 @@
+//! Where a table's bytes are: one file, a folder, memory, or whatever else implements [`Storage`].
+
+use std::{
+    fs::{self, File, Metadata},
+    io::{self, Read},
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, PoisonError},
+    time::SystemTime,
+};
+
+use bytes::Bytes;
+use parquet::{
+    errors::ParquetError,
+    file::reader::{ChunkReader, Length},
+};
+
+use crate::Problem;
+
+/// Deeper than any real partitioning, and a stop to links that go round in a circle.
+const MAX_DEPTH: usize = 16;
+/// The least that is read at once from a disk, and over a network.
+const READ_AHEAD: [u64; 2] = [8 << 10, 1 << 20];
+/// A remote file of up to this size is fetched in one request, and not column by column.
+const SMALL_FILE_BYTES: u64 = 32 << 20;
+
+pub trait Storage: Send + Sync {
+    /// Every file, as it stands now.
+    fn list(&self) -> Result<Vec<Entry>, Problem>;
+    /// Exactly those bytes of a file that was listed.
+    fn read(&self, file: &Entry, range: Range<u64>) -> Result<Bytes, Problem>;
+    /// Whether a read takes a round trip over a network.
+    fn is_remote(&self) -> bool {
+        false
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// The path within the table's folder. It is empty if the table is this one file.
+    pub name: String,
+    pub len: u64,
+    pub written: SystemTime,
+    /// Differs whenever the contents may.
+    pub stamp: String,
+}
+
+pub(super) fn at(path: &Path) -> Result<Arc<dyn Storage>, Problem> {
+    let found = fs::metadata(path)?;
+    if found.is_dir() {
+        // A link that is moved on to tomorrow's export then leaves this one in place.
+        Ok(Arc::new(Folder(path.canonicalize()?)))
+    } else if found.is_file() {
+        let file = File::open(path)?;
+        Ok(Arc::new(OpenFile { opened: file.metadata()?, file }))
+    } else {
+        // Opening a pipe would block for ever.
+        Err(io::Error::other("it is not a plain file").into())
+    }
+}
+
+/// It stays open, so a replacement that is renamed over it is not seen.
+struct OpenFile {
+    file: File,
+    opened: Metadata,
+}
+
+impl Storage for OpenFile {
+    fn list(&self) -> Result<Vec<Entry>, Problem> {
+        let now = self.file.metadata()?;
+        // Unlinking moves the change time, though the contents are the same.
+        let stamp = stamp(if now.nlink() < self.opened.nlink() { &self.opened } else { &now });
+        Ok(vec![Entry { name: String::new(), len: now.len(), written: now.modified()?, stamp }])
+    }
+
+    fn read(&self, _: &Entry, range: Range<u64>) -> Result<Bytes, Problem> {
+        read_at(&self.file, range)
+    }
+}
+
+/// It may have more files than a process can keep open, so a change to any of them is an error.
+struct Folder(PathBuf);
+
+impl Folder {
+    fn walk(&self, within: &Path, found: &mut Vec<Entry>) -> io::Result<()> {
+        if within.components().count() > MAX_DEPTH {
+            return Err(io::Error::other("its folders are nested too deeply"));
+        }
+        for entry in fs::read_dir(self.0.join(within))? {
+            let entry = entry?;
+            if entry.file_name().as_encoded_bytes().starts_with(b".") {
+                continue;
+            }
+            let (name, file) = (within.join(entry.file_name()), fs::metadata(entry.path())?);
+            if file.is_dir() {
+                self.walk(&name, found)?;
+            } else if file.is_file() {
+                let name = name.to_string_lossy().into();
+                found.push(Entry { name, len: file.len(), written: file.modified()?, stamp: stamp(&file) });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Storage for Folder {
+    fn list(&self) -> Result<Vec<Entry>, Problem> {
+        let mut found = Vec::new();
+        self.walk(Path::new(""), &mut found)?;
+        Ok(found)
+    }
+
+    fn read(&self, file: &Entry, range: Range<u64>) -> Result<Bytes, Problem> {
+        read_at(&File::open(self.0.join(&file.name))?, range)
+    }
+}
+
+impl Storage for Bytes {
+    fn list(&self) -> Result<Vec<Entry>, Problem> {
+        let (name, stamp) = Default::default();
+        Ok(vec![Entry { name, len: self.len() as u64, written: SystemTime::UNIX_EPOCH, stamp }])
+    }
+
+    fn read(&self, _: &Entry, range: Range<u64>) -> Result<Bytes, Problem> {
+        Ok(self.slice(range.start as usize..range.end as usize))
+    }
+}
+
+/// A writer can put the modification time back, but not the change time.
+fn stamp(file: &Metadata) -> String {
+    format!("{} {}.{}", file.ino(), file.ctime(), file.ctime_nsec())
+}
+
+fn read_at(file: &File, range: Range<u64>) -> Result<Bytes, Problem> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.read_exact_at(&mut bytes, range.start)?;
+    Ok(bytes.into())
+}
+
+/// One listed file, for the parsers. It reads a little ahead, so that they make few requests.
+#[derive(Clone)]
+pub(super) struct Window {
+    storage: Arc<dyn Storage>,
+    file: Arc<Entry>,
+    /// Reading ahead stops at these offsets, in rising order.
+    stops: Arc<[u64]>,
+    /// The bytes last read, and where they begin.
+    held: Arc<Mutex<(u64, Bytes)>>,
+    /// The parsers would take a failed read for a corrupt file.
+    failure: Arc<Mutex<Option<Problem>>>,
+}
+
+impl Window {
+    pub fn new(storage: Arc<dyn Storage>, file: Entry) -> Self {
+        Self { storage, file: file.into(), stops: [].into(), held: Arc::default(), failure: Arc::default() }
+    }
+
+    /// Gives a function that makes a window for each column, given where the columns' chunks end.
+    pub fn for_columns(&self, mut stops: Vec<u64>) -> Result<impl Fn() -> Self + Sync, Problem> {
+        let is_small = self.storage.is_remote() && self.len() <= SMALL_FILE_BYTES;
+        let whole = if is_small { self.storage.read(&self.file, 0..self.len())? } else { Bytes::new() };
+        stops.sort_unstable();
+        let shared = Self { stops: stops.into(), ..self.clone() };
+        Ok(move || Self { held: Mutex::new((0, whole.clone())).into(), ..shared.clone() })
+    }
+
+    pub fn cursor(&self, offset: u64) -> Cursor {
+        Cursor { window: self.clone(), offset }
+    }
+
+    /// What lies behind a parser's complaint.
+    pub fn blame(&self, complaint: Problem) -> Problem {
+        self.failure.lock().unwrap_or_else(PoisonError::into_inner).take().unwrap_or(complaint)
+    }
+
+    /// The bytes from `start` on: at least `least` of them, and `wanted` if they have to be fetched.
+    fn bytes(&self, start: u64, least: usize, wanted: usize) -> io::Result<Bytes> {
+        // Checked before allocating, because the range comes from the file.
+        let end = start.checked_add(least as u64).filter(|&end| end <= self.len());
+        let end = end.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let mut held = self.held.lock().unwrap_or_else(PoisonError::into_inner);
+        if start < held.0 || end > held.0 + held.1.len() as u64 {
+            let stop = self.stops.get(self.stops.partition_point(|&stop| stop < end));
+            let ahead = start + READ_AHEAD[usize::from(self.storage.is_remote())].max(wanted as u64);
+            let range = start..ahead.min(*stop.unwrap_or(&u64::MAX)).min(self.len());
+            let bytes = self.storage.read(&self.file, range).map_err(|problem| {
+                *self.failure.lock().unwrap_or_else(PoisonError::into_inner) = Some(problem);
+                io::ErrorKind::Other
+            })?;
+            *held = (start, bytes);
+        }
+        Ok(held.1.slice((start - held.0) as usize..))
+    }
+}
+
+pub(super) struct Cursor {
+    window: Window,
+    offset: u64,
+}
+
+impl Read for Cursor {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.offset >= self.window.len() {
+            return Ok(0);
+        }
+        let read = self.window.bytes(self.offset, 1, buffer.len())?.as_ref().read(buffer)?;
+        self.offset += read as u64;
+        Ok(read)
+    }
+}
+
+impl Length for Window {
+    fn len(&self) -> u64 {
+        self.file.len
+    }
+}
+
+impl ChunkReader for Window {
+    type T = Cursor;
+
+    fn get_read(&self, start: u64) -> Result<Cursor, ParquetError> {
+        Ok(self.cursor(start))
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
+        Ok(if length == 0 { Bytes::new() } else { self.bytes(start, length, length)?.slice(..length) })
+    }
+}
