@@ -5,6 +5,7 @@
 //! manifest that every member signed holds the digest of each part. Gateways keep the bundle in
 //! memory, so scoring an application crosses no network.
 
+pub mod changes;
 mod excerpt;
 mod receipt;
 mod seal;

@@ -31,7 +31,7 @@ const HASH_BYTES: usize = 32;
 
 /// An embedding has so few possible values that, without a salt, whoever holds a receipt could
 /// work out the neighbours' embeddings from their leaves.
-type Salt = [u8; 16];
+pub(crate) type Salt = [u8; 16];
 
 /// What the rows under a seal hold.
 #[derive(Clone, Copy)]
@@ -236,7 +236,7 @@ fn place(row: Row) -> (usize, usize) {
     (row.0 as usize / PAGE_ROWS, row.0 as usize % PAGE_ROWS)
 }
 
-fn hash_at(index: usize) -> Range<usize> {
+pub(crate) fn hash_at(index: usize) -> Range<usize> {
     index * HASH_BYTES..(index + 1) * HASH_BYTES
 }
 

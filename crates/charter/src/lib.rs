@@ -2,6 +2,7 @@
 
 mod amendment;
 mod application;
+mod changes;
 mod charter;
 mod customer;
 mod digest;
@@ -20,6 +21,7 @@ mod signing;
 mod slopes;
 
 pub use application::{MAX_FIELD_NAME_BYTES, MAX_FIELDS};
+pub use changes::{ChangesStatement, Cursor, RosterChange};
 pub use charter::{Charter, Disclosure, Epsilon, Learning, MAX_EMBEDDING_WIDTH, Member, Privacy};
 pub use customer::{CustomerId, CustomerKey, Fingerprint, InvalidId, RosterSalt};
 pub use digest::{Digest, Secret};

@@ -18,6 +18,8 @@ pub struct Contents {
     pub towers: Vec<Digest>,
     pub preprocessing: Vec<Digest>,
     pub tables: Vec<Digest>,
+    /// The last position in each member's log of updates that its table already contains.
+    pub positions: Vec<u64>,
 }
 
 impl Contents {

@@ -1,7 +1,7 @@
 //! The generated gRPC types, and their conversions to and from everyone else's.
 
 use bytes::Bytes;
-use charter::{Digest, RunId, Signature, Step, Term, Version};
+use charter::{CustomerKey, Digest, RunId, Signature, Step, Term, Version};
 use commit::training::{self, Message};
 use serde::{Serialize, de::DeserializeOwned};
 use tonic::{Code, Status};
@@ -23,6 +23,10 @@ pub fn bytes(digest: Digest) -> Bytes {
 
 pub fn digest(bytes: &[u8]) -> Result<Digest, Status> {
     bytes.try_into().map(Digest).map_err(|_| Status::invalid_argument("a digest must be 32 bytes"))
+}
+
+pub fn signature(bytes: &[u8]) -> Result<Signature, Status> {
+    bytes.try_into().map(Signature).map_err(|_| Status::invalid_argument("a signature must be 64 bytes"))
 }
 
 pub fn json(document: &impl Serialize) -> Bytes {
@@ -75,15 +79,51 @@ impl TryFrom<&SignedVersion> for charter::SignedVersion {
     type Error = Status;
 
     fn try_from(signed: &SignedVersion) -> Result<Self, Status> {
-        let signature = signed.signature[..].try_into().map(Signature);
-        let signature = signature.map_err(|_| Status::invalid_argument("a signature must be 64 bytes"))?;
+        let signature = signature(&signed.signature)?;
         Ok(Self { version: Version(signed.version), manifest: digest(&signed.manifest)?, signature })
+    }
+}
+
+impl From<charter::Cursor> for Cursor {
+    fn from(charter::Cursor { position, roster_changes }: charter::Cursor) -> Self {
+        Self { position, roster_changes }
+    }
+}
+
+impl From<Cursor> for charter::Cursor {
+    fn from(Cursor { position, roster_changes }: Cursor) -> Self {
+        Self { position, roster_changes }
+    }
+}
+
+impl From<&charter::RosterChange> for RosterChange {
+    fn from(change: &charter::RosterChange) -> Self {
+        let change = match change {
+            charter::RosterChange::Added(customer) => roster_change::Change::Added(customer.to_string()),
+            charter::RosterChange::Erased(key) => roster_change::Change::Erased(bytes(Digest(key.0))),
+        };
+        Self { change: Some(change) }
+    }
+}
+
+impl TryFrom<&RosterChange> for charter::RosterChange {
+    type Error = Status;
+
+    fn try_from(change: &RosterChange) -> Result<Self, Status> {
+        match &change.change {
+            Some(roster_change::Change::Added(customer)) => {
+                customer.parse().map(Self::Added).map_err(|error| Status::invalid_argument(error.to_string()))
+            }
+            Some(roster_change::Change::Erased(key)) => Ok(Self::Erased(CustomerKey(digest(key)?.0))),
+            None => Err(Status::invalid_argument("a roster change must add or erase a customer")),
+        }
     }
 }
 
 impl From<commit::Ingested> for Ingested {
     fn from(ingested: commit::Ingested) -> Self {
-        Self { preprocessing: bytes(ingested.preprocessing), table: bytes(ingested.table) }
+        let commit::Ingested { preprocessing, table, position } = ingested;
+        Self { preprocessing: bytes(preprocessing), table: bytes(table), position }
     }
 }
 
@@ -91,7 +131,8 @@ impl TryFrom<Ingested> for commit::Ingested {
     type Error = Status;
 
     fn try_from(ingested: Ingested) -> Result<Self, Status> {
-        Ok(Self { preprocessing: digest(&ingested.preprocessing)?, table: digest(&ingested.table)? })
+        let Ingested { preprocessing, table, position } = ingested;
+        Ok(Self { preprocessing: digest(&preprocessing)?, table: digest(&table)?, position })
     }
 }
 

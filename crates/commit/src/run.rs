@@ -137,6 +137,8 @@ pub struct Inputs {
 pub struct Ingested {
     pub preprocessing: Digest,
     pub table: Digest,
+    /// The last position in the member's log of updates that the file already contained.
+    pub position: u64,
 }
 
 /// What a member sends after training. The bank then works with true labels, so a member that could send

@@ -394,6 +394,7 @@ impl Attempt<'_> {
             towers,
             preprocessing: ingested.iter().map(|member| member.preprocessing).collect(),
             tables: ingested.iter().map(|member| member.table).collect(),
+            positions: ingested.iter().map(|member| member.position).collect(),
         };
         let heads = Heads::from_bytes(&self.layout, &heads)?;
         let assessment = self.assessment(pinned).await?;

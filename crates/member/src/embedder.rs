@@ -103,6 +103,13 @@ impl embedder_server::Embedder for Embedder {
         self.node.note_contact();
         Ok(Response::new(PresenceReply { stands_by, head_json: wire::json(&*self.head.borrow()) }))
     }
+
+    async fn changes(
+        &self,
+        _: Request<wire::ChangesRequest>,
+    ) -> Result<Response<wire::ChangesReply>, Status> {
+        Err(Status::unimplemented("this embedder takes no updates"))
+    }
 }
 
 impl Embedder {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use charter::Role;
 use cluster::wire::{
-    self, PresenceReply, PresenceRequest,
+    self, ChangesReply, ChangesRequest, PresenceReply, PresenceRequest,
     embedder_client::EmbedderClient,
     embedder_server::{Embedder, EmbedderServer},
 };
@@ -40,8 +40,8 @@ impl Liar {
     pub async fn stand_before(cluster: &mut LocalCluster, embedder: &str) -> anyhow::Result<Self> {
         let imposter = Imposter::displace(cluster.node(embedder)?).await?;
         let (lie, told) = watch::channel(None);
-        let service =
-            Service { honest: EmbedderClient::new(imposter.line_as(cluster, Role::Gateway)?), told };
+        let line = |role| imposter.line_as(cluster, role).map(EmbedderClient::new);
+        let service = Service { honest: line(Role::Gateway)?, changes: line(Role::Coordinator)?, told };
         Ok(Self { lie, _serving: imposter.serve(cluster, Routes::new(EmbedderServer::new(service)))? })
     }
 
@@ -52,6 +52,7 @@ impl Liar {
 
 struct Service {
     honest: EmbedderClient<Channel>,
+    changes: EmbedderClient<Channel>,
     told: watch::Receiver<Option<Lie>>,
 }
 
@@ -69,5 +70,13 @@ impl Embedder for Service {
             Some(Lie::Late(delay)) => sleep(delay).await,
         }
         Ok(Response::new(reply))
+    }
+
+    async fn changes(&self, request: Request<ChangesRequest>) -> Result<Response<ChangesReply>, Status> {
+        self.changes
+            .clone()
+            .max_decoding_message_size(wire::MAX_MESSAGE_BYTES)
+            .changes(request.into_inner())
+            .await
     }
 }

@@ -104,7 +104,10 @@ pub async fn keep_pinging(members: Arc<Members>, member: MemberId, address: Stri
 /// Returns `None` if the connection has failed, or the reply makes no sense.
 async fn ping(members: &Members, member: MemberId, address: &str, mut connection: Connection) -> Option<()> {
     let (asked, sent) = (members.questions(member), clock::now());
-    let request = wire::PresenceRequest { versions: asked.iter().map(|(_, signed)| signed.into()).collect() };
+    let request = wire::PresenceRequest {
+        versions: asked.iter().map(|(_, signed)| signed.into()).collect(),
+        ..Default::default()
+    };
     let reply = connection.ping(request).await.ok()?.into_inner();
     let head = wire::document(&reply.head_json).ok()?;
     let stands_by =

@@ -142,7 +142,10 @@ impl Session {
         let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
         let listing = Listing { preprocessing, current, history, salt };
-        Ok((Ingested { preprocessing, table: save("listing", wire::json(&listing)).await? }, doubts))
+        Ok((
+            Ingested { preprocessing, table: save("listing", wire::json(&listing)).await?, position: 0 },
+            doubts,
+        ))
     }
 
     /// Stores a file's rows in a roster's order.

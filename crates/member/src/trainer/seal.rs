@@ -21,7 +21,9 @@ impl Session {
             && contents.salt == material.current.roster.salt()
             && lists(&contents.towers, towers_digest)
             && lists(&contents.preprocessing, material.ingested.preprocessing)
-            && lists(&contents.tables, material.ingested.table);
+            && lists(&contents.tables, material.ingested.table)
+            && contents.positions.len() == members
+            && contents.positions[at] == material.ingested.position;
         if !as_made {
             return Err(TrainerError::OtherContents);
         }

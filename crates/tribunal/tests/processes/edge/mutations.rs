@@ -86,7 +86,7 @@ async fn damaged_messages_do_not_disturb_scoring() {
     let record = record(&consortium).await;
     let signed: Vec<_> = record.serving.active.unwrap().signed_versions().collect();
     let own = &signed[identity(&consortium, "telecom-embedder").peer().member.index()];
-    let ping = wire::PresenceRequest { versions: vec![own.into()] };
+    let ping = wire::PresenceRequest { versions: vec![own.into()], ..Default::default() };
     harass(
         &line(&consortium, "gateway", "telecom-embedder"),
         "/tribunal.Embedder/Ping",

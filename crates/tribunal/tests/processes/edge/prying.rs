@@ -188,6 +188,7 @@ async fn padded_contents_are_not_sealed() {
             towers: list(&towers),
             preprocessing: list(&ingested.preprocessing),
             tables: list(&ingested.table),
+            positions: vec![ingested.position; charter.members.len() + padding],
             ..Contents::default()
         });
         let request = wire::SealRequest { term: bank.term.load(Ordering::Relaxed), contents_json };

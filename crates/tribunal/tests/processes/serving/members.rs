@@ -101,7 +101,9 @@ async fn a_member_stands_by_no_version_that_it_has_not_signed() {
         SignedVersion { manifest: Digest::default(), ..own.clone() },
         signed[caller.peer().member.index()].clone(),
     ] {
-        let reply = client.ping(PresenceRequest { versions: vec![own.into(), (&forged).into()] }).await;
+        let reply = client
+            .ping(PresenceRequest { versions: vec![own.into(), (&forged).into()], ..Default::default() })
+            .await;
         assert_eq!(reply.unwrap().into_inner().stands_by, [true, false]);
     }
 }
