@@ -1,6 +1,6 @@
 //! What every stage of a term works with.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use charter::{Digest, MemberId, RunId, Term};
@@ -22,8 +22,6 @@ pub struct Attempt<'a> {
     pub run: RunId,
     pub term: Term,
     pub layout: Layout,
-    /// How long the members have had to read their files before they are asked to ingest them.
-    pub head_start: Duration,
     /// The columns that each member says it uses, by its name. They are known once it has ingested.
     pub columns: Mutex<BTreeMap<String, Vec<String>>>,
 }

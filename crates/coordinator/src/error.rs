@@ -1,7 +1,7 @@
 //! Why a term of a run can end early.
 
 use bundle::BundleError;
-use charter::{Digest, MemberId, RunId, Step, Version};
+use charter::{Charter, Digest, MemberId, RunId, Step, Version};
 use cluster::{explain, ledger::LedgerError, store::StoreError, wire};
 use commit::{Reply, training::Breach};
 use control::ledger::keys::ReadError;
@@ -92,6 +92,16 @@ impl RunError {
     /// The member whose error it is. `None` means that it is the coordinator's own.
     pub fn member(&self) -> Option<MemberId> {
         if let Self::Member { member, .. } = self { Some(*member) } else { None }
+    }
+
+    /// Whom to put it down to, and what the operator is told.
+    pub fn blame(&self, charter: &Charter) -> (MemberId, String) {
+        match self.member() {
+            Some(member) => {
+                (member, format!("{}: {}", charter.name(member), cluster::quote(self.to_string())))
+            }
+            None => (charter.bank(), self.to_string()),
+        }
     }
 
     /// Whether another term may do better. Otherwise the run halts.

@@ -1,7 +1,5 @@
 //! Collecting what the members seal into the version's bundle, and examining it for alerts.
 
-use std::time::Duration;
-
 use bundle::{SealedRows, Subject};
 use bytes::Bytes;
 use charter::{Contents, Digest, Manifest, MemberId, Seal, Secret};
@@ -34,7 +32,7 @@ impl Attempt<'_> {
         // With `rich`, one member's embeddings for 40 million customers are over a gigabyte. With two at a
         // time, one can be on its way while the other is examined.
         let turns = Semaphore::new(2);
-        let examine = self.trainers.each_at_length(Duration::ZERO, async |member: MemberId, mut trainer| {
+        let examine = self.trainers.each_at_length(async |member: MemberId, mut trainer| {
             let request = wire::SealRequest { term: self.term.0, contents_json: wire::json(contents) };
             let replies = trainer.seal(request).await?.into_inner();
             let _turn = turns.acquire().await;

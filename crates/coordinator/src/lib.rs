@@ -17,6 +17,7 @@ mod labels;
 mod leader;
 mod member_checks;
 mod metrics;
+mod opening;
 mod pace;
 mod progress;
 mod reach;

@@ -22,6 +22,19 @@ const LONGEST_OVERRUN: Duration = Duration::from_secs(1);
 const SLOWER_CALL: u32 = 10;
 const CALL_SLACK: Duration = Duration::from_secs(60);
 
+const RETRY: Duration = Duration::from_millis(500);
+/// A term that lasts this long is at work, though it may have nothing new for the ledger yet.
+pub const RELAPSE: Duration = Duration::from_secs(10);
+/// After this many terms in a row that members have ended for nothing, the next one waits.
+const FREE_RETRIES: u32 = 4;
+const LONGEST_BACKOFF: Duration = Duration::from_mins(5);
+
+/// A member that fails every term at its very end would have everyone refit and seal for ever. So the
+/// wait grows with the time that was `wasted`, until nine tenths of it are rest.
+pub fn backoff(fruitless_terms: u32, wasted: Duration) -> Duration {
+    (fruitless_terms.saturating_sub(FREE_RETRIES).min(9) * wasted).clamp(RETRY, LONGEST_BACKOFF)
+}
+
 /// How much longer the last member may take over a call that took the others this long.
 pub fn call_allowance(others: Duration) -> Duration {
     CALL_SLACK + SLOWER_CALL * others
@@ -72,6 +85,18 @@ mod tests {
         waits.add(MemberSet::only(last), own - others);
         assert_eq!(waits.overrun(MemberId(0), own, Duration::ZERO), Duration::ZERO);
         waits.overrun(last, own, round_trip).as_millis()
+    }
+
+    #[test]
+    fn a_member_that_fails_every_term_keeps_the_others_busy_for_a_fraction_of_the_night() {
+        let (term, night) = (Duration::from_secs(20), Duration::from_hours(8));
+        let mut spent = Duration::ZERO;
+        let terms = (1..).take_while(|&terms| {
+            spent += term + backoff(terms, term);
+            spent < night
+        });
+        assert!(terms.count() as u32 * term < night / 9);
+        assert_eq!(backoff(FREE_RETRIES, night), RETRY);
     }
 
     #[test]

@@ -14,6 +14,7 @@ use super::{
     error::RunError,
     excusal::Excusal,
     leader::Leader,
+    pace::{RELAPSE, backoff},
     progress::Hold,
     rollout::Gateways,
     schedule::Scheduler,
@@ -22,12 +23,6 @@ use super::{
 };
 
 const POLL: Duration = Duration::from_millis(100);
-const RETRY: Duration = Duration::from_millis(500);
-/// A term that lasts this long is at work, though it may have nothing new for the ledger yet.
-const RELAPSE: Duration = Duration::from_secs(10);
-/// After this many terms in a row that members have ended for nothing, the next one waits.
-const FREE_RETRIES: u32 = 4;
-const LONGEST_BACKOFF: Duration = Duration::from_mins(5);
 
 pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallible {
     let (mut retired, mut scheduler) = (RunId(0), Scheduler::default());
@@ -146,12 +141,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
             Err(error) => error,
         };
         leader.progress.set_working(MemberSet::EMPTY);
-        let (member, reason) = match error.member() {
-            Some(member) => {
-                (member, format!("{}: {}", charter.name(member), cluster::quote(error.to_string())))
-            }
-            None => (charter.bank(), error.to_string()),
-        };
+        let (member, reason) = error.blame(charter);
         if !error.is_retryable() && !excusal.covers_refusal(leader, member) {
             return Err(Outcome::Halted { reason });
         }
@@ -177,12 +167,6 @@ async fn await_approval(leader: &Arc<Leader>, run: RunId) {
     }
     tracing::info!("the candidate is approved");
     leader.update(|record| record.run_mut().reach(Stage::Rollout, clock::unix_ms())).await;
-}
-
-/// A member that fails every term at its very end would have everyone refit and seal for ever. So the
-/// wait grows with the time that was `wasted`, until nine tenths of it are rest.
-fn backoff(fruitless_terms: u32, wasted: Duration) -> Duration {
-    (fruitless_terms.saturating_sub(FREE_RETRIES).min(9) * wasted).clamp(RETRY, LONGEST_BACKOFF)
 }
 
 /// A new term is no proof that the trouble is over. One that fails like the last is the same pause.
@@ -218,22 +202,5 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
     );
     if let Err(error) = members.and(own.and(draws).and(reports).map_err(RunError::from)) {
         tracing::warn!(%error, "cannot retire old runs yet");
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_member_that_fails_every_term_keeps_the_others_busy_for_a_fraction_of_the_night() {
-        let (term, night) = (Duration::from_secs(20), Duration::from_hours(8));
-        let mut spent = Duration::ZERO;
-        let terms = (1..).take_while(|&terms| {
-            spent += term + backoff(terms, term);
-            spent < night
-        });
-        assert!(terms.count() as u32 * term < night / 9);
-        assert_eq!(backoff(FREE_RETRIES, night), RETRY);
     }
 }

@@ -12,24 +12,23 @@ use cluster::{
     blocking,
     wire::{self, freeze_request},
 };
-use commit::{DrawNote, Ingested, Job, Record, Reply, Run, Stage};
+use commit::{Ingested, Job, Record, Reply, Run, Stage};
 use control::{
     clock,
     reports::{self, Report},
 };
-use futures::{StreamExt, future::join_all, stream};
 use model::{Applications, Heads, Layout, Outcomes, Plan};
 use tracing::Instrument;
 
 use super::{
     attempt::{Attempt, collect},
-    draws,
     error::RunError,
     label_checks,
     labels::{self, Pinned},
     leader::Leader,
+    opening::Reading,
     steps,
-    trainers::TrainerQueues,
+    trainers::{TrainerQueues, Trainers},
 };
 
 /// How a term ends, if nothing gets in its way.
@@ -76,22 +75,21 @@ pub async fn work(
         }
     };
     let head_start = began.elapsed();
-    let trainers = queues.choose(leader, excused).await;
     let term = leader.update(|record| record.term = record.term.next()).await.term;
     leader.hub.metrics.terms.inc();
     let attempt = Attempt {
         leader,
-        trainers,
+        trainers: Trainers::new(leader, excused),
         run: run.id,
         term,
         layout: Layout::of(leader.hub.charter()),
-        head_start,
         columns: <_>::default(),
     };
     let work = async {
         tracing::info!("beginning a term");
+        let ingested = attempt.open(queues, task.reading(), head_start).await?;
         tokio::select! {
-            done = attempt.publish(task, excused) => done,
+            done = attempt.publish(task, &ingested, excused) => done,
             gone = attempt.trainers.watch() => Err(gone),
         }
     };
@@ -114,9 +112,7 @@ async fn pin_labels(
             preprocessing: served
                 .map(|served| wire::Earlier::new(served.run, served.preprocessing[member.index()])),
         };
-        let trainers = queues.choose(leader, None).await;
-        join_all(trainers.iter().map(async |(member, mut trainer)| trainer.prepare(request(member)).await))
-            .await;
+        queues.prepare(leader, request).await;
         std::future::pending().await
     };
     tokio::select! {
@@ -134,6 +130,18 @@ enum Task {
     Export(Digest),
 }
 
+impl Task {
+    fn reading(&self) -> Option<Reading<'_>> {
+        match self {
+            Self::Train(pinned, epochs) => Some(Reading { pinned, epochs: *epochs, served: None }),
+            Self::Refresh(pinned, served) => {
+                Some(Reading { pinned, epochs: None, served: Some(&served.manifest.contents) })
+            }
+            Self::Sign | Self::Export(_) => None,
+        }
+    }
+}
+
 /// What a kept version was made of, or the served one.
 fn earlier(record: &Record, version: Option<Version>) -> Result<Candidate, RunError> {
     let version = version.or(record.serving.version());
@@ -142,19 +150,20 @@ fn earlier(record: &Record, version: Option<Version>) -> Result<Candidate, RunEr
 }
 
 impl Attempt<'_> {
-    async fn publish(&self, task: Task, excused: Option<MemberId>) -> Result<Ending, RunError> {
+    async fn publish(
+        &self,
+        task: Task,
+        ingested: &[Ingested],
+        excused: Option<MemberId>,
+    ) -> Result<Ending, RunError> {
+        if !matches!(task, Task::Sign) {
+            self.hand_out_draw_note().await?;
+        }
         let (candidate, report) = match task {
-            Task::Train(pinned, epochs) => self.train(&pinned, epochs).await?,
-            Task::Refresh(pinned, served) => self.refresh(&pinned, &served).await?,
-            Task::Sign => {
-                self.begin(&[], None).await?;
-                return self.announce(excused).await;
-            }
-            Task::Export(file) => {
-                // The note can be written only once the members' own have been read.
-                self.begin(&[], None).await?;
-                return self.begin(&[], self.draw_note()).await.map(|()| Ending::Exported(file));
-            }
+            Task::Train(pinned, epochs) => self.train(&pinned, ingested, epochs).await?,
+            Task::Refresh(pinned, served) => self.refresh(&pinned, ingested, &served).await?,
+            Task::Sign => return self.announce(excused).await,
+            Task::Export(file) => return Ok(Ending::Exported(file)),
         };
         if self.pinned(|run| run.candidate.as_ref() != Some(&candidate)) {
             let stored =
@@ -187,25 +196,33 @@ impl Attempt<'_> {
         Ok(Ending::Announced)
     }
 
-    async fn train(&self, pinned: &Pinned, epochs: Option<u32>) -> Result<(Candidate, Report), RunError> {
+    async fn train(
+        &self,
+        pinned: &Pinned,
+        ingested: &[Ingested],
+        epochs: Option<u32>,
+    ) -> Result<(Candidate, Report), RunError> {
         let plan = Plan::new(self.leader.hub.charter(), pinned.labelled.count(), epochs);
-        let ingested = self.ingest(pinned, epochs, None).await?;
         self.reach(Stage::Training).await;
         let (heads, last) = steps::train(self, pinned, &plan).await?;
         self.reach(Stage::Refit).await;
         let checkpoint = |member: MemberId| wire::Checkpoint::new(last.step, last.towers[member.index()]);
         let towers = self.freeze(|member| freeze_request::From::Checkpoint(checkpoint(member))).await?;
         let heads = self.refit(heads, pinned, &plan).await?;
-        self.seal(pinned, &ingested, towers, heads.to_bytes().into()).await
+        self.seal(pinned, ingested, towers, heads.to_bytes().into()).await
     }
 
     /// Seals new data under the served towers, and under the served heads unless the job is to refit them.
-    async fn refresh(&self, pinned: &Pinned, served: &Candidate) -> Result<(Candidate, Report), RunError> {
+    async fn refresh(
+        &self,
+        pinned: &Pinned,
+        ingested: &[Ingested],
+        served: &Candidate,
+    ) -> Result<(Candidate, Report), RunError> {
         let (served, heads) = (&served.manifest.contents, served.heads.digest);
         let heads = self.leader.hub.store().load(&bundle::folder(served.run), heads).await;
         let mut heads = heads.map_err(RunError::irreplaceable)?;
         let served_heads = Heads::from_bytes(&self.layout, &heads)?;
-        let ingested = self.ingest(pinned, None, Some(served)).await?;
         let earlier = |member: MemberId| wire::Earlier::new(served.run, served.towers[member.index()]);
         let towers = self.freeze(|member| freeze_request::From::Towers(earlier(member))).await?;
         if self.pinned(|run| run.job) == Job::Refit {
@@ -214,117 +231,7 @@ impl Attempt<'_> {
             let plan = Plan::new(charter, pinned.labelled.count(), None);
             heads = self.refit(served_heads, pinned, &plan).await?.to_bytes().into();
         }
-        self.seal(pinned, &ingested, towers, heads).await
-    }
-
-    async fn begin(
-        &self,
-        inputs: &[(Digest, Bytes)],
-        draw_note: Option<wire::DrawNote>,
-    ) -> Result<(), RunError> {
-        let term = self.term.0;
-        let request = wire::BeginRequest {
-            term,
-            run: self.run.0,
-            charter: wire::bytes(self.leader.hub.charter().digest()),
-            chain_json: wire::json(&self.leader.record().chain),
-            inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
-            draw_note,
-        };
-        let begin = self.trainers.each(async |member, mut trainer| {
-            let wire::BeginReply { lacking, signed, draw_note } =
-                trainer.begin(request.clone()).await?.into_inner();
-            for (_, input) in inputs.iter().filter(|&&(digest, _)| lacking.contains(&wire::bytes(digest))) {
-                let pieces = wire::chunks(input.clone()).map(move |data| wire::SupplyRequest { term, data });
-                let progress = self.leader.progress.clone();
-                let pieces = stream::iter(pieces.collect::<Vec<_>>())
-                    .inspect(move |_| progress.note_piece_sent(member));
-                trainer.supply(pieces).await?;
-            }
-            self.leader.progress.end_supply(member);
-            Ok((Version(signed), draws::genuine_note(&self.leader.hub.secret, &draw_note)))
-        });
-        let (mut signed, notes): (Vec<_>, Vec<_>) = begin.await?.into_iter().unzip();
-        self.reconcile_draws(notes.into_iter().flatten().collect()).await;
-        // A bank that has lost its history learns here which numbers are spent. It takes two members'
-        // word, since one could use up every number.
-        signed.sort_unstable();
-        let spent = signed[signed.len() - 2];
-        if spent > self.leader.record().numbered {
-            self.leader.update(move |record| record.numbered = spent).await;
-        }
-        Ok(())
-    }
-
-    fn draw_note(&self) -> Option<wire::DrawNote> {
-        self.leader.record().draw_note.as_ref().map(|it| draws::tag_note(&self.leader.hub.secret, it))
-    }
-
-    /// Counts any draws that the members remember and the bank has forgotten.
-    async fn reconcile_draws(&self, held: Vec<DrawNote>) {
-        let before = self.leader.record();
-        let mut after = Record::clone(&before);
-        after.reconcile_draws(&held);
-        if after.draw != before.draw {
-            tracing::warn!(
-                "the members remember noisy labels that the bank has lost, which now count as spent"
-            );
-        }
-        if after != *before {
-            self.leader.update(move |record| record.reconcile_draws(&held)).await;
-        }
-    }
-
-    async fn ingest(
-        &self,
-        pinned: &Pinned,
-        epochs: Option<u32>,
-        served: Option<&Contents>,
-    ) -> Result<Vec<Ingested>, RunError> {
-        self.leader.hub.begin_bank_alone(self.run, pinned).await;
-        let inputs = &pinned.inputs;
-        let mut files =
-            vec![(inputs.roster, pinned.roster.to_bytes()), (inputs.labelled, pinned.labelled.to_bytes())];
-        files.extend(inputs.history.map(|digest| (digest, pinned.training().0.to_bytes())));
-        self.begin(&files, None).await?;
-        let (known, accepted) = self.pinned(|run| (run.ingested.clone(), run.accepted_changes));
-        let charter = self.leader.hub.charter();
-        let ingest = self.trainers.each_at_length(self.head_start, async |member, mut trainer| {
-            let at = member.index();
-            let request = wire::IngestRequest {
-                term: self.term.0,
-                roster: wire::bytes(inputs.roster),
-                history: inputs.history.map(wire::bytes).unwrap_or_default(),
-                labelled: wire::bytes(inputs.labelled),
-                epochs,
-                preprocessing: served.map(|served| wire::Earlier::new(served.run, served.preprocessing[at])),
-                pinned: known[at].map(Into::into),
-                draw_note: self.draw_note(),
-                accept_change: accepted.contains(member),
-            };
-            let wire::IngestReply { ingested, warning, columns, records } =
-                trainer.ingest(request).await?.into_inner();
-            let ingested = Ingested::try_from(ingested.unwrap_or_default())?;
-            let name = charter.name(member).to_owned();
-            self.declare(&name, &columns).await;
-            // A member with no columns takes part without data.
-            let coverage = match known[at].is_none() && !columns.is_empty() {
-                true => self.check_coverage(member, records, pinned.roster.len() as u64).await?,
-                false => None,
-            };
-            let pin = move |record: &mut Record| {
-                record.run_mut().ingested[at] = Some(ingested);
-                record.run_mut().warn(&name, &cluster::quote(warning));
-                record.run_mut().warn(&name, &coverage.unwrap_or_default());
-            };
-            match known[at] {
-                None => drop(self.leader.update(pin).await),
-                Some(known) if known == ingested => {}
-                Some(_) => return Err(RunError::DataChanged),
-            }
-            Ok(ingested)
-        });
-        ingest.await.inspect(|_| self.leader.progress.set_resuming(false))
+        self.seal(pinned, ingested, towers, heads).await
     }
 
     async fn freeze(&self, from: impl Fn(MemberId) -> freeze_request::From) -> Result<Vec<Digest>, RunError> {

@@ -1,6 +1,6 @@
 //! Choosing one trainer of each member for a term, and noticing when it falls silent.
 
-use std::{convert::Infallible, mem, pin::pin, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, mem, pin::pin, time::Duration};
 
 use charter::{MAX_MEMBERS, MemberId, MemberSet, Role};
 use cluster::{
@@ -10,19 +10,22 @@ use cluster::{
     wire::{self, trainer_client::TrainerClient},
 };
 use commit::Chain;
-use futures::future::{join_all, select_all, try_join_all};
+use futures::{
+    FutureExt,
+    future::{join_all, select_all, try_join_all},
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
 use tonic::{Status, transport::Channel};
-use tracing::Instrument;
+use tracing::{Instrument, Span};
 
 use super::{
     Hub,
     error::RunError,
     leader::Leader,
-    pace,
+    pace::{self, RELAPSE},
     progress::{Hold, SLOW},
 };
 
@@ -40,64 +43,170 @@ const SHORT_REPLY_BYTES: usize = 1 << 10;
 
 pub type Client = TrainerClient<Channel>;
 
-/// Each member's trainers, with the one to try first in front. A seated one keeps its place, since
-/// its disk is warm.
-pub struct TrainerQueues(Vec<Vec<String>>);
+/// Each member's trainers.
+pub struct TrainerQueues(Vec<Queue>);
 
 impl TrainerQueues {
     pub fn new(members: usize) -> Self {
-        Self(vec![Vec::new(); members])
+        Self(
+            (0..).map(MemberId).take(members).map(|member| Queue { member, addresses: Vec::new() }).collect(),
+        )
     }
 
     pub fn pass_over(&mut self, member: MemberId) {
-        let queue = &mut self.0[member.index()];
-        let seated = queue.len().min(1);
-        queue.rotate_left(seated);
+        self.0[member.index()].pass_over();
     }
 
-    /// Waits until every member that is not `excused` has a trainer that answers.
-    pub async fn choose<'a>(&mut self, leader: &'a Leader, excused: Option<MemberId>) -> Trainers<'a> {
-        let seat = async |(member, queue): (MemberId, &mut Vec<String>)| {
-            let mut hold = None;
-            loop {
-                if let Ok(mut listed) = leader.hub.directory.addresses(Role::Trainer).await {
-                    let mut listed = listed.swap_remove(member.index());
-                    listed.sort_by_key(|address| {
-                        queue.iter().position(|queued| queued == address).unwrap_or(usize::MAX)
-                    });
-                    *queue = listed;
-                }
-                for _ in 0..queue.len() {
-                    if let Ok(client) = connect(&leader.hub, member, &queue[0])
-                        && let Ok(Ok(_)) =
-                            timeout(FIRST_PING, ping(client.clone(), leader.record().chain.clone())).await
-                    {
-                        return (member, client.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
-                    }
-                    hold.get_or_insert_with(|| silence(leader, member));
-                    queue.rotate_left(1);
-                }
-                hold.get_or_insert_with(|| silence(leader, member));
+    /// Has each member begin to read its files, as soon as one of its own trainers answers. This causes no pause,
+    /// since a pause could unseat the leader, and its successor would read the bank's file anew.
+    pub async fn prepare(&mut self, leader: &Leader, request: impl Fn(MemberId) -> wire::PrepareRequest) {
+        let prepare = async |queue: &mut Queue| {
+            while queue.choose(leader, || ()).await.prepare(request(queue.member)).await.is_err() {
                 sleep(PING_EVERY).await;
             }
         };
-        let needed = (0..).map(MemberId).zip(&mut self.0).filter(|&(member, _)| Some(member) != excused);
-        let clients = join_all(needed.map(seat)).await;
-        Trainers { leader, clients, working: watch::Sender::default(), busy: watch::Sender::default() }
+        join_all(self.0.iter_mut().map(prepare)).await;
+    }
+}
+
+/// One member's trainers, with the one to try first in front. A seated one keeps its place, since its disk is warm.
+struct Queue {
+    member: MemberId,
+    addresses: Vec<String>,
+}
+
+impl Queue {
+    fn pass_over(&mut self) {
+        let seated = self.addresses.len().min(1);
+        self.addresses.rotate_left(seated);
+    }
+
+    /// Waits for a trainer that answers.
+    async fn choose(&mut self, leader: &Leader, mut on_silence: impl FnMut()) -> Client {
+        loop {
+            if let Ok(mut listed) = leader.hub.directory.addresses(Role::Trainer).await {
+                let mut listed = listed.swap_remove(self.member.index());
+                listed.sort_by_key(|address| {
+                    self.addresses.iter().position(|queued| queued == address).unwrap_or(usize::MAX)
+                });
+                self.addresses = listed;
+            }
+            for _ in 0..self.addresses.len() {
+                if let Ok(client) = connect(&leader.hub, self.member, &self.addresses[0])
+                    && let Ok(Ok(_)) =
+                        timeout(FIRST_PING, ping(client.clone(), leader.record().chain.clone())).await
+                {
+                    return client.max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
+                }
+                on_silence();
+                self.pass_over();
+            }
+            on_silence();
+            sleep(PING_EVERY).await;
+        }
     }
 }
 
 /// One trainer for each member, but for one that a rollback does without.
 pub struct Trainers<'a> {
     leader: &'a Leader,
-    clients: Vec<(MemberId, Client)>,
+    members: MemberSet,
+    seated: watch::Sender<BTreeMap<MemberId, Client>>,
     /// The members that have yet to answer what they were last asked.
     working: watch::Sender<MemberSet>,
     /// Those whose last answer to a ping said that they were at work.
     busy: watch::Sender<MemberSet>,
+    /// Those that were away or failed while they were being seated. That is a pause, and breaches no quota.
+    delayed: watch::Sender<MemberSet>,
 }
 
-impl Trainers<'_> {
+impl<'a> Trainers<'a> {
+    /// Nobody is seated yet.
+    pub fn new(leader: &'a Leader, excused: Option<MemberId>) -> Self {
+        let members = leader.hub.charter().everyone().iter().filter(|&it| Some(it) != excused).collect();
+        let (seated, working, busy, delayed) = Default::default();
+        Self { leader, members, seated, working, busy, delayed }
+    }
+
+    /// Seats a trainer of each member, by taking it through `open`. The members go through this apart: one that is
+    /// away, stalls or fails delays no other, and tries again by itself. `long_work` is as in [`Self::timed`].
+    pub async fn seat<T: Clone>(
+        &self,
+        queues: &mut TrainerQueues,
+        long_work: Option<Duration>,
+        open: impl AsyncFn(MemberId, Client) -> Result<T, RunError>,
+    ) -> Result<Vec<T>, RunError> {
+        let (opened, mut seated) = (watch::Sender::new(BTreeMap::new()), self.seated.subscribe());
+        let open = async |member, client| {
+            let answer = open(member, client).instrument(self.span(member)).await?;
+            opened.send_modify(|opened| _ = opened.insert(member, answer));
+            Ok(())
+        };
+        let queues = queues.0.iter_mut().filter(|queue| self.members.contains(queue.member));
+        let seats = select_all(queues.map(|queue| Box::pin(self.keep_seated(queue, &open))));
+        let all_seated = async {
+            tokio::select! {
+                (halt, ..) = seats => Err(halt),
+                () = seated.wait_for(|seated| seated.len() == self.members.len()).map(drop) => Ok(()),
+            }
+        };
+        self.timed(long_work, all_seated).await?;
+        self.delayed.send_replace(MemberSet::EMPTY);
+        Ok(opened.borrow().values().cloned().collect())
+    }
+
+    /// Returns only an error that halts the run.
+    async fn keep_seated(
+        &self,
+        queue: &mut Queue,
+        open: &impl AsyncFn(MemberId, Client) -> Result<(), RunError>,
+    ) -> RunError {
+        let (leader, member, mut pause) = (self.leader, queue.member, None::<Hold>);
+        let mut failures = 0;
+        loop {
+            let mut silent = None;
+            let on_silence = || {
+                set(&self.delayed, member, true);
+                silent.get_or_insert_with(|| silence(leader, member));
+            };
+            let (client, began) = (queue.choose(leader, on_silence).await, Instant::now());
+            drop(silent);
+            let sit = async {
+                let mut opening = pin!(open(member, client.clone()));
+                // A new try is no proof that the trouble is over, until it has lasted a while.
+                let opened = match timeout(RELAPSE, &mut opening).await {
+                    Ok(opened) => opened.inspect(|()| pause = None),
+                    Err(_) => {
+                        pause = None;
+                        opening.await
+                    }
+                };
+                if let Err(error) = opened {
+                    return error;
+                }
+                self.seated.send_modify(|seated| _ = seated.insert(member, client.clone()));
+                self.has_answered(member);
+                std::future::pending().await
+            };
+            let error = tokio::select! {
+                error = sit => error,
+                gone = self.watch_one(member, client.clone()) => gone,
+            };
+            let error = RunError::of(member, error);
+            if !error.is_retryable() {
+                return error;
+            }
+            self.seated.send_modify(|seated| _ = seated.remove(&member));
+            set(&self.delayed, member, true);
+            let (late, reason) = (MemberSet::only(member), error.blame(leader.hub.charter()).1);
+            tracing::warn!(reason, "a trainer has lost its seat");
+            pause.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);
+            queue.pass_over();
+            failures += 1;
+            sleep(pace::backoff(failures, began.elapsed())).await;
+        }
+    }
+
     /// Asks the same of every member at once. The first failure ends it, under that member's name.
     pub async fn each<T>(
         &self,
@@ -106,14 +215,12 @@ impl Trainers<'_> {
         self.ask_all(None, ask).await
     }
 
-    /// The same, for work that takes as long as a member's table is large. Only here does it help a member
-    /// to say that it is busy. The members began `head_start` ago, which is when their times are compared from.
+    /// The same, for work that takes as long as a member's table is large.
     pub async fn each_at_length<T>(
         &self,
-        head_start: Duration,
         ask: impl AsyncFn(MemberId, Client) -> Result<T, RunError>,
     ) -> Result<Vec<T>, RunError> {
-        self.ask_all(Some(head_start), ask).await
+        self.ask_all(Some(Duration::ZERO), ask).await
     }
 
     async fn ask_all<T>(
@@ -121,17 +228,24 @@ impl Trainers<'_> {
         long_work: Option<Duration>,
         ask: impl AsyncFn(MemberId, Client) -> Result<T, RunError>,
     ) -> Result<Vec<T>, RunError> {
-        let (progress, began) = (&self.leader.progress, Instant::now() - long_work.unwrap_or_default());
-        let everyone = self.clients.iter().map(|&(member, _)| member).collect();
-        self.working.send_replace(everyone);
-        progress.set_working(everyone);
-        let answers = try_join_all(self.iter().map(async |(member, client)| {
-            let span = tracing::info_span!("call", to = self.leader.hub.charter().name(member));
-            let answer =
-                ask(member, client).instrument(span).await.map_err(|error| RunError::of(member, error));
+        let ask = async |(member, client)| {
+            let answer = ask(member, client).instrument(self.span(member)).await;
             self.has_answered(member);
-            answer
-        }));
+            answer.map_err(|error| RunError::of(member, error))
+        };
+        self.timed(long_work, try_join_all(self.iter().map(ask))).await
+    }
+
+    fn span(&self, member: MemberId) -> Span {
+        tracing::info_span!("call", to = self.leader.hub.charter().name(member))
+    }
+
+    /// Names the members that are late with their part of `answers`. Only in `long_work` does it help one to say
+    /// that it is busy. That began so long ago, which is when their times are compared from.
+    async fn timed<T>(&self, long_work: Option<Duration>, answers: impl Future<Output = T>) -> T {
+        let began = Instant::now() - long_work.unwrap_or_default();
+        self.working.send_replace(self.members);
+        self.leader.progress.set_working(self.members);
         tokio::select! {
             answers = answers => answers,
             never = self.name_stragglers(began, long_work.is_some(), self.working.subscribe()) => match never {},
@@ -151,6 +265,7 @@ impl Trainers<'_> {
         let allowance = pace::call_allowance(began.elapsed());
         while let Some(member) = last
             && timeout(allowance, working.changed()).await.is_err()
+            && !self.delayed.borrow().contains(member)
         {
             self.leader.hub.node.identity.accounts().of(member).breach(Resource::Time);
         }
@@ -190,17 +305,17 @@ impl Trainers<'_> {
 
     /// Returns when one of the trainers has gone.
     pub async fn watch(&self) -> RunError {
-        let watch = |(member, client)| {
-            Box::pin(async move {
-                let Err(status) = watch(self.leader, member, client, &self.busy).await;
-                RunError::of(member, RunError::TrainerGone(status))
-            })
-        };
-        select_all(self.iter().map(watch)).await.0
+        let watch = async |(member, client)| RunError::of(member, self.watch_one(member, client).await);
+        select_all(self.iter().map(|seat| Box::pin(watch(seat)))).await.0
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (MemberId, Client)> {
-        self.clients.iter().cloned()
+    async fn watch_one(&self, member: MemberId, client: Client) -> RunError {
+        let Err(status) = watch(self.leader, member, client, &self.busy).await;
+        RunError::TrainerGone(status)
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (MemberId, Client)> {
+        self.seated.borrow().clone().into_iter()
     }
 }
 
@@ -226,11 +341,13 @@ async fn watch(
                     .map_err(|_| Status::unavailable("its trainer has stopped answering"))??
             }
         };
-        busy.send_modify(|busy| {
-            *busy = busy.without(member).iter().chain(is_busy.then_some(member)).collect()
-        });
+        set(busy, member, is_busy);
         sleep(PING_EVERY).await;
     }
+}
+
+fn set(members: &watch::Sender<MemberSet>, member: MemberId, is_among: bool) {
+    members.send_modify(|it| *it = it.without(member).iter().chain(is_among.then_some(member)).collect());
 }
 
 fn silence(leader: &Leader, member: MemberId) -> Hold {

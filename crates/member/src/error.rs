@@ -66,6 +66,8 @@ impl TrainerError {
             Self::Data(error) => !error.is_bad_input(),
             Self::Call(status) => wire::is_retryable(status),
             Self::Store(_) | Self::Task(_) | Self::Superseded | Self::TableNotKept => true,
+            // A `Begin` that arrives late, after the coordinator has repeated it, empties the session.
+            Self::NotIngested | Self::NotFrozen => true,
             _ => false,
         }
     }

@@ -2,14 +2,23 @@
 //! is free to change. The table stays for as long as its version, whose reasons come from it. A history
 //! is read in the same way, into a second table that goes when the run ends.
 
-use std::io;
+use std::{
+    io,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
 
 use charter::{Digest, RunId};
 use cluster::{blocking, folders, store::unless_lost, wire};
 use commit::Ingested;
 use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, SortedFile, Table};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{BoxFuture, Shared},
+    stream,
+};
 use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::Status;
 
 use super::{
     reading::{CancelOnDrop, Files, Wanted},
@@ -23,6 +32,7 @@ use crate::{
 /// How many shards are on their way to or from the store at once.
 const PARALLEL_SHARDS: usize = 8;
 
+#[derive(Clone, Copy, PartialEq)]
 pub struct Order {
     pub roster: Digest,
     /// The roster of the history, if the run is to learn from one.
@@ -35,6 +45,35 @@ pub struct Order {
     pub accept_change: bool,
 }
 
+/// The work of turning the files into stored tables. It belongs to the run and not to a term, because any member
+/// can end a term, and could then choose when this one reads its files.
+#[derive(Default)]
+pub struct Storing(Mutex<Option<(RunId, Order, Stored)>>);
+
+type Stored = Shared<BoxFuture<'static, Result<(Ingested, Vec<Doubt>), Status>>>;
+
+impl Storing {
+    /// Begins the work, unless an earlier call has.
+    fn join(&self, session: &Arc<Session>, order: Order) -> Stored {
+        let mut latest = self.latest();
+        latest.take_if(|(run, begun, _)| (*run, *begun) != (session.run, order));
+        let begin = || {
+            let (run, session) = (session.run, session.clone());
+            let work = AbortOnDropHandle::new(tokio::spawn(async move { session.read_files(&order).await }));
+            (run, order, async { Ok(work.await.map_err(TrainerError::from)??) }.boxed().shared())
+        };
+        latest.get_or_insert_with(begin).2.clone()
+    }
+
+    pub fn abandon(&self, through: RunId) {
+        self.latest().take_if(|(run, ..)| *run <= through);
+    }
+
+    fn latest(&self) -> MutexGuard<'_, Option<(RunId, Order, Stored)>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
 /// The tables, as they come from the store.
 struct Loaded {
     preprocessing: Preprocessing,
@@ -44,7 +83,7 @@ struct Loaded {
 
 impl Session {
     /// Also returns the warnings that the data draws.
-    pub async fn ingest(&self, order: Order) -> Result<(Ingested, Vec<String>), TrainerError> {
+    pub async fn ingest(self: &Arc<Self>, order: Order) -> Result<(Ingested, Vec<String>), TrainerError> {
         let kept = match order.pinned {
             Some(pinned) => {
                 self.load_tables(pinned, &order).await?.map(|tables| (pinned, tables, Vec::new()))
@@ -53,7 +92,7 @@ impl Session {
         };
         let (ingested, Loaded { preprocessing, current, history }, doubts) = match kept {
             Some(kept) => kept,
-            None => self.make_tables(&order).await?,
+            None => self.make_tables(&order).await.inspect_err(|_| self.home.storing.abandon(self.run))?,
         };
         let training = history.as_ref().unwrap_or(&current);
         let labelled = Labelled::from_bytes(self.input(order.labelled).await?, &training.roster)?;
@@ -68,8 +107,11 @@ impl Session {
         Ok((self.material.get_or_init(|| material.into()).ingested, warnings))
     }
 
-    async fn make_tables(&self, order: &Order) -> Result<(Ingested, Loaded, Vec<Doubt>), TrainerError> {
-        let (ingested, doubts) = self.read_files(order).await?;
+    async fn make_tables(
+        self: &Arc<Self>,
+        order: &Order,
+    ) -> Result<(Ingested, Loaded, Vec<Doubt>), TrainerError> {
+        let (ingested, doubts) = self.home.storing.join(self, *order).await?;
         if order.pinned.is_some_and(|pinned| pinned != ingested) {
             return Err(TrainerError::TableLost);
         }

@@ -36,6 +36,7 @@ use tokio::{
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
 use self::{
+    ingest::Storing,
     reading::{Reader, Wanted},
     session::Session,
 };
@@ -64,6 +65,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         cache: node.cache_of(store)?,
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
         reader: Reader::default(),
+        storing: Storing::default(),
         headway: AtomicBool::default(),
         node: node.clone(),
     };
@@ -114,6 +116,7 @@ struct Home {
     cache: Cache,
     step: Gauge,
     reader: Reader,
+    storing: Storing,
     /// Set for each shard that is stored, loaded or embedded.
     headway: AtomicBool,
 }
@@ -203,9 +206,6 @@ impl trainer_server::Trainer for Trainer {
         }
         self.witness.vouch(&wire::document(&request.chain_json)?).await?;
         let session = self.open(RunId(request.run), Term(request.term))?;
-        if let Some(note) = request.draw_note {
-            draw_notes::keep(session.store(), note).await.map_err(TrainerError::from)?;
-        }
         let mut lacking = Vec::new();
         for input in request.inputs {
             if !session.in_turn(session.has_input(wire::digest(&input)?)).await? {
@@ -238,9 +238,6 @@ impl trainer_server::Trainer for Trainer {
 
     async fn ingest(&self, request: Request<wire::IngestRequest>) -> Reply<wire::IngestReply> {
         let request = request.into_inner();
-        if let Some(note) = request.draw_note {
-            draw_notes::keep(self.session(request.term)?.store(), note).await.map_err(TrainerError::from)?;
-        }
         let order = ingest::Order {
             roster: wire::digest(&request.roster)?,
             history: (!request.history.is_empty()).then(|| wire::digest(&request.history)).transpose()?,
@@ -259,6 +256,13 @@ impl trainer_server::Trainer for Trainer {
             columns: material.preprocessing.columns().map(String::from).collect(),
             records: blocking(move || material.current.table.records() as u64).await,
         }))
+    }
+
+    async fn keep_note(&self, request: Request<wire::KeepNoteRequest>) -> Reply<wire::Empty> {
+        let wire::KeepNoteRequest { term, note } = request.into_inner();
+        let session = self.session(term)?;
+        session.in_turn(draw_notes::keep(session.store(), note.unwrap_or_default()).err_into()).await?;
+        Ok(Response::new(wire::Empty {}))
     }
 
     async fn survey(&self, request: Request<wire::SurveyRequest>) -> Reply<wire::SurveyReply> {
@@ -336,6 +340,7 @@ impl trainer_server::Trainer for Trainer {
         let kept = request.kept_runs.into_iter().map(RunId).collect();
         let retirement = Retirement { through: RunId(request.through_run), kept };
         self.home.forget_files_of(retirement.through);
+        self.home.storing.abandon(retirement.through);
         if let Some(ended) = self.current().take_if(|session| session.run <= retirement.through) {
             ended.ended.cancel();
         }

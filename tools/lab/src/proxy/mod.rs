@@ -52,6 +52,7 @@ pub enum Call {
     Begin,
     Supply,
     Ingest,
+    KeepNote,
     Survey,
     Train,
     Freeze,

@@ -92,6 +92,10 @@ impl Trainer for Service {
         self.pass(Call::Ingest, self.trainer.clone().ingest(request.into_inner())).await
     }
 
+    async fn keep_note(&self, request: Request<wire::KeepNoteRequest>) -> Reply<wire::Empty> {
+        self.pass(Call::KeepNote, self.trainer.clone().keep_note(request.into_inner())).await
+    }
+
     async fn survey(&self, request: Request<wire::SurveyRequest>) -> Reply<wire::SurveyReply> {
         self.pass(Call::Survey, self.trainer.clone().survey(request.into_inner())).await
     }

@@ -136,7 +136,6 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
         charter,
         chain_json: chain_json.clone(),
         inputs: vec![roster.clone()],
-        draw_note: None,
     };
     trainer.begin(begin.clone()).await.unwrap();
     for data in inputs {

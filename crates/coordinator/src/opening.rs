@@ -1,0 +1,175 @@
+//! The start of a term: each member's trainer takes its seat, and turns the member's files into a table.
+//!
+//! A member that could delay another's reading could choose between that one's old and new files, and so change
+//! certified predictions. So no member waits for another here, and each one's table is pinned in the ledger as
+//! soon as it is stored. Every later term, on any trainer, reads that table and not the files.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use charter::{Contents, Digest, MemberId, Version};
+use cluster::wire;
+use commit::{DrawNote, Ingested, Record};
+use futures::{StreamExt, stream};
+
+use super::{
+    attempt::Attempt,
+    draws,
+    error::RunError,
+    labels::Pinned,
+    trainers::{Client, TrainerQueues},
+};
+
+/// What the members' tables are made for.
+#[derive(Clone, Copy)]
+pub struct Reading<'a> {
+    pub pinned: &'a Pinned,
+    pub epochs: Option<u32>,
+    /// The version whose preprocessing is kept.
+    pub served: Option<&'a Contents>,
+}
+
+/// What a member remembers on the bank's behalf.
+#[derive(Clone)]
+struct Memory {
+    signed: Version,
+    draw_note: Option<DrawNote>,
+}
+
+impl Attempt<'_> {
+    /// Returns each member's table, if the term reads any. The members began to read `head_start` ago.
+    pub async fn open(
+        &self,
+        queues: &mut TrainerQueues,
+        reading: Option<Reading<'_>>,
+        head_start: Duration,
+    ) -> Result<Vec<Ingested>, RunError> {
+        let mut files = Vec::new();
+        if let Some(Reading { pinned, .. }) = reading {
+            self.leader.hub.begin_bank_alone(self.run, pinned).await;
+            let inputs = &pinned.inputs;
+            files.extend([
+                (inputs.roster, pinned.roster.to_bytes()),
+                (inputs.labelled, pinned.labelled.to_bytes()),
+            ]);
+            files.extend(inputs.history.map(|digest| (digest, pinned.training().0.to_bytes())));
+        }
+        let open = async |member, mut trainer| {
+            let memory = self.begin(member, &mut trainer, &files).await?;
+            if let Some(reading) = reading {
+                self.ingest(member, &mut trainer, reading).await?;
+            }
+            Ok(memory)
+        };
+        let memories = self.trainers.seat(queues, reading.map(|_| head_start), open).await?;
+        self.leader.progress.set_resuming(false);
+        self.recall(memories).await;
+        Ok(self.pinned(|run| run.ingested.iter().flatten().copied().collect()))
+    }
+
+    async fn begin(
+        &self,
+        member: MemberId,
+        trainer: &mut Client,
+        inputs: &[(Digest, Bytes)],
+    ) -> Result<Memory, RunError> {
+        let term = self.term.0;
+        let request = wire::BeginRequest {
+            term,
+            run: self.run.0,
+            charter: wire::bytes(self.leader.hub.charter().digest()),
+            chain_json: wire::json(&self.leader.record().chain),
+            inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
+        };
+        let wire::BeginReply { lacking, signed, draw_note } = trainer.begin(request).await?.into_inner();
+        for (_, input) in inputs.iter().filter(|&&(digest, _)| lacking.contains(&wire::bytes(digest))) {
+            let pieces = wire::chunks(input.clone()).map(move |data| wire::SupplyRequest { term, data });
+            let progress = self.leader.progress.clone();
+            let pieces =
+                stream::iter(pieces.collect::<Vec<_>>()).inspect(move |_| progress.note_piece_sent(member));
+            trainer.supply(pieces).await?;
+        }
+        self.leader.progress.end_supply(member);
+        Ok(Memory {
+            signed: Version(signed),
+            draw_note: draws::genuine_note(&self.leader.hub.secret, &draw_note),
+        })
+    }
+
+    async fn ingest(
+        &self,
+        member: MemberId,
+        trainer: &mut Client,
+        Reading { pinned, epochs, served }: Reading<'_>,
+    ) -> Result<(), RunError> {
+        // An earlier try's pin may still be on its way to the ledger.
+        self.leader.settled().await;
+        let (at, inputs) = (member.index(), &pinned.inputs);
+        let known = self.pinned(|run| run.ingested[at]);
+        let request = wire::IngestRequest {
+            term: self.term.0,
+            roster: wire::bytes(inputs.roster),
+            history: inputs.history.map(wire::bytes).unwrap_or_default(),
+            labelled: wire::bytes(inputs.labelled),
+            epochs,
+            preprocessing: served.map(|served| wire::Earlier::new(served.run, served.preprocessing[at])),
+            pinned: known.map(Into::into),
+            accept_change: self.pinned(|run| run.accepted_changes.contains(member)),
+        };
+        let wire::IngestReply { ingested, warning, columns, records } =
+            trainer.ingest(request).await?.into_inner();
+        let ingested = Ingested::try_from(ingested.unwrap_or_default())?;
+        let name = self.leader.hub.charter().name(member).to_owned();
+        self.declare(&name, &columns).await;
+        if let Some(known) = known {
+            return if known == ingested { Ok(()) } else { Err(RunError::DataChanged) };
+        }
+        // A member with no columns takes part without data.
+        let coverage = match columns.is_empty() {
+            true => None,
+            false => self.check_coverage(member, records, pinned.roster.len() as u64).await?,
+        };
+        let pin = move |record: &mut Record| {
+            record.run_mut().ingested[at] = Some(ingested);
+            record.run_mut().warn(&name, &cluster::quote(warning));
+            record.run_mut().warn(&name, &coverage.unwrap_or_default());
+        };
+        self.leader.update(pin).await;
+        Ok(())
+    }
+
+    /// A bank that has lost its history learns here which draws of noisy labels, and which numbers, are spent.
+    async fn recall(&self, memories: Vec<Memory>) {
+        let (mut signed, notes): (Vec<_>, Vec<_>) =
+            memories.into_iter().map(|it| (it.signed, it.draw_note)).unzip();
+        // It takes two members' word, since one could use up every number.
+        signed.sort_unstable();
+        let (spent, notes) = (signed[signed.len() - 2], Vec::from_iter(notes.into_iter().flatten()));
+        let recall = move |record: &mut Record| {
+            record.reconcile_draws(&notes);
+            record.numbered = record.numbered.max(spent);
+        };
+        let before = self.leader.record();
+        let mut after = Record::clone(&before);
+        recall(&mut after);
+        if after.draw != before.draw {
+            tracing::warn!(
+                "the members remember noisy labels that the bank has lost, which now count as spent"
+            );
+        }
+        if after != *before {
+            self.leader.update(recall).await;
+        }
+    }
+
+    /// No member may hear of the noisy labels before this has returned.
+    pub async fn hand_out_draw_note(&self) -> Result<(), RunError> {
+        let Some(note) = &self.leader.record().draw_note else { return Ok(()) };
+        let note = Some(draws::tag_note(&self.leader.hub.secret, note));
+        let request = wire::KeepNoteRequest { term: self.term.0, note };
+        self.trainers
+            .each(async |_, mut trainer| Ok(trainer.keep_note(request.clone()).await?))
+            .await
+            .map(drop)
+    }
+}
