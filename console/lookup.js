@@ -24,7 +24,7 @@ const NAMELESS_ALERTS = {
 };
 const REFUSALS = {
   "unknown customer":
-    "This ID is not on the served version's roster. A new customer counts after the next run.",
+    "This ID is not one of the bank's customers, or has been erased. The bank adds one with an update.",
   "too few members": "A score needs every member but one.",
   overload: "The gateway is full. Try again in a moment.",
   "no version": "Nothing has been published yet.",
@@ -99,6 +99,7 @@ async function answerFor(customer) {
       fact("Bounds", bounds ? range(...bounds) : NOTHING, { id: "bounds" }),
       offer && fact("Offer's risk", percent(offer.risk, 2), { id: "offer-risk" }),
       fact("Version", answer.version ?? NOTHING),
+      fact("Revision", answer.revision ?? NOTHING, { id: "revision" }),
       answer.application_id && fact("Application", answer.application_id, { id: "application-id" }),
       Object.entries(answer.application ?? {}).map(([name, value]) => fact(name, termOf(answer, name, value))),
     ),
@@ -150,7 +151,7 @@ function grounds({ status, action, prediction, could_flip: flippers, missing, al
   return [
     alerts.length > 0 && "An alert was raised.",
     missing.length > 0 &&
-      `${list(missing)} is missing. Its last sealed contribution was used, and may be out of date.`,
+      `${list(missing)} is missing. Its last contribution was used, and may be out of date.`,
     inGrace && "It left so recently that the charter's grace still holds.",
     flippers.length > 0 && `The panels disagree, and any one of these could flip them: ${flippers.join(", ")}.`,
     action !== "refer" && "This action comes from the charter's policy, and is not certified.",

@@ -31,6 +31,7 @@ pub struct Answer {
     /// A digest of the panels, if they came.
     pub panels: u64,
     pub version: u64,
+    pub revision: u64,
     pub status: u8,
     pub prediction: u8,
     pub action: u8,
@@ -54,6 +55,7 @@ pub struct Written<'a> {
     pub customer_id: &'a str,
     pub application_id: Option<&'a str>,
     version: Option<u64>,
+    revision: Option<u64>,
     status: &'a str,
     prediction: Option<&'a str>,
     action: &'a str,
@@ -124,7 +126,8 @@ impl Written<'_> {
     /// The answer, unless it is malformed.
     pub fn compact(&self) -> Option<Answer> {
         let status = STATUSES.iter().position(|status| *status == self.status)? as u8;
-        if (status == REFUSED) != self.reason.is_some() || !self.drivers_add_up() {
+        let names_its_data = self.version.is_some() == self.revision.is_some();
+        if (status == REFUSED) != self.reason.is_some() || !names_its_data || !self.drivers_add_up() {
             return None;
         }
         let of_kind = |kind| self.alerts.iter().filter(move |alert| alert.kind == kind);
@@ -142,6 +145,7 @@ impl Written<'_> {
             offer: self.offer.unwrap_or_default(),
             panels: digest(self.panels()?),
             version: self.version.unwrap_or_default(),
+            revision: self.revision.unwrap_or_default(),
             status,
             prediction: self.prediction.map_or(Some(0), decision)?,
             action: decision(self.action)?,

@@ -41,7 +41,7 @@ pub struct Gap {
 
 impl Decision {
     pub fn new(gateway: u32, customer_id: &str, application_id: Option<&str>, answer: Answer) -> Self {
-        let words: [u64; 8] = bytemuck::cast(Answer { panels: 0, ..answer });
+        let words: [u64; 9] = bytemuck::cast(Answer { panels: 0, ..answer });
         let ids = customer_id.bytes().chain([0]).chain(application_id.unwrap_or_default().bytes());
         Self { question: digest(ids.map(u64::from).chain([gateway.into()])), answer: digest(words) }
     }

@@ -21,6 +21,7 @@ pub fn as_batch(body: &[u8], customers: &[u32]) -> Option<Vec<u8>> {
         json!({
             "customer_id": customer_id(*customer),
             "version": version,
+            "revision": cell("revision", row),
             "status": word("status"),
             "prediction": word("prediction"),
             "action": word("action"),

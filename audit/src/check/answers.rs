@@ -67,7 +67,7 @@ fn against_twin(reply: &Reply, truth: &Truth, findings: &mut Findings) {
         _ => (FullAnswersAreTheTwins, truth.full()),
     };
     let panels = if reply.explained == 1 { expected.panels } else { 0 };
-    let expected = Answer { version: answer.version, panels, ..expected };
+    let expected = Answer { version: answer.version, revision: answer.revision, panels, ..expected };
     findings.hold(promise, answer.is_about(expected), (reply, expected));
 }
 

@@ -208,7 +208,7 @@ fn every_plant_is_caught_by_its_own_check() {
 #[test]
 fn an_answer_about_another_customer_is_garbled() {
     let text = format!(
-        r#"{{"customer_id": "{}", "version": 3, "status": "flagged", "prediction": "approve", "action": "refer",
+        r#"{{"customer_id": "{}", "version": 3, "revision": 0, "status": "flagged", "prediction": "approve", "action": "refer",
         "risk": 0.081, "risk_bounds": [0.052, 0.139], "could_flip": ["telecom"], "missing": [], "alerts": []}}"#,
         customer_id(42)
     );
@@ -222,7 +222,7 @@ fn drivers_that_do_not_add_up_are_garbled() {
     let status_with = |last_driver: f64| {
         let drivers = [1.0, 0.5, 0.0, -0.5, last_driver].map(|log_odds| json!({"log_odds": log_odds}));
         let text = json!({
-            "customer_id": "0", "version": 3, "status": "flagged", "prediction": "decline", "action": "refer",
+            "customer_id": "0", "version": 3, "revision": 0, "status": "flagged", "prediction": "decline", "action": "refer",
             "risk": 0.2, "could_flip": ["bank"], "missing": [], "alerts": [],
             "panels": [{"members": ["bank"], "risk": 0.2}], "base_risk": 0.2, "drivers": drivers,
         });

@@ -22,6 +22,7 @@ OUTPUTS = [
     "alerts",
     "reason",
     "application_id",
+    "revision",
 ]
 CODES = {400: "INVALID_ARGUMENT", 401: "UNAUTHENTICATED", 404: "NOT_FOUND", 413: "INVALID_ARGUMENT"}
 CODES |= {429: "RESOURCE_EXHAUSTED", 503: "UNAVAILABLE"}
@@ -68,6 +69,7 @@ def assert_same(result, answers, outputs=OUTPUTS):
     spelt = {
         **dict.fromkeys(["risk", "offer_risk", "offer_limit"], lambda it: np.nan if it is None else it),
         "risk_bounds": lambda bounds: bounds or [np.nan, np.nan],
+        "revision": int,
         "could_flip": ",".join,
         "missing": ",".join,
         "alerts": lambda alerts: ",".join(":".join(filter(None, [it["member"], it["kind"]])) for it in alerts),
@@ -77,7 +79,7 @@ def assert_same(result, answers, outputs=OUTPUTS):
             [spelt.get(name, lambda text: text or "")(answer.get(name)) for answer in answers]
         )
         np.testing.assert_array_equal(
-            result.as_numpy(name).astype(expected.dtype.kind.replace("f", "d")), expected
+            result.as_numpy(name).astype(expected.dtype.kind.replace("f", "d").replace("i", "q")), expected
         )
 
 

@@ -3,23 +3,23 @@
 //! A version's *bundle* is everything that it takes to answer for any customer: the roster, each
 //! member's sealed embeddings, the alerts and the heads. It lies in the bank's store, and the
 //! manifest that every member signed holds the digest of each part. Gateways keep the bundle in
-//! memory, so scoring an application crosses no network.
+//! memory, so scoring an application crosses no network. They read it through an [`Overlay`], which adds
+//! the changes since it was sealed.
 
 pub mod changes;
 mod excerpt;
+mod overlay;
 mod receipt;
 mod seal;
 mod watch;
 
-use arrayvec::ArrayVec;
-use charter::{
-    Candidate, Charter, CharterError, MAX_MEMBERS, MemberId, Publication, Row, RunId, Unsigned, Version,
-};
+use charter::{Candidate, Charter, CharterError, Publication, RunId, Unsigned, Version};
 use cluster::{cache::Cache, folders, store::StoreError};
 use data::{DataError, Roster};
 use model::{Heads, Layout, WeightsError, alerts::Alerts, scoring::Recipe};
 
 pub use self::{
+    overlay::{Inputs, Overlay, Snapshot},
     receipt::{Proven, Receipt, Unproven},
     seal::{SealedRows, Subject},
 };
@@ -125,17 +125,8 @@ impl Bundle {
         self.publication.version
     }
 
-    /// What this member has sealed for the customer at this row of the roster.
-    pub fn embedding(&self, member: MemberId, row: Row) -> &[u8] {
-        self.members[member.index()].value(row)
-    }
-
-    /// Every member's embedding of one customer, in the charter's order.
-    pub fn embeddings(&self, row: Row) -> ArrayVec<&[u8], MAX_MEMBERS> {
-        self.members.iter().map(|sealed| sealed.value(row)).collect()
-    }
-
-    pub fn alerts(&self, row: Row) -> Alerts {
-        Alerts::from_bytes(self.alerts.value(row).as_chunks().0[0])
+    /// Of one member for one customer. Every member sits on as many panels as any other.
+    fn embedding_bytes(&self) -> usize {
+        self.members[0].shape()[1]
     }
 }

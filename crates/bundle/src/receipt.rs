@@ -2,7 +2,7 @@
 
 use std::io;
 
-use charter::{Charter, CustomerId, Publication, Row, Unsigned};
+use charter::{Charter, CustomerId, Publication, Revision, Row, Unsigned};
 use model::alerts::Alerts;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ pub struct Receipt {
 
 /// What a receipt proves about its customer.
 pub struct Proven<'a> {
+    pub revision: Revision,
     /// One for each member, in the charter's order.
     pub embeddings: Vec<&'a [u8]>,
     pub alerts: Alerts,
@@ -75,6 +76,6 @@ impl Receipt {
 
         let alerts = self.alerts.check(manifest, Subject::Alerts, customer, row);
         let alerts = alerts.and_then(|bytes| bytes.try_into().ok()).ok_or(Unproven::Alerts)?;
-        Ok(Proven { embeddings, alerts: Alerts::from_bytes(alerts) })
+        Ok(Proven { revision: Revision(0), embeddings, alerts: Alerts::from_bytes(alerts) })
     }
 }

@@ -47,6 +47,10 @@ counter! {
     Version
 }
 counter! {
+    /// How many entries of updates the consortium has had. It only rises, also from one version to the next.
+    Revision
+}
+counter! {
     /// One `train`, `refresh` or `rollback`, through however many faults.
     RunId
 }

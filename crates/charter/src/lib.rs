@@ -27,7 +27,7 @@ pub use customer::{CustomerId, CustomerKey, Fingerprint, InvalidId, RosterSalt};
 pub use digest::{Digest, Secret};
 pub use error::CharterError;
 pub use field_values::{FieldMap, FieldValues};
-pub use ids::{Role, Row, RunId, Step, Term, Version};
+pub use ids::{Revision, Role, Row, RunId, Step, Term, Version};
 pub use input::Input;
 pub use label_privacy::LabelPrivacy;
 pub use manifest::{

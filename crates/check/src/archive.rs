@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result};
-use bundle::Bundle;
+use bundle::{Bundle, Inputs, Overlay, Snapshot};
 use charter::{Charter, CustomerId, FieldValues, Panel, Publication, Version};
 use client::{Alert, AlertKind};
 use cluster::{cache::Cache, config::OperatorConfig, store::Store};
@@ -19,7 +19,7 @@ pub struct Archive {
 
 /// What one version holds about its customers.
 pub struct Reference {
-    bundle: Bundle,
+    snapshot: Arc<Snapshot>,
     pub charter: Charter,
     /// The bench is last.
     pub panels: Vec<Panel>,
@@ -28,14 +28,15 @@ pub struct Reference {
 impl Reference {
     /// One for each panel, if the customer is on the roster.
     pub fn risks(&self, customer: CustomerId, application: FieldValues) -> Option<Vec<f32>> {
-        Some(self.bundle.heads.risks(&self.embeddings(customer)?, application.of(&self.charter), 1))
+        let inputs = self.inputs(customer)?;
+        Some(self.snapshot.bundle.heads.risks(&inputs.embeddings(), application.of(&self.charter), 1))
     }
 
     /// The alerts that were published with the version, and those that the application draws, in the order in which an answer lists them.
     pub fn alerts(&self, customer: CustomerId, application: FieldValues) -> Vec<Alert> {
-        let Some(row) = self.bundle.roster.row(customer) else { return Vec::new() };
+        let Some(inputs) = self.inputs(customer) else { return Vec::new() };
         let Alerts { replay, anomaly, no_record, withdrawn, incomplete, out_of_range } =
-            self.bundle.heads.alerts_with(self.bundle.alerts(row), application.of(&self.charter));
+            self.snapshot.bundle.heads.alerts_with(inputs.alerts, application.of(&self.charter));
         let named = |(kind, members)| {
             self.charter.names(members).into_iter().map(move |member| Alert::at(&member, kind))
         };
@@ -53,11 +54,12 @@ impl Reference {
 
     /// How the members and the fields drove this customer's `risk`.
     pub fn drivers(&self, customer: CustomerId, application: FieldValues, risk: f64) -> Option<Drivers> {
-        Some(self.bundle.heads.drivers(&self.embeddings(customer)?, application.of(&self.charter), risk))
+        let inputs = self.inputs(customer)?;
+        Some(self.snapshot.bundle.heads.drivers(&inputs.embeddings(), application.of(&self.charter), risk))
     }
 
-    fn embeddings(&self, customer: CustomerId) -> Option<Vec<&[u8]>> {
-        Some(self.bundle.embeddings(self.bundle.roster.row(customer)?).to_vec())
+    fn inputs(&self, customer: CustomerId) -> Option<Inputs> {
+        Some(self.snapshot.inputs(self.snapshot.row(customer)?))
     }
 }
 
@@ -99,7 +101,7 @@ impl Archive {
         Ok(Arc::new(Reference {
             charter: bundle.charter.clone(),
             panels: bundle.layout.panels().to_vec(),
-            bundle,
+            snapshot: Overlay::new(bundle.into()).snapshot().clone(),
         }))
     }
 }

@@ -171,6 +171,7 @@ impl<'a> Scored<'a> {
             field_drivers,
             discounted: self.discounted().filter(|_| explain).map(|member| charter.name(member).into()),
             version: recorded.version,
+            revision: recorded.revision,
             missing: charter.names(missing),
             alerts,
             status,

@@ -15,6 +15,8 @@ pub struct Answer {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub application: Option<Fields>,
     pub version: Option<u64>,
+    /// The answer reflects the members' updates up to this one.
+    pub revision: Option<u64>,
     pub status: Status,
     pub prediction: Option<Prediction>,
     pub action: Action,

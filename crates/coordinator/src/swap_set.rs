@@ -1,6 +1,6 @@
 //! Trying a candidate on the applications in the recent decision log.
 
-use bundle::{Bundle, BundleError};
+use bundle::{Bundle, BundleError, Overlay};
 use charter::{Candidate, FieldValues, MemberSet};
 use cluster::blocking;
 use control::clock;
@@ -47,12 +47,13 @@ impl Attempt<'_> {
 
 /// What a gateway would do if every member were present. It refers a customer whom it does not know.
 async fn actions(bundle: Bundle, applications: Vec<Application>) -> Vec<Action> {
+    let sealed = Overlay::new(bundle.into()).snapshot().clone();
     let action = move |Application { customer, fields }: Application| {
-        let row = bundle.roster.row(customer)?;
+        let (bundle, inputs) = (&sealed.bundle, sealed.inputs(sealed.row(customer)?));
         let value_of = |name: &str| fields.iter().find(|(given, _)| given == name).map(|&(_, value)| value);
         let values = FieldValues::new(&bundle.charter, value_of);
         let fields = values.of(&bundle.charter);
-        let (embeddings, alerts) = (&bundle.embeddings(row), bundle.alerts(row));
+        let (embeddings, alerts) = (&inputs.embeddings(), inputs.alerts);
         let case = Case { embeddings, alerts, fields, missing: MemberSet::EMPTY, recently_present: false };
         Some(bundle.recipe.apply(&bundle.heads, &case, false)?.advice.action)
     };

@@ -13,7 +13,7 @@ use arrow_array::{
 };
 use arrow_schema::{ArrowError, DataType, Field};
 use arrow_select::filter::filter_record_batch;
-use charter::{MemberSet, Version};
+use charter::{MemberSet, Revision, Version};
 use cluster::config::OPERATOR_TOKEN;
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
@@ -72,6 +72,8 @@ pub struct Decision<'a> {
     /// The values that the answer was made from: each member's, in the charter's order. A refusal has none.
     #[serde(default, borrow, with = "serde_bytes")]
     pub contributions: &'a [u8],
+    #[serde(default)]
+    pub revision: Revision,
 }
 
 /// Consecutive decisions of one stream, with the time of each.
@@ -100,6 +102,7 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
     let times = TimestampMicrosecondArray::from(rows.unix_us.clone()).with_timezone("+00:00");
     let sequence = UInt64Array::from_iter_values(rows.first..rows.first + decisions.len() as u64);
     let versions = UInt64Array::from_iter_values(decisions.iter().map(|decision| decision.version.0));
+    let revisions = UInt64Array::from_iter_values(decisions.iter().map(|decision| decision.revision.0));
     let risks =
         column(decisions, Float64Builder::new(), |risks, decision| risks.append_option(decision.risk));
     let bounds = column(decisions, ListBuilder::new(Float64Builder::new()), |bounds, decision| {
@@ -152,6 +155,7 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         (CUSTOMER_ID, words(|decision| Some(decision.customer_id)), required),
         (APPLICATION, Arc::new(applications.finish()), nullable),
         ("version", Arc::new(versions), required),
+        ("revision", Arc::new(revisions), required),
         ("status", words(|decision| Some(decision.status)), required),
         ("prediction", words(|decision| decision.prediction), nullable),
         ("action", words(|decision| Some(decision.action)), required),

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use charter::{Digest, MemberId, MemberSet, Version};
+use charter::{Digest, MemberId, MemberSet, Revision, Version};
 use chrono::DateTime;
 use cluster::store::{Store, StoreConfig};
 use decisions::{
@@ -114,6 +114,7 @@ fn decision(customer_id: &str) -> Decision<'_> {
         application_id: None,
         customer_id,
         version: Version(1),
+        revision: Revision(0),
         status: "certified",
         prediction: Some("approve"),
         action: "approve",

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
-use bundle::{Bundle, Receipt};
-use charter::{Charter, CustomerId, FieldMap, FieldValues, MemberId, MemberSet, Version};
+use bundle::{Receipt, Snapshot};
+use charter::{Charter, CustomerId, FieldMap, FieldValues, MemberId, MemberSet, Revision, Version};
 use decisions::Decision;
 use model::{
     Layout,
@@ -27,13 +27,13 @@ pub struct Answer {
     /// What the request said of the version's application fields.
     pub application: FieldValues,
     /// Absent if the application was refused before it had one.
-    pub version: Option<Arc<Bundle>>,
+    pub version: Option<Arc<Snapshot>>,
     pub verdict: Result<Verdict, Refusal>,
     /// Present unless the application was refused.
     pub advice: Option<Advice>,
     pub missing: MemberSet,
     pub alerts: Alerts,
-    /// What the members sealed for this customer, side by side. It goes to the log, and not to the client.
+    /// What the members contributed for this customer, side by side. It goes to the log, and not to the client.
     pub contributions: Vec<u8>,
     /// Present if the client asked.
     pub explanation: Option<Box<Explanation>>,
@@ -44,6 +44,7 @@ pub struct Answer {
 #[derive(Clone, Copy)]
 pub struct Terms<'a> {
     pub version: Version,
+    pub revision: Revision,
     pub charter: &'a Charter,
     pub layout: &'a Layout,
 }
@@ -163,8 +164,10 @@ impl Answer {
             (Mark::Anomaly, _) => self.alerts.anomaly,
             (Mark::NoRecord, _) => self.alerts.withdrawn,
             (Mark::CouldFlip, _) => could_flip,
-            (Mark::Dissent, Some(version)) if could_flip.len() + 1 == version.charter.members.len() => {
-                could_flip.iter().fold(version.charter.everyone(), MemberSet::without)
+            (Mark::Dissent, Some(version))
+                if could_flip.len() + 1 == version.bundle.charter.members.len() =>
+            {
+                could_flip.iter().fold(version.bundle.charter.everyone(), MemberSet::without)
             }
             (Mark::Dissent, _) => MemberSet::EMPTY,
         }
@@ -185,12 +188,13 @@ impl Answer {
 
     /// What the decision log keeps of an answer that has a version.
     pub fn decision<'a>(&'a self, token: &'a str) -> Option<Decision<'a>> {
-        let verdict = self.verdict.ok();
+        let (verdict, Terms { version, revision, charter, .. }) = (self.verdict.ok(), self.terms()?);
         Some(Decision {
             token,
             application_id: self.application_id.as_deref(),
             customer_id: self.customer.as_str(),
-            version: self.version.as_ref()?.publication.version,
+            version,
+            revision,
             status: self.status().name(),
             prediction: self.prediction(),
             action: self.action().name(),
@@ -204,7 +208,7 @@ impl Answer {
             reason: self.verdict.err().map(Refusal::reason),
             offer: self.offer().map(|offer| [offer.risk, offer.limit]),
             within_grace: self.is_within_grace(),
-            application: self.application.named(&self.version.as_ref()?.charter).collect(),
+            application: self.application.named(charter).collect(),
             incomplete: self.alerts.incomplete,
             out_of_range: self.alerts.out_of_range,
             withdrawn: self.alerts.withdrawn,
@@ -221,12 +225,19 @@ impl Answer {
 
     /// A refusal gets none. It may take a second, so keep it off the threads that serve.
     pub fn add_receipt(&mut self) -> io::Result<()> {
-        if let (Some(bundle), Ok(_)) = (&self.version, self.verdict)
-            && let Some(row) = bundle.roster.row(self.customer)
+        if let (Some(snapshot), Ok(_)) = (&self.version, self.verdict)
+            && let Some(row) = snapshot.row(self.customer)
         {
-            self.receipt = Some(Box::new(bundle.receipt(row)?));
+            self.receipt = Some(Box::new(snapshot.bundle.receipt(row)?));
         }
         Ok(())
+    }
+
+    /// Absent if the application was refused before it had a version.
+    pub fn terms(&self) -> Option<Terms<'_>> {
+        let Snapshot { bundle, revision, .. } = self.version.as_deref()?;
+        let (charter, layout) = (&bundle.charter, &bundle.layout);
+        Some(Terms { version: bundle.version(), revision: *revision, charter, layout })
     }
 
     pub fn under<'a>(&'a self, terms: Option<Terms<'a>>) -> impl Serialize {
@@ -261,6 +272,7 @@ impl Answer {
             application_id: self.application_id.as_deref(),
             application: with_fields.map(|charter| self.application.as_map(charter)),
             version: terms.map(|terms| terms.version.0),
+            revision: terms.map(|terms| terms.revision.0),
             status: self.status().name(),
             prediction: self.prediction(),
             action: self.action().name(),
@@ -284,12 +296,7 @@ impl Answer {
 
 impl Serialize for Answer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let terms = self.version.as_ref().map(|loaded| Terms {
-            version: loaded.publication.version,
-            charter: &loaded.charter,
-            layout: &loaded.layout,
-        });
-        self.under(terms).serialize(serializer)
+        self.under(self.terms()).serialize(serializer)
     }
 }
 
@@ -310,6 +317,9 @@ pub struct AnswerJson<'a> {
     /// It never falls. Only a refusal can lack one.
     #[schemars(range(min = 1))]
     version: Option<u64>,
+    /// The answer reflects the members' updates up to this one. A gateway may lag behind another, so a
+    /// later answer can have a lower revision. It is null when the version is.
+    revision: Option<u64>,
     #[schemars(extend("enum" = Status::ALL.map(Status::name)))]
     status: &'a str,
     #[schemars(extend("enum" = ["approve", "decline", null]))]

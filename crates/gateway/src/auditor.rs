@@ -1,7 +1,7 @@
 //! Working an answer out again from its receipt or from its record in the log.
 
 use bundle::{Proven, Receipt, Unproven};
-use charter::{Charter, CustomerId, Digest, FieldValues, Version};
+use charter::{Charter, CustomerId, Digest, FieldValues, Revision, Version};
 use model::{
     Heads, Layout, WeightsError,
     alerts::Alerts,
@@ -54,7 +54,7 @@ impl Auditor {
     /// the record of that.
     pub fn verify(&self, mut stated: Map<String, Value>) -> Result<(), Forgery> {
         let receipt = Receipt::deserialize(stated.remove("receipt").unwrap_or_default())?;
-        let Proven { embeddings, alerts } = receipt.verify(&self.charter, customer(&stated)?)?;
+        let Proven { revision, embeddings, alerts } = receipt.verify(&self.charter, customer(&stated)?)?;
         let (publication, manifest) = (&receipt.publication, &receipt.publication.manifest);
         if manifest.contents.charter != self.charter.digest() {
             return Err(Forgery::OtherCharter(manifest.contents.charter));
@@ -62,7 +62,7 @@ impl Auditor {
         if publication.heads.digest != self.heads_digest {
             return Err(Forgery::OtherHeads(publication.version));
         }
-        let due = self.recompute(publication.version, &stated, &embeddings, alerts)?;
+        let due = self.recompute((publication.version, revision), &stated, &embeddings, alerts)?;
         compare(due.keys().chain(stated.keys()).map(String::as_str), &stated, &due)
     }
 
@@ -92,7 +92,8 @@ impl Auditor {
             withdrawn: named("no_record"),
             ..Alerts::default()
         };
-        let due = self.recompute(version, record, &embeddings, alerts)?;
+        let revision = Revision::deserialize(record.get("revision").unwrap_or(&Value::Null))?;
+        let due = self.recompute((version, revision), record, &embeddings, alerts)?;
         let outcome =
             ["status", "prediction", "action", "risk", "risk_bounds", "offer", "could_flip", "alerts"];
         compare(outcome, record, &due)?;
@@ -101,7 +102,7 @@ impl Auditor {
 
     fn recompute(
         &self,
-        version: Version,
+        (version, revision): (Version, Revision),
         stated: &Map<String, Value>,
         embeddings: &[&[u8]],
         alerts: Alerts,
@@ -121,7 +122,7 @@ impl Auditor {
             Recipe::of(&self.charter).apply(&self.heads, &case, true).ok_or(Forgery::TooFewMembers)?;
         let answer =
             Answer { application_id, application, missing, ..Answer::ruled(customer(stated)?, Some(ruling)) };
-        let terms = Terms { version, charter: &self.charter, layout: &self.layout };
+        let terms = Terms { version, revision, charter: &self.charter, layout: &self.layout };
         Ok(Map::deserialize(serde_json::to_value(answer.under(Some(terms)))?)?)
     }
 }

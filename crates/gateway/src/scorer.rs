@@ -1,9 +1,9 @@
 //! From customers to their answers: pin a version, see who is present, look each customer up in the
-//! bundle, and follow [`model::scoring`]'s recipe. All of it happens in this process's memory.
+//! snapshot, and follow [`model::scoring`]'s recipe. All of it happens in this process's memory.
 
 use std::sync::Arc;
 
-use bundle::Bundle;
+use bundle::Snapshot;
 use charter::{Charter, CustomerId, FieldValues, MemberSet};
 use model::scoring::Case;
 
@@ -12,9 +12,9 @@ use crate::{
     versions::{Served, Versions},
 };
 
-/// One version, and who was missing for it at one moment. All the answers of a call come from one.
+/// One version at one revision, and who was missing for it at one moment. All the answers of a call come from one.
 pub struct Scorer {
-    bundle: Arc<Bundle>,
+    snapshot: Arc<Snapshot>,
     missing: MemberSet,
     /// Whether whoever is missing was present within the charter's grace.
     recently_present: bool,
@@ -23,26 +23,29 @@ pub struct Scorer {
 impl Scorer {
     /// For a request that has already arrived.
     pub async fn pin(versions: &Versions) -> Result<Self, Refusal> {
-        let Served { bundle, presence } = versions.pin().await?;
+        let Served { snapshot, presence } = versions.pin().await?;
         let absence = presence.roll_call(versions.patience).await?;
-        let recently_present = absence.longest < bundle.charter.policy.absence_grace();
-        Ok(Self { bundle, missing: absence.missing, recently_present })
+        let recently_present = absence.longest < snapshot.bundle.charter.policy.absence_grace();
+        Ok(Self { snapshot, missing: absence.missing, recently_present })
     }
 
     pub fn charter(&self) -> &Charter {
-        &self.bundle.charter
+        &self.snapshot.bundle.charter
     }
 
     pub fn score(&self, customer: CustomerId, application: FieldValues, explain: bool) -> Answer {
-        let Self { ref bundle, missing, recently_present } = *self;
-        let version = Some(bundle.clone());
-        let Some(row) = bundle.roster.row(customer) else {
+        let Self { ref snapshot, missing, recently_present } = *self;
+        let (bundle, version) = (&snapshot.bundle, Some(snapshot.clone()));
+        let Some(row) = snapshot.row(customer) else {
             return Answer { version, application, ..Answer::refused(customer, Refusal::UnknownCustomer) };
         };
-        let (embeddings, fields) = (&bundle.embeddings(row), application.of(&bundle.charter));
-        let case = Case { embeddings, alerts: bundle.alerts(row), fields, missing, recently_present };
-        let ruling = bundle.recipe.apply(&bundle.heads, &case, explain);
-        let contributions = if ruling.is_some() { embeddings.concat() } else { Vec::new() };
+        let (inputs, fields) = (snapshot.inputs(row), application.of(&bundle.charter));
+        let ruling = {
+            let (embeddings, alerts) = (&inputs.embeddings(), inputs.alerts);
+            let case = Case { embeddings, alerts, fields, missing, recently_present };
+            bundle.recipe.apply(&bundle.heads, &case, explain)
+        };
+        let contributions = if ruling.is_some() { inputs.contributions } else { Vec::new() };
         Answer { version, application, missing, contributions, ..Answer::ruled(customer, ruling) }
     }
 }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use bundle::Bundle;
+use bundle::{Bundle, Overlay, Snapshot};
 use charter::{MemberSet, Publication, Version};
 use cluster::{Node, cache::Cache, ledger::Ledger, metrics::Reading, store::StoreError, wire};
 use commit::{
@@ -56,7 +56,7 @@ pub struct Versions {
 /// A version that is loaded, and who stands by it.
 #[derive(Clone)]
 pub struct Served {
-    pub bundle: Arc<Bundle>,
+    pub snapshot: Arc<Snapshot>,
     pub presence: Arc<Presence>,
 }
 
@@ -321,7 +321,7 @@ impl Versions {
             }
         };
         timeout(limits::FIRST_PING_TIMEOUT, wait_until(&|missing| missing.is_empty())).await.ok();
-        let served = Served { bundle, presence: presence.clone() };
+        let served = Served { snapshot: Overlay::new(bundle).snapshot().clone(), presence: presence.clone() };
         self.known.send_modify(|known| drop(known.loaded.insert(version, served)));
         // A member that has poisoned the served version must not keep it served by staying away.
         let bank = self.node.charter.bank();

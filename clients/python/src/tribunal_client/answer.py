@@ -14,7 +14,7 @@ class Alert:
     """
 
     member: str | None
-    kind: Literal[ "replay", "anomaly", "no_record", "incomplete"]
+    kind: Literal["replay", "anomaly", "no_record", "incomplete"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +43,8 @@ class Answer:
 
     customer_id: str
     version: int | None
+    revision: int | None
+    """The answer reflects the members' updates up to this one."""
     status: Literal["certified", "flagged", "degraded", "refused"]
     prediction: Literal["approve", "decline"] | None
     action: Literal["approve", "approve_limited", "decline", "refer"]
@@ -79,6 +81,7 @@ class Answer:
             field_drivers={each["field"]: each["log_odds"] for each in answer.get("field_drivers", ())},
             discounted=answer.get("discounted"),
             version=answer["version"],
+            revision=answer["revision"],
             status=answer["status"],
             prediction=answer["prediction"],
             action=answer["action"],

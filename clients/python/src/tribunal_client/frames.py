@@ -39,6 +39,7 @@ def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame
         "customer_id": column("customer_id", "string"),
         "application_id": column("application_id", "string"),
         "version": column("version", "UInt64"),
+        "revision": column("revision", "UInt64"),
         "status": column("status", "string"),
         "prediction": column("prediction", "string"),
         "action": column("action", "string"),

@@ -108,7 +108,7 @@ impl Observer {
             promptly(operator.record()),
             versions.pin(),
         );
-        let (charter, served) = (&node.charter, served.ok().map(|served| served.bundle));
+        let (charter, served) = (&node.charter, served.ok().map(|served| served.snapshot.bundle.clone()));
         let mut nodes = self.roll.nodes(charter, members);
         nodes.extend(servers.into_iter().map(|(url, answered)| NodeHealth {
             name: url,

@@ -60,7 +60,8 @@ impl fmt::Display for InWords<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Answer { customer_id, status, action, could_flip, missing, alerts, .. } = self.0;
         let [risk, base] = [self.0.risk, self.0.base_risk].map(|risk| 100.0 * risk.unwrap_or_default());
-        writeln!(f, "customer {customer_id}, version {}: {action} ({status})", self.0.version.unwrap_or(0))?;
+        let [version, revision] = [self.0.version, self.0.revision].map(Option::unwrap_or_default);
+        writeln!(f, "customer {customer_id}, version {version}, revision {revision}: {action} ({status})")?;
         writeln!(f, "risk {risk:.1}%, from a typical customer's {base:.1}%")?;
         if let Some(offer) = self.0.offer {
             let [risk, limit] = [offer.risk, offer.limit].map(|share| 100.0 * share);

@@ -86,7 +86,7 @@ impl Model {
         if self.name != NAME {
             return Err(Failure::NoSuchModel);
         }
-        let bundle = edge.versions.pin().await.map_err(Failure::Refused)?.bundle;
+        let bundle = edge.versions.pin().await.map_err(Failure::Refused)?.snapshot.bundle.clone();
         self.accept(bundle.version()).map(|_| bundle)
     }
 
@@ -118,7 +118,7 @@ impl Call {
         let answers = edge.score(applications, visit).await?;
         // A roll-out may have come between. All of a call's answers are from one version.
         let version = match answers.first().map(|answer| (&answer.version, answer.verdict)) {
-            Some((Some(loaded), _)) => model.accept(loaded.publication.version)?,
+            Some((Some(snapshot), _)) => model.accept(snapshot.bundle.version())?,
             Some((None, Err(refusal))) => return Err(Failure::Refused(refusal)),
             _ => resolved,
         };

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// A tensor has no nulls or lists. Null is the empty string or NaN, and a list is joined with commas.
-pub const ALL: [Output; 12] = [
+pub const ALL: [Output; 13] = [
     Output::text("status", |answer| answer.status().name().into()),
     Output::text("prediction", |answer| answer.prediction().unwrap_or_default().into()),
     Output::text("action", |answer| answer.action().name().into()),
@@ -24,6 +24,7 @@ pub const ALL: [Output; 12] = [
     Output::text("alerts", alerts),
     Output::text("reason", |answer| answer.verdict.err().map_or("", Refusal::reason).into()),
     Output::text("application_id", |answer| answer.application_id.clone().unwrap_or_default()),
+    Output { name: "revision", field: Field::Count(|answer| Some(answer.terms()?.revision.0)) },
 ];
 
 #[derive(Clone, Copy)]
@@ -36,6 +37,7 @@ pub struct Output {
 enum Field {
     Text(fn(&Answer) -> String),
     Number(fn(&Answer) -> Option<f64>),
+    Count(fn(&Answer) -> Option<u64>),
     Pair(fn(&Answer) -> Option<[f64; 2]>),
 }
 
@@ -43,7 +45,7 @@ enum Field {
 #[schemars(rename = "TensorMetadata")]
 pub struct Metadata {
     pub name: String,
-    #[schemars(extend("enum" = ["BYTES", "FP64"]))]
+    #[schemars(extend("enum" = ["BYTES", "FP64", "UINT64"]))]
     pub datatype: &'static str,
     /// In metadata, -1 stands for any number of rows.
     #[schemars(inner(range(min = -1)))]
@@ -61,6 +63,7 @@ pub struct Tensor {
 pub enum Elements {
     Texts(Vec<String>),
     Numbers(#[schemars(with = "Vec<Option<f64>>")] Vec<f64>),
+    Counts(Vec<u64>),
 }
 
 /// The model's inputs and outputs, where -1 stands for any number of rows. The protocol cannot
@@ -98,6 +101,7 @@ impl Output {
         let (datatype, shape) = match self.field {
             Field::Text(_) => ("BYTES", vec![rows]),
             Field::Number(_) => ("FP64", vec![rows]),
+            Field::Count(_) => ("UINT64", vec![rows]),
             Field::Pair(_) => ("FP64", vec![rows, 2]),
         };
         Metadata { name: self.name.into(), datatype, shape }
@@ -110,6 +114,7 @@ impl Output {
             Field::Number(number) => {
                 Elements::Numbers(rows.map(|answer| number(answer).unwrap_or(f64::NAN)).collect())
             }
+            Field::Count(count) => Elements::Counts(rows.map(|it| count(it).unwrap_or_default()).collect()),
             Field::Pair(pair) => {
                 Elements::Numbers(rows.flat_map(|answer| pair(answer).unwrap_or([f64::NAN; 2])).collect())
             }
@@ -123,6 +128,7 @@ impl Elements {
     pub fn raw(&self) -> Vec<u8> {
         match self {
             Self::Numbers(numbers) => numbers.iter().flat_map(|number| number.to_le_bytes()).collect(),
+            Self::Counts(counts) => counts.iter().flat_map(|count| count.to_le_bytes()).collect(),
             Self::Texts(texts) => texts
                 .iter()
                 .flat_map(|text| (text.len() as u32).to_le_bytes().into_iter().chain(text.bytes()))
@@ -132,12 +138,12 @@ impl Elements {
 }
 
 fn names(answer: &Answer, members: MemberSet) -> Vec<String> {
-    answer.version.as_ref().map(|version| version.charter.names(members)).unwrap_or_default()
+    answer.terms().map(|terms| terms.charter.names(members)).unwrap_or_default()
 }
 
 fn alerts(answer: &Answer) -> String {
-    let spell = |(kind, member): (&str, _)| match answer.version.as_ref().zip(member) {
-        Some((version, member)) => format!("{}:{kind}", version.charter.name(member)),
+    let spell = |(kind, member): (&str, _)| match answer.terms().zip(member) {
+        Some((terms, member)) => format!("{}:{kind}", terms.charter.name(member)),
         None => kind.to_owned(),
     };
     answer.each_alert().map(spell).collect::<Vec<_>>().join(",")
