@@ -27,7 +27,11 @@ def patient(cluster, **options):
 
 def connections(url):
     """The sockets that this process has open to a gateway."""
-    own = {path.resolve().name for path in Path("/proc/self/fd").iterdir()}
+    own = set()
+    for path in Path("/proc/self/fd").iterdir():
+        # Another thread may close a file between the listing and the look.
+        with contextlib.suppress(FileNotFoundError):
+            own.add(path.readlink().name)
     sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
     port = f":{urllib3.util.parse_url(url).port:04X}"
     return {row[9] for row in sockets if row[2].endswith(port) and f"socket:[{row[9]}]" in own}
