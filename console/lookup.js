@@ -84,7 +84,7 @@ async function answerFor(customer) {
   if (!customer || new TextEncoder().encode(customer).length > MAX_ID_BYTES) {
     return notice("warn", "That is not a customer ID.", `An ID has from 1 to ${MAX_ID_BYTES} bytes.`);
   }
-  const [answer, { served, members }] = await Promise.all([
+  const [answer, { served }] = await Promise.all([
     api.score(customer, byId("application").value.trim(), typedFields(), mayExplain),
     api.overview(),
   ]);
@@ -112,7 +112,7 @@ async function answerFor(customer) {
         `Bad news from ${answer.discounted} was discounted.`,
         `Taken at its word, the risk is ${percent(answer.panels.at(-1).risk)}. Every panel without it approves.`,
       ),
-    status !== "refused" && explanation(answer, served, members),
+    status !== "refused" && explanation(answer, served),
   ];
 }
 
@@ -122,13 +122,13 @@ function termOf(answer, name, value) {
   return driver ? `${value} (odds ×${Math.exp(driver.log_odds).toFixed(2)})` : String(value);
 }
 
-function explanation(answer, served, members) {
+function explanation(answer, served) {
   if (!answer.panels)
     return empty("This token lacks the ", code("explain"), " permission, so the panels are not shown.");
   // The cut-off belongs to a version, and another's could put a panel on the wrong side.
   if (served?.version !== answer.version)
     return empty("The version has just changed. Score again to see the panels.");
-  return [drawPanels(answer, members, served.cutoff), drawMembers(answer, members)];
+  return [drawPanels(answer, served.members, served.cutoff), drawMembers(answer, served.members)];
 }
 
 /** The action comes first, since it is what a lender may rely on. Only a certified prediction is mentioned. */

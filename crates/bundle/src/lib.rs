@@ -55,22 +55,27 @@ pub enum BundleError {
     Heads(#[from] WeightsError),
     #[error("the version's charter cannot be read: {0}")]
     Charter(#[from] CharterError),
-    #[error("version {0} has other members than this node's charter")]
-    OtherMembers(Version),
     #[error("the {0} do not fit the roster")]
     Misshapen(&'static str),
 }
 
 impl Bundle {
-    /// Checks the manifest against the signatures of the members of `trusted`, and every part against
-    /// the manifest. The parts are then held in memory, where no later damage to a disk can reach them.
+    /// Checks the manifest against its own charter's members, and every part against the manifest. That charter
+    /// must be one that `trusted` has replaced, or else have the same members. The parts are then held in memory,
+    /// where no later damage to a disk can reach them.
     pub async fn load(
         cache: &Cache,
         trusted: &Charter,
         publication: Publication,
     ) -> Result<Self, BundleError> {
-        publication.verify(trusted)?;
-        Self::load_parts(cache, trusted, publication).await
+        let contents = &publication.manifest.contents;
+        if !trusted.descends_from(contents.charter) {
+            publication.verify(trusted)?;
+        }
+        let text = cache.load_resident(&folder(contents.run), contents.charter).await?;
+        let charter = Charter::from_toml(&String::from_utf8_lossy(&text))?;
+        publication.verify(&charter)?;
+        Self::load_parts(cache, charter, publication).await
     }
 
     /// For the coordinator to try out what it has just made. Nobody has signed it, and it has no number.
@@ -80,23 +85,21 @@ impl Bundle {
         candidate: Candidate,
     ) -> Result<Self, BundleError> {
         let Candidate { manifest, heads } = candidate;
-        Self::load_parts(cache, charter, Publication { manifest, heads, ..Publication::default() }).await
+        Self::load_parts(cache, charter.clone(), Publication { manifest, heads, ..Publication::default() })
+            .await
     }
 
     async fn load_parts(
         cache: &Cache,
-        trusted: &Charter,
+        charter: Charter,
         publication: Publication,
     ) -> Result<Self, BundleError> {
         let (manifest, contents) = (&publication.manifest, &publication.manifest.contents);
         let folder = folder(contents.run);
         let load = |digest| cache.load_resident(&folder, digest);
 
-        let charter = Charter::from_toml(&String::from_utf8_lossy(&load(contents.charter).await?))?;
-        if charter.names(charter.everyone()) != trusted.names(trusted.everyone())
-            || manifest.seals.len() != charter.members.len()
-        {
-            return Err(BundleError::OtherMembers(publication.version));
+        if manifest.seals.len() != charter.members.len() {
+            return Err(BundleError::Misshapen("seals"));
         }
         let layout = Layout::of(&charter);
         let heads = Heads::from_bytes(&layout, &load(publication.heads.digest).await?)?;

@@ -1,6 +1,94 @@
-use crate::{Charter, CharterError};
+//! How one charter follows another.
+//!
+//! A charter needs the signature of each of its own members, and must keep all but at most one of the members
+//! before it. So it takes all the others to expel a member, and everyone to admit one.
+
+use crate::{Charter, CharterError, Digest, MIN_MEMBERS, Member, MemberId, Publication};
+
+/// What a successor is to change.
+#[derive(Clone, Debug, Default)]
+pub struct Amendment {
+    /// Lines of TOML, as for [`Charter::amended`].
+    pub terms: Vec<String>,
+    /// New cards of present members.
+    pub cards: Vec<Member>,
+    pub expel: Option<String>,
+    pub admit: Option<Member>,
+}
 
 impl Charter {
+    pub fn successor(&self, amendment: &Amendment) -> Result<Self, CharterError> {
+        let mut next = Self { amends: self.lineage(), ..self.clone() };
+        for card in &amendment.cards {
+            next.members[self.member_named(&card.name)?.index()] = card.clone();
+        }
+        if let Some(name) = &amendment.expel {
+            next.members.remove(self.member_named(name)?.index());
+        }
+        if let Some(card) = &amendment.admit {
+            if self.member(&card.name).is_some() {
+                return Err(CharterError::AlreadyMember(card.name.clone()));
+            }
+            next.members.push(card.clone());
+        }
+        // The first check gives the better error, and the second covers the terms.
+        next.may_succeed(self)?;
+        let next = next.amended(&amendment.terms)?;
+        next.may_succeed(self).map(|()| next)
+    }
+
+    /// Whether this names `former` as its predecessor, and changes no more than an amendment may.
+    pub fn may_succeed(&self, former: &Self) -> Result<(), CharterError> {
+        if self.amends != former.lineage() {
+            return Err(CharterError::Unrelated(former.digest()));
+        }
+        if self.label_holder != former.label_holder || self.member(&former.label_holder).is_none() {
+            return Err(CharterError::LabelHolder(former.label_holder.clone()));
+        }
+        let is_kept = |it: &&Member| {
+            self.members.iter().any(|own| (&own.name, &own.public_key) == (&it.name, &it.public_key))
+        };
+        let unseated = former.members.iter().filter(|it| !is_kept(it)).map(|it| it.name.as_str());
+        self.may_unseat(unseated.collect(), former.members.len())
+    }
+
+    /// Whether the version after `served` may be made under this charter. Its signatures show whose keys
+    /// were in force, so the charters in between are not needed.
+    pub fn may_follow(&self, served: &Publication) -> Result<(), CharterError> {
+        let contents = &served.manifest.contents;
+        if !served.has_members_of(self) && !self.descends_from(contents.charter) {
+            return Err(CharterError::Unrelated(contents.charter));
+        }
+        let unseated = contents.members.iter().zip(served.places_in(self)).filter(|(_, it)| it.is_none());
+        self.may_unseat(unseated.map(|(name, _)| name.as_str()).collect(), contents.members.len())
+    }
+
+    /// A member is unseated if it is left out, or listed with another key.
+    fn may_unseat(&self, unseated: Vec<&str>, out_of: usize) -> Result<(), CharterError> {
+        match unseated[..] {
+            [_, _, ..] => Err(CharterError::TooMany(unseated.join(" and "))),
+            [name] if self.member(name).is_none() && out_of <= MIN_MEMBERS => {
+                Err(CharterError::TooFew(name.into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the digest is of this charter, or of one that it has replaced.
+    pub fn descends_from(&self, charter: Digest) -> bool {
+        self.lineage().contains(&charter)
+    }
+
+    fn lineage(&self) -> Vec<Digest> {
+        [self.digest()].into_iter().chain(self.amends.iter().copied()).collect()
+    }
+
+    pub fn member_named(&self, name: &str) -> Result<MemberId, CharterError> {
+        let unknown =
+            || CharterError::NoMember { name: name.into(), members: self.member_names().join(", ") };
+        self.member(name).ok_or_else(unknown)
+    }
+
     /// Applies lines of TOML, such as `learning.commit_steps = 1`.
     pub fn amended(&self, amendments: &[String]) -> Result<Self, CharterError> {
         // A TOML value holds only 63 bits of the seed.
@@ -14,7 +102,7 @@ impl Charter {
             let rule = "cannot be amended; give it as --seed when the charter is first made".into();
             return Err(CharterError::Field { field: "seed", rule });
         }
-        let amended = Self { seed: self.seed, ..amended };
+        let amended = Self { seed: self.seed, source: self.source.clone(), ..amended };
         amended.validate().map(|()| amended)
     }
 }
@@ -25,5 +113,70 @@ fn merge(terms: &mut toml::Table, changes: toml::Table) {
             (Some(toml::Value::Table(terms)), toml::Value::Table(changes)) => merge(terms, changes),
             (_, change) => drop(terms.insert(key, change)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{PublicKey, Secret, Version};
+
+    fn card(name: &str, seed: u64) -> Member {
+        let public_key = PublicKey::of(&Secret::of_trial(seed, name));
+        Member { name: name.into(), public_key, authority: format!("{name}'s certificate") }
+    }
+
+    fn founded(names: &[&str]) -> Charter {
+        Charter::new(names.iter().map(|name| card(name, 1)).collect(), "bank", 1)
+    }
+
+    fn without(charter: &Charter, name: &str) -> Result<Charter, CharterError> {
+        charter.successor(&Amendment { expel: Some(name.into()), ..Amendment::default() })
+    }
+
+    fn version_under(charter: &Charter) -> Publication {
+        let mut it = Publication { version: Version(1), ..Publication::default() };
+        let contents = &mut it.manifest.contents;
+        (contents.charter, contents.members) = (charter.digest(), charter.member_names());
+        contents.heads_commitment = it.heads.commitment();
+        let sign = |name: &String| it.manifest.sign(it.version, &Secret::of_trial(1, name));
+        it.signatures = charter.member_names().iter().map(sign).collect();
+        it
+    }
+
+    #[test]
+    fn one_member_is_expelled_at_a_time_and_never_the_label_holder_or_one_of_three() {
+        let five = founded(&["bank", "insurer", "payroll", "retailer", "telecom"]);
+        assert!(matches!(without(&five, "bank"), Err(CharterError::LabelHolder(_))));
+        let four = without(&five, "insurer").unwrap();
+        let three = without(&four, "telecom").unwrap();
+        assert_eq!(three.amends, [four.digest(), five.digest()]);
+        assert!(matches!(without(&three, "payroll"), Err(CharterError::TooFew(_))));
+
+        let served = version_under(&five);
+        assert_eq!(
+            served.places_in(&four),
+            [Some(0), None, Some(1), Some(2), Some(3)].map(|it| it.map(MemberId))
+        );
+        assert!(four.may_follow(&served).is_ok() && three.may_follow(&version_under(&four)).is_ok());
+        assert!(matches!(three.may_follow(&served), Err(CharterError::TooMany(_))));
+        assert!(matches!(five.may_follow(&version_under(&four)), Err(CharterError::Unrelated(_))));
+    }
+
+    #[test]
+    fn the_bank_cannot_fill_the_seats_with_keys_of_its_own() {
+        let former = founded(&["bank", "insurer", "telecom"]);
+        let lawful = former.successor(&Amendment::default()).unwrap();
+        let puppets = [["insurer", "telecom"], ["one", "other"]]
+            .map(|[a, b]| vec![card("bank", 1), card(a, 2), card(b, 2)]);
+        let swapped = vec![card("bank", 1), card("insurer", 1), card("other", 2)];
+        for members in puppets.into_iter().chain([swapped]) {
+            let forged = Charter { members, ..lawful.clone() };
+            assert!(
+                forged.may_succeed(&former).is_err() && forged.may_follow(&version_under(&former)).is_err()
+            );
+        }
+        let smuggled = Charter { amends: vec![former.digest(), Digest::of(b"another")], ..lawful };
+        assert!(smuggled.may_succeed(&former).is_err());
     }
 }

@@ -1,4 +1,4 @@
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,10 @@ pub const MAX_EMBEDDING_WIDTH: usize = 32;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Charter {
+    /// The digest of the charter that this one replaces, and then of each before that. Whoever signs this
+    /// one vouches for them, and so for the versions that were made under them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub amends: Vec<Digest>,
     /// The member that holds the labels and the roster, and runs the hub.
     pub label_holder: String,
     /// Decline above this probability of default. It is policy, because a cut-off tuned on
@@ -54,12 +58,25 @@ pub struct Charter {
     /// Without them, every candidate is published.
     pub gates: Option<Gates>,
     pub members: Vec<Member>,
+    #[serde(skip)]
+    pub source: Source,
+}
+
+/// The text that a charter was read from, if any. It is no part of the terms.
+#[derive(Clone, Debug, Default)]
+pub struct Source(Option<Arc<str>>);
+
+impl PartialEq for Source {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 /// A member's card: all that it publishes about itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
+    /// It is permanent, unlike the member's place in the list.
     pub name: String,
     pub public_key: PublicKey,
     /// The certificate, in PEM, of the authority that vouches for this member's nodes. There are two
@@ -152,6 +169,7 @@ impl Charter {
     /// A charter with the default policy.
     pub fn new(members: Vec<Member>, label_holder: &str, seed: u64) -> Self {
         Self {
+            amends: Vec::new(),
             label_holder: label_holder.to_owned(),
             cutoff: 0.12,
             seed,
@@ -168,19 +186,25 @@ impl Charter {
             schedule: None,
             gates: None,
             members,
+            source: Source::default(),
         }
     }
 
     pub fn from_toml(text: &str) -> Result<Self, CharterError> {
         let charter: Self = toml::from_str(text)?;
         charter.validate()?;
-        Ok(charter)
+        Ok(Self { source: Source(Some(text.into())), ..charter })
     }
 
+    /// The very text that it was read from, unless its terms have been changed since.
     pub fn to_toml(&self) -> String {
-        toml::to_string(self).expect("a charter is a table of plain values")
+        match &self.source.0 {
+            Some(text) if toml::from_str(text).is_ok_and(|read: Self| read == *self) => text.to_string(),
+            _ => toml::to_string(self).expect("a charter is a table of plain values"),
+        }
     }
 
+    /// It covers the exact text, so it outlives a release that adds a term with a default.
     pub fn digest(&self) -> Digest {
         Digest::of(self.to_toml().as_bytes())
     }
@@ -199,6 +223,10 @@ impl Charter {
 
     pub fn names(&self, members: MemberSet) -> Vec<String> {
         members.iter().map(|member| self.name(member).to_owned()).collect()
+    }
+
+    pub fn member_names(&self) -> Vec<String> {
+        self.names(self.everyone())
     }
 
     pub fn bans(&self, column: &str) -> bool {
@@ -344,7 +372,10 @@ mod tests {
         for label_epsilon in [Epsilon::Off, Epsilon::Of(0.5)] {
             let privacy = Privacy { disclosure: Disclosure::Rich, label_epsilon, redraw_days: Some(90) };
             let charter = Charter { privacy, ..sample() };
-            assert_eq!(Charter::from_toml(&charter.to_toml()).unwrap(), charter);
+            let text = format!("# Agreed in May.\n{}", charter.to_toml());
+            let read = Charter::from_toml(&text).unwrap();
+            assert_eq!((&read, read.digest()), (&charter, Digest::of(text.as_bytes())));
+            assert!(Charter { cutoff: 0.5, ..read }.to_toml().contains("cutoff = 0.5"));
         }
     }
 

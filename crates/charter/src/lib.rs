@@ -20,6 +20,7 @@ mod signatures;
 mod signing;
 mod slopes;
 
+pub use amendment::Amendment;
 pub use application::{MAX_FIELD_NAME_BYTES, MAX_FIELDS};
 pub use changes::{ChangesStatement, Cursor, RosterChange};
 pub use charter::{Charter, Disclosure, Epsilon, Learning, MAX_EMBEDDING_WIDTH, Member, Privacy};

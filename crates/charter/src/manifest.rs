@@ -9,6 +9,8 @@ pub struct Contents {
     /// The run that sealed these contents, under which every store files them.
     pub run: RunId,
     pub charter: Digest,
+    /// The names of that charter's members, in its order. A node's own charter may have others by now.
+    pub members: Vec<String>,
     pub roster: Digest,
     /// The roster's own, repeated so that an auditor can work out a customer's fingerprint without it.
     pub salt: RosterSalt,
@@ -23,6 +25,11 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// Where this member stands in the version's lists, if it took part.
+    pub fn place(&self, member: &str) -> Option<MemberId> {
+        self.members.iter().position(|name| name == member).map(|at| MemberId(at as u8))
+    }
+
     pub fn digest(&self) -> Digest {
         Digest::of_json(self)
     }
@@ -141,6 +148,8 @@ pub struct CarriedOver {
 pub enum Unsigned {
     #[error("version {version} lacks a valid signature from {member}")]
     By { version: Version, member: String },
+    #[error("version {version} was made by other members than the charter's")]
+    OtherMembers { version: Version },
     #[error("version {version} has more signatures than the charter has members")]
     Extra { version: Version },
     #[error("version {version} names other heads than its members signed for")]
@@ -168,7 +177,26 @@ impl Publication {
         })
     }
 
+    /// For each of the version's members, its place in a charter that may be a later one. It has none if that
+    /// charter does not list it with the key that signed.
+    pub fn places_in(&self, charter: &Charter) -> Vec<Option<MemberId>> {
+        let mut signed = self.signed_versions();
+        let place = |name: &String| {
+            let signed = signed.next()?;
+            charter.member(name).filter(|it| signed.is_by(&charter.members[it.index()].public_key))
+        };
+        self.manifest.contents.members.iter().map(place).collect()
+    }
+
+    /// Whether it was made by exactly this charter's members, with the keys that the charter gives them.
+    pub fn has_members_of(&self, charter: &Charter) -> bool {
+        self.verify(charter).is_ok()
+    }
+
     pub fn verify(&self, charter: &Charter) -> Result<(), Unsigned> {
+        if self.manifest.contents.members != charter.member_names() {
+            return Err(Unsigned::OtherMembers { version: self.version });
+        }
         if self.heads.commitment() != self.manifest.contents.heads_commitment {
             return Err(Unsigned::Heads { version: self.version });
         }
@@ -201,6 +229,7 @@ mod tests {
         };
         let charter = Charter::new(names.into_iter().zip(&secrets).map(member).collect(), "bank", 1);
         let mut publication = Publication { version: Version(5), ..Publication::default() };
+        publication.manifest.contents.members = charter.member_names();
         publication.manifest.contents.heads_commitment = publication.heads.commitment();
         let sign = |(number, secret)| publication.manifest.sign(Version(number), secret);
         publication.signatures = numbers.into_iter().zip(&secrets).map(sign).collect();

@@ -3,7 +3,8 @@ use serde::{Deserialize, Serialize};
 pub const MIN_MEMBERS: usize = 3;
 pub const MAX_MEMBERS: usize = 8;
 
-/// A member's position in the charter.
+/// A member's place in one charter, and in the versions that are made under it. An expulsion moves the places,
+/// so whatever outlives a charter goes by the member's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct MemberId(pub u8);

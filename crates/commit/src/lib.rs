@@ -10,6 +10,8 @@ mod time;
 pub mod training;
 
 pub use chain::{Chain, ChainError, Link};
-pub use record::{Draw, DrawNote, Next, Nights, Phase, Record, Rejection, ReportEntry, Serving, Tonight};
+pub use record::{
+    Draw, DrawNote, Impasse, Next, Nights, Phase, Record, Rejection, ReportEntry, Serving, Tonight,
+};
 pub use run::{Clearance, Commit, Ingested, Inputs, Job, Order, Outcome, Reply, Run, Stage, StoredReport};
 pub use time::{Moment, UnchangedTimer};

@@ -18,6 +18,8 @@ pub struct Order {
     /// The members whose data may differ from the served version's in any way, for this run alone.
     pub accepted_changes: MemberSet,
     pub cleared: Option<Clearance>,
+    /// The charter by whose places those two name members, if they name any. The run halts under another.
+    pub charter: Option<Digest>,
     pub cancelled: bool,
     /// Someone at the bank has approved the candidate that this run holds.
     #[serde(default)]
@@ -46,6 +48,7 @@ impl Order {
             job,
             accepted_changes: MemberSet::EMPTY,
             cleared: None,
+            charter: None,
             cancelled: false,
             approved: false,
         }
@@ -202,7 +205,7 @@ impl Run {
             job: order.job,
             accepted_changes: order.accepted_changes,
             cleared: order.cleared.clone(),
-            charter,
+            charter: order.charter.unwrap_or(charter),
             nonce: Digest::default(),
             inputs: None,
             ingested: vec![None; members],

@@ -63,10 +63,12 @@ impl Attempt<'_> {
     async fn history_of(&self, manifest: &Manifest, pinned: &Pinned) -> Result<Option<History>, RunError> {
         let (store, contents) = (self.leader.hub.store(), &manifest.contents);
         let Some(file) = attachments::load(store, KIND, manifest).await? else { return Ok(None) };
-        let (members, rows) = (self.layout.members().len(), manifest.customers as usize);
+        let (members, rows) = (contents.members.len(), manifest.customers as usize);
         let Ok(history) = blocking(move || History::from_bytes(&file, members, rows)).await else {
             return Ok(None);
         };
+        let places = self.leader.hub.charter().members.iter().map(|member| contents.place(&member.name));
+        let history = history.reseated(&places.collect::<Vec<_>>());
         if contents.roster == pinned.inputs.roster {
             return Ok(Some(history));
         }

@@ -170,6 +170,14 @@ impl Attempt<'_> {
         }
         let swap_set = self.swap_set(candidate).await?;
         let gates = hub.charter().gates.clone().unwrap_or_default();
+        // The served version's figures are partly the expelled member's work, which must not keep it served.
+        let is_kept = |name: &String| hub.charter().member(name).is_some();
+        let served = self.leader.record().serving.active.clone();
+        let is_standard = served.is_some_and(|it| it.manifest.contents.members.iter().all(is_kept));
+        let checks = match is_standard {
+            true => report::check(&gates, figures.as_ref(), comparison.as_ref(), swap_set.as_ref()),
+            false => report::check(&gates, figures.as_ref(), None, None),
+        };
         Ok(Report {
             run: self.run,
             version: None,
@@ -178,7 +186,7 @@ impl Attempt<'_> {
             model_digest: candidate.model_digest(),
             label_privacy: self.leader.record().label_privacy(),
             columns: self.columns.lock().await.clone(),
-            checks: report::check(&gates, figures.as_ref(), comparison.as_ref(), swap_set.as_ref()),
+            checks,
             history,
             figures,
             comparison,

@@ -3,7 +3,7 @@
 use bundle::BundleError;
 use charter::{Charter, Digest, MemberId, RunId, Step, Version};
 use cluster::{explain, ledger::LedgerError, store::StoreError, wire};
-use commit::{Reply, training::Breach};
+use commit::{Impasse, Reply, training::Breach};
 use control::ledger::keys::ReadError;
 use data::DataError;
 use model::WeightsError;
@@ -37,6 +37,8 @@ pub enum RunError {
 
     #[error("the charter was changed during run {0}; start a new one")]
     CharterChanged(RunId),
+    #[error(transparent)]
+    Impasse(#[from] Impasse),
     #[error("there is no such version to start from")]
     NoSuchVersion,
     #[error("{0}; restore it, or train afresh")]

@@ -205,7 +205,7 @@ impl Leader {
     pub async fn beat(self: Arc<Self>) {
         loop {
             let written = self.written.lock().await;
-            let pulse = self.progress.pulse(&written.0, *self.hub.reach.borrow());
+            let pulse = self.progress.pulse(self.hub.charter(), &written.0, *self.hub.reach.borrow());
             self.hub.metrics.show(&written.0, &pulse);
             let put = self
                 .hub

@@ -147,11 +147,12 @@ impl Progress {
         self.state().refusal = Some(reason.to_owned());
     }
 
-    pub fn pulse(&self, record: &Record, reach: Option<Reach>) -> Pulse {
+    pub fn pulse(&self, charter: &Charter, record: &Record, reach: Option<Reach>) -> Pulse {
         let state = self.state();
         let needs_trainers = record.active_run().is_some() && record.serving.next.is_none();
         Pulse {
             at_unix_ms: clock::unix_ms(),
+            members: charter.member_names(),
             run: record.last_run(),
             step: state.step,
             working: state.working,

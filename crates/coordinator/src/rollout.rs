@@ -105,7 +105,7 @@ impl Gateways {
 async fn blame(hub: &Hub, delay: Delay) -> (MemberSet, String) {
     const LOADING: &str =
         "gateways to load it and hear from every member, or for the leases of silent ones to run out";
-    let cause = match (lacking_everywhere(&hub.ledger).await, delay) {
+    let cause = match (lacking_everywhere(&hub.ledger, hub.charter()).await, delay) {
         (Some(members), _) => return (members, "one of their embedders to stand by it".into()),
         (None, Delay::Gateways(gateways)) if gateways.is_empty() => format!("{LOADING}: none is running"),
         (None, Delay::Gateways(gateways)) => format!("{LOADING}: {}", gateways.join(", ")),

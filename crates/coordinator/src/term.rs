@@ -50,6 +50,7 @@ pub async fn work(
     if run.charter != leader.hub.charter().digest() {
         return Err(RunError::CharterChanged(run.id));
     }
+    record.serving.permits(run.job, leader.hub.charter())?;
     leader.progress.set_resuming(run.stage() > Stage::Ingest && !run.is_approved());
     let began = Instant::now();
     let task = match run.job {
@@ -70,7 +71,20 @@ pub async fn work(
         // It is the operator's way out of trouble, so it meets no gate and needs no approval.
         Job::Rollback { to } => {
             let (candidate, report) = (earlier(&record, Some(to))?, record.report_on(to).map(|it| it.stored));
-            leader.update(move |record| record.run_mut().nominate(candidate, report)).await;
+            let (made_under, bank) =
+                (candidate.manifest.contents.charter, leader.hub.charter().label_holder.clone());
+            let warning = match made_under == run.charter {
+                true => String::new(),
+                false => format!(
+                    "version {to} was made under the earlier charter {made_under:.32}, whose cut-off and policy \
+                     apply again until the next `tribunal refresh` or `tribunal train`"
+                ),
+            };
+            let nominate = move |record: &mut Record| {
+                record.run_mut().nominate(candidate, report);
+                record.run_mut().warn(&bank, &warning);
+            };
+            leader.update(nominate).await;
             Task::Sign
         }
     };
@@ -295,6 +309,7 @@ impl Attempt<'_> {
         let contents = Contents {
             run: self.run,
             charter: store.save(&folder, self.leader.hub.charter().to_toml().into()).await?,
+            members: self.leader.hub.charter().member_names(),
             roster: store.save(&folder, pinned.roster.to_bytes()).await?,
             salt: pinned.roster.salt(),
             heads_commitment: blinded.commitment(),

@@ -74,6 +74,9 @@ pub struct Decision<'a> {
     pub contributions: &'a [u8],
     #[serde(default)]
     pub revision: Revision,
+    /// The names of the version's members, if an amendment has made them differ from the stream's [`Origin`].
+    #[serde(default, borrow)]
+    pub members: Vec<&'a str>,
 }
 
 /// Consecutive decisions of one stream, with the time of each.
@@ -87,15 +90,19 @@ pub struct Rows<'a> {
 
 pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<RecordBatch, ArrowError> {
     let decisions = &rows.decisions[..];
-    let names = |members: MemberSet| {
-        members.iter().map(|member| origin.members.get(member.index()).map(String::as_str))
+    let names = |decision: &Decision<'a>, members: MemberSet| {
+        let own = decision.members.clone();
+        members.iter().map(move |member| match own.is_empty() {
+            true => origin.members.get(member.index()).map(String::as_str),
+            false => own.get(member.index()).copied(),
+        })
     };
     let words = |word: fn(&Decision<'a>) -> Option<&'a str>| {
         column(decisions, StringBuilder::new(), |words, decision| words.append_option(word(decision)))
     };
     let members = |set: fn(&Decision) -> MemberSet| {
         column(decisions, ListBuilder::new(StringBuilder::new()), |lists, decision| {
-            lists.append_value(names(set(decision)))
+            lists.append_value(names(decision, set(decision)))
         })
     };
     let repeated = |text: &str| Arc::new(StringArray::new_repeated(text, decisions.len())) as ArrayRef;
@@ -120,7 +127,7 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
     let alerts = column(decisions, alerts, |lists, decision| {
         let Decision { replay, anomaly, withdrawn, .. } = *decision;
         for (kind, members) in [("replay", replay), ("anomaly", anomaly), ("no_record", withdrawn)] {
-            names(members).for_each(|member| append_words(lists.values(), [member, Some(kind)]));
+            names(decision, members).for_each(|member| append_words(lists.values(), [member, Some(kind)]));
         }
         let nameless = [
             ("no_record", decision.no_record && withdrawn.is_empty()),

@@ -110,6 +110,7 @@ impl Site {
 fn decision(customer_id: &str) -> Decision<'_> {
     let nobody = MemberSet::EMPTY;
     Decision {
+        members: Vec::new(),
         token: "branch",
         application_id: None,
         customer_id,

@@ -73,8 +73,15 @@ pub async fn last_run(operator: &Operator) -> Option<Finding> {
 pub async fn served(charter: &Charter, served: &Publication, operator: &Operator) -> Vec<Finding> {
     let name = format!("version {}", served.version);
     let (terms, reach) = (Check::Charter.of(&name), Check::Reachability.of(&name));
-    let terms = match served.verify(charter) {
-        Err(error) => terms.failed(error, "go back to a charter with the members and keys that signed it"),
+    let terms = match charter.may_follow(served) {
+        Err(error) => terms.failed(
+            format!("this charter may not follow its own: {error}"),
+            "go back to a charter with the members and keys that signed it",
+        ),
+        Ok(()) if !served.has_members_of(charter) => terms.warning(
+            format!("it was made by {}, before an amendment", served.manifest.contents.members.join(", ")),
+            "once every node has this charter, run `tribunal train`",
+        ),
         Ok(()) if served.manifest.contents.charter == charter.digest() => terms.ok("made under this charter"),
         Ok(()) => terms.warning(
             "it was made under another charter, whose terms it keeps",

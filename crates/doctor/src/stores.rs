@@ -108,6 +108,9 @@ pub async fn holds(
     let (subject, version) = (Check::Store.of(charter.name(member)), served.version);
     let (manifest, began) = (&served.manifest, Instant::now());
     let contents = &manifest.contents;
+    let Some(place) = contents.place(charter.name(member)) else {
+        return subject.ok(format!("its member was admitted after version {version}"));
+    };
     let look = async {
         ensure!(unmade_folder(config).is_none(), "{} does not exist", config.url);
         let store = Store::open(config)?;
@@ -118,7 +121,7 @@ pub async fn holds(
             all_there(&store, &bundle::folder(contents.run), parts.collect(), began).await?;
         }
         let towers =
-            *contents.towers.get(member.index()).context("the version has no towers of this member")?;
+            *contents.towers.get(place.index()).context("the version has no towers of this member")?;
         all_there(&store, &folders::sealed(contents.run, "towers"), vec![towers], began).await
     };
     match timeout(PATIENCE, look).await {

@@ -186,9 +186,10 @@ impl Answer {
         Mark::ALERTS.into_iter().flat_map(of_kind).chain(nameless)
     }
 
-    /// What the decision log keeps of an answer that has a version.
-    pub fn decision<'a>(&'a self, token: &'a str) -> Option<Decision<'a>> {
+    /// What the decision log keeps of an answer that has a version. `usual` are the members in the gateway's charter.
+    pub fn decision<'a>(&'a self, token: &'a str, usual: &[String]) -> Option<Decision<'a>> {
         let (verdict, Terms { version, revision, charter, .. }) = (self.verdict.ok(), self.terms()?);
+        let members = charter.members.iter().map(|member| member.name.as_str());
         Some(Decision {
             token,
             application_id: self.application_id.as_deref(),
@@ -213,6 +214,7 @@ impl Answer {
             out_of_range: self.alerts.out_of_range,
             withdrawn: self.alerts.withdrawn,
             contributions: &self.contributions,
+            members: if members.clone().eq(usual) { Vec::new() } else { members.collect() },
         })
     }
 

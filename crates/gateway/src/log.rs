@@ -17,6 +17,7 @@ use crate::limits;
 pub struct Log {
     log: Arc<decisions::Log>,
     gateway: String,
+    members: Vec<String>,
     store: Store,
 }
 
@@ -27,10 +28,7 @@ impl Log {
         let settings = Settings {
             folder: node.data_dir.join("decisions"),
             outbox: node.data_dir.join("outbox"),
-            origin: Origin {
-                gateway: node.name.clone(),
-                members: node.charter.names(node.charter.everyone()),
-            },
+            origin: Origin { gateway: node.name.clone(), members: node.charter.member_names() },
             file_every: Duration::from_millis(limits.log_every_ms),
             timeout: Duration::from_millis(limits.log_timeout_ms),
             clock: || std::time::SystemTime::now().into(),
@@ -45,7 +43,7 @@ impl Log {
         let (checked, shipped) = (log.clone(), log.clone());
         node.ready_only_while(move || checked.is_writable());
         let shipping = tokio::spawn(async move { shipped.ship().await });
-        Ok((Self { log, gateway: node.name.clone(), store }, shipping))
+        Ok((Self { log, gateway: node.name.clone(), members: node.charter.member_names(), store }, shipping))
     }
 
     /// Returns once the answers may be sent: either they are on the disk, or they have become refusals.
@@ -56,7 +54,12 @@ impl Log {
         if answers.iter().all(|answer| answer.version.is_none()) {
             return;
         }
-        if self.log.record(answers.iter().filter_map(|answer| answer.decision(token))).await.is_err() {
+        if self
+            .log
+            .record(answers.iter().filter_map(|answer| answer.decision(token, &self.members)))
+            .await
+            .is_err()
+        {
             for answer in answers {
                 let application_id = answer.application_id.take();
                 *answer =

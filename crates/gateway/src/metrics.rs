@@ -31,6 +31,7 @@ pub struct Metrics {
 }
 
 pub struct MemberMetrics {
+    name: String,
     pub embedders_up: Gauge,
 
     tally: [Counter; Mark::ALL.len()],
@@ -51,6 +52,7 @@ impl Metrics {
         let tally = Family::<[(&str, String); 2], Counter>::default();
         let tally = node.register("tally", "Answers that gave a member a mark", tally);
         let member = |name: &str| MemberMetrics {
+            name: name.into(),
             tally: Mark::ALL.map(|mark| {
                 tally.get_or_create_owned(&[("member", name.into()), ("mark", mark.name().into())])
             }),
@@ -87,7 +89,15 @@ impl Metrics {
         add_to(&self.actions, &counts.actions);
         add_to(&self.refusals, &counts.refusals);
         add_to(std::slice::from_ref(&self.no_record), &[counts.no_record]);
-        self.members.iter().zip(&counts.marks).for_each(|(member, marks)| add_to(&member.tally, marks));
+        // The version's members may stand in other places than the gateway's, and an expelled one has no tally.
+        let names =
+            answers.iter().find_map(|answer| answer.version.as_ref()).map(|it| &it.bundle.charter.members);
+        for (member, marks) in names.into_iter().flatten().zip(&counts.marks) {
+            if marks.iter().any(|&count| count > 0) {
+                let own = self.members.iter().find(|own| own.name == member.name);
+                own.inspect(|own| add_to(&own.tally, marks));
+            }
+        }
     }
 
     pub fn totals(&self, charter: &Charter) -> Traffic {

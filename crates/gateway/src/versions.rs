@@ -9,7 +9,7 @@ use std::{
 };
 
 use bundle::{Bundle, Overlay, Snapshot};
-use charter::{MemberSet, Publication, Version};
+use charter::{Digest, MemberSet, Publication, Version};
 use cluster::{Node, cache::Cache, ledger::Ledger, metrics::Reading, store::StoreError, wire};
 use commit::{
     Job, Moment, Record,
@@ -61,6 +61,8 @@ pub struct Served {
 }
 
 struct Known {
+    /// The digest of the gateway's charter.
+    charter: Digest,
     lease: Lease,
     loaded: BTreeMap<Version, Served>,
     /// The versions whose first try at loading is under way.
@@ -104,7 +106,8 @@ impl Known {
         GatewayStatus {
             registration: self.lease.registration(self.ready),
             serving: self.lease.version(),
-            lacking: newest.map(|newest| newest.presence.missing(clock::now())).unwrap_or_default(),
+            lacking: newest.map(|newest| newest.presence.awaited(clock::now())).unwrap_or_default(),
+            charter: self.charter,
             loading: !self.loading.is_empty(),
         }
     }
@@ -126,6 +129,7 @@ impl Versions {
         let key = format!("{}{}/{incarnation:016x}", keys::GATEWAYS, node.name);
         let lease = Lease::new(node.charter.serving.lease());
         let known = Known {
+            charter: node.charter.digest(),
             lease,
             loaded: BTreeMap::new(),
             loading: BTreeSet::new(),
@@ -316,7 +320,7 @@ impl Versions {
             sleep(limits::LOAD_RETRY).await;
         };
         let wait_until = async |is_enough: &(dyn Fn(MemberSet) -> bool + Sync)| {
-            while !is_enough(presence.missing(clock::now())) {
+            while !is_enough(presence.awaited(clock::now())) {
                 sleep(limits::PRESENCE_POLL).await;
             }
         };
@@ -325,7 +329,8 @@ impl Versions {
         self.known.send_modify(|known| drop(known.loaded.insert(version, served)));
         // A member that has poisoned the served version must not keep it served by staying away.
         let bank = self.node.charter.bank();
-        wait_until(&|missing| missing.len() <= usize::from(is_rollback) && !missing.contains(bank)).await;
+        let spared = usize::from(is_rollback && presence.expelled().is_empty());
+        wait_until(&|missing| missing.len() <= spared && !missing.contains(bank)).await;
         self.known.send_modify(|known| known.ready = known.ready.max(Some(version)));
         tracing::info!("ready");
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use charter::{Digest, MemberId, Row, Version};
+use charter::{Digest, Row, Version};
 use cluster::{
     blocking,
     store::{Store, StoreError},
@@ -72,7 +72,7 @@ pub struct Report {
     pub should_grade: bool,
 }
 
-pub async fn report(store: Store, member: MemberId) -> Result<Report> {
+pub async fn report(store: Store, member: &str) -> Result<Report> {
     let (version, mut views) = (signed::highest(&store).await?, Vec::<View>::new());
     ensure!(version.0 > 0, "this member has signed no version yet; `tribunal grade fit` needs none");
     for name in store.list(VIEWS).await? {

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use bytes::Bytes;
-use charter::{MemberId, Version};
+use charter::Version;
 use cluster::{folders, store::Store};
 
 use crate::signed;
@@ -18,11 +18,12 @@ pub struct Weights {
 
 impl Weights {
     /// Of this version, or else of the newest that the member has signed.
-    pub async fn load(store: &Store, member: MemberId, version: Option<Version>) -> anyhow::Result<Self> {
+    pub async fn load(store: &Store, member: &str, version: Option<Version>) -> anyhow::Result<Self> {
         let version = version.unwrap_or(signed::highest(store).await?);
         let contents = signed::manifest(store, version).await?.contents;
         let load = async |kind, digests: &[_]| {
-            let digest = *digests.get(member.index()).context("the manifest leaves this member out")?;
+            let digest = contents.place(member).and_then(|place| digests.get(place.index()));
+            let digest = *digest.context("the manifest leaves this member out")?;
             let object = store.load(&folders::sealed(contents.run, kind), digest).await;
             object.with_context(|| format!("cannot read version {version}'s {kind}; is it still kept?"))
         };

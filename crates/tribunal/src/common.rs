@@ -8,7 +8,6 @@ use std::{
 };
 
 use anyhow::Context;
-use charter::{Charter, MemberId};
 use clap::Args;
 use client::Gateways;
 use cluster::{
@@ -80,11 +79,6 @@ pub async fn write_whole<T>(
     let written = write(draft.as_file()).await?;
     draft.persist(&out).with_context(unwritable)?;
     Ok(written)
-}
-
-pub fn member_named(charter: &Charter, name: &str) -> anyhow::Result<MemberId> {
-    let members = charter.names(charter.everyone()).join(", ");
-    charter.member(name).with_context(|| format!("{name} is not a member; choose one of {members}"))
 }
 
 /// Reads a node's configuration, and moves to its folder, which its paths start from.

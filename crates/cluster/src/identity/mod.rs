@@ -107,6 +107,11 @@ impl Identity {
         self.peer
     }
 
+    /// Our own member's name.
+    pub fn name(&self) -> &str {
+        self.charter.name(self.peer.member)
+    }
+
     pub fn charter(&self) -> &Arc<Charter> {
         &self.charter
     }

@@ -152,9 +152,10 @@ impl Presence {
         self.embedders[member.index()].retain(|address, _| is_pinged(address));
     }
 
-    pub fn absence(&self, version: Version, now: Moment) -> Absence {
+    /// A version needs only the members that made it, and not one that has been admitted since.
+    pub fn absence(&self, version: Version, needed: MemberSet, now: Moment) -> Absence {
         let mut absence = Absence::default();
-        for member in self.members() {
+        for member in needed.iter() {
             let away = match self.present_until(member, version) {
                 Some(until) if now < until => continue,
                 Some(until) => now.since(until),
@@ -169,9 +170,9 @@ impl Presence {
         absence
     }
 
-    /// Nobody is missing for this version before this moment.
-    pub fn all_present_until(&self, version: Version) -> Moment {
-        self.members().map(|member| self.present_until(member, version)).min().flatten().unwrap_or_default()
+    /// None of these is missing for this version before this moment.
+    pub fn all_present_until(&self, version: Version, needed: MemberSet) -> Moment {
+        needed.iter().map(|member| self.present_until(member, version)).min().flatten().unwrap_or_default()
     }
 
     /// The members that answer, and remember more of the ledger than this gateway has read.

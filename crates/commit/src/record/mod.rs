@@ -4,7 +4,7 @@ mod draws;
 mod nights;
 mod reports;
 
-use charter::{Digest, Night, Publication, RunId, Schedule, Term, Version};
+use charter::{Charter, CharterError, Digest, Night, Publication, RunId, Schedule, Term, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
@@ -83,6 +83,17 @@ pub enum Phase {
     Decided,
 }
 
+#[derive(Debug, thiserror::Error)]
+pub enum Impasse {
+    #[error("this charter may not follow that of version {0}, which is served: {1}")]
+    Unlawful(Version, CharterError),
+    #[error(
+        "the members or their keys have changed since version {0}, so its panels cannot be published again; \
+         run `tribunal train`"
+    )]
+    OtherMembers(Version),
+}
+
 impl Serving {
     pub fn version(&self) -> Option<Version> {
         self.active.as_ref().map(|active| active.version)
@@ -91,6 +102,19 @@ impl Serving {
     /// The versions that gateways should hold ready, oldest first.
     pub fn wanted(&self) -> impl Iterator<Item = &Publication> {
         self.active.iter().chain(self.next.as_ref().map(|next| &next.publication))
+    }
+
+    /// Whether this job can be done under this charter, which may have other members than the kept versions.
+    pub fn permits(&self, job: Job, charter: &Charter) -> Result<(), Impasse> {
+        let Some(active) = &self.active else { return Ok(()) };
+        charter.may_follow(active).map_err(|error| Impasse::Unlawful(active.version, error))?;
+        let since = match job {
+            Job::Train { .. } | Job::ExportLabels => return Ok(()),
+            Job::Refit | Job::Refresh => active.version,
+            Job::Rollback { to } => to,
+        };
+        let mut crossed = self.past.iter().chain([active]).filter(|it| it.version >= since);
+        if crossed.all(|it| it.has_members_of(charter)) { Ok(()) } else { Err(Impasse::OtherMembers(since)) }
     }
 
     /// The versions whose objects the stores must keep, oldest first.

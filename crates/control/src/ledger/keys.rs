@@ -1,6 +1,6 @@
 //! Everything that is in the ledger.
 
-use charter::{MemberSet, RunId, Step, Version};
+use charter::{Charter, Digest, MemberSet, RunId, Step, Version};
 use cluster::ledger::{Entry, Ledger, LedgerError, Revision};
 use commit::rollout::Registration;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -28,6 +28,8 @@ pub const LOG_STREAMS: &str = "log-streams/";
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pulse {
     pub at_unix_ms: u64,
+    /// The names in the leader's charter. A reader's may differ, in the middle of an amendment.
+    pub members: Vec<String>,
     pub run: RunId,
     pub step: Step,
     /// The members that have yet to finish what they were last asked.
@@ -39,6 +41,12 @@ pub struct Pulse {
     pub reach: Option<Reach>,
     /// Why this leader will do no work at all.
     pub refusal: Option<String>,
+}
+
+impl Pulse {
+    pub fn names(&self, members: MemberSet) -> Vec<String> {
+        members.iter().filter_map(|member| self.members.get(member.index()).cloned()).collect()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +75,8 @@ pub struct GatewayStatus {
     pub serving: Option<Version>,
     /// The members that are not present for the newest version which it has loaded.
     pub lacking: MemberSet,
+    /// The charter that gives those members their places.
+    pub charter: Digest,
     /// It is loading a version, and has met no trouble.
     pub loading: bool,
 }
@@ -100,8 +110,10 @@ pub async fn record(ledger: &Ledger) -> Result<(commit::Record, Revision), ReadE
 }
 
 /// The members that no gateway finds present for the version. If only some cannot, the fault may be the bank's.
-pub async fn lacking_everywhere(ledger: &Ledger) -> Option<MemberSet> {
+pub async fn lacking_everywhere(ledger: &Ledger, charter: &Charter) -> Option<MemberSet> {
     let entries = ledger.list(GATEWAYS).await.ok()?;
-    let lacking = entries.iter().map(|entry| GatewayStatus::of(entry).lacking.bits());
+    let charter = charter.digest();
+    let alike = entries.iter().map(GatewayStatus::of).filter(|status| status.charter == charter);
+    let lacking = alike.map(|status| status.lacking.bits());
     lacking.reduce(|all, one| all & one).map(MemberSet::from_bits).filter(|members| !members.is_empty())
 }

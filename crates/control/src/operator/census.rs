@@ -45,7 +45,7 @@ impl Operator {
     }
 
     pub async fn lacking_everywhere(&self) -> Option<MemberSet> {
-        keys::lacking_everywhere(&self.ledger).await
+        keys::lacking_everywhere(&self.ledger, &self.charter).await
     }
 
     fn directory(&self) -> Directory {

@@ -153,8 +153,11 @@ impl Operator {
                 ensure!(kept.contains(&to.0), "version {to} is not kept; choose one of {kept:?}");
             }
         }
+        serving.permits(job, &self.charter)?;
         let Waivers { accepted_changes, cleared } = waivers;
-        let order = Order { accepted_changes, cleared, ..Order::new(seen.record.last_run().next(), job) };
+        let charter = (!accepted_changes.is_empty() || cleared.is_some()).then(|| self.charter.digest());
+        let order =
+            Order { accepted_changes, cleared, charter, ..Order::new(seen.record.last_run().next(), job) };
         // Whether this was written shows in the next look.
         self.ledger.put(ORDER, wire::json(&order), &[(ORDER, seen.order_revision)]).await.ok();
         Ok(order.run)

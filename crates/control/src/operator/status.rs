@@ -106,7 +106,12 @@ impl Operator {
         let seen = Seen { record, order, order_revision, refusal: pulse.refusal.clone() };
         if seen.active().is_some() {
             let read = || keys::read(&self.ledger, PULSE);
-            pulse.pause = pause_now((pulse.clone(), beat), read, self.charter.bank()).await?;
+            if pulse.members.is_empty() {
+                pulse.members = self.charter.member_names();
+            }
+            let bank = pulse.members.iter().position(|name| *name == self.charter.label_holder);
+            pulse.pause =
+                pause_now((pulse.clone(), beat), read, MemberId(bank.unwrap_or_default() as u8)).await?;
         }
         // The leader has found the ledger old, and the bank's copy could not be read from here.
         let is_unknown = !stale && pulse.refusal.as_deref() == Some(mirror::STALE_LEDGER);
@@ -139,7 +144,7 @@ impl Operator {
             ..Training::default()
         };
         (training.state, training.reason) =
-            match (pulse.refusal, run.and_then(|run| run.outcome.clone()), pulse.pause) {
+            match (pulse.refusal.clone(), run.and_then(|run| run.outcome.clone()), pulse.pause.clone()) {
                 (Some(reason), ..) | (_, Some(Outcome::Halted { reason }), _) => {
                     (State::Halted, Some(reason))
                 }
@@ -149,7 +154,7 @@ impl Operator {
                 }
                 _ if seen.active().is_none() => (State::Idle, None),
                 (.., Some(pause)) => {
-                    training.waiting_for = self.charter.names(pause.members);
+                    training.waiting_for = pulse.names(pause.members);
                     training.paused_since_unix_ms = Some(pause.since_unix_ms);
                     (State::Paused, Some(pause.reason))
                 }
@@ -159,7 +164,7 @@ impl Operator {
             };
         if seen.active().is_some() && Some(pulse.run) == latest {
             training.step = pulse.step;
-            training.working = self.charter.names(pulse.working);
+            training.working = pulse.names(pulse.working);
         }
         training
     }

@@ -40,12 +40,15 @@ impl Operator {
     pub async fn contributions(
         &self,
         version: Option<Version>,
-        member: MemberId,
+        member: &str,
     ) -> anyhow::Result<Contributions> {
         let publication = self.kept(version).await?;
+        let charter = self.charter_of(&publication).await?;
+        let member =
+            charter.member_named(member).with_context(|| format!("in version {}", publication.version))?;
         Ok(Contributions {
             version: publication.version,
-            charter: self.charter_of(&publication).await?,
+            charter,
             member,
             customers: self.customers_of(&publication.manifest.contents).await?,
             embeddings: SealedRows::load(&self.store, &publication.manifest, member).await?,
@@ -70,12 +73,16 @@ impl Operator {
         if let Some(version) = version { Ok(version) } else { self.served_version().await }
     }
 
+    /// The members that made any version that was published, or the served one.
+    pub async fn members(&self, version: Option<Version>) -> anyhow::Result<Vec<String>> {
+        Ok(models::load(&self.store, self.or_served(version).await?).await?.0.member_names())
+    }
+
     /// What a member needs to name its reasons under any version that was published, or the served one.
     pub async fn slopes(&self, version: Option<Version>, member: &str) -> anyhow::Result<Slopes> {
         let version = self.or_served(version).await?;
         let (charter, heads) = models::load(&self.store, version).await?;
-        let id =
-            charter.member(member).with_context(|| format!("the charter has no member called {member}"))?;
+        let id = charter.member_named(member).with_context(|| format!("in version {version}"))?;
         let heads = Heads::from_bytes(&Layout::of(&charter), &heads)?;
         let (slopes, typical) = (heads.slopes(id).to_vec(), heads.typical(id).to_vec());
         let signed_as = models::signed_as(&self.store, version, id).await?;

@@ -49,6 +49,8 @@ pub struct Overview {
 #[derive(Serialize)]
 struct Served {
     version: Version,
+    /// Those that made it. After an amendment they may not be the charter's.
+    members: Vec<String>,
     cutoff: f64,
     /// The names of its application fields.
     application: Vec<String>,
@@ -122,9 +124,10 @@ impl Observer {
             at_unix_ms: clock::unix_ms(),
             gateway: node.name.clone(),
             label_holder: charter.label_holder.clone(),
-            members: charter.names(charter.everyone()),
+            members: charter.member_names(),
             served: served.map(|it| Served {
                 version: it.publication.version,
+                members: it.charter.member_names(),
                 cutoff: it.charter.cutoff,
                 application: it.charter.application.clone(),
             }),

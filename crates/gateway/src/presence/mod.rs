@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use charter::{MemberId, MemberSet, Publication, Role, SignedVersion, Version};
+use charter::{MAX_MEMBERS, MemberId, MemberSet, Publication, Role, SignedVersion, Version};
 use cluster::Node;
 use commit::{
     Moment, Record,
@@ -26,25 +26,40 @@ use tokio_util::task::AbortOnDropHandle;
 use self::pings::{Allowance, ticks};
 use crate::{answer::Refusal, limits, metrics::Metrics};
 
-/// Who is present for one version.
+/// Who is present for one version. An amendment may have moved the members since it was made: they are pinged
+/// by their places in the gateway's charter, and answers name them by their places in the version's.
 pub struct Presence {
     version: Version,
-    /// By member.
+    /// By place in the version.
     signed: Vec<SignedVersion>,
+    /// For each place in the version, the same member's in the gateway's charter, unless it has been expelled.
+    places: Vec<Option<MemberId>>,
+    /// Those same places.
+    needed: MemberSet,
+    /// By place in the version. Nobody asks them, so they are always missing, and have no grace.
+    expelled: MemberSet,
     /// In nanoseconds of this machine's monotonic clock. While nobody is missing, a request reads only this.
     all_present_until: AtomicU64,
     machine: watch::Receiver<presence::Presence>,
 }
 
 impl Presence {
-    pub fn missing(&self, now: Moment) -> MemberSet {
+    /// The missing members that may yet come back, by place in the gateway's charter.
+    pub fn awaited(&self, now: Moment) -> MemberSet {
         self.absence(now).missing
+    }
+
+    pub fn expelled(&self) -> MemberSet {
+        self.expelled
     }
 
     /// Who is missing from an answer given now. While the gateway doubts itself, this waits for replies,
     /// and refuses if they do not come in time.
     pub async fn roll_call(&self, patience: Duration) -> Result<Absence, Refusal> {
-        let sure = || Some(self.absence(clock::now())).filter(|absence| !absence.in_doubt);
+        let sure = || {
+            let absence = Some(self.absence(clock::now())).filter(|absence| !absence.in_doubt);
+            absence.map(|absence| self.as_the_version_has_it(absence))
+        };
         if let Some(absence) = sure() {
             return Ok(absence);
         }
@@ -64,8 +79,22 @@ impl Presence {
         if now.0 < Duration::from_nanos(self.all_present_until.load(Relaxed)) {
             return Absence::default();
         }
-        self.machine.borrow().absence(self.version, now)
+        self.machine.borrow().absence(self.version, self.needed, now)
     }
+
+    fn as_the_version_has_it(&self, absence: Absence) -> Absence {
+        if absence.missing.is_empty() && self.expelled.is_empty() {
+            return absence;
+        }
+        let missing = places_where(&self.places, |it| it.is_none_or(|it| absence.missing.contains(it)));
+        let longest = if self.expelled.is_empty() { absence.longest } else { Duration::MAX };
+        Absence { missing, longest, ..absence }
+    }
+}
+
+fn places_where(places: &[Option<MemberId>], holds: impl Fn(Option<MemberId>) -> bool) -> MemberSet {
+    let places = MemberSet::all(places.len().min(MAX_MEMBERS)).iter().zip(places);
+    places.filter(|&(_, &own)| holds(own)).map(|(place, _)| place).collect()
 }
 
 /// The members' embedders, as one gateway sees them.
@@ -104,11 +133,17 @@ impl Members {
 
     /// From now on, asks the members about the versions that this record names, and returns their presences.
     pub fn follow(&self, record: &Record, read_at: Moment) -> BTreeMap<Version, Arc<Presence>> {
-        let new = |publication: &Publication| Presence {
-            version: publication.version,
-            signed: publication.signed_versions().collect(),
-            all_present_until: AtomicU64::default(),
-            machine: self.machine.subscribe(),
+        let new = |publication: &Publication| {
+            let places = publication.places_in(&self.node.charter);
+            Presence {
+                version: publication.version,
+                signed: publication.signed_versions().collect(),
+                needed: places.iter().flatten().copied().collect(),
+                expelled: places_where(&places, |own| own.is_none()),
+                places,
+                all_present_until: AtomicU64::default(),
+                machine: self.machine.subscribe(),
+            }
         };
         let mut versions = lock(&self.versions);
         let wanted: Vec<_> = record.serving.wanted().map(|publication| publication.version).collect();
@@ -182,9 +217,12 @@ impl Members {
     }
 
     /// The member's own signatures on the versions that it is to be asked about. One that a rollback has
-    /// carried over names an earlier number. A publication that lacks its signature is never loaded.
+    /// carried over names an earlier number.
     fn questions(&self, member: MemberId) -> Vec<(Version, SignedVersion)> {
-        let question = |it: &Arc<Presence>| Some((it.version, it.signed.get(member.index())?.clone()));
+        let question = |it: &Arc<Presence>| {
+            let place = it.places.iter().position(|&own| own == Some(member))?;
+            Some((it.version, it.signed[place].clone()))
+        };
         lock(&self.versions).values().filter_map(question).collect()
     }
 
@@ -194,7 +232,7 @@ impl Members {
             let (now, mut is_whole_again) = (clock::now(), false);
             machine.on_reply(member, address, reply, now);
             for presence in versions.values() {
-                let until = machine.all_present_until(presence.version);
+                let until = machine.all_present_until(presence.version, presence.needed);
                 let before = presence.all_present_until.swap(until.0.as_nanos() as u64, Relaxed);
                 is_whole_again |= Duration::from_nanos(before) <= now.0 && now < until;
             }

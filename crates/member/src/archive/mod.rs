@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::Result;
-use charter::{MemberId, Version};
+use charter::Version;
 use cluster::{
     folders::{ARCHIVED_KINDS, Retirement, delete_where, number_at},
     store::{Store, StoreError},
@@ -44,7 +44,7 @@ pub struct Kept {
 /// a table is deleted only once its patch is durable, and a patch only ever leans on a later table.
 pub struct Archive {
     pub store: Store,
-    pub member: MemberId,
+    pub member: String,
     /// The charter's `explain_days`.
     pub days: u32,
 }
@@ -54,7 +54,7 @@ impl Archive {
         self.expire(kept, now).await?;
         let mut tables = BTreeSet::new();
         for manifest in signed::manifests(&self.store).await? {
-            tables.insert(TableId::of(&manifest.contents, self.member));
+            tables.insert(TableId::of(&manifest.contents, &self.member));
         }
         // What has expired goes first, in case the store needs that room for a patch.
         let whole = self.sweep(kept, tables.clone()).await?;

@@ -17,8 +17,10 @@ use crate::signed;
 
 pub struct Snapshot {
     pub preprocessing: Preprocessing,
+    /// The member's place in this version.
+    pub member: MemberId,
     store: Store,
-    member: MemberId,
+    table: TableId,
     version: Version,
     contents: Contents,
 }
@@ -31,20 +33,22 @@ pub struct Sample {
 }
 
 impl Snapshot {
-    pub async fn load(store: Store, member: MemberId, version: Version) -> Result<Self> {
+    pub async fn load(store: Store, member: &str, version: Version) -> Result<Self> {
         let contents = signed::manifest(&store, version).await?.contents;
-        let preprocessing = own(&store, &contents, member, "preprocessing", &contents.preprocessing).await?;
-        Ok(Self { preprocessing: wire::document(&preprocessing)?, store, member, version, contents })
+        let table = TableId::of(&contents, member);
+        let member = contents.place(member).context("the manifest leaves this member out")?;
+        let preprocessing = table.load(&store, "preprocessing", own(member, &contents.preprocessing)).await?;
+        Ok(Self { preprocessing: wire::document(&preprocessing)?, store, table, member, version, contents })
     }
 
     /// `charter` must be the one that the version was made under, which says what shape the towers have.
     pub async fn towers(&self, charter: &Charter) -> Result<Towers> {
-        let Self { store, member, version, contents, .. } = self;
+        let Self { store, table, member, version, contents, .. } = self;
         ensure!(
             charter.digest() == contents.charter,
             "the charter with the slopes is not version {version}'s"
         );
-        let bytes = own(store, contents, *member, "towers", &contents.towers).await?;
+        let bytes = table.load(store, "towers", own(*member, &contents.towers)).await?;
         Ok(Towers::from_bytes(&Layout::of(charter), *member, &bytes)?)
     }
 
@@ -58,7 +62,7 @@ impl Snapshot {
     }
 
     async fn try_sample(&self, keys: &[u64]) -> Result<Sample> {
-        let (mut table, mut patches) = (TableId::of(&self.contents, self.member), Vec::new());
+        let (mut table, mut patches) = (self.table, Vec::new());
         while let Some(patch) = Patch::load(&self.store, table).await? {
             patches.push((std::mem::replace(&mut table, patch.next), patch));
         }
@@ -77,15 +81,8 @@ impl Snapshot {
 }
 
 /// Takes every member's digest, as a manifest lists them.
-async fn own(
-    store: &Store,
-    contents: &Contents,
-    member: MemberId,
-    kind: &str,
-    digests: &[Digest],
-) -> Result<bytes::Bytes> {
-    let digest = digests.get(member.index()).copied().unwrap_or_default();
-    Ok(TableId::of(contents, member).load(store, kind, digest).await?)
+fn own(member: MemberId, digests: &[Digest]) -> Digest {
+    digests.get(member.index()).copied().unwrap_or_default()
 }
 
 impl Sample {

@@ -19,7 +19,7 @@ impl Nights {
     fn new() -> Self {
         let folder = TempDir::new().unwrap();
         let store = Store::open(&StoreConfig::folder(&folder.path().join("store"))).unwrap();
-        Self { folder, archive: Archive { store, member: MemberId(0), days: 90 }, tables: Vec::new() }
+        Self { folder, archive: Archive { store, member: "bank".into(), days: 90 }, tables: Vec::new() }
     }
 
     /// Stores and signs the next version, as a run would.
@@ -48,7 +48,8 @@ impl Nights {
         let listing = Listing { preprocessing, current, history: None, salt: Digest::default() };
         let (preprocessing, tables) =
             (vec![preprocessing], vec![save("listing", wire::json(&listing)).await]);
-        let contents = Contents { run, preprocessing, tables, ..Contents::default() };
+        let contents =
+            Contents { run, members: vec!["bank".into()], preprocessing, tables, ..Contents::default() };
         assert!(
             signed::claim(store, Version(number), &Manifest { contents, ..Manifest::default() })
                 .await
@@ -71,7 +72,7 @@ impl Nights {
 
     /// Whether the version can still be read. If so, it must be exactly as it was sealed.
     async fn has(&self, version: u64) -> bool {
-        let snapshot = Snapshot::load(self.archive.store.clone(), MemberId(0), Version(version)).await;
+        let snapshot = Snapshot::load(self.archive.store.clone(), "bank", Version(version)).await;
         let Ok(snapshot) = snapshot else { return false };
         let customers: Vec<_> = (0..80_000).step_by(7).map(CustomerId::from).collect();
         let keys: Vec<_> = customers.iter().map(|customer| customer.key().prefix()).collect();

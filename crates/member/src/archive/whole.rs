@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use charter::{Contents, Digest, MemberId, Row, RunId};
+use charter::{Contents, Digest, Row, RunId};
 use cluster::{
     folders,
     store::{Store, StoreError},
@@ -20,8 +20,9 @@ pub struct TableId {
 }
 
 impl TableId {
-    pub fn of(contents: &Contents, member: MemberId) -> Self {
-        Self { run: contents.run, listing: contents.tables.get(member.index()).copied().unwrap_or_default() }
+    pub fn of(contents: &Contents, member: &str) -> Self {
+        let listing = contents.place(member).and_then(|place| contents.tables.get(place.index()));
+        Self { run: contents.run, listing: listing.copied().unwrap_or_default() }
     }
 
     pub async fn load(self, store: &Store, kind: &str, digest: Digest) -> Result<Bytes, StoreError> {

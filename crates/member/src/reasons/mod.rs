@@ -4,7 +4,7 @@
 mod codes;
 
 use anyhow::{Result, bail, ensure};
-use charter::{Charter, CustomerId, MemberId, Slopes, Version};
+use charter::{Charter, CustomerId, Slopes, Version};
 use cluster::{
     blocking,
     config::{NodeConfig, RoleConfig, TrainerConfig},
@@ -42,10 +42,10 @@ pub struct Notice {
 
 /// `config` is one of the member's trainers', which need not be running.
 pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<CustomerId>) -> Result<Vec<Notice>> {
-    let (trainer, member, snapshot) = open(config, &slopes).await?;
+    let (trainer, snapshot) = open(config, &slopes).await?;
     let signed = Charter::from_toml(&slopes.charter)?;
     let towers = snapshot.towers(&signed).await?;
-    let values = Layout::of(&signed).embedding_bytes(member);
+    let values = Layout::of(&signed).embedding_bytes(snapshot.member);
     ensure!([slopes.slopes.len(), slopes.typical.len()] == [values; 2], "the slopes do not fit the towers");
     let sample = snapshot.sample(&customers.iter().map(|it| it.key().prefix()).collect::<Vec<_>>()).await?;
     let sealed: Vec<_> =
@@ -74,7 +74,7 @@ pub async fn confirm_grades(
     slopes: &Slopes,
     grades: Vec<(CustomerId, Option<i8>)>,
 ) -> Result<()> {
-    let ((_, _, snapshot), version) = (open(config, slopes).await?, slopes.version);
+    let ((_, snapshot), version) = (open(config, slopes).await?, slopes.version);
     let sample = snapshot.sample(&grades.iter().map(|(it, _)| it.key().prefix()).collect::<Vec<_>>()).await?;
     for (customer, grade) in grades {
         ensure!(
@@ -86,19 +86,18 @@ pub async fn confirm_grades(
     Ok(())
 }
 
-async fn open(config: NodeConfig, slopes: &Slopes) -> Result<(TrainerConfig, MemberId, Snapshot)> {
+async fn open(config: NodeConfig, slopes: &Slopes) -> Result<(TrainerConfig, Snapshot)> {
     let RoleConfig::Trainer(trainer) = config.role else {
         bail!(
             "{} is not a trainer; give the configuration of one, which names the member's file",
             config.name
         )
     };
-    let (charter, identity) = config.identity.load()?;
-    let member = identity.peer().member;
-    let name = charter.name(member);
+    let (_, identity) = config.identity.load()?;
+    let name = identity.name();
     ensure!(slopes.member == name, "these slopes are for {}; ask the bank for {name}'s", slopes.member);
-    let snapshot = Snapshot::load(Store::open(&trainer.store)?, member, slopes.signed_as).await?;
-    Ok((trainer, member, snapshot))
+    let snapshot = Snapshot::load(Store::open(&trainer.store)?, name, slopes.signed_as).await?;
+    Ok((trainer, snapshot))
 }
 
 struct Scales {

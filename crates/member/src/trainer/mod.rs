@@ -70,7 +70,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         node: node.clone(),
     };
     let witness = Witness::new(home.cache.store().clone());
-    let (store, member) = (home.cache.store().clone(), node.identity.peer().member);
+    let (store, member) = (home.cache.store().clone(), node.identity.name().to_owned());
     let (archive, (kept, told)) =
         (Archive { store, member, days: node.charter.explain_days }, watch::channel(None));
     let trainer = Trainer {

@@ -18,6 +18,7 @@ impl Session {
         let lists = |digests: &[Digest], own| digests.len() == members && digests[at] == own;
         let as_made = (contents.run, contents.charter, contents.roster)
             == (self.run, self.charter().digest(), material.roster_digest)
+            && contents.members == self.charter().member_names()
             && contents.salt == material.current.roster.salt()
             && lists(&contents.towers, towers_digest)
             && lists(&contents.preprocessing, material.ingested.preprocessing)
@@ -64,14 +65,18 @@ impl Session {
     /// Signs only a manifest that holds this member's own seal, and only one for each number.
     pub async fn sign(&self, version: Version, manifest: &Manifest) -> Result<Signature, TrainerError> {
         let refuse = |reason| Err(TrainerError::WillNotSign { version, reason });
+        if manifest.contents.members != self.charter().member_names() {
+            return refuse("that version was made by other members");
+        }
         let Some(seal) = manifest.seals.get(self.member().index()) else {
             return refuse("its seal is left out");
         };
         if manifest.seals.len() != self.charter().members.len() {
             return refuse("it does not hold one seal for each member");
         }
-        if manifest.contents.charter != self.charter().digest() {
-            return refuse("that version was made under another charter");
+        // A rollback may return to a version that was made before an amendment.
+        if !self.charter().descends_from(manifest.contents.charter) {
+            return refuse("that version was made under a charter that this one does not amend");
         }
         let made = Digest::of(&statement(&manifest.contents, seal));
         if unless_lost(self.store().load(&seals(&manifest.contents), made).await)?.is_none() {

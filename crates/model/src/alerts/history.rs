@@ -76,6 +76,19 @@ impl History {
         *withdrawn = Records::from_fn(peaks.len(), |row| withdrawn.holds(row) && !is_chosen(Row(row as u32)));
     }
 
+    /// Carries the history over to another membership. For each of its members, `earlier` gives their place
+    /// in this history, unless they are new.
+    #[must_use]
+    pub fn reseated(self, earlier: &[Option<MemberId>]) -> Self {
+        let rows = self.members[0].peaks.len();
+        let mut members: Vec<_> = self.members.into_iter().map(Some).collect();
+        let take = |place: &Option<MemberId>| {
+            let known = place.and_then(|place| members[place.index()].take());
+            known.unwrap_or_else(|| Self::empty(1, rows).members.remove(0))
+        };
+        Self { members: earlier.iter().map(take).collect() }
+    }
+
     /// Carries the history over to another roster. For each of its rows, `earlier` gives the same
     /// customer's row in this history's roster, if they were on it.
     #[must_use]

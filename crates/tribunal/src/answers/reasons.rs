@@ -83,8 +83,14 @@ impl Reasons {
         let target = Target { dir: self.dir.clone().unwrap_or_default() };
         let (cluster, operator) = (LocalCluster::open(&target.dir)?, target.operator()?);
         let (mut members, mut version) = (Vec::new(), self.version);
-        for name in operator.charter.names(operator.charter.everyone()) {
+        for name in operator.members(version).await? {
             let trainer = cluster.nodes.iter().find(|node| node.member == name && node.role == Role::Trainer);
+            if operator.charter.member(&name).is_none() {
+                eprintln!(
+                    "warning: {name} has been expelled, so only it can give its reasons, with --config"
+                );
+                continue;
+            }
             let slopes = operator.slopes(version, &name).await?;
             version = Some(slopes.version);
             members.push((trainer.with_context(|| format!("{name} has no trainer"))?.config.clone(), slopes));

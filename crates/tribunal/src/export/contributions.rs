@@ -11,7 +11,7 @@ use control::operator::Contributions as Held;
 use model::{Layout, decode_embedding};
 use parquet::arrow::ArrowWriter;
 
-use crate::common::{Target, member_named, write_whole};
+use crate::common::{Target, write_whole};
 
 const BATCH_ROWS: usize = 65_536;
 
@@ -33,8 +33,7 @@ pub struct Contributions {
 impl Contributions {
     pub async fn run(self) -> anyhow::Result<()> {
         let operator = self.cluster.operator()?;
-        let held =
-            operator.contributions(self.version, member_named(&operator.charter, &self.member)?).await?;
+        let held = operator.contributions(self.version, &self.member).await?;
         write_whole(&self.out, Readers::Owner, async |file| write(&held, file)).await?;
         let (customers, version) = (held.customers.len(), held.version);
         eprintln!(

@@ -34,8 +34,8 @@ impl Towers {
         let RoleConfig::Trainer(trainer) = &config.role else {
             bail!("{} is for the role {}; name a trainer's", self.config.display(), config.role.role());
         };
-        let member = config.identity.load()?.1.peer().member;
-        let weights = Weights::load(&Store::open(&trainer.store)?, member, self.version).await?;
+        let (_, identity) = config.identity.load()?;
+        let weights = Weights::load(&Store::open(&trainer.store)?, identity.name(), self.version).await?;
         let write = || {
             // The preprocessing holds quantiles of raw values.
             DirBuilder::new().recursive(true).mode(0o700).create(&out)?;

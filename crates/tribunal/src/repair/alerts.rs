@@ -7,7 +7,7 @@ use commit::{Clearance, Job};
 use control::operator::Waivers;
 
 use crate::{
-    common::{Reporting, member_named},
+    common::Reporting,
     runs::progress::{follow, summary},
 };
 
@@ -35,7 +35,7 @@ impl ClearAlerts {
     pub async fn run(self) -> anyhow::Result<()> {
         let Self { target, member, customers, withdrawals, .. } = self;
         let (operator, most) = (target.cluster.operator()?, Clearance::MAX_CUSTOMERS);
-        let member = member_named(&operator.charter, &member)?;
+        let member = operator.charter.member_named(&member)?;
         ensure!(customers.len() <= most, "name at most {most} customers at a time, or give --all");
         let record = operator.record().await?;
         if let Some(run) = record.active_run() {

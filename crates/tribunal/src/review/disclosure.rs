@@ -25,9 +25,9 @@ impl Disclosure {
             bail!("{} is for the role {}; name a trainer's", self.config.display(), config.role.role());
         };
         let (charter, identity) = config.identity.load()?;
-        let member = identity.peer().member;
+        let member = identity.name();
         ensure!(
-            member != charter.bank(),
+            member != charter.label_holder,
             "the label holder's values never leave it; name another member's trainer"
         );
         let report = member::disclosure::report(Store::open(&trainer.store)?, member).await?;

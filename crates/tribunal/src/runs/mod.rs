@@ -13,7 +13,7 @@ use control::operator::{Operator, QuotaBreach, Waivers};
 use tokio::time::sleep;
 
 use self::progress::{Progress, describe, follow, summary};
-use crate::common::{Reporting, Target, member_named};
+use crate::common::{Reporting, Target};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -86,8 +86,8 @@ impl Command {
 
 async fn publish(target: &Reporting, job: Job, accepted: Accepted) -> anyhow::Result<()> {
     let operator = target.cluster.operator()?;
-    let accepted = accepted.members.iter().map(|name| member_named(&operator.charter, name));
-    let waivers = Waivers { accepted_changes: accepted.collect::<anyhow::Result<_>>()?, cleared: None };
+    let accepted = accepted.members.iter().map(|name| operator.charter.member_named(name));
+    let waivers = Waivers { accepted_changes: accepted.collect::<Result<_, _>>()?, cleared: None };
     let published = follow(&operator, job, waivers).await?;
     target.print(&published, summary(&published))
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Context;
-use charter::{Charter, Member};
+use charter::{Amendment, Charter, Member};
 use clap::{Args, Subcommand};
 use cluster::{
     config,
@@ -37,19 +37,25 @@ pub enum Command {
         #[command(flatten)]
         draft: Drafting,
     },
-    /// Draft a successor to a charter, which every member must sign afresh
+    /// Draft a successor to a charter, which each of its members must sign. It may expel or admit one
     Amend {
         charter: PathBuf,
         /// A member's new card. May be repeated
         #[arg(long)]
         card: Vec<PathBuf>,
+        /// Leave this member out. It takes the signatures of all the others, and not its own
+        #[arg(long, value_name = "MEMBER")]
+        expel: Option<String>,
+        /// Add the member with this card. It takes everyone's signature, and the newcomer's
+        #[arg(long, value_name = "CARD")]
+        admit: Option<PathBuf>,
         #[command(flatten)]
         draft: Drafting,
     },
     /// Show a charter's terms, its members' fingerprints, and who has signed
     Review {
         charter: PathBuf,
-        /// Show only what differs from this charter
+        /// Show only what differs from this charter, and fail unless the other may replace it
         #[arg(long, value_name = "FILE")]
         against: Option<PathBuf>,
     },
@@ -78,16 +84,12 @@ impl Command {
                 let mut members = read_cards(&cards)?;
                 members.sort_by(|a, b| a.name.cmp(&b.name));
                 let seed = seed.map_or_else(|| local::random().map(u32::from_le_bytes).map(u64::from), Ok)?;
-                draft.write(&Charter::new(members, &label_holder, seed))
+                draft.write(&Charter::new(members, &label_holder, seed).amended(&draft.set)?)
             }
-            Self::Amend { charter, card, draft } => {
-                let mut charter = CharterFile::read(&charter)?.draft;
-                for card in read_cards(&card)? {
-                    let member = charter.member(&card.name);
-                    let member = member.with_context(|| format!("{} is not in the charter", card.name))?;
-                    charter.members[member.index()] = card;
-                }
-                draft.write(&charter)
+            Self::Amend { charter, card, expel, admit, draft } => {
+                let (cards, admit) = (read_cards(&card)?, read_cards(admit.as_slice())?.pop());
+                let amendment = Amendment { terms: draft.set.clone(), cards, expel, admit };
+                draft.write(&CharterFile::read(&charter)?.draft.successor(&amendment)?)
             }
             Self::Review { charter, against } => review(&charter, against.as_deref()),
             Self::Sign { charter, folder } => {
@@ -102,7 +104,7 @@ impl Command {
 
 impl Drafting {
     fn write(&self, charter: &Charter) -> anyhow::Result<()> {
-        files::create(&self.out, &charter.amended(&self.set)?.to_toml(), Readers::Anyone)?;
+        files::create(&self.out, &charter.to_toml(), Readers::Anyone)?;
         println!("{}", standing(&CharterFile::read(&self.out)?));
         Ok(())
     }
@@ -117,9 +119,15 @@ fn review(charter: &Path, against: Option<&Path>) -> anyhow::Result<()> {
     let file = CharterFile::read(charter)?;
     let (terms, mut text) = (terms(&file.draft), String::new());
     match against {
-        None => terms.iter().try_for_each(|term| writeln!(text, "{term}"))?,
-        Some(former) => {
-            let former = self::terms(&CharterFile::read(former)?.draft);
+        None => {
+            terms.iter().try_for_each(|term| writeln!(text, "{term}"))?;
+            file.draft.amends.iter().try_for_each(|it| writeln!(text, "amends the charter {it:.32}"))?;
+        }
+        Some(path) => {
+            let former = CharterFile::read(path)?.draft;
+            let unlawful = || format!("{} may not replace {}", charter.display(), path.display());
+            file.draft.may_succeed(&former).with_context(unlawful)?;
+            let former = self::terms(&former);
             for (mark, these, others) in [('-', &former, &terms), ('+', &terms, &former)] {
                 let mut changed = these.iter().filter(|term| !others.contains(term));
                 changed.try_for_each(|term| writeln!(text, "{mark} {term}"))?;
@@ -136,14 +144,14 @@ fn terms(charter: &Charter) -> Vec<String> {
             Some(table) => {
                 table.iter().for_each(|(key, value)| flatten(&format!("{path}.{key}"), value, terms))
             }
-            None if value.is_null() || path == ".members" => {}
+            None if value.is_null() || [".members", ".amends"].contains(&path) => {}
             None => terms.push(format!("{} = {value}", &path[1..])),
         }
     }
     let mut terms = Vec::new();
     flatten("", &serde_json::json!(charter), &mut terms);
-    for (place, member) in (1..).zip(&charter.members) {
-        terms.push(format!("member {place}: {} with the card {}", member.name, member.fingerprint()));
+    for member in &charter.members {
+        terms.push(format!("member {} with the card {}", member.name, member.fingerprint()));
     }
     terms
 }

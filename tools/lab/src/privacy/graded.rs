@@ -53,7 +53,7 @@ impl Graded {
     /// As [`Hijack::run`], but the bank also keeps what was sealed.
     pub async fn withstand(&mut self, hijack: &Hijack, rig: &Rig) -> Result<f64> {
         let extracted = hijack.run(rig).await?;
-        let held = rig.operator.contributions(None, self.member).await?;
+        let held = rig.operator.contributions(None, rig.operator.charter.name(self.member)).await?;
         (0..).zip(&mut self.sealed).for_each(|(row, sealed)| sealed.extend(held.embeddings.value(Row(row))));
         Ok(extracted)
     }

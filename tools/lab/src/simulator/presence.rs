@@ -222,7 +222,11 @@ impl World {
     }
 
     fn absence(&self) -> Absence {
-        let absence = self.machine.absence(VERSION, at(self.agenda.now_ms));
+        let absence = self.machine.absence(
+            VERSION,
+            MemberSet::all(self.present_until_ms.len()),
+            at(self.agenda.now_ms),
+        );
         match self.flaw {
             Some(Flaw::NoSelfDoubt) => Absence { in_doubt: false, ..absence },
             Some(Flaw::DoubtForgives) if absence.in_doubt => Absence::default(),

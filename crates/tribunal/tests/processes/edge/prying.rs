@@ -183,6 +183,7 @@ async fn padded_contents_are_not_sealed() {
         let contents_json = wire::json(&Contents {
             run: RunId(RUN),
             charter: charter.digest(),
+            members: charter.member_names(),
             roster: Digest::of(&roster.to_bytes()),
             salt: roster.salt(),
             towers: list(&towers),

@@ -89,7 +89,9 @@ async fn certificates_an_authority_and_the_cutoff_change_with_no_answer_lost() {
     scene.publish(&["refresh"]).await;
     scene.settle(BOTH).await;
     assert!(declines_above(&scene, 0.3).await);
-    assert_fails_naming(scene.command(&["rollback"]).await, &["another charter"]);
+    scene.publish(&["rollback"]).await;
+    scene.settle(BOTH).await;
+    assert!(declines_above(&scene, 0.12).await);
     scene.check().await;
 }
 
