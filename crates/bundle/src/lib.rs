@@ -7,6 +7,7 @@
 //! the changes since it was sealed.
 
 pub mod changes;
+pub mod entries;
 mod excerpt;
 mod overlay;
 mod receipt;

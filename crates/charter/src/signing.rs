@@ -12,6 +12,11 @@ impl Signature {
     pub(crate) fn on(statement: Digest, secret: &Secret) -> Self {
         Self(signing_key(secret).sign(&statement.0).to_bytes())
     }
+
+    /// The bank's, on the entry of updates that has this digest.
+    pub fn on_entry(entry: Digest, secret: &Secret) -> Self {
+        Self::on(entry_statement(entry), secret)
+    }
 }
 
 /// The Ed25519 key that checks a member's signatures.
@@ -27,10 +32,18 @@ impl PublicKey {
         Digest::of(&self.0)
     }
 
+    pub fn has_signed_entry(&self, entry: Digest, signature: &Signature) -> bool {
+        self.has_signed(entry_statement(entry), signature)
+    }
+
     pub(crate) fn has_signed(&self, statement: Digest, signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         VerifyingKey::from_bytes(&self.0).and_then(|key| key.verify_strict(&statement.0, &signature)).is_ok()
     }
+}
+
+fn entry_statement(entry: Digest) -> Digest {
+    Digest::of_json(&("tribunal entry", entry))
 }
 
 fn signing_key(secret: &Secret) -> SigningKey {

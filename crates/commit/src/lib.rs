@@ -2,6 +2,7 @@
 //! The nodes drive them with real ones, and the simulator with faulty ones.
 
 mod chain;
+pub mod overlay;
 pub mod presence;
 mod record;
 pub mod rollout;

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, error::Error, fs, ops::Range, path::Path, time:
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{
-    Certificate, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    Certificate, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
     path::Path as Key,
 };
@@ -87,14 +88,25 @@ impl Bucket {
     }
 
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
+        self.write(name, bytes, PutMode::Overwrite).await.map(drop)
+    }
+
+    /// Returns `false` if the name is taken.
+    pub async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Failure> {
+        self.write(name, bytes, PutMode::Create).await
+    }
+
+    async fn write(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool, Failure> {
         let key = &self.key(name);
         let patience = SILENCE + Duration::from_secs(bytes.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S);
-        let bytes = &bytes;
+        let (bytes, mode) = (&bytes, &mode);
         self.ask(name, |server| async move {
-            Ok(timeout(patience, server.put(key, bytes.clone().into())).await??)
+            match timeout(patience, server.put_opts(key, bytes.clone().into(), mode.clone().into())).await? {
+                Err(object_store::Error::AlreadyExists { .. }) if *mode == PutMode::Create => Ok(false),
+                written => Ok(written.map(|_| true)?),
+            }
         })
         .await
-        .map(drop)
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, PersistError};
 
 /// Where a file is written before it takes its name. No object's name begins with a dot.
 const DRAFTS: &str = ".drafts";
@@ -66,6 +66,22 @@ impl Folder {
 
     /// Replaces the object in one step, and returns its file. No file is ever changed in place.
     pub fn put(&self, name: &str, bytes: &[u8]) -> io::Result<File> {
+        self.write(name, bytes, |draft, path| draft.persist(path))
+    }
+
+    /// Returns `false` if the name is taken.
+    pub fn create(&self, name: &str, bytes: &[u8]) -> io::Result<bool> {
+        let path = self.root.join(name);
+        match self.write(name, bytes, |draft, path| draft.persist_noclobber(path)) {
+            // Whoever took it may not have synced its directory yet.
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                self.sync_directories_above(&path).map(|()| false)
+            }
+            written => written.map(|_| true),
+        }
+    }
+
+    fn write(&self, name: &str, bytes: &[u8], persist: Persist) -> io::Result<File> {
         self.sweep_drafts();
         fs::create_dir_all(self.drafts())?;
         let mut draft = NamedTempFile::new_in(self.drafts())?;
@@ -80,7 +96,7 @@ impl Folder {
             draft.as_file().sync_all()?;
         }
         let path = self.root.join(name);
-        let file = place(draft, &path)?;
+        let file = place(draft, &path, persist)?;
         if self.durability == Durability::Synced {
             self.sync_directories_above(&path)?;
         }
@@ -161,11 +177,13 @@ impl Folder {
     }
 }
 
-fn place(mut draft: NamedTempFile, path: &Path) -> io::Result<File> {
+type Persist = fn(NamedTempFile, &Path) -> Result<File, PersistError>;
+
+fn place(mut draft: NamedTempFile, path: &Path, persist: Persist) -> io::Result<File> {
     let mut attempts = 1..PLACING_ATTEMPTS;
     loop {
         let made = path.parent().map_or(Ok(()), fs::create_dir_all);
-        match draft.persist(path) {
+        match persist(draft, path) {
             Ok(file) => return Ok(file),
             Err(failed) if failed.error.kind() == ErrorKind::NotFound && attempts.next().is_some() => {
                 draft = failed.file;

@@ -153,12 +153,30 @@ impl Store {
             }
             Place::Bucket(bucket) => bucket.put(name, bytes).await,
         };
-        done.map_err(|failure| match self.unreachable("write", name, &failure) {
-            StoreError::Unreachable { store, name, reason, .. } if lacks_room(&failure) => {
-                StoreError::Full { store, name, reason }
+        done.map_err(|failure| self.unwritten(name, &failure))
+    }
+
+    /// Writes the object unless there is one of that name, and returns whether the name now holds these
+    /// very bytes. So a call may be repeated after an error. Whichever object has the name is durable.
+    pub async fn put_if_absent(&self, name: &str, bytes: Bytes) -> Result<bool, StoreError> {
+        check(name)?;
+        if let Some(quota) = &self.quota {
+            quota.reserve(self, name, bytes.len()).await?;
+        }
+        let ours = bytes.clone();
+        let created = match &self.place {
+            Place::Folder(folder) => {
+                let create = move |folder: &Folder, name: &str| folder.create(name, &bytes);
+                folder.run(name, create).await.map_err(Failure::from)
             }
-            error => error,
-        })
+            Place::Bucket(bucket) => bucket.create(name, bytes).await,
+        };
+        if created.map_err(|failure| self.unwritten(name, &failure))? {
+            return Ok(true);
+        }
+        // S3 also refuses a write that overlaps another, which may then fail.
+        let in_doubt = || self.unwritten(name, &"another write of it got in the way".into());
+        Ok(self.get(name).await?.ok_or_else(in_doubt)? == ours)
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
@@ -229,6 +247,15 @@ impl Store {
                 Err(StoreError::Corrupt { store, name })
             }
             None => Err(StoreError::Absent { store, name }),
+        }
+    }
+
+    fn unwritten(&self, name: &str, failure: &Failure) -> StoreError {
+        match self.unreachable("write", name, failure) {
+            StoreError::Unreachable { store, name, reason, .. } if lacks_room(failure) => {
+                StoreError::Full { store, name, reason }
+            }
+            error => error,
         }
     }
 

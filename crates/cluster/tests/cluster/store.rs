@@ -14,6 +14,7 @@ async fn conforms(store: &Store) {
     a_load_tells_lost_from_found(store).await;
     a_reader_sees_one_whole_put_of_many(store).await;
     a_put_survives_the_emptying_of_its_folder(store).await;
+    one_of_many_takes_a_free_name(store).await;
     for name in ["", "/a", "a/", "a//b", "../a", "a/../b", ".drafts/a", "a b", "a#1"] {
         assert!(matches!(store.put(name, Bytes::new()).await, Err(StoreError::Name(_))), "{name}");
     }
@@ -69,6 +70,16 @@ async fn a_reader_sees_one_whole_put_of_many(store: &Store) {
         }
     };
     join_all((0..6).map(contend)).await;
+}
+
+async fn one_of_many_takes_a_free_name(store: &Store) {
+    for name in (0..20).map(|number| format!("log/{number}")) {
+        let take = async |writer: u8| store.put_if_absent(&name, vec![writer].into()).await.unwrap();
+        let taken = join_all((0..6).map(take)).await;
+        let winner = store.get(&name).await.unwrap().unwrap()[0];
+        assert_eq!(taken, (0..6).map(|writer| writer == winner).collect::<Vec<_>>());
+        assert_eq!(join_all((0..6).map(take)).await, taken);
+    }
 }
 
 async fn a_put_survives_the_emptying_of_its_folder(store: &Store) {

@@ -11,6 +11,10 @@ pub const LEADER: &str = "leader";
 pub const PULSE: &str = "pulse";
 /// The [`commit::Record`].
 pub const RECORD: &str = "record";
+/// The [`commit::overlay::Head`] that gateways should serve.
+pub const OVERLAY: &str = "overlay";
+/// It is there while a node has found entries of updates to be lost, and the leader has yet to look into that.
+pub const LOST_ENTRIES: &str = "lost-entries";
 /// The latest [`commit::Order`].
 pub const ORDER: &str = "order";
 /// The [`commit::Draw`] that an operator has given up, so that the next run makes a new one.
@@ -107,6 +111,15 @@ pub async fn read<T: DeserializeOwned>(
 
 pub async fn record(ledger: &Ledger) -> Result<(commit::Record, Revision), ReadError> {
     read(ledger, RECORD).await.map(|(record, revision)| (record.unwrap_or_default(), revision))
+}
+
+pub async fn overlay(ledger: &Ledger) -> Result<(commit::overlay::Head, Revision), ReadError> {
+    read(ledger, OVERLAY).await.map(|(head, revision)| (head.unwrap_or_default(), revision))
+}
+
+/// Asks the leader to read the entries of updates afresh, and to make them again if it cannot.
+pub async fn report_lost_entries(ledger: &Ledger) {
+    ledger.put(LOST_ENTRIES, bytes::Bytes::new(), &[(LOST_ENTRIES, Revision::ABSENT)]).await.ok();
 }
 
 /// The members that no gateway finds present for the version. If only some cannot, the fault may be the bank's.

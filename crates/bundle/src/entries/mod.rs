@@ -1,0 +1,286 @@
+//! Entries: the members' changes, in the order in which the bank took them. `commit::overlay` has the protocol.
+//!
+//! A [`Reader`] gives one version's part of each entry, once it has checked the chain of digests, the bank's
+//! signature, and every member's signature on its own changes.
+
+mod shelf;
+
+use std::sync::Arc;
+
+use charter::{
+    Charter, Cursor, Digest, Fingerprint, MemberId, MemberSet, Revision, RosterChange, Row, Secret, Version,
+};
+use cluster::{
+    blocking,
+    store::{Store, StoreError},
+    wire,
+};
+use commit::overlay::{Head, Origin};
+use data::Roster;
+use futures::future::try_join_all;
+use model::{Layout, alerts::Alerts};
+use rayon::prelude::*;
+
+use self::shelf::{ALWAYS_LOOSE, Span};
+pub use self::shelf::{Shelf, Stored};
+use crate::{
+    Bundle,
+    changes::{Author, BadChanges, Changes, Customers, MAX_ROWS, SignedChanges, VerifiedChanges},
+};
+
+const PACKS_AT_ONCE: usize = 4;
+
+/// One version's part of an entry.
+#[derive(Debug)]
+pub struct Entry {
+    pub revision: Revision,
+    /// Where each member stands after it.
+    pub cursors: Vec<Cursor>,
+    /// The members that have acknowledged updates which the version still lacks.
+    pub behind: MemberSet,
+    /// The bank's come first, since the others' rows may be among those that it adds.
+    pub changes: Vec<(MemberId, VerifiedChanges)>,
+    /// For every row that is added or changed, its alerts in the place of an embedding.
+    pub alerts: Vec<VerifiedChanges>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// Waiting will not help, until a coordinator is told and asks the members again.
+    #[error("the bank's store has lost or damaged an entry of updates, at revision {0} or after it")]
+    Lost(Revision),
+    /// What has been read so far must be set aside, and read afresh.
+    #[error("the updates to version {0} have been collected anew, because the bank's store lost some")]
+    Restarted(Version),
+}
+
+/// All that it takes to check changes to one version.
+pub struct Base {
+    pub origin: Origin,
+    manifest: Digest,
+    charter: Charter,
+    layout: Layout,
+    roster: Roster,
+}
+
+impl Base {
+    pub fn of(bundle: &Bundle) -> Self {
+        Self {
+            origin: Origin::of(&bundle.publication, &bundle.charter),
+            manifest: bundle.publication.manifest.digest(),
+            charter: bundle.charter.clone(),
+            layout: bundle.layout.clone(),
+            roster: bundle.roster.clone(),
+        }
+    }
+
+    /// The customers whom these roster changes add.
+    pub fn additions(&self, changes: &[RosterChange]) -> impl Iterator<Item = Fingerprint> {
+        let added = changes.iter().filter(|change| matches!(change, RosterChange::Added(_)));
+        added.map(|change| change.key().fingerprint(&self.roster.salt()))
+    }
+
+    /// The roster's customers, and after them those in each of these lists.
+    pub fn customers(&self, added: [&[Fingerprint]; 2]) -> impl Customers {
+        move |row: Row| {
+            let mut at = row.0 as usize;
+            [self.roster.fingerprints(), added[0], added[1]].into_iter().find_map(|list| {
+                let found = list.get(at).copied();
+                at = at.saturating_sub(list.len());
+                found
+            })
+        }
+    }
+
+    /// Checks a member's changes, or with no member the bank's alerts. `added` is everyone added before them.
+    pub fn verify(
+        &self,
+        member: Option<MemberId>,
+        signed: SignedChanges,
+        added: &[Fingerprint],
+    ) -> Result<VerifiedChanges, BadChanges> {
+        let own: Vec<_> = self.additions(&signed.changes.roster_changes).collect();
+        let author = author(&self.charter, &self.layout, (self.origin.version, self.manifest), member);
+        signed.verify(author, self.customers([added, &own]))
+    }
+
+    /// The parts of an entry that hold these rows' alerts. The rows must rise.
+    pub fn sign_alerts(
+        &self,
+        revision: Revision,
+        alerts: &[(Row, Alerts)],
+        customers: impl Customers,
+        secret: &Secret,
+    ) -> Result<Vec<wire::EntryPart>, BadChanges> {
+        let version = self.origin.version;
+        let part = |(nth, alerts): (usize, &[(Row, Alerts)])| {
+            let changes = Changes {
+                version,
+                since: Cursor::default(),
+                until: Cursor { position: revision.0, roster_changes: 0 },
+                roster_changes: Vec::new(),
+                rows: alerts.iter().map(|&(row, _)| row).collect(),
+                embeddings: alerts.iter().flat_map(|(_, alerts)| alerts.to_bytes()).collect(),
+                records: vec![false; alerts.len()],
+                salt_key: secret
+                    .derive(&format!("salts of alerts {nth} at version {version}, revision {revision}")),
+            };
+            let signed = changes.sign(alerts_of(self.manifest), &customers, secret)?;
+            Ok(wire::EntryPart { member: None, changes: Some((&signed).into()) })
+        };
+        alerts.chunks(MAX_ROWS).enumerate().map(part).collect()
+    }
+}
+
+/// Who signs a member's changes under the version with this manifest, or with no member, the alerts.
+pub fn author<'a>(
+    charter: &'a Charter,
+    layout: &Layout,
+    (version, manifest): (Version, Digest),
+    member: Option<MemberId>,
+) -> Author<'a> {
+    Author {
+        version,
+        manifest: if member.is_some() { manifest } else { alerts_of(manifest) },
+        key: &charter.members[member.unwrap_or(charter.bank()).index()].public_key,
+        is_bank: member == Some(charter.bank()),
+        embedding_bytes: member.map_or(Alerts::BYTES, |member| layout.embedding_bytes(member)),
+    }
+}
+
+/// It stands in for the manifest, so that the bank's alerts cannot pass for its embeddings.
+fn alerts_of(manifest: Digest) -> Digest {
+    manifest.then(Digest::of(b"alerts"))
+}
+
+/// Follows one version's overlay from its beginning.
+pub struct Reader {
+    shelf: Shelf,
+    base: Arc<Base>,
+    /// The last revision that was read.
+    revision: Revision,
+    /// From the overlay's first entry on: that entry's revision, and the digest of the last one read.
+    chain: Option<(Revision, Digest)>,
+    cursors: Vec<Cursor>,
+    added: Vec<Fingerprint>,
+    packs: Vec<Span>,
+}
+
+impl Reader {
+    pub fn new(store: &Store, base: Arc<Base>) -> Self {
+        Self {
+            shelf: Shelf(store.clone()),
+            revision: Revision(0),
+            chain: None,
+            cursors: base.origin.cursors.clone(),
+            added: Vec::new(),
+            packs: Vec::new(),
+            base,
+        }
+    }
+
+    /// The next few entries on the way to `head`, or `None` once it is there or beyond. While the version has had
+    /// no changes, one empty entry stands for all of them. A call that fails, or is dropped, changes nothing.
+    pub async fn next(&mut self, head: &Head) -> Result<Option<Vec<Entry>>, ReadError> {
+        let origin = &self.base.origin;
+        if head.revision <= self.revision {
+            return Ok(None);
+        }
+        let first = match (self.chain, head.summary.firsts.get(&origin.version)) {
+            (Some((ours, _)), Some(&first)) if ours != first => {
+                return Err(ReadError::Restarted(origin.version));
+            }
+            (Some((first, _)), _) | (None, Some(&first)) => first,
+            (None, None) => {
+                self.revision = head.revision;
+                let (cursors, behind) = (origin.cursors.clone(), head.summary.behind(origin));
+                let (changes, alerts) = (Vec::new(), Vec::new());
+                return Ok(Some(vec![Entry { revision: head.revision, cursors, behind, changes, alerts }]));
+            }
+        };
+        let from = if self.chain.is_some() { self.revision.next() } else { first };
+        let stored = self.fetch(from.0, head).await?;
+        let last = stored.last().map(|last| last.head.clone()).ok_or(ReadError::Lost(from))?;
+        let is_chained = self.chain.is_none_or(|(_, digest)| stored[0].previous == digest)
+            && stored.is_sorted_by(|earlier, later| later.previous == earlier.head.digest)
+            && (last.revision < head.revision || last.digest == head.digest);
+
+        let (base, cursors, mut added) = (self.base.clone(), self.cursors.clone(), self.added.clone());
+        let checked =
+            blocking(move || check(&base, stored, cursors, &mut added).map(|entries| (entries, added)));
+        let (entries, added) = checked.await.filter(|_| is_chained).ok_or(ReadError::Lost(from))?;
+        (self.revision, self.chain, self.added) = (last.revision, Some((first, last.digest)), added);
+        self.cursors.clone_from(&entries[entries.len() - 1].cursors);
+        Ok(Some(entries))
+    }
+
+    /// Some entries that begin with `from`, or none if that is lost.
+    async fn fetch(&mut self, from: u64, head: &Head) -> Result<Vec<Stored>, StoreError> {
+        let is_packed = |packs: &[Span]| packs.iter().any(|span| span.contains(&from));
+        if !is_packed(&self.packs) && head.revision.0.saturating_sub(from) > ALWAYS_LOOSE as u64 {
+            self.packs = self.shelf.packs().await?;
+        }
+        if !is_packed(&self.packs) {
+            let tail = self.shelf.tail(from, head).await?;
+            if tail.first().is_some_and(|entry| entry.head.revision.0 == from) {
+                return Ok(tail);
+            }
+            // They may have been packed meanwhile.
+            self.packs = self.shelf.packs().await?;
+        }
+        let covering =
+            |from: u64| self.packs.iter().rfind(|span| span.contains(&from) && from <= head.revision.0);
+        let spans = std::iter::successors(covering(from), |span| covering(span.end() + 1));
+        let reads: Vec<_> = spans.take(PACKS_AT_ONCE).map(|span| self.shelf.pack(span)).collect();
+        let mut due = from..=head.revision.0;
+        let mut entries: Vec<_> = try_join_all(reads).await?.into_iter().flatten().collect();
+        entries.retain(|entry| *due.start() == entry.head.revision.0 && due.next().is_some());
+        Ok(entries)
+    }
+}
+
+/// Takes the version's parts out of entries that follow each other, if all of them are in order and signed.
+fn check(
+    base: &Base,
+    stored: Vec<Stored>,
+    mut cursors: Vec<Cursor>,
+    added: &mut Vec<Fingerprint>,
+) -> Option<Vec<Entry>> {
+    let origin = &base.origin;
+    // The last entry's digest covers all those before it.
+    stored.last().filter(|last| last.is_by(&base.charter.members[origin.bank.index()].public_key))?;
+    let mut unchecked = Vec::new();
+    for Stored { head, mut parts, .. } in stored {
+        parts.retain(|part| part.changes.as_ref().is_some_and(|it| it.version == origin.version.0));
+        parts.sort_by_key(|part| part.member != Some(origin.bank.0.into()));
+        let mut signed = Vec::new();
+        for part in parts {
+            let member = part.member.map(u8::try_from).transpose().ok()?.map(MemberId);
+            let changes = SignedChanges::try_from(part.changes?).ok()?;
+            if let Some(member) = member {
+                *cursors.get_mut(member.index()).filter(|it| **it == changes.changes.since)? =
+                    changes.changes.until;
+            }
+            let known = added.len();
+            added.extend(base.additions(&changes.changes.roster_changes));
+            signed.push((member, changes, known));
+        }
+        let (revision, behind, cursors) =
+            (head.revision, head.summary.below_floors(origin, &cursors), cursors.clone());
+        unchecked
+            .push((Entry { revision, cursors, behind, changes: Vec::new(), alerts: Vec::new() }, signed));
+    }
+    let verify = |(mut entry, signed): (Entry, Vec<_>)| {
+        for (member, changes, known) in signed {
+            let verified = base.verify(member, changes, &added[..known]).ok()?;
+            match member {
+                Some(member) => entry.changes.push((member, verified)),
+                None => entry.alerts.push(verified),
+            }
+        }
+        Some(entry)
+    };
+    unchecked.into_par_iter().map(verify).collect()
+}

@@ -1,0 +1,106 @@
+//! Putting the members' updates in one order.
+//!
+//! The whole consortium has one sequence of *entries* in the bank's store, numbered by [`Revision`]. An entry
+//! holds members' signed changes under the active version, and under the next one during a roll-out. A version's
+//! *overlay* is its part of those entries. The leading coordinator's [`Sequencer`] decides what to ask each
+//! member, what goes into the next entry, and when gateways may hear of it.
+//!
+//! The store gives each revision its meaning, since an entry is written only if its name is free. The ledger only
+//! announces the newest [`Head`]. So a new leader, or one whose ledger was restored from a backup, adopts whatever
+//! the store holds, and a deposed leader can at worst add one more good entry.
+//!
+//! No update depends on an entry surviving. Each member keeps its own log, and can always be asked again.
+
+mod sequencer;
+
+use std::collections::BTreeMap;
+
+use charter::{Charter, Cursor, Digest, MemberId, MemberSet, Publication, Revision, Version};
+use serde::{Deserialize, Serialize};
+
+pub use self::sequencer::{Draft, Misconduct, Offer, Question, Sequencer, Wanted};
+
+/// Where a version's overlay starts from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Origin {
+    pub version: Version,
+    /// In the order of the version's own charter, as are the cursors.
+    pub members: Vec<String>,
+    pub bank: MemberId,
+    pub cursors: Vec<Cursor>,
+}
+
+impl Origin {
+    /// `charter` is the one that the version was made under.
+    pub fn of(publication: &Publication, charter: &Charter) -> Self {
+        let at_start = |member| Cursor::at_start(&publication.manifest.contents, member);
+        Self {
+            version: publication.version,
+            members: charter.names(charter.everyone()),
+            bank: charter.bank(),
+            cursors: charter.everyone().iter().map(at_start).collect(),
+        }
+    }
+
+    pub fn place(&self, member: &str) -> Option<MemberId> {
+        self.members.iter().position(|name| name == member).map(|at| MemberId(at as u8))
+    }
+}
+
+/// An entry, as far as it can be told without its rows. The default is the head before any entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub revision: Revision,
+    /// Of the entry, which holds its predecessor's digest in turn.
+    pub digest: Digest,
+    pub summary: Summary,
+}
+
+impl Head {
+    /// What to go on from, if this is announced and `stored` is the newest that the store shows. Either may have
+    /// lost something, and no floor may fall on that account.
+    #[must_use]
+    pub fn or_later(self, stored: Self) -> Self {
+        let (mut later, earlier) =
+            if stored.revision > self.revision { (stored, self) } else { (self, stored) };
+        for (member, floor) in &mut later.summary.floors {
+            *floor = earlier.summary.floor(member).max(*floor);
+        }
+        later
+    }
+}
+
+/// What all the entries up to one have come to.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The sequence number of the ledger's record that it was made under.
+    pub record: u64,
+    /// By each member's name, the furthest position in its log that any version has reached while it was active.
+    /// An update is acknowledged only once it is served, so every acknowledged one is at or below its floor.
+    pub floors: BTreeMap<String, u64>,
+    /// For each kept version that has had changes, the entry that its overlay begins with.
+    pub firsts: BTreeMap<Version, Revision>,
+    /// Only for the versions that a gateway may still be serving.
+    pub cursors: BTreeMap<Version, Vec<Cursor>>,
+}
+
+impl Summary {
+    pub fn floor(&self, member: &str) -> u64 {
+        self.floors.get(member).copied().unwrap_or(0)
+    }
+
+    pub fn cursors<'a>(&'a self, origin: &'a Origin) -> &'a [Cursor] {
+        self.cursors.get(&origin.version).unwrap_or(&origin.cursors)
+    }
+
+    /// The members that have acknowledged updates which this version lacks.
+    pub fn behind(&self, origin: &Origin) -> MemberSet {
+        self.below_floors(origin, self.cursors(origin))
+    }
+
+    /// The same, if the version's members stood at these cursors.
+    pub fn below_floors(&self, origin: &Origin, cursors: &[Cursor]) -> MemberSet {
+        let members = (0..).map(MemberId).zip(origin.members.iter().zip(cursors));
+        members.filter(|(_, (name, cursor))| cursor.position < self.floor(name)).map(|(id, _)| id).collect()
+    }
+}
