@@ -12,6 +12,7 @@ pub mod metrics;
 pub mod net;
 mod node;
 pub mod quota;
+pub mod release;
 mod renewal;
 pub mod store;
 pub mod tables;

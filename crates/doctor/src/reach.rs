@@ -8,6 +8,7 @@ use cluster::{
     config::WatchedNode,
     identity::{Expiry, Identity, Peer},
     net::{self, ProbeReply, metrics_page},
+    release::{Incompatible, Release},
 };
 
 use crate::{Check, Finding, identity, report::Subject, with_grace};
@@ -20,15 +21,16 @@ pub async fn watched(node: &WatchedNode, charter: &Charter) -> Finding {
         let expiry = metrics.lines().find_map(|line| {
             line.strip_prefix("tribunal_certificate_expiry_timestamp_seconds ")?.parse().ok()
         });
-        let expiry =
-            Expiry { unix_seconds: expiry.ok_or(io::Error::other("it is not a node of this release"))? };
-        if metrics_page(&node.metrics, "/readyz").await?.is_none() {
+        let expiry = Expiry { unix_seconds: expiry.ok_or(io::Error::other("it is not a node"))? };
+        let release = metrics.split_once("release=\"").and_then(|(_, rest)| rest.split('"').next());
+        let release: Release = release.unwrap_or_default().parse()?;
+        if release.check().is_ok() && metrics_page(&node.metrics, "/readyz").await?.is_none() {
             let fix = "mend any other failure first. It may also be loading a version: see its log";
             return Ok(subject.failed("it is running, but is not ready", fix));
         }
         Ok(answered(
             name,
-            ProbeReply { same_charter: metrics.contains(&charter.digest().to_string()), expiry },
+            ProbeReply { same_charter: metrics.contains(&charter.digest().to_string()), expiry, release },
         ))
     };
     with_grace(async || look().await.unwrap_or_else(|error| silent(&subject, &node.metrics, &error))).await
@@ -57,15 +59,17 @@ pub async fn gateway(client: &Client, index: usize, url: &str) -> Finding {
     .await
 }
 
-fn answered(name: &str, ProbeReply { same_charter, expiry }: ProbeReply) -> Finding {
+fn answered(name: &str, ProbeReply { same_charter, expiry, release }: ProbeReply) -> Finding {
     let certificate = identity::expiry(&Check::Certificate.of(name), expiry, identity::REISSUE);
-    if !same_charter {
+    if let Err(refusal) = release.check() {
+        Check::Reachability.of(name).failed(refusal, Incompatible::FIX)
+    } else if !same_charter {
         let fix = "give it and us the same signed charter, and restart whichever had the old one";
         Check::Charter.of(name).failed("it is running under another charter than ours", fix)
     } else if certificate.fix.is_some() {
         certificate
     } else {
-        Check::Reachability.of(name).ok("it answers, under our charter")
+        Check::Reachability.of(name).ok(format!("it answers, under our charter, and runs release {release}"))
     }
 }
 

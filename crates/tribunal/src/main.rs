@@ -21,7 +21,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// One credit-risk model across several organisations, that no single member can steer.
 #[derive(Parser)]
-#[command(name = "tribunal", version, help_template = help::template())]
+#[command(name = "tribunal", version = cluster::release::number(), help_template = help::template())]
 struct Cli {
     #[command(subcommand)]
     command: Command,

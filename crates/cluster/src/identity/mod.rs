@@ -24,7 +24,7 @@ use rustls::{
 pub use tls::{Key, provider};
 use webpki::{EndEntityCert, KeyUsage};
 
-use crate::quota::Accounts;
+use crate::{quota::Accounts, release::Release};
 
 /// For one member: the authority in use, and during a rotation its predecessor.
 const MAX_AUTHORITIES: usize = 2;
@@ -132,7 +132,9 @@ impl Identity {
 
     /// TLS that completes only with a certificate from `member`'s authority.
     pub fn client_tls(&self, member: MemberId) -> Result<ClientConfig, IdentityError> {
-        self.key.client(self.authorities.anchors(|owner| owner == member))
+        let mut tls = self.key.client(self.authorities.anchors(|owner| owner == member))?;
+        tls.alpn_protocols = Release::ours().protocols();
+        Ok(tls)
     }
 
     /// TLS that completes only with a certificate from some member's authority.

@@ -17,6 +17,7 @@ use rustls::{
 use webpki::EndEntityCert;
 
 use super::{Credentials, Expiry, IdentityError, bears, pem::certificates, signer_name};
+use crate::release::Release;
 
 const HTTP2: &[u8] = b"h2";
 
@@ -93,7 +94,7 @@ impl Key {
             .map_err(unusable_settings)?
             .with_client_cert_verifier(verifier.map_err(unusable_settings)?)
             .with_cert_resolver(Arc::new(self.clone()));
-        config.alpn_protocols = vec![HTTP2.into()];
+        config.alpn_protocols = Release::ours().protocols();
         Ok(config)
     }
 }

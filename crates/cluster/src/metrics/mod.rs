@@ -27,7 +27,7 @@ pub(crate) struct Errors {
 pub(crate) fn registry() -> Registry {
     let mut registry = Registry::default();
     process::register(&mut registry);
-    let build = Info::new([("release", env!("CARGO_PKG_VERSION"))]);
+    let build = Info::new([("release", crate::release::number())]);
     registry.register("tribunal_build", "The program that this node runs", build);
     for (name, help, counter) in [
         ("tribunal_store_errors", "Calls to the store that failed, or found damage", &ERRORS.store),

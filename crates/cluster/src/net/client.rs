@@ -6,7 +6,7 @@ use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
 use rustls::{ClientConfig, pki_types::ServerName};
 use tokio::{
     net::{TcpSocket, TcpStream},
-    time::timeout,
+    time::{sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
 use tonic::transport::{Channel, Endpoint};
@@ -19,6 +19,7 @@ use crate::{
         Account,
         meter::{MeteredSocket, Opener},
     },
+    release::{self, Incompatible},
 };
 
 /// A channel that talks only to `expected`. It connects on the first call, and again on the
@@ -83,6 +84,12 @@ pub(crate) fn over_tls(
                     return Err(io::Error::other("its member's addresses have been dialled too often"));
                 }
                 let mut stream = connector.connect(name, MeteredSocket::new(socket)).await?;
+                if stream.get_ref().1.alpn_protocol() == Some(release::INCOMPATIBLE) {
+                    let refusal = Incompatible(probe::stated_release(&mut stream).await?);
+                    tracing::warn!("will not talk to {address}: {refusal}; {}", Incompatible::FIX);
+                    sleep(REFUSAL_PAUSE).await;
+                    return Err(io::Error::other(refusal));
+                }
                 if let Some(account) = account {
                     stream.get_mut().0.charge_to(account, Opener::ThisNode);
                 }

@@ -28,6 +28,8 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// Before a peer of an incompatible release is dialled again, so that its quota of handshakes is not used up.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 // A stream's window fills 3 Gbit/s over a round trip of 20 ms.

@@ -18,7 +18,7 @@ use futures::{
 use hyper::{body::Incoming, server::conn::http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::{
-    io::{AsyncBufReadExt, AsyncWriteExt},
+    io::AsyncBufReadExt,
     net::{TcpListener, TcpSocket, TcpStream},
     sync::OwnedSemaphorePermit,
     task::JoinSet,
@@ -35,6 +35,7 @@ use crate::{
         Account,
         meter::{self, MeteredSocket, Opener},
     },
+    release,
 };
 
 const BACKLOG: u32 = 4096;
@@ -158,8 +159,14 @@ impl Server {
             return Ok(None);
         };
         stream.get_mut().0.charge_to(account.clone(), Opener::Member);
-        if probe::is_probe(stream.get_ref().1.alpn_protocol()) {
-            return Ok(stream.shutdown().await.map(|()| None)?);
+        let protocol = stream.get_ref().1.alpn_protocol().unwrap_or(release::INCOMPATIBLE);
+        if probe::is_probe(protocol) {
+            return Ok(probe::state_release(&mut stream).await.map(|()| None)?);
+        }
+        if protocol == release::INCOMPATIBLE {
+            probe::state_release(&mut stream).await?;
+            let (peer, ours) = (self.identity.describe(peer), release::number());
+            return Err(format!("{peer} runs a release that may not run beside this one, {ours}").into());
         }
         if !(self.admit)(peer) {
             return Err(format!("{} may not call this node", self.identity.describe(peer)).into());

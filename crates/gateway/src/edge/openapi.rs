@@ -247,7 +247,7 @@ fn document() -> Value {
         "openapi": "3.1.0",
         "info": {
             "title": "Tribunal gateway",
-            "version": env!("CARGO_PKG_VERSION"),
+            "version": cluster::release::number(),
             "license": {"name": "MIT", "identifier": "MIT"},
             "description": "Credit-risk scoring that no single member can steer. Any other path gets 404, and any \
                 other method 405, each with an `Error`. The console and gRPC share this port, and are not described here.",

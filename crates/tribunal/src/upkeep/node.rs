@@ -68,7 +68,7 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
         stopping.cancel();
     });
 
-    tracing::info!(release = env!("CARGO_PKG_VERSION"), address = %config.listen, "starting");
+    tracing::info!(release = cluster::release::number(), address = %config.listen, "starting");
     match config.role {
         RoleConfig::Trainer(config) => member::trainer::run(node, config, listener).await,
         RoleConfig::Embedder(config) => member::embedder::run(node, config, listener).await,

@@ -25,7 +25,7 @@ use prost::Message;
 use tonic::{Code, Status};
 
 use super::{
-    Call, EXTENSIONS, Failure, Model, NAME, RELEASE, Reply,
+    Call, EXTENSIONS, Failure, Model, NAME, Reply,
     input::{self, Datatype, Input, Sorted},
     output::{self, Metadata},
 };
@@ -64,7 +64,12 @@ fn health(well: bool) -> Bytes {
 
 fn server_metadata() -> Bytes {
     let extensions = EXTENSIONS.map(String::from).into();
-    frame(&ServerMetadataResponse { name: NAME.into(), version: RELEASE.into(), extensions }).into()
+    frame(&ServerMetadataResponse {
+        name: NAME.into(),
+        version: cluster::release::number().into(),
+        extensions,
+    })
+    .into()
 }
 
 async fn model_ready(edge: &Edge, visit: &Visit, request: Request) -> Result<Bytes, Failure> {

@@ -25,7 +25,6 @@ use crate::answer::Refusal;
 
 /// Of the server, its one model, and that model's platform.
 pub const NAME: &str = "tribunal";
-const RELEASE: &str = env!("CARGO_PKG_VERSION");
 const EXTENSIONS: [&str; 1] = ["binary_tensor_data"];
 /// Room for one customer's part of every output.
 const ANSWER_BYTES: usize = 320;

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{
-    Call, EXTENSIONS, Failure, Model, NAME, RELEASE, Reply,
+    Call, EXTENSIONS, Failure, Model, NAME, Reply,
     input::{self, Datatype, Input, Sorted},
     output::{self, Elements, Metadata, Tensor},
 };
@@ -141,7 +141,7 @@ type Visiting = Extension<Arc<Visit>>;
 
 async fn server_metadata(Extension(visit): Visiting) -> Result<Json<ServerMetadata>, Failure> {
     visit.authorize(Permission::Score)?;
-    Ok(Json(ServerMetadata { name: NAME, version: RELEASE, extensions: &EXTENSIONS }))
+    Ok(Json(ServerMetadata { name: NAME, version: cluster::release::number(), extensions: &EXTENSIONS }))
 }
 
 async fn model_metadata(

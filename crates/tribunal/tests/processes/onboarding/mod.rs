@@ -4,3 +4,4 @@ mod diagnoses;
 pub mod rotation;
 mod signing;
 mod tutorial;
+mod upgrades;

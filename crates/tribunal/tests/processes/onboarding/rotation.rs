@@ -120,7 +120,7 @@ pub async fn amend(consortium: &Consortium, changes: &[&str]) {
 }
 
 /// Restarts one replica of everything. Every gateway that is not itself restarting must answer in full.
-async fn restart(scene: &mut Scene, replica: usize) {
+pub async fn restart(scene: &mut Scene, replica: usize) {
     let (gateway, others): (Vec<_>, Vec<_>) =
         scene.nodes(&format!("-{replica}")).into_iter().partition(|node| node.role == Role::Gateway);
     for (wave, serving) in [(others, BOTH), (gateway, &[1 - replica])] {
