@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 pub use browser::Browser;
 pub use etcd::Etcd;
-pub use fetch::promtool;
+pub use fetch::{credit_table, promtool};
 pub use nginx::Nginx;
 pub use python::Python;
 pub use s3::S3;

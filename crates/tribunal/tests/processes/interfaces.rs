@@ -1,6 +1,7 @@
 //! The standard interfaces, as outside tools see them. The checks are in `clients/python/tests`.
 
 use std::{
+    fs,
     path::Path,
     process::{Command, Stdio},
 };
@@ -58,4 +59,27 @@ async fn outside_tools_get_what_the_documents_say() {
     // Python looks for modules in its working directory, and finds the client there.
     pytest.current_dir(scratch.path()).env("TRIBUNAL_CLUSTER", &consortium.cluster.dir);
     run(pytest).await;
+}
+
+#[tokio::test]
+async fn a_data_scientist_goes_from_five_frames_to_a_report_and_scored_applications() {
+    let fetched = cluster::blocking(|| anyhow::Ok((Python::fetch()?, servers::credit_table()?)));
+    let ((python, table), scratch) = (fetched.await.unwrap(), tempfile::tempdir().unwrap());
+    let (_turn, out) = (turn().await, scratch.path().join("out"));
+    let mut script = python.script(&format!("{CLIENT}/examples/five_frames.py"));
+    script.arg(table).arg(&out).env("PATH", path_with_program());
+    script.env("PYTHONPATH", format!("{}:{CLIENT}/src", python.packages.display()));
+    run(script).await;
+
+    assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("AUC"));
+    let scored = fs::read_to_string(out.join("scored.csv")).unwrap();
+    let mut rows = scored.lines().map(|line| line.split(',').collect::<Vec<_>>());
+    assert_eq!(rows.next().unwrap(), ["customer_id", "status", "prediction", "action", "risk", "default"]);
+    let rows: Vec<_> = rows.collect();
+    assert!(rows.len() == 3000 && rows.iter().all(|row| row[1] != "refused"));
+    let defaults_among = |prediction| {
+        let group = rows.iter().filter(|row| row[2] == prediction);
+        group.clone().filter(|row| row[5] == "1").count() as f64 / group.count() as f64
+    };
+    assert!(defaults_among("decline") > 2.5 * defaults_among("approve"), "the model has learnt too little");
 }

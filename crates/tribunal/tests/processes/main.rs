@@ -18,6 +18,7 @@ mod fair_lending;
 mod grading;
 mod history;
 mod interfaces;
+mod kubernetes;
 mod monitor;
 mod movable_clock;
 mod no_record;

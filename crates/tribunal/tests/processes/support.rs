@@ -141,7 +141,10 @@ impl Consortium {
         let [source, library] = ["c", "so"].map(|kind| self.cluster.dir.join(format!("{name}.{kind}")));
         fs::write(&source, code).unwrap();
         let arguments = ["-shared", "-fPIC", text(&source), "-o", text(&library)];
-        success(std::process::Command::new("cc").args(arguments).output().unwrap());
+        let compiled = std::process::Command::new("cc").args(arguments).output();
+        success(
+            compiled.expect("this test needs a C compiler as `cc`. To get it: `sudo apt-get install gcc`"),
+        );
         format!("LD_PRELOAD={}", text(&library))
     }
 
@@ -243,6 +246,11 @@ pub fn edit_config(node: &LocalNode, edit: impl FnOnce(&mut NodeConfig)) {
     let mut config = config_of(node);
     edit(&mut config);
     fs::write(&node.config, toml::to_string(&config).unwrap()).unwrap();
+}
+
+/// The `PATH` of a user who has installed the program.
+pub fn path_with_program() -> String {
+    format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), std::env::var("PATH").unwrap())
 }
 
 pub fn tribunal(arguments: &[&str]) -> impl Future<Output = Output> + use<> {

@@ -55,8 +55,7 @@ impl Machine {
     /// Returns what the block printed. A line for systemd always comes last.
     async fn run(&mut self, block: &str, bank: &str, post: &Path) -> String {
         let (script, units) = block.split_once("sudo systemctl enable --now").unwrap_or((block, ""));
-        let path =
-            format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), std::env::var("PATH").unwrap());
+        let path = path_with_program();
         let mut shell = Command::new("bash");
         shell.args(["-euc", &self.localise(script)]).current_dir(&self.root);
         shell.envs([("HOME", text(&self.root)), ("PATH", &path), ("POST", text(post))]);

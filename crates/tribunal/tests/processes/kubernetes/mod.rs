@@ -1,0 +1,189 @@
+//! The Helm chart. Five members follow `docs/installing.md`, and real nodes run from what the chart renders for each.
+
+mod stand_in;
+
+use std::{fs, path::Path, process::Output};
+
+use client::Answer;
+use data::synth::World;
+use serde_json::{Value, json};
+use servers::{Etcd, Python, S3};
+use stand_in::{Kubernetes, list};
+use tokio::process::Command;
+
+use crate::support::*;
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const MEMBERS: [&str; 5] = ["bank", "insurer", "payroll", "retailer", "telecom"];
+
+/// What the tutorial's steps 2 to 4 leave.
+const SIGN: &str = r#"
+    for member; do tribunal keys new --member $member --keys $member/keys; done
+    tribunal charter draft */keys/card.toml --label-holder bank --set serving.presence_ms=2000 --out charter.toml
+    for member; do tribunal charter sign charter.toml --keys $member/keys; done
+    for member; do cp charter.* $member/; done
+    echo "tokens = [{ name = 'operator', token = 'sixteen-characters' }]" > bank/tokens.toml"#;
+
+/// Stands in for `kubectl create configmap` and `kubectl create secret generic`.
+const KUBECTL: &str = r#"
+    kubectl() {
+        [ $2 = secret ] && shift; name=$3; shift 3; mkdir -p objects/$name
+        for file; do file=${file#--from-file=}; cp ${file#*=} objects/$name/$(basename ${file%=*}); done
+    }
+"#;
+
+async fn helm(namespace: &str, values: &Value) -> Output {
+    let python = cluster::blocking(Python::with_helm).await.unwrap();
+    let mut render = python.script(&format!("{ROOT}/crates/tribunal/tests/processes/kubernetes/render.py"));
+    render.args([&format!("{ROOT}/deploy/helm"), namespace, &values.to_string()]);
+    Command::from(render).output().await.unwrap()
+}
+
+async fn render(namespace: &str, values: &Value) -> Vec<Value> {
+    serde_json::from_str(&success(helm(namespace, values).await)).unwrap()
+}
+
+fn values_of(member: &str) -> Value {
+    let claim = |name| json!({"persistentVolumeClaim": {"claimName": name}});
+    json!({
+        "member": member,
+        "labelHolder": member == "bank",
+        "image": {"repository": "registry.example/tribunal"},
+        "coordinators": ["tribunal-coordinator-0.bank.svc.cluster.local:7003", "tribunal-coordinator-1.bank.svc.cluster.local:7003"],
+        "data": claim("exports"),
+        "store": {"volume": claim("store")},
+        "trainer": {"replicas": 1, "threads": 1},
+        "coordinator": {"threads": 1},
+        "gateway": {"limits": {"deadline_ms": 2000, "log_timeout_ms": 60_000}},
+    })
+}
+
+async fn shell(folder: &Path, script: &str, gateway: &str) {
+    let mut shell = Command::new("bash");
+    shell.args(["-euc", &format!("{KUBECTL}{script}"), "bash"]).args(MEMBERS).current_dir(folder);
+    success(shell.env("PATH", path_with_program()).env("GATEWAY", gateway).output().await.unwrap());
+}
+
+/// Installs the chart for every member, trains, and scores through the loss of the bank's pods.
+async fn runs_a_consortium(adjust: impl Fn(&Kubernetes, &str, &mut Value)) {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, world) = (folder.path(), World::new(small_world()).unwrap());
+    let mut kubernetes = Kubernetes::new(folder);
+    world.write(folder, |_| ()).unwrap();
+    shell(folder, SIGN, "").await;
+    let page = fs::read_to_string(format!("{ROOT}/docs/installing.md")).unwrap();
+    for member in MEMBERS {
+        let (mut values, file) = (values_of(member), format!("{member}.parquet"));
+        adjust(&kubernetes, member, &mut values);
+        kubernetes.apply(member, render(member, &values).await);
+        fs::rename(folder.join(&file), kubernetes.object(member, "exports").join(file)).unwrap();
+        for (number, host) in list(&values["trainer"]["hosts"]).enumerate() {
+            let service = &kubernetes.names[&format!("tribunal-trainer-{number}.{member}.svc.cluster.local")];
+            kubernetes.names.insert(host.as_str().unwrap().into(), service.clone());
+        }
+        let gateway = &kubernetes.names["tribunal-gateway.bank.svc.cluster.local"];
+        for block in page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0) {
+            if member == "bank" || block.starts_with("# Every member") {
+                shell(&folder.join(member), block, gateway).await;
+            }
+        }
+    }
+    kubernetes.start().await;
+    let embedder = kubernetes.pod("bank", "tribunal-embedder-0");
+    assert!(!embedder.has("/srv/tribunal/data") && !embedder.has("/etc/tribunal/member"));
+    assert!(!kubernetes.pod("bank", "tribunal-coordinator-0").has("/etc/tribunal/https/tls.key"));
+
+    let operator = |kubernetes: &Kubernetes, command: &str| {
+        kubernetes
+            .pod("bank", "tribunal-coordinator-0")
+            .exec(&format!("{command} --dir /etc/tribunal/config"))
+    };
+    success(operator(&kubernetes, "train --epochs 1").await);
+    eventually("the doctor is content", async || operator(&kubernetes, "doctor").await.status.success())
+        .await;
+    for part in ["gateway", "ledger", "coordinator"] {
+        kubernetes.delete(part).await;
+    }
+    assert!(kubernetes.object("bank", "disk-tribunal-gateway-0").join("node/decisions").exists());
+    kubernetes.start().await;
+    eventually("answers are full", async || {
+        let printed = operator(&kubernetes, &format!("score {}", world.customer(0))).await.stdout;
+        serde_json::from_slice::<Answer>(&printed)
+            .is_ok_and(|it| it.version == Some(1) && it.status.is_full())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_chart_runs_a_consortium_on_volumes_and_the_embedded_ledger() {
+    let _turn = turn().await;
+    runs_a_consortium(|_, _, _| ()).await;
+}
+
+#[tokio::test]
+async fn the_chart_runs_a_consortium_on_s3_and_etcd() {
+    let _turn = turn().await;
+    let (etcd, s3) = cluster::blocking(|| (Etcd::start().unwrap(), S3::start(&["bank"]).unwrap())).await;
+    let (ledger, store) = (etcd.config(), s3.config("bank"));
+    runs_a_consortium(|kubernetes, member, values| {
+        values["trainer"]["hosts"] = json!([format!("trainer.{member}.example")]);
+        values["trainer"]["service"] = json!({"type": "LoadBalancer"});
+        if member == "bank" {
+            let tls = ledger.tls.as_ref().unwrap();
+            for (file, object, key) in [
+                (&tls.authority, "tribunal-etcd", "ca.crt"),
+                (&tls.certificate, "tribunal-etcd", "tls.crt"),
+                (&tls.key, "tribunal-etcd", "tls.key"),
+                (store.credentials.as_ref().unwrap(), "s3-key", "key.toml"),
+                (store.authority.as_ref().unwrap(), "s3-authority", "ca.crt"),
+            ] {
+                fs::copy(file, kubernetes.object(member, object).join(key)).unwrap();
+            }
+            values["etcd"] = json!({"urls": ledger.urls});
+            values["store"] = json!({
+                "url": store.url, "endpoints": store.endpoints, "credentials": "s3-key", "authority": "s3-authority",
+            });
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_chart_protects_its_pods_and_says_what_is_wrong_with_its_values() {
+    let objects = render("bank", &values_of("bank")).await;
+    let of_kind =
+        |kind: &'static str| objects.iter().filter(move |it| it["kind"] == kind).map(|it| &it["spec"]);
+    assert_eq!((of_kind("StatefulSet").count(), of_kind("Secret").count()), (5, 0));
+    for set in of_kind("StatefulSet") {
+        let budgeted = of_kind("PodDisruptionBudget").any(|budget| budget["selector"] == set["selector"]);
+        assert_eq!(budgeted, set["replicas"] != 1, "{set}");
+        let pod = &set["template"]["spec"];
+        assert_eq!(pod["securityContext"]["runAsNonRoot"], true);
+        assert!(pod["containers"][0]["resources"]["limits"]["memory"].is_string());
+        let image = concat!("registry.example/tribunal:", env!("CARGO_PKG_VERSION"));
+        assert_eq!(pod["containers"][0]["image"], image);
+    }
+    for (field, value, complaint) in [
+        ("coordinators", json!([]), "list the bank's `coordinators`"),
+        ("store", json!({}), "either `store.url` or `store.volume`"),
+        ("embedder", json!({"hosts": ["one.example"]}), "one entry for each of the 2 replicas"),
+        ("embedder", json!({"replcas": 3}), "replcas"),
+    ] {
+        let mut values = values_of("telecom");
+        values[field] = value;
+        assert_fails_naming(helm("telecom", &values).await, &[complaint]);
+    }
+}
+
+#[test]
+fn every_part_of_a_release_has_the_same_number() {
+    for (file, before) in [
+        ("CHANGELOG.md", "## "),
+        ("clients/python/pyproject.toml", "version = \""),
+        ("deploy/helm/Chart.yaml", "version: "),
+    ] {
+        let text = fs::read_to_string(format!("{ROOT}/{file}")).unwrap();
+        let number = text.lines().find_map(|line| line.strip_prefix(before)).unwrap();
+        assert_eq!(number.trim_end_matches('"'), env!("CARGO_PKG_VERSION"), "in {file}");
+    }
+}

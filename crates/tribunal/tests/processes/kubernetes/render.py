@@ -1,0 +1,26 @@
+"""render.py CHART NAMESPACE VALUES: prints, as JSON, what Helm would install, once Kubernetes' schemas accept it."""
+
+import json
+import sys
+
+import helm_python as helm
+import kubernetes_validate
+import yaml
+
+OLDEST, NEWEST = "1.30", "1.37"
+
+folder, namespace, values = sys.argv[1], sys.argv[2], json.loads(sys.argv[3])
+with helm.Chart.load(folder) as chart:
+    try:
+        chart.validate_schema(values)
+        files = chart.render(values, name="tribunal", namespace=namespace)
+    except helm.HelmError as error:
+        sys.exit(f"error: {error}")
+lint = helm.lint(folder, values, strict=True, kube_version=f"v{OLDEST}.0")
+assert not lint["errors"], lint
+
+objects = [it for name, text in files.items() if name.endswith(".yaml") for it in yaml.safe_load_all(text) if it]
+for it in objects:
+    for kubernetes in OLDEST, NEWEST:
+        kubernetes_validate.validate(it, kubernetes, strict=True)
+json.dump(objects, sys.stdout)

@@ -1,0 +1,77 @@
+{{/* A node's configuration. It takes the chart's `root`, its `roles`, and the `role` and the `pod` of the node. */}}
+{{- define "tribunal.node" -}}
+{{- $values := .root.Values }}
+{{- $it := get .roles .role -}}
+name = "{{ $values.member }}-{{ .pod.name }}"
+listen = "0.0.0.0:{{ $it.port }}"
+metrics = "0.0.0.0:9700"
+data_dir = "/var/lib/tribunal/node"
+threads = {{ $it.threads }}
+identity = {{ include "tribunal.identity" "identity" }}
+
+[role.{{ .role }}]
+{{- if eq .role "ledger" }}
+file = "/var/lib/tribunal/ledger.redb"
+{{- else }}
+store = {{ include "tribunal.store" $values.store }}
+{{- end }}
+{{- if has .role (list "trainer" "coordinator") }}
+data = "/srv/tribunal/data"
+secret = "/etc/tribunal/member/secret.toml"
+{{- end }}
+{{- if has .role (list "trainer" "embedder") }}
+{{- $coordinators := $values.coordinators }}
+{{- with .roles.coordinator }}{{ $coordinators = list }}{{ range .pods }}{{ $coordinators = append $coordinators .address }}{{ end }}{{ end }}
+enlist = { advertise = {{ quote .pod.advertises }}, coordinators = {{ toJson $coordinators }} }
+{{- end }}
+{{- if has .role (list "coordinator" "gateway") }}
+ledger = {{ include "tribunal.ledger" . }}
+{{- end }}
+{{- if eq .role "gateway" }}
+tokens = "/etc/tribunal/tokens/tokens.toml"
+tls = { certificate = "/etc/tribunal/https/tls.crt", key = "/etc/tribunal/https/tls.key" }
+{{- range $name, $limit := $it.limits }}
+limits.{{ $name }} = {{ int64 $limit }}
+{{- end }}
+{{- end }}
+{{- end }}
+
+{{- define "tribunal.operator" -}}
+identity = {{ include "tribunal.identity" "operator" }}
+store = {{ include "tribunal.store" .root.Values.store }}
+ledger = {{ include "tribunal.ledger" . }}
+
+[gateways]
+urls = ["https://{{ include "tribunal.gatewayHost" .root }}:{{ .roles.gateway.port }}"]
+tokens = "/etc/tribunal/tokens/tokens.toml"
+authority = "/etc/tribunal/https/ca.crt"
+{{- range $role, $it := omit .roles "trainer" "embedder" }}
+{{- range .pods }}
+
+[[nodes]]
+name = "{{ $.root.Values.member }}-{{ .name }}"
+role = "{{ $role }}"
+metrics = "http://{{ .name }}.{{ $it.name }}-pods.{{ $.root.Release.Namespace }}.svc.{{ $.root.Values.clusterDomain }}:9700/metrics"
+{{- end }}
+{{- end }}
+{{- end }}
+
+{{- define "tribunal.identity" -}}
+{ charter = "/etc/tribunal/charter/charter.toml", certificate = "/etc/tribunal/{{ . }}/tls.crt", key = "/etc/tribunal/{{ . }}/tls.key" }
+{{- end }}
+
+{{- define "tribunal.store" -}}
+{ url = {{ .url | default "file:///srv/tribunal/store" | quote }}
+{{- with .endpoints }}, endpoints = {{ toJson . }}{{ end }}
+{{- with .region }}, region = {{ quote . }}{{ end }}
+{{- if .credentials }}, credentials = "/etc/tribunal/s3/key.toml"{{ end }}
+{{- if .authority }}, authority = "/etc/tribunal/s3-authority/ca.crt"{{ end }} }
+{{- end }}
+
+{{- define "tribunal.ledger" -}}
+{{- with .roles.ledger -}}
+{ urls = ["embedded://{{ (first .pods).address }}"] }
+{{- else -}}
+{ urls = {{ toJson .root.Values.etcd.urls }}, tls = { authority = "/etc/tribunal/etcd/ca.crt", certificate = "/etc/tribunal/etcd/tls.crt", key = "/etc/tribunal/etcd/tls.key" } }
+{{- end }}
+{{- end }}

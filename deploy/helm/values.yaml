@@ -1,0 +1,112 @@
+# Each member installs this chart for itself. docs/installing.md shows how to make the objects that it refers to.
+#
+# The tests render it, check it against Kubernetes' schemas, and run real nodes from what it renders.
+# IT HAS NEVER BEEN INSTALLED ON A REAL KUBERNETES CLUSTER, so try it on one that does not matter first.
+
+# Required. Your name in the charter.
+member: ""
+# True for the bank, which also runs the coordinators and the gateways.
+labelHolder: false
+# Required of the other members. The bank's coordinators, each as host:port.
+coordinators: []
+
+image:
+  # Required. Where you pushed the image that `release/build` made.
+  repository: ""
+  # The default is the chart's own release.
+  tag: ""
+  pullSecrets: []
+
+# Required. The volume that holds your table, which is only ever read, as in
+# {persistentVolumeClaim: {claimName: exports, readOnly: true}}.
+data: {}
+
+# A ConfigMap with charter.toml and charter.signatures. Restart the nodes after you amend it.
+charter: tribunal-charter
+
+# The names of Secrets. No key passes through Helm, and each pod gets only what its role needs.
+# Each role's certificate is named below, under that role.
+secrets:
+  # secret.toml, for the trainers and the coordinators.
+  member: tribunal-secret
+  # tokens.toml, for the gateways and the operator.
+  tokens: tribunal-tokens
+  # tls.crt and tls.key, which the gateways show their clients, and ca.crt, which vouches for them.
+  https: tribunal-https
+  # tls.crt and tls.key, for the operator's commands, which are run in a coordinator's pod.
+  operator: tribunal-operator
+
+# Give either `url` or `volume`.
+store:
+  # s3://bucket/prefix
+  url: ""
+  # Leave this empty for Amazon S3.
+  endpoints: []
+  region: ""
+  # A Secret with key.toml. Without one, the pods use their service account's identity.
+  credentials: ""
+  # A ConfigMap with ca.crt, if no public authority vouches for the endpoints.
+  authority: ""
+  # In place of S3, a volume that all of your pods can write at once.
+  volume: {}
+
+# The bank's etcd, as in docs/etcd-and-s3.md. It must not be the one that Kubernetes itself uses.
+# With no URLs, the chart runs the embedded ledger, of which there is only ever one.
+etcd:
+  # Each as etcd://host:port.
+  urls: []
+  # A Secret with ca.crt, tls.crt and tls.key.
+  certificate: tribunal-etcd
+
+serviceAccountName: ""
+clusterDomain: cluster.local
+
+# The sizes below suit a trial of a million customers. docs/performance.md has the figures for 40 million.
+# Every role also takes `nodeSelector`, `tolerations` and `podAnnotations`.
+trainer:
+  replicas: 2
+  # A Secret with tls.crt and tls.key, from `tribunal keys issue`.
+  certificate: tribunal-trainer
+  threads: 4
+  resources: {requests: {cpu: 4, memory: 4Gi, ephemeral-storage: 10Gi}, limits: {memory: 8Gi}}
+  # Other organisations call each replica by itself, so each has a Service. List here, in order, the names or
+  # addresses by which they reach those. Without any, they are reachable only within this cluster.
+  hosts: []
+  # For those Services: `type`, `annotations` and `loadBalancerSourceRanges`.
+  service: {type: ClusterIP}
+
+embedder:
+  replicas: 2
+  certificate: tribunal-embedder
+  threads: 1
+  resources: {requests: {cpu: 1, memory: 512Mi, ephemeral-storage: 2Gi}, limits: {memory: 2Gi}}
+  hosts: []
+  service: {type: ClusterIP}
+
+coordinator:
+  replicas: 2
+  certificate: tribunal-coordinator
+  threads: 4
+  resources: {requests: {cpu: 4, memory: 4Gi, ephemeral-storage: 10Gi}, limits: {memory: 8Gi}}
+  hosts: []
+  service: {type: ClusterIP}
+
+gateway:
+  replicas: 2
+  certificate: tribunal-gateway
+  threads: 2
+  resources: {requests: {cpu: 2, memory: 2Gi}, limits: {memory: 4Gi}}
+  # The name in the HTTPS certificate. The default is that of the one Service in front of all the gateways.
+  host: ""
+  service: {type: ClusterIP}
+  # As in a gateway's configuration, such as {max_connections: 65536}.
+  limits: {}
+  # It holds decisions that the store has yet to take, so it outlives its pod, and `helm uninstall` too.
+  disk: {size: 20Gi}
+
+ledger:
+  certificate: tribunal-ledger
+  threads: 1
+  resources: {requests: {cpu: 500m, memory: 256Mi}, limits: {memory: 1Gi}}
+  # This and the gateways' also take `storageClassName`.
+  disk: {size: 1Gi}
