@@ -23,7 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const READING: Duration = Duration::from_secs(5);
 const PROBES: &str = "doctor";
 /// A full disk still takes a small object, and a store spreads its objects over its disks. So each server
-/// is given several large ones. If one disk in three is full, three servers miss it once in 16,000 tries.
+/// is given several large ones at once. A store that tries another disk hides most failures, so that is repeated.
+const PROBE_ROUNDS: usize = 4;
 const PROBE_OBJECTS: usize = 8;
 const PROBE_BYTES: usize = 1 << 20;
 
@@ -46,9 +47,14 @@ pub async fn works(member: &str, config: &StoreConfig, need: Need) -> Finding {
             return Ok(subject.ok(format!("{} can be read", config.url)));
         }
         let servers = Store::open_each_server(config)?;
-        let probed =
-            join_all(servers.iter().map(|server| join_all((0..PROBE_OBJECTS).map(|_| probe(server)))));
-        let probed = probed.await;
+        let mut probed = Vec::new();
+        for _ in 0..PROBE_ROUNDS {
+            let of_server = |server| join_all((0..PROBE_OBJECTS).map(move |_| probe(server)));
+            probed = join_all(servers.iter().map(of_server)).await;
+            if config.endpoints.is_empty() || probed.iter().flatten().any(Result::is_err) {
+                break;
+            }
+        }
         // Calls pass over a server that is down, but a server that takes only some writes stalls a run.
         let all =
             |passes: bool| probed.iter().filter(move |server| server.iter().all(|it| it.is_ok() == passes));
