@@ -6,9 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use charter::{Charter, Digest, Member, Role, Secret};
+use charter::{Amendment, Charter, Digest, Member, Role, Secret};
 use cluster::{
-    config::{self, *},
+    config::*,
     identity::{CharterFile, Credentials, Keys, LONGEST_LIFE_DAYS},
     ledger::LedgerConfig,
     store::StoreConfig,
@@ -97,31 +97,38 @@ impl<'a> Founding<'a> {
         let data = absolute(&settings.data)?;
         let names = data::members_in(&data)?;
         let file = dir.join("charter.toml");
-        let foreign =
-            || format!("{} belongs to other members or another seed; choose a new folder", dir.display());
-        let keys = names.iter().map(|name| match dir.join("keys").join(name) {
-            folder if file.exists() => Keys::open(&folder).with_context(foreign),
-            folder => new_keys(&folder, name, settings.seed),
-        });
-        let keys = keys.collect::<Result<Vec<_>, _>>()?;
-        let members: Vec<_> = keys.iter().map(|keys| keys.card().clone()).collect();
-        let charter = if file.exists() {
-            let former: Charter = config::read(&file)?;
-            ensure!(
-                former.members == members && settings.seed.is_none_or(|seed| seed == former.seed),
-                foreign()
-            );
-            former
-        } else {
-            let seed = settings.seed.map_or_else(|| random().map(u64::from_le_bytes), Ok)?;
-            Charter::new(members, &label_holder(&data, &names)?, seed)
+        let foreign = || {
+            let advice = "choose a new folder, or change the members with `tribunal amend`";
+            format!("{} belongs to other members or another seed; {advice}", dir.display())
         };
-        let charter = charter
-            .amended(&settings.amendments)
-            .with_context(|| format!("cannot make a charter for the files in {}", data.display()))?;
-        write(&file, &charter.to_toml())?;
-        let mut draft = CharterFile::read(&file)?;
-        keys.iter().try_for_each(|keys| draft.sign(keys))?;
+        let unfit = || format!("cannot make a charter for the files in {}", data.display());
+        let folder = |name: &String| dir.join("keys").join(name);
+        let (charter, keys) = if file.exists() {
+            let former = CharterFile::read(&file)?.draft;
+            let members = former.member_names();
+            // An expelled member's table may still lie among the data.
+            let is_known = names.iter().all(|name| folder(name).exists());
+            let has_data = members.iter().all(|name| names.contains(name));
+            ensure!(is_known && has_data && settings.seed.is_none_or(|seed| seed == former.seed), foreign());
+            let keys = members.iter().map(|name| Keys::open(&folder(name)).with_context(foreign));
+            let keys = keys.collect::<Result<Vec<_>, _>>()?;
+            if former.amended(&settings.amendments).with_context(unfit)? == former {
+                (former, keys)
+            } else {
+                let amendment = Amendment { terms: settings.amendments.clone(), ..Amendment::default() };
+                let next = former.successor(&amendment).with_context(unfit)?;
+                crate::amend::file_away(&dir, &former)?;
+                (next, keys)
+            }
+        } else {
+            let keys = names.iter().map(|name| new_keys(&folder(name), name, settings.seed));
+            let keys = keys.collect::<Result<Vec<_>, _>>()?;
+            let members = keys.iter().map(|keys| keys.card().clone()).collect();
+            let seed = settings.seed.map_or_else(|| random().map(u64::from_le_bytes), Ok)?;
+            let charter = Charter::new(members, &label_holder(&data, &names)?, seed);
+            (charter.amended(&settings.amendments).with_context(unfit)?, keys)
+        };
+        sign(&file, &charter, &keys)?;
         Ok(Self { settings, machines, dir, data, charter, keys })
     }
 
@@ -154,17 +161,12 @@ impl<'a> Founding<'a> {
                 .collect::<Result<_, _>>()?,
             children: Vec::new(),
         };
-        let watched = |node: &LocalNode| WatchedNode {
-            name: node.name.clone(),
-            role: node.role,
-            metrics: node.metrics.clone(),
-        };
         let operator = OperatorConfig {
             identity: self.identity(bank, "operator", Role::Operator)?,
             store: self.store(bank),
             ledger,
             gateways: None,
-            nodes: cluster.nodes.iter().map(watched).collect(),
+            nodes: cluster.nodes.iter().map(WatchedNode::from).collect(),
         };
         write_toml(&self.dir.join("operator.toml"), &operator)?;
         cluster.save().map(|()| cluster)
@@ -210,38 +212,23 @@ impl<'a> Founding<'a> {
             role,
         };
         write_toml(&file, &config)?;
-        let text = |path: &Path| path.to_str().map(str::to_owned).context("paths must be valid UTF-8");
-        Ok(LocalNode {
-            name: config.name,
-            member: post.member.clone(),
-            role: post.role,
-            pid: 0,
-            data_dir: config.data_dir,
-            command: vec![text(&self.settings.program)?, "node".into(), "--config".into(), text(&file)?],
-            metrics: format!("http://{}:{}/metrics", post.host, post.metrics.port()),
-            address: post.address(),
-            config: file,
-        })
+        LocalNode::of(&config, file, (&post.member, &post.host), &self.settings.program)
     }
 
     fn identity(&self, member: &str, name: &str, role: Role) -> anyhow::Result<IdentityConfig> {
-        let [certificate, key] =
-            self.keep(member, name, &self.keys(member)?.issue(name, role, LONGEST_LIFE_DAYS)?)?;
+        let [certificate, key] = keep_credentials(
+            &self.folder(member),
+            name,
+            &self.keys(member)?.issue(name, role, LONGEST_LIFE_DAYS)?,
+        )?;
         Ok(IdentityConfig { charter: self.dir.join("charter.toml"), certificate, key })
     }
 
     fn https(&self, Post { name, member, host, .. }: &Post) -> anyhow::Result<HttpsConfig> {
         let credentials = self.keys(member)?.issue_https(name, vec![host.clone()], LONGEST_LIFE_DAYS)?;
-        let [certificate, key] = self.keep(member, &format!("{name}-https"), &credentials)?;
+        let [certificate, key] =
+            keep_credentials(&self.folder(member), &format!("{name}-https"), &credentials)?;
         Ok(HttpsConfig { certificate, key })
-    }
-
-    /// Writes a certificate and its key, and returns where.
-    fn keep(&self, member: &str, name: &str, credentials: &Credentials) -> anyhow::Result<[PathBuf; 2]> {
-        let files = ["crt", "key"].map(|kind| self.folder(member).join(format!("{name}.{kind}")));
-        write(&files[0], &credentials.certificate_pem)?;
-        write(&files[1], &credentials.key_pem)?;
-        Ok(files)
     }
 
     fn keys(&self, member: &str) -> anyhow::Result<&Keys> {
@@ -269,7 +256,26 @@ impl<'a> Founding<'a> {
     }
 }
 
-fn new_keys(folder: &Path, member: &str, seed: Option<u64>) -> anyhow::Result<Keys> {
+/// Writes the charter, and has these members sign it.
+pub(crate) fn sign(file: &Path, charter: &Charter, keys: &[Keys]) -> anyhow::Result<()> {
+    write(file, &charter.to_toml())?;
+    let mut draft = CharterFile::read(file)?;
+    keys.iter().try_for_each(|keys| draft.sign(keys))
+}
+
+/// Writes a certificate and its key, and returns where.
+pub(crate) fn keep_credentials(
+    folder: &Path,
+    name: &str,
+    credentials: &Credentials,
+) -> anyhow::Result<[PathBuf; 2]> {
+    let files = ["crt", "key"].map(|kind| folder.join(format!("{name}.{kind}")));
+    write(&files[0], &credentials.certificate_pem)?;
+    write(&files[1], &credentials.key_pem)?;
+    Ok(files)
+}
+
+pub(crate) fn new_keys(folder: &Path, member: &str, seed: Option<u64>) -> anyhow::Result<Keys> {
     // With no charter beside them, any keys here are only what a failed `up` left.
     fs::remove_dir_all(folder).ok();
     let secret = seed.map_or_else(|| random().map(Secret::new), |seed| Ok(Secret::of_trial(seed, member)))?;
@@ -303,6 +309,6 @@ pub fn random<const BYTES: usize>() -> anyhow::Result<[u8; BYTES]> {
     Ok(bytes)
 }
 
-fn write_toml(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     write(path, &toml::to_string(value)?)
 }

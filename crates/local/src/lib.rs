@@ -3,12 +3,14 @@
 //! ```text
 //! DIR/cluster.json   the gateways, the token and the nodes
 //!     charter.toml, charter.signatures, operator.toml, tokens.toml
+//!     charters/      those that have been replaced, by digest
 //!     nodes/         each node's configuration, log and process ID
 //!     keys/          by member
 //!     stores/        by member, and the embedded ledger's file
 //!     disks/         by node, and safe to wipe while it is down
 //! ```
 
+mod amend;
 mod found;
 mod pid_file;
 mod ports;
@@ -26,11 +28,12 @@ use anyhow::Context;
 use charter::Role;
 use client::Gateways;
 use cluster::{
-    config::{OPERATOR_TOKEN, OperatorConfig, Tokens},
+    config::{NodeConfig, OPERATOR_TOKEN, OperatorConfig, Tokens, WatchedNode},
     files::{self, Readers},
 };
 use serde::{Deserialize, Serialize};
 
+pub use amend::Change;
 pub use found::{Settings, random};
 pub use pid_file::PidFile;
 pub use posts::{Machine, Machines};
@@ -67,6 +70,34 @@ pub struct LocalNode {
     pub metrics: String,
     pub address: String,
     pub config: PathBuf,
+}
+
+impl LocalNode {
+    fn of(
+        config: &NodeConfig,
+        file: PathBuf,
+        (member, host): (&str, &str),
+        program: &Path,
+    ) -> anyhow::Result<Self> {
+        let text = |path: &Path| path.to_str().map(str::to_owned).context("paths must be valid UTF-8");
+        Ok(Self {
+            name: config.name.clone(),
+            member: member.into(),
+            role: config.role.role(),
+            pid: 0,
+            data_dir: config.data_dir.clone(),
+            command: vec![text(program)?, "node".into(), "--config".into(), text(&file)?],
+            metrics: format!("http://{host}:{}/metrics", config.metrics.port()),
+            address: format!("{host}:{}", config.listen.port()),
+            config: file,
+        })
+    }
+}
+
+impl From<&LocalNode> for WatchedNode {
+    fn from(node: &LocalNode) -> Self {
+        Self { name: node.name.clone(), role: node.role, metrics: node.metrics.clone() }
+    }
 }
 
 impl LocalCluster {

@@ -94,15 +94,27 @@ impl LocalCluster {
 
     /// Starts those of one host's nodes that are down, and waits until they are ready.
     pub async fn start_all(&mut self, host: &str, lifetime: Lifetime) -> anyhow::Result<()> {
+        let is_down_there = |node: &&LocalNode| {
+            node.address.rsplit_once(':').is_some_and(|(its, _)| its == host) && node.running().is_none()
+        };
+        let down: Vec<_> = self.nodes.iter().filter(is_down_there).cloned().collect();
+        ensure!(!down.is_empty(), "no node of this cluster is down on {host}");
+        self.start_together(&down, lifetime).await
+    }
+
+    /// Waits until they are ready.
+    pub(crate) async fn start_together(
+        &mut self,
+        nodes: &[LocalNode],
+        lifetime: Lifetime,
+    ) -> anyhow::Result<()> {
         let mut started = Vec::new();
         for at in 0..self.nodes.len() {
-            let node = &self.nodes[at];
-            if node.address.rsplit_once(':').is_some_and(|(its, _)| its == host) && node.running().is_none() {
-                self.nodes[at].pid = self.start(&node.name.clone(), lifetime)?;
+            if let Some(node) = nodes.iter().find(|node| node.name == self.nodes[at].name) {
+                self.nodes[at].pid = self.start(&node.name, lifetime)?;
                 started.push(self.nodes[at].clone());
             }
         }
-        ensure!(!started.is_empty(), "no node of this cluster is down on {host}");
         self.save()?;
         let began = Instant::now();
         for waited in &started {
@@ -125,17 +137,22 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Lets these nodes take their leave, also if they were paused.
+    pub(crate) async fn stop(&self, nodes: &[LocalNode]) -> anyhow::Result<()> {
+        let began = Instant::now();
+        while ask_to_stop(nodes.iter(), began)? {
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
     /// Stops every node, also those that were paused, or restarted by hand.
     pub fn down(&mut self) -> anyhow::Result<()> {
         let began = Instant::now();
+        self.nodes.iter().for_each(|node| node.signal(Signal::CONT));
         // The coordinators and the ledger go last, so that the others can still say that they are leaving.
         for wave in [&[Role::Gateway, Role::Embedder, Role::Trainer][..], &Role::ALL] {
-            let nodes = || self.nodes.iter().filter(|node| wave.contains(&node.role));
-            while nodes().any(|node| node.running().is_some()) {
-                ensure!(began.elapsed() < 3 * STOP_PATIENCE, "some nodes survive even SIGKILL");
-                let stop = if began.elapsed() < STOP_PATIENCE { Signal::TERM } else { Signal::KILL };
-                self.nodes.iter().for_each(|node| node.signal(Signal::CONT));
-                nodes().for_each(|node| node.signal(stop));
+            while ask_to_stop(self.nodes.iter().filter(|node| wave.contains(&node.role)), began)? {
                 std::thread::sleep(POLL);
             }
         }
@@ -151,6 +168,15 @@ impl LocalCluster {
         self.children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
         self.children.len()
     }
+}
+
+/// Signals those that still run, more firmly as time passes. Says whether there were any.
+fn ask_to_stop<'a>(nodes: impl Iterator<Item = &'a LocalNode>, began: Instant) -> anyhow::Result<bool> {
+    let running: Vec<_> = nodes.filter(|node| node.running().is_some()).collect();
+    ensure!(running.is_empty() || began.elapsed() < 3 * STOP_PATIENCE, "some nodes survive even SIGKILL");
+    let stop = if began.elapsed() < STOP_PATIENCE { Signal::TERM } else { Signal::KILL };
+    running.iter().for_each(|node| [Signal::CONT, stop].into_iter().for_each(|it| node.signal(it)));
+    Ok(!running.is_empty())
 }
 
 fn last_lines(log: &str) -> String {

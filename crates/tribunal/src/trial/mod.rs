@@ -1,5 +1,6 @@
 //! A trial on one machine, with synthetic data or your own.
 
+mod amend;
 mod demo;
 mod policies;
 mod replay;
@@ -27,6 +28,8 @@ pub enum Command {
         #[arg(long, default_value = "127.0.0.1")]
         host: String,
     },
+    /// Expel a member, admit one or change a term of the charter, while a consortium that `up` started goes on scoring
+    Amend(amend::Amend),
     /// Stop a consortium that `up` started
     Down(Target),
 }
@@ -40,6 +43,7 @@ impl Command {
             Self::Start { target, host } => {
                 LocalCluster::open(&target.dir)?.start_all(&host, Lifetime::Detached).await
             }
+            Self::Amend(amend) => amend.run().await,
             Self::Down(target) => LocalCluster::open(&target.dir)?.down(),
         }
     }

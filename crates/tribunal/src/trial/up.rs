@@ -95,13 +95,19 @@ impl Up {
 
         let interruption = crate::interruption()?;
         eprintln!("Ctrl-C stops them.");
+        // An amendment replaces this process's nodes by others, and may change which there are.
+        let current = || LocalCluster::open(&settings.dir);
+        let any_runs = || current().is_ok_and(|it| it.nodes.iter().any(|node| node.running().is_some()));
         let all_gone = async {
-            while cluster.reap() > 0 {
+            while cluster.reap() > 0 || any_runs() {
                 tokio::time::sleep(Duration::from_millis(200)).await;
             }
         };
         tokio::select! {
-            () = interruption => cluster.down(),
+            () = interruption => {
+                cluster.nodes = current().map_or_else(|_| cluster.nodes.clone(), |it| it.nodes);
+                cluster.down()
+            }
             () = all_gone => Ok(()),
         }
     }

@@ -84,6 +84,29 @@ fn a_drafter_cannot_sign_for_a_member_by_listing_another_key_for_it() {
 }
 
 #[test]
+fn it_takes_everyone_to_admit_a_member_and_all_the_others_to_expel_one() {
+    let desk = Desk::new();
+    let amend = |line: &str| desk.run(&format!("charter amend {line}"));
+    assert_fails_naming(amend("charter.toml --expel insurer --out two.toml"), &["consortium of three"]);
+
+    desk.ok("keys new --member payroll --keys payroll");
+    success(amend("charter.toml --admit payroll/card.toml --out four.toml"));
+    desk.sign("four.toml", &["bank", "payroll", "telecom"]);
+    assert!(desk.refusal("four.toml").unwrap().contains("lacks a valid signature from insurer:"));
+    desk.sign("four.toml", &["insurer"]);
+    assert_eq!(desk.refusal("four.toml"), None);
+
+    assert_fails_naming(amend("four.toml --expel bank --out next.toml"), &["label holder"]);
+    success(amend("four.toml --expel insurer --out next.toml"));
+    assert!(desk.ok("charter review next.toml --against four.toml").starts_with("- member insurer "));
+    assert_fails_naming(desk.run("charter review next.toml --against charter.toml"), &["does not amend"]);
+    desk.sign("next.toml", &["bank", "telecom"]);
+    assert!(desk.refusal("next.toml").unwrap().contains("lacks a valid signature from payroll:"));
+    desk.sign("next.toml", &["payroll"]);
+    assert_eq!(desk.refusal("next.toml"), None);
+}
+
+#[test]
 fn private_files_are_for_their_owner_and_never_overwritten() {
     let desk = Desk::new();
     let private = ["telecom/secret.toml", "telecom/authority.key", "node.key"];
