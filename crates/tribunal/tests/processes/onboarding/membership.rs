@@ -27,6 +27,7 @@ const HOSTAGE_TAKER: &str = "insurer";
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_member_is_expelled_and_admitted_again_while_every_application_is_answered() {
     let mut scene = Scene::up_with(|settings| settings.amendments.push("keep_versions = 8".into())).await;
+    let usual_warning = scene.status().await.training.warning;
     let (lender, patrol) = (Lender::start(&scene), scene.watch(BOTH));
     let founding = scene.cluster.dir.join(format!("charters/{:.32}.toml", scene.operator.charter.digest()));
     let (customer, trainer) =
@@ -80,7 +81,8 @@ async fn a_member_is_expelled_and_admitted_again_while_every_application_is_answ
     assert_fails_naming(scene.command(&["refresh"]).await, &["members", "tribunal train"]);
 
     let four = train_through(&mut scene, &["coordinator", "payroll-trainer-0", "telecom-embedder-1"]).await;
-    assert_eq!((four.version.0, &four.warning), (2, &None));
+    // Nothing is lost on the way, such as the alerts' history. So small a world always draws one warning.
+    assert_eq!((four.version.0, &four.warning), (2, &usual_warning));
     assert_panels(&scene, 2, 6 + 1).await;
     has_a_receipt(&scene, &customer, text(&scene.cluster.dir.join("charter.toml"))).await;
     assert_fails_naming(scene.command(&["rollback"]).await, &["members", "since version 1"]);
@@ -91,7 +93,7 @@ async fn a_member_is_expelled_and_admitted_again_while_every_application_is_answ
     assert_eq!(scene.publish(&["train", "--epochs", "2"]).await.model_digest, four.model_digest);
 
     // A newcomer is not missing from a version that it had no part in.
-    let terms = vec!["gates.max_drift = 1000.0".into()];
+    let terms = vec!["gates.max_drift = 100.0".into()];
     amend(&mut scene, Change { admit: Some(HOSTAGE_TAKER.into()), terms, expel: None }).await;
     scene.kill("insurer-embedder").await;
     outlast_presence().await;
