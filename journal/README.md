@@ -31,6 +31,7 @@ early model in PyTorch, whose figures are marked as such.
 - [The attack lab](attacks.md): one catalogue, run in one process and on a cluster.
 - [An authority for each member](an-authority-for-each-member.md), so that none can speak as another.
 - [The signed charter](signed-charter.md): what is signed, and who vouches for the signers.
+- [Membership](membership.md): expelling and admitting a member, and whose consent that takes.
 - [Rotation](rotation.md): certificates in place, and authorities by amendment.
 - [Quotas](quotas.md): what a flooding member could do, and what it costs now.
 - [Handshake probes](handshake-probes.md): how `doctor` questions a node that will not let it in.

@@ -14,4 +14,4 @@ The coordinator does not ask for a quorum in each call. It starts an ordinary te
 
 Signing was only one of three ways to block a rollback. A member could also stall the run before it, which the rollback waited for, or keep its embedders away, which the roll-out waited for.
 An attacker then found a fourth. Its trainer answered only the standby coordinator, which took over every few seconds and began the wait for that member anew: 24 times in 90 s. Now a leader that lacks one member
-is fit for a rollback, and a standby waits twice as long before each further takeover. The price is that a rollback can now switch to a version for which one member is absent. A rollback still cannot cross an amendment of the charter.
+is fit for a rollback, and a standby waits twice as long before each further takeover. The price is that a rollback can now switch to a version for which one member is absent. [Later](membership.md), a rollback was let cross any amendment that keeps the members.
