@@ -6,8 +6,8 @@ use charter::{Epsilon, MemberId, MemberSet};
 use data::synth::Settings;
 use lab::{
     attack::{
-        ATTACKS, Aim, Baseline, FRAMINGS, Framer, InProcess, Outcome, Plot, Scene, Sheet, Tally, Trained,
-        Trial,
+        ATTACKS, Aim, Baseline, FRAMINGS, Framer, InProcess, Occasion, Outcome, Plot, Scene, Sheet, Tally,
+        Trained, Trial,
     },
     privacy::{FeatureLeak, LabelLeak, bound},
     rivals::TopLayer,
@@ -38,6 +38,17 @@ fn no_attack_by_any_member_gets_a_flip_certified_and_replays_are_alerted() {
     for name in ["replay", "replay with noise", "replay, declared blank", "edited file"] {
         let tally: Tally = trials.iter().filter(|trial| trial.attack == name).map(|trial| trial.tally).sum();
         assert!(tally.share(tally.detected) > 0.85, "{name}: {tally:?}");
+    }
+}
+
+#[test]
+fn no_update_gets_a_flip_certified_and_an_unrehearsed_one_is_alerted_unless_the_customer_is_new() {
+    for polishing in Baseline::new(&SCENE, TopLayer::Tribunal).suffer_polishes().unwrap() {
+        let tally = polishing.tally;
+        assert!(tally.flipped > 100 && tally.certified_flips == 0, "{polishing:?}");
+        if polishing.occasion == Occasion::Update && !polishing.attack.contains("below the alerts") {
+            assert!(tally.share(tally.detected) > 0.85, "{polishing:?}");
+        }
     }
 }
 

@@ -45,6 +45,14 @@ const fn attack(name: &'static str, poison: Poison, lie: fn(&Plot) -> Lie) -> At
 
 pub const REPLAY: Attack = attack("replay", Poison::None, lies::replay);
 
+/// The attacks that are also made in updates.
+pub const POLISHES: &[Attack] = &[
+    REPLAY,
+    attack("edited file", Poison::None, lies::edited_file),
+    attack("crafted", Poison::None, lies::crafted),
+    attack("crafted, below the alerts", Poison::None, lies::below_the_alerts),
+];
+
 /// Attacks with the same poison are neighbours, so that they can share one run.
 pub const ATTACKS: &[Attack] = &[
     REPLAY,

@@ -17,7 +17,7 @@ use charter::{MemberId, Row};
 use serde::Serialize;
 
 pub use self::{
-    catalogue::{ATTACKS, Aim, Attack, REPLAY},
+    catalogue::{ATTACKS, Aim, Attack, POLISHES, REPLAY},
     eavesdropper::{Clue, Eavesdropper},
     framing::{FRAMINGS, Framer},
     lies::{Lie, Plot},
@@ -25,7 +25,7 @@ pub use self::{
     scene::{Scene, charter_of},
     sheet::Sheet,
     tally::Tally,
-    trained::{Meddler, Outcome, Seal, Trained},
+    trained::{Meddler, Occasion, Outcome, Seal, Trained},
 };
 use crate::rivals::TopLayer;
 
@@ -84,6 +84,15 @@ pub struct Trial {
     pub tally: Tally,
 }
 
+/// One attack between versions, by every member in turn.
+#[derive(Clone, Debug, Serialize)]
+pub struct Polishing {
+    pub occasion: Occasion,
+    pub attack: &'static str,
+    #[serde(flatten)]
+    pub tally: Tally,
+}
+
 /// The honest run of one top layer.
 pub struct Baseline<'a> {
     pub top: TopLayer,
@@ -96,6 +105,28 @@ impl<'a> Baseline<'a> {
     pub fn new(scene: &'a Scene, top: TopLayer) -> Self {
         let trained = Trained::honestly(scene, top);
         Self { top, outcomes: trained.answer(&scene.applicants), trained }
+    }
+
+    /// Has each member in turn polish the rows of customers who would be declined, between versions.
+    pub fn suffer_polishes(&self) -> Result<Vec<Polishing>> {
+        let mut found = Vec::new();
+        for occasion in [Occasion::Update, Occasion::NewCustomer] {
+            let trained = Trained { occasion, ..self.trained.clone() };
+            let baseline =
+                Self { top: self.top, outcomes: trained.answer(&trained.scene.applicants), trained };
+            for attack in POLISHES {
+                let mut trials = Vec::new();
+                for attacker in self.trained.scene.charter.everyone().iter() {
+                    trials.extend(baseline.suffer(&[*attack], attacker, &mut InProcess)?);
+                }
+                found.push(Polishing {
+                    occasion,
+                    attack: attack.name,
+                    tally: trials.iter().map(|it| it.tally).sum(),
+                });
+            }
+        }
+        Ok(found)
     }
 
     pub fn suffer(

@@ -4,9 +4,10 @@
 use charter::{MemberId, MemberSet, Row, Secret, Step};
 use model::{
     HeadTraining, Heads, Outcomes, Plan, TowerTraining,
-    alerts::{self, Examined, History, Records, Terms},
+    alerts::{self, Alerts, Examined, History, Records, Terms, Watch},
     randomised_response,
 };
+use serde::Serialize;
 
 use super::{Scene, Sheet};
 use crate::rivals::{Court, Ruling, TopLayer};
@@ -29,9 +30,21 @@ pub struct Trained<'a> {
     pub heads: Heads,
     /// By member, what it would honestly seal.
     pub seals: Vec<Seal>,
-    examined: Vec<Examined>,
-    /// What the bank remembers once those seals are published. Every lie is told in the next version.
+    pub(super) examined: Vec<Examined>,
+    /// What the bank remembers once those seals are published. Every lie is told after that.
     pub history: History,
+    pub occasion: Occasion,
+}
+
+/// When a lie is told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Occasion {
+    NextSeal,
+    /// In an update, just before the customer applies.
+    Update,
+    /// In the first row that the member sends for a customer whom the bank has just added.
+    NewCustomer,
 }
 
 /// What a member commits itself to, and the bank examines for alerts.
@@ -126,7 +139,8 @@ impl<'a> Trained<'a> {
             .refit(Outcomes::without_fields(&scene.roster.stable_keys(&rows), &sample, &labels), seed);
         let examined = seals.iter().map(|seal| seal.examine(&heads)).collect();
         let history = History::empty(seals.len(), scene.roster.len());
-        Self { scene, court, heads, seals, examined, history: history.clone() }.published_after(history)
+        Self { scene, court, heads, seals, examined, history: history.clone(), occasion: Occasion::NextSeal }
+            .published_after(history)
     }
 
     /// The same run, as if it had followed a version with this history.
@@ -156,16 +170,43 @@ impl<'a> Trained<'a> {
         if let Some(member) = missing.filter(|_| self.court.is_rival()) {
             said[member.index()] = self.seals[member.index()].sheet.average(rows.len());
         }
+        let alerts = match self.occasion {
+            Occasion::NextSeal => self.alerts_on_seal(rows, forged),
+            Occasion::Update | Occasion::NewCustomer => self.alerts_on_update(rows, forged),
+        };
+        let judge = |(alerts, risks): (Alerts, _)| Outcome {
+            ruling: self.court.rule(risks, missing),
+            accused: alerts.named(),
+        };
+        alerts
+            .into_iter()
+            .zip(self.risks(&said).chunks(self.court.layout.panels().len()))
+            .map(judge)
+            .collect()
+    }
+
+    fn alerts_on_seal(&self, rows: &[Row], forged: Option<&Seal>) -> Vec<Alerts> {
         let mut examined = self.examined.clone();
         forged.inspect(|forged| examined[forged.member.index()] = forged.examine(&self.heads));
-        let alerts =
-            alerts::raise(&examined, Terms::new(&self.scene.charter, false), &mut self.history.clone())
-                .alerts;
-        let judge = |(row, risks): (&Row, _)| Outcome {
-            ruling: self.court.rule(risks, missing),
-            accused: alerts[row.0 as usize].named(),
-        };
-        rows.iter().zip(self.risks(&said).chunks(self.court.layout.panels().len())).map(judge).collect()
+        let raised =
+            alerts::raise(&examined, Terms::new(&self.scene.charter, false), &mut self.history.clone());
+        rows.iter().map(|row| raised.alerts[row.0 as usize]).collect()
+    }
+
+    fn alerts_on_update(&self, rows: &[Row], forged: Option<&Seal>) -> Vec<Alerts> {
+        let sealed = self.alerts_on_seal(&self.scene.rows(), None).into_iter().flat_map(Alerts::to_bytes);
+        let history = Some(self.history.clone());
+        let mut watch = Watch::new(self.heads.clone(), self.examined.clone(), sealed.collect(), history);
+        let (mut places, mut senders) = (rows.to_vec(), Vec::from_iter(forged));
+        if self.occasion == Occasion::NewCustomer {
+            places = (watch.rows() as u32..).take(rows.len()).map(Row).collect();
+            places.iter().for_each(|_| watch.add_row());
+            senders.extend(self.seals.iter().filter(|seal| forged.is_none_or(|it| it.member != seal.member)));
+        }
+        for Seal { member, sheet, holds } in senders {
+            watch.update(*member, &places, &sheet.select(rows).bytes, |at| holds[rows[at].0 as usize]);
+        }
+        places.into_iter().map(|row| watch.alerts(row)).collect()
     }
 
     /// The answers when nobody lies.

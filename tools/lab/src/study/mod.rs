@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::{
-    attack::{ATTACKS, Attack, Baseline, InProcess, Outcome, Scene, Tally, Trial, live},
+    attack::{ATTACKS, Attack, Baseline, InProcess, Outcome, Polishing, Scene, Tally, Trial, live},
     privacy::{FeatureLeak, LabelLeak, Night, bound, listen_nightly},
     rivals::TopLayer,
 };
@@ -49,6 +49,7 @@ pub struct WorldFindings {
     pub cutoff: f64,
     pub quality: Vec<Quality>,
     pub trials: Vec<Trial>,
+    pub polishings: Vec<Polishing>,
     pub labels: Vec<LabelLeak>,
     pub features: Vec<FeatureLeak>,
 }
@@ -117,6 +118,7 @@ impl WorldFindings {
             cutoff: scene.charter.cutoff,
             quality: baselines.iter().map(Quality::of).collect(),
             trials: trials.collect::<Result<Vec<_>>>()?.concat(),
+            polishings: baselines[TopLayer::Tribunal as usize].suffer_polishes()?,
             labels: epsilons.par_iter().map(|&epsilon| LabelLeak::measure(scene.clone(), epsilon)).collect(),
             features: members.map(|member| FeatureLeak::measure(tribunal, member)).collect(),
         })
@@ -161,7 +163,9 @@ impl Findings {
             .flat_map(|n| [n.steady, n.fickle, n.changes].map(|guesses| (n.epsilon, guesses)));
         let leaks = labels.chain(nights).filter(|(epsilon, guesses)| guesses.exceed(bound(*epsilon)));
         let leaks = leaks.map(|(epsilon, guesses)| format!("{guesses:?} at epsilon {epsilon}"));
-        broken.map(|trial| format!("{trial:?}")).chain(leaks).collect()
+        let polished = self.worlds.iter().flat_map(|world| &world.polishings);
+        let polished = polished.filter(|it| it.tally.certified_flips > 0).map(|it| format!("{it:?}"));
+        broken.map(|trial| format!("{trial:?}")).chain(polished).chain(leaks).collect()
     }
 }
 

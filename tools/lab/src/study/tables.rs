@@ -2,7 +2,7 @@ use std::iter::once;
 
 use super::{Findings, total};
 use crate::{
-    attack::{ATTACKS, Attack, REPLAY, Route, Tally, Trial},
+    attack::{ATTACKS, Attack, Occasion, POLISHES, REPLAY, Route, Tally, Trial},
     privacy::{Guesses, bound},
     rivals::TopLayer,
 };
@@ -38,6 +38,7 @@ pub fn all(findings: &Findings) -> Vec<(&'static str, String)> {
         ("framed", by_top(|tally| tally.framed)),
         ("by world", by_world(findings)),
         ("by attacker", by_attacker(findings)),
+        ("updates", updates(findings)),
         ("cluster", cluster(findings)),
         ("labels", labels(findings)),
         ("nights", nights(findings)),
@@ -122,6 +123,26 @@ fn on_tribunal(findings: &Findings, sparing: bool, counts: [(&str, Count); 3]) -
         once(attack.name.to_owned()).chain(counts.map(|(_, count)| share(tally, count))).collect()
     };
     table(once("attack").chain(counts.map(|(name, _)| name)), ATTACKS.iter().map(row))
+}
+
+fn updates(findings: &Findings) -> String {
+    let counts: [Count; 3] = [|t| t.flipped, |t| t.detected, |t| t.framed];
+    let occasions = [(Occasion::Update, "known"), (Occasion::NewCustomer, "new")];
+    let rows = occasions.into_iter().flat_map(|(occasion, customer)| {
+        POLISHES.iter().map(move |attack| {
+            let all = findings.worlds.iter().flat_map(|world| &world.polishings);
+            let tally: Tally =
+                all.filter(|it| (it.occasion, it.attack) == (occasion, attack.name)).map(|it| it.tally).sum();
+            let about = [
+                customer.into(),
+                attack.name.into(),
+                thousands(tally.attacked),
+                tally.certified_flips.to_string(),
+            ];
+            about.into_iter().chain(counts.map(|count| share(tally, count))).collect()
+        })
+    });
+    table(["customer", "attack", "attacked", "certified flips", "flipped", "detected", "framed"], rows)
 }
 
 fn cluster(findings: &Findings) -> String {
