@@ -1,7 +1,7 @@
 // Each member and each node, and the few sentences at the top that say what matters now.
 
 import { badge, code, heading, html, notice, show, table, unseen } from "./dom.js";
-import { list, percent, plural } from "./format.js";
+import { duration, list, percent, plural } from "./format.js";
 import { markShare } from "./traffic.js";
 
 const CONDITIONS = {
@@ -169,6 +169,14 @@ function summary({ nodes, served, status }, members) {
       notice("warn", `${member} has exceeded its quota.`, `It was held back on ${list(resources(breaches))}.`),
     ),
     training?.state === "halted" && notice("bad", "Training has halted."),
+    status?.version_is_old &&
+      notice(
+        "warn",
+        `Version ${status.version} is old.`,
+        `Nothing has been published for ${duration(1000 * status.version_age_seconds)}. `,
+        code("tribunal review members"),
+        " shows who has held up or halted runs.",
+      ),
     status?.rejected && notice("warn", "The last candidate was rejected."),
     training?.state === "paused" &&
       notice("warn", "Training is paused.", `It waits for ${list(training.waiting_for)}.`),

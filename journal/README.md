@@ -28,6 +28,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Grading](grading.md): a bound on what the bank learns that holds whatever it does, and the options that we rejected.
 - [The disclosure meter](disclosure-meter.md): why it was built, how a bank beat it, and the report that is left.
 - [Retries](retries.md): true labels read from a digest, and the space and time that a member could waste.
+- [Stalling, and the evidence against a member](stalling.md): how a frozen trainer changed certified predictions, and what is kept of each member's conduct.
 - [The attack lab](attacks.md): one catalogue, run in one process and on a cluster.
 - [An authority for each member](an-authority-for-each-member.md), so that none can speak as another.
 - [The signed charter](signed-charter.md): what is signed, and who vouches for the signers.

@@ -107,8 +107,11 @@ tests:
     input_series:
       - {series: 'tribunal_last_publication_timestamp_seconds{instance="leader"}', values: 1x40}
       - {series: 'tribunal_last_publication_timestamp_seconds{instance="standby"}', values: 0x40}
+      # A nightly schedule, which is amended to a weekly one after 60 hours.
+      - {series: 'tribunal_version_max_age_seconds{instance="leader"}', values: 129600x30 907200x9}
     promql_expr_test:
       - {eval_time: 8h, expr: 'ALERTS{alertname="VersionOld"}', exp_samples: []}
+      - {eval_time: 70h, expr: 'ALERTS{alertname="VersionOld"}', exp_samples: []}
       - eval_time: 50h
         expr: sum without (alertname, severity) (ALERTS{alertname="VersionOld"})
         exp_samples: [{labels: '{alertstate="firing"}', value: 1}]

@@ -88,10 +88,10 @@ groups:
           runbook: docs/observability.md#candidaterejected
 
       - alert: VersionOld
-        expr: time() - max(tribunal_last_publication_timestamp_seconds > 0) > 36 * 3600
+        expr: time() - max(tribunal_last_publication_timestamp_seconds > 0) > max(tribunal_version_max_age_seconds)
         labels: {severity: ticket}
         annotations:
-          summary: "Nothing has been published for 36 hours."
+          summary: "The served version has missed a night."
           runbook: docs/observability.md#versionold
 
       - alert: LedgerStale

@@ -1,4 +1,4 @@
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{fmt, str::FromStr, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,9 @@ pub struct Charter {
     /// For how many days more each member can give its reasons under a version that is no longer kept.
     #[serde(default = "default_explain_days")]
     pub explain_days: u32,
+    /// A run halts once one of its stages has taken this long, so that no member can keep it open for ever.
+    #[serde(default = "default_stage_deadline_seconds")]
+    pub stage_deadline_seconds: u32,
     /// The share of customers that is never trained on, so that each candidate can be measured on them.
     #[serde(default = "default_held_out")]
     pub held_out: f64,
@@ -161,6 +164,10 @@ fn default_explain_days() -> u32 {
     90
 }
 
+fn default_stage_deadline_seconds() -> u32 {
+    6 * 60 * 60
+}
+
 fn default_keep_versions() -> usize {
     3
 }
@@ -175,6 +182,7 @@ impl Charter {
             seed,
             keep_versions: default_keep_versions(),
             explain_days: default_explain_days(),
+            stage_deadline_seconds: default_stage_deadline_seconds(),
             held_out: default_held_out(),
             application: Vec::new(),
             risk_rises_with: Vec::new(),
@@ -233,6 +241,11 @@ impl Charter {
         self.banned_columns.iter().any(|banned| banned.to_lowercase() == column.trim().to_lowercase())
     }
 
+    /// A version that has been served for longer has missed a night, and the operators are alerted.
+    pub fn max_version_age(&self) -> Duration {
+        Duration::from_secs(self.schedule.clone().unwrap_or_default().every_seconds.into()) * 3 / 2
+    }
+
     /// The label holder, whatever its name.
     pub fn bank(&self) -> MemberId {
         self.member(&self.label_holder).expect("a valid charter lists its label holder")
@@ -262,6 +275,7 @@ impl Charter {
         require(self.member(&self.label_holder).is_some(), "label_holder", "must name one of the members")?;
         require(self.cutoff > 0.0 && self.cutoff < 1.0, "cutoff", "must lie strictly between 0 and 1")?;
         require(self.keep_versions <= 16, "keep_versions", "must be at most 16")?;
+        require(self.stage_deadline_seconds > 0, "stage_deadline_seconds", "must be at least 1")?;
         require(self.privacy.redraw_days != Some(0), "privacy.redraw_days", "must be at least 1")?;
         require((0.0..=0.5).contains(&self.held_out), "held_out", "must be from 0 to 0.5")?;
         self.schedule.iter().try_for_each(Schedule::validate)?;

@@ -51,9 +51,14 @@ impl Reports {
 
     /// Newest first.
     pub async fn list(&self) -> anyhow::Result<Vec<Headline>> {
+        Ok(self.all().await?.iter().map(Report::headline).collect())
+    }
+
+    /// Newest first.
+    pub async fn all(&self) -> anyhow::Result<Vec<Report>> {
         let entries = keys::record(&self.ledger).await?.0.reports.into_iter().rev();
         let reports = stream::iter(entries).map(|entry| self.read(entry)).buffered(PARALLEL_READS);
-        Ok(reports.try_collect::<Vec<_>>().await?.iter().flatten().map(Report::headline).collect())
+        Ok(reports.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
     /// [`Report::page`] renders it. There is none if it was never made, is too old, or is lost.

@@ -207,6 +207,7 @@ impl Leader {
             let written = self.written.lock().await;
             let pulse = self.progress.pulse(self.hub.charter(), &written.0, *self.hub.reach.borrow());
             self.hub.metrics.show(&written.0, &pulse);
+            self.hub.metrics.count_pause(&written.0, &pulse, BEAT);
             let put = self
                 .hub
                 .ledger

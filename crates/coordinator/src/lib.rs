@@ -79,6 +79,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         served = net::serve(listener, &node.identity, admit, routes, node.stopping.clone()) => Ok(served?),
         never = election::stand(hub.clone()) => match never {},
         never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(registry.attendance())) => match never {},
+        never = control::conduct::keep(&node, hub.store(), || hub.metrics.conduct(hub.charter())) => match never {},
         never = reach::keep(&hub) => match never {},
         never = rollout::witness_founding(&hub) => match never {},
     }

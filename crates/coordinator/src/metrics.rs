@@ -1,10 +1,13 @@
-use std::sync::atomic::AtomicU64;
+use std::{sync::atomic::AtomicU64, time::Duration};
 
-use charter::MemberId;
+use charter::{Charter, Member, MemberId};
 use cluster::Node;
 use commit::{Outcome, Record};
 use control::ledger::keys::Pulse;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
+use report::Sheet;
+
+type Seconds = Counter<f64, AtomicU64>;
 
 pub struct Metrics {
     pub leading: Gauge,
@@ -13,7 +16,9 @@ pub struct Metrics {
     pub committed_step: Gauge,
     pub batches_in_flight: Gauge,
     /// By member.
-    pub waited_seconds: Vec<Counter<f64, AtomicU64>>,
+    pub waited_seconds: Vec<Seconds>,
+    /// By member.
+    paused_seconds: Vec<Seconds>,
     run: Gauge,
     steps: Gauge,
     running: Gauge,
@@ -35,14 +40,26 @@ impl Metrics {
             Family::<[(&str, String); 1], Gauge>::default(),
         );
         let of = |name: &str| waiting_for.get_or_create_owned(&[("member", name.to_owned())]);
-        let waited = node.register(
-            "coordinator_waited_seconds",
-            "How long training has waited for this member alone",
-            Family::<[(&str, String); 1], Counter<f64, AtomicU64>>::default(),
+        let seconds_by_member = |name, help| {
+            let family = node.register(name, help, Family::<[(&str, String); 1], Seconds>::default());
+            let of = |member: &Member| family.get_or_create_owned(&[("member", member.name.clone())]);
+            node.charter.members.iter().map(of).collect()
+        };
+        let max_age = node.register(
+            "version_max_age_seconds",
+            "A version this old has missed a night",
+            <Gauge>::default(),
         );
-        let waited_for = |name: &str| waited.get_or_create_owned(&[("member", name.to_owned())]);
+        max_age.set(node.charter.max_version_age().as_secs() as i64);
         Self {
-            waited_seconds: node.charter.members.iter().map(|member| waited_for(&member.name)).collect(),
+            waited_seconds: seconds_by_member(
+                "coordinator_waited_seconds",
+                "How long training has waited for this member alone",
+            ),
+            paused_seconds: seconds_by_member(
+                "coordinator_paused_seconds",
+                "How long runs were paused for this member",
+            ),
             leading: gauge("leading", "1 while this coordinator leads"),
             terms: node.register("coordinator_terms", "Terms begun", Counter::default()),
             step: gauge("step", "The step of the heads in memory"),
@@ -82,6 +99,24 @@ impl Metrics {
         for (member, waiting) in (0..).map(MemberId).zip(&self.waiting_for) {
             waiting.set(pulse.pause.as_ref().is_some_and(|pause| pause.members.contains(member)).into());
         }
+    }
+
+    /// A wait for approval is nobody's fault.
+    pub fn count_pause(&self, record: &Record, pulse: &Pulse, time: Duration) {
+        let pause = pulse.pause.as_ref().filter(|_| record.active_run().is_some_and(|run| !run.is_held()));
+        for member in pause.iter().flat_map(|pause| pause.members.iter()) {
+            self.paused_seconds[member.index()].inc_by(time.as_secs_f64());
+        }
+    }
+
+    pub fn conduct(&self, charter: &Charter) -> Sheet {
+        let mut sheet = Sheet::default();
+        for member in charter.everyone().iter() {
+            let its = sheet.of(charter.name(member));
+            its.waited_seconds = self.waited_seconds[member.index()].get();
+            its.paused_seconds = self.paused_seconds[member.index()].get();
+        }
+        sheet
     }
 
     /// What a deposed leader last knew must not keep an alert firing.

@@ -2,10 +2,11 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use charter::{Digest, MemberSet, Night, Publication, RunId};
+use charter::{Digest, MemberId, MemberSet, Night, Publication, RunId};
 use cluster::{folders::Retirement, wire};
-use commit::{Order, Outcome, Record, Run, Stage};
-use control::{clock, ledger::keys, operator::AWAITS_APPROVAL, reports};
+use commit::{Job, Order, Outcome, Record, Run, Stage};
+use control::{clock, conduct, ledger::keys, operator::AWAITS_APPROVAL, reports};
+use report::{Veto, VetoKind};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::Instrument;
 
@@ -23,6 +24,8 @@ use super::{
 };
 
 const POLL: Duration = Duration::from_millis(100);
+/// A stage's time reaches the ledger at least this often.
+const LONGEST_TICK: Duration = Duration::from_mins(1);
 
 pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallible {
     let (mut retired, mut scheduler) = (RunId(0), Scheduler::default());
@@ -91,6 +94,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
             Err(outcome) => outcome,
         },
         () = cancelled => Outcome::Cancelled,
+        outcome = miss_a_deadline(leader) => outcome,
     };
     // A cancellation may have come just too late.
     let record = leader.settled().await;
@@ -106,6 +110,46 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
         };
         leader.update(end).await;
     }
+}
+
+/// Returns once a stage has taken longer than the charter allows. A rollback, an approval and a switch have no deadline.
+async fn miss_a_deadline(leader: &Arc<Leader>) -> Outcome {
+    let charter = leader.hub.charter();
+    let deadline = Duration::from_secs(charter.stage_deadline_seconds.into());
+    let tick = LONGEST_TICK.min(deadline / 8);
+    let timed_stage = || {
+        let record = leader.record();
+        let run = record.active_run().filter(|run| !run.is_held() && !record.is_switching())?;
+        (!matches!(run.job, Job::Rollback { .. })).then(|| (run.id, run.stage()))
+    };
+    loop {
+        let before = timed_stage();
+        sleep(tick).await;
+        let Some((run, stage)) = timed_stage().filter(|&now| Some(now) == before) else { continue };
+        let late = Some(leader.progress.held_for()).filter(|late| !late.is_empty());
+        let late = late.unwrap_or_else(|| leader.progress.working());
+        let record = leader.update(move |record| record.count_time(run, stage, tick, late)).await;
+        if let Some(clock) = record.stage_clock.as_ref().filter(|clock| clock.taken >= deadline) {
+            let member = clock.slowest().unwrap_or(charter.bank());
+            let reason = format!(
+                "{}: the stage `{stage}` has missed its deadline of {} s, and waited longest for this member",
+                charter.name(member),
+                deadline.as_secs()
+            );
+            note_veto(leader, member, VetoKind::MissedDeadline, Some(&reason)).await;
+            return Outcome::Halted { reason };
+        }
+    }
+}
+
+async fn note_veto(leader: &Leader, member: MemberId, kind: VetoKind, reason: Option<&str>) {
+    let veto = Veto {
+        unix_ms: clock::unix_ms(),
+        run: leader.record().last_run(),
+        kind,
+        reason: reason.map(Into::into),
+    };
+    leader.with_store(|| conduct::note(leader.hub.store(), leader.hub.charter().name(member), &veto)).await;
 }
 
 /// Begins one term after another until the run's version is announced, or says why it never will be.
@@ -134,7 +178,12 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
             never = end_on_progress(leader, &before, &mut pause) => match never {},
         };
         let error = match worked {
-            Ok(Ending::Announced) => return Ok(()),
+            Ok(Ending::Announced) => {
+                if let Some(member) = excused {
+                    note_veto(leader, member, VetoKind::UnsignedRollback, None).await;
+                }
+                return Ok(());
+            }
             Ok(Ending::Held) => continue,
             Ok(Ending::Rejected(reason)) => return Err(Outcome::Rejected { reason }),
             Ok(Ending::Exported(labels)) => return Err(Outcome::Exported(labels)),
@@ -143,6 +192,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         leader.progress.set_working(MemberSet::EMPTY);
         let (member, reason) = error.blame(charter);
         if !error.is_retryable() && !excusal.covers_refusal(leader, member) {
+            note_veto(leader, member, VetoKind::Halt, Some(&reason)).await;
             return Err(Outcome::Halted { reason });
         }
         tracing::warn!(term = leader.record().term.0, reason, "the term has ended");

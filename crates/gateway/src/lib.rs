@@ -31,6 +31,7 @@ use control::{
 };
 use tokio::net::TcpListener;
 
+pub use self::edge::request;
 use self::{
     admission::Admission,
     console::Console,
@@ -40,7 +41,6 @@ use self::{
     presence::Members,
     versions::Versions,
 };
-pub use self::{edge::request, mark::Mark};
 
 pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) -> anyhow::Result<()> {
     let limits = config.limits;
@@ -57,10 +57,11 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let tokens = Arc::new(Tokens::read(node.clone(), config.tokens)?);
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
     let cache = node.cache(&config.store)?;
-    let (log, shipping) = Log::open(&node, &limits, cache.store().clone()).await?;
+    let store = cache.store().clone();
+    let (log, shipping) = Log::open(&node, &limits, store.clone()).await?;
     let log = Arc::new(log);
     let metrics = Arc::new(Metrics::new(&node));
-    let operator = Operator::over(node.charter.clone(), ledger.clone(), cache.store().clone());
+    let operator = Operator::over(node.charter.clone(), ledger.clone(), store.clone());
 
     let members = Arc::new(Members::new(node.clone(), metrics.clone()));
     let versions =
@@ -93,15 +94,15 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         traffic: meter.rates(metrics.totals(&node.charter)),
     };
     tokio::select! {
-            () = listener.serve(api, node.stopping.clone()) => {}
-
-            never = versions.keep() => match never {},
-    never = members.keep_pinging(directory) => match never {},
-            never = log.keep_announcing(&ledger) => match never {},
-            never = tokens.watch() => match never {},
-            never = heartbeat::keep(&node, &ledger, news) => match never {},
-            never = console.keep(sources) => match never {},
-        }
+        () = listener.serve(api, node.stopping.clone()) => {}
+        never = versions.keep() => match never {},
+        never = members.keep_pinging(directory) => match never {},
+        never = log.keep_announcing(&ledger) => match never {},
+        never = tokens.watch() => match never {},
+        never = heartbeat::keep(&node, &ledger, news) => match never {},
+        never = control::conduct::keep(&node, &store, || metrics.conduct(&node.charter)) => match never {},
+        never = console.keep(sources) => match never {},
+    }
     tokio::join!(versions.leave(), log.close(shipping));
     Ok(())
 }

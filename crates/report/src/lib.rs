@@ -1,9 +1,10 @@
 //! How good a candidate is: its figures on held-out customers, what the charter's gates make of them,
-//! and the page that shows both. Also how served versions have done since. No I/O.
-//! Nothing here may be sent to a member, since it comes from true labels.
+//! and the page that shows both. Also how served versions have done since, and how the members have behaved. No I/O.
+//! No node may send any of it to a member, since most of it comes from true labels.
 
 mod calibration;
 mod comparison;
+mod conduct;
 mod evidence;
 mod figures;
 mod gates;
@@ -16,12 +17,13 @@ mod scored;
 mod stability;
 mod swap_set;
 
-pub use calibration::{Calibration, Group};
 use std::collections::BTreeMap;
 
+pub use calibration::{Calibration, Group};
 use charter::{Digest, LabelPrivacy, RunId, Version};
 use commit::Job;
 pub use comparison::{Answer, Band, Comparison, Pair};
+pub use conduct::{Conduct, Dossier, Sheet, Valuation, Veto, VetoKind, day_of};
 pub use evidence::Evidence;
 pub use figures::{Figures, MemberFigures};
 pub use gates::{Check, Finding, Gate, check};

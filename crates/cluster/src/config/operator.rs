@@ -17,7 +17,7 @@ pub struct OperatorConfig {
     pub ledger: LedgerConfig,
     /// For the commands that score.
     pub gateways: Option<GatewaysConfig>,
-    /// The nodes whose metrics the operator can read, for `doctor` and `tally`.
+    /// The nodes whose metrics the operator can read, for `doctor`.
     #[serde(default)]
     pub nodes: Vec<WatchedNode>,
 }

@@ -3,6 +3,7 @@ use std::time::Duration;
 mod draws;
 mod nights;
 mod reports;
+mod stage_clock;
 
 use charter::{Charter, CharterError, Digest, Night, Publication, RunId, Schedule, Term, Version};
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,7 @@ pub use self::{
     draws::{Draw, DrawNote},
     nights::{Nights, Tonight},
     reports::ReportEntry,
+    stage_clock::StageClock,
 };
 use crate::{Chain, Commit, Job, Order, Outcome, Run};
 
@@ -29,6 +31,7 @@ pub struct Record {
     pub chain: Chain,
     /// Oldest first. Only the last can be active.
     pub runs: Vec<Run>,
+    pub stage_clock: Option<StageClock>,
     pub draw: Option<Draw>,
     /// What the members are asked to remember about the draws.
     pub draw_note: Option<DrawNote>,

@@ -27,6 +27,10 @@ const WATCH_EVERY: Duration = Duration::from_millis(100);
 pub struct Status {
     pub version: Option<Version>,
     pub model_digest: Option<Digest>,
+    /// How long it has been served, by this machine's clock.
+    pub version_age_seconds: Option<u64>,
+    /// That is so long that it has missed a night.
+    pub version_is_old: bool,
     /// The versions that a rollback can return to.
     pub past_versions: Vec<Version>,
     /// There is none before the first draw of noisy labels.
@@ -116,7 +120,12 @@ impl Operator {
         // The leader has found the ledger old, and the bank's copy could not be read from here.
         let is_unknown = !stale && pulse.refusal.as_deref() == Some(mirror::STALE_LEDGER);
         let serving = if is_unknown { &Serving::default() } else { &seen.record.serving };
+        let published = serving.version().and(seen.record.published_unix_ms);
+        let age =
+            published.map(|published| Duration::from_millis(clock::unix_ms().saturating_sub(published)));
         let status = Status {
+            version_age_seconds: age.map(|age| age.as_secs()),
+            version_is_old: age > Some(self.charter.max_version_age()),
             version: serving.version(),
             model_digest: serving.active.as_ref().map(|active| active.candidate().model_digest()),
             past_versions: serving.past.iter().map(|past| past.version).collect(),

@@ -1,6 +1,7 @@
 //! One HTML page for a report, which needs no script and no other file.
 
 mod lending;
+mod members;
 mod monitor;
 mod plots;
 

@@ -65,7 +65,7 @@ impl Monitoring {
         let lines = Action::ALL.map(|action| (action.name(), self.series(|month| Some(month.share(action)))));
         Ok(html! {
             h2 { "Actions" }
-            (PreEscaped(plots::by_month("Actions", self, &lines, plots::percent)?))
+            (PreEscaped(plots::over_time("Actions", &self.month_names(), &lines, plots::percent)?))
             table {
                 tr { th { "month" } th { "versions" } th { "answers" } @for action in Action::ALL { th { (action.name()) } } th { "refused" } }
                 @for (name, month) in &self.months {
@@ -90,7 +90,7 @@ impl Monitoring {
             h2 { "Defaults" }
             @if let Some(calibration) = &self.calibration {
                 div.pair {
-                    (PreEscaped(plots::by_month("Default rate", self, &lines, plots::percent)?))
+                    (PreEscaped(plots::over_time("Default rate", &self.month_names(), &lines, plots::percent)?))
                     (PreEscaped(plots::calibration(&[("risk", calibration)])?))
                 }
                 table {
@@ -125,7 +125,7 @@ impl Monitoring {
         Ok(html! {
             h2 { "Drift" }
             div.pair {
-                (PreEscaped(plots::by_month("Population stability index", self, &lines, |index| format!("{index:.2}"))?))
+                (PreEscaped(plots::over_time("Population stability index", &self.month_names(), &lines, |index| format!("{index:.2}"))?))
                 table {
                     tr { th { "month" } th { "drift" } th { "left out, with no baseline" } }
                     @for (name, month) in &self.months {
@@ -138,6 +138,10 @@ impl Monitoring {
                  the version that answered. People who apply differ from customers at large, so watch the trend as well as the level."
             }
         })
+    }
+
+    fn month_names(&self) -> Vec<String> {
+        self.months.keys().cloned().collect()
     }
 
     fn series(&self, of: impl Fn(&Month) -> Option<f64>) -> Vec<Option<f64>> {

@@ -3,11 +3,14 @@ use charter::FlaggedPolicy;
 use plotters::prelude::*;
 
 use crate::{
-    AtCutoff, Book, Calibration, Comparison, Economics, Figures, Lending, Monitoring, Ranking, UnderPolicy,
+    AtCutoff, Book, Calibration, Comparison, Economics, Figures, Lending, Ranking, UnderPolicy,
     plot::{COLOURS, TEXT, frame, legend, svg},
 };
 
 const SIZE: (u32, u32) = (520, 400);
+/// For plots with a line for each member.
+const MORE_COLOURS: [RGBColor; 5] =
+    [RGBColor(204, 121, 167), RGBColor(86, 180, 233), BLACK, RGBColor(153, 153, 153), RGBColor(240, 228, 66)];
 
 type Line = (String, Vec<(f64, f64)>);
 
@@ -122,26 +125,27 @@ pub fn stability(comparison: &Comparison) -> Result<String> {
     })
 }
 
-/// Each line has a figure, or none, for each of the months.
-pub fn by_month(
+/// Each line has a figure, or none, for each of the periods.
+pub fn over_time(
     title: &str,
-    monitoring: &Monitoring,
+    periods: &[String],
     lines: &[(&str, Vec<Option<f64>>)],
     format: fn(&f64) -> String,
 ) -> Result<String> {
-    let months: Vec<_> = monitoring.months.keys().cloned().collect();
-    let most = lines.iter().flat_map(|(_, figures)| figures).flatten().fold(0.01, |most, it| it.max(most));
+    let figures = lines.iter().flat_map(|(_, figures)| figures).flatten();
+    let (least, most) = figures.fold((0.0, 0.01), |(least, most), it| (it.min(least), it.max(most)));
     let name = |at: &f64| {
-        let is_on_a_month = (at - at.round()).abs() < 0.01;
-        months.get(at.round() as usize).filter(|_| is_on_a_month).cloned().unwrap_or_default()
+        let is_on_a_period = (at - at.round()).abs() < 0.01;
+        periods.get(at.round() as usize).filter(|_| is_on_a_period).cloned().unwrap_or_default()
     };
+    // The legend lies above the lines.
+    let top = most + (most - least) * (0.14 * lines.len() as f64).max(0.4);
     svg(SIZE, title, |canvas| {
-        let mut chart =
-            frame(canvas, 66).build_cartesian_2d(-0.5..months.len() as f64 - 0.5, 0.0..1.4 * most)?;
+        let mut chart = frame(canvas, 66).build_cartesian_2d(-0.5..periods.len() as f64 - 0.5, least..top)?;
         let mut mesh = chart.configure_mesh();
         mesh.disable_x_mesh().x_labels(6).x_label_formatter(&name).y_labels(7).y_label_formatter(&format);
         mesh.max_light_lines(0).label_style(TEXT).draw()?;
-        for ((name, figures), &colour) in lines.iter().zip(COLOURS.iter().rev()) {
+        for ((name, figures), &colour) in lines.iter().zip(COLOURS.iter().rev().chain(&MORE_COLOURS)) {
             let points = (0..).map(f64::from).zip(figures).filter_map(|(at, figure)| Some((at, (*figure)?)));
             let line = LineSeries::new(points, colour.filled().stroke_width(2)).point_size(3);
             chart.draw_series(line)?.label(*name).legend(move |at| Circle::new(at, 5, colour.filled()));

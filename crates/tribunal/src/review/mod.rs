@@ -2,15 +2,13 @@
 
 mod disclosure;
 mod fairness;
+mod members;
 mod monitor;
 mod report;
 mod strict_json;
-mod tally;
 mod verify;
 
 use clap::Subcommand;
-
-use crate::common::Reporting;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -20,7 +18,7 @@ pub enum Command {
     Monitor(monitor::Monitor),
     /// Show a member how far its sealed values expose each of its columns, and whether it should grade
     Disclosure(disclosure::Disclosure),
-    /// Review the answers that were given
+    /// Review the answers that were given, and the members' conduct
     #[command(subcommand)]
     Review(Review),
 }
@@ -29,8 +27,8 @@ pub enum Command {
 pub enum Review {
     /// Show how often each group of customers got each action
     Fairness(fairness::Fairness),
-    /// Show each member's alerts, silence and part in referrals
-    Tally(Reporting),
+    /// Write a page of each member's alerts, absences, vetoes, slowness, quota breaches and value
+    Members(members::Members),
     /// Recompute answers from their receipts, with no cluster, and reject any that are forged
     Verify(verify::Verify),
 }
@@ -42,7 +40,7 @@ impl Command {
             Self::Monitor(monitor) => monitor.run().await,
             Self::Disclosure(disclosure) => disclosure.run().await,
             Self::Review(Review::Fairness(fairness)) => fairness.run().await,
-            Self::Review(Review::Tally(target)) => tally::run(&target).await,
+            Self::Review(Review::Members(members)) => members.run().await,
             Self::Review(Review::Verify(verify)) => verify.run(),
         }
     }

@@ -10,6 +10,7 @@ use clap::{Args, Subcommand};
 use cluster::quota::Breach;
 use commit::{Job, Outcome};
 use control::operator::{Operator, QuotaBreach, Waivers};
+use indicatif::HumanDuration;
 use tokio::time::sleep;
 
 use self::progress::{Progress, describe, follow, summary};
@@ -159,6 +160,12 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
         steps => format!("Step {} of {steps} is committed.", training.committed_step),
     };
     let mut lines = vec![served, format!("{run} {committed}")];
+    if let Some(age) = status.version_age_seconds.filter(|_| status.version_is_old) {
+        lines.push(format!(
+            "warning: the version is old: nothing has been published for {}. `tribunal review members` shows who has held up or halted runs.",
+            HumanDuration(Duration::from_secs(age))
+        ));
+    }
     let earlier = status.rejected.as_ref().filter(|rejected| Some(rejected.run) != training.run);
     lines.extend(earlier.map(|it| format!("The candidate of run {} was rejected: {}.", it.run, it.reason)));
     let warnings = training.warning.iter().flat_map(|warning| warning.lines());

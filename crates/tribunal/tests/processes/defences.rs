@@ -67,14 +67,18 @@ async fn a_replay_before_sealing_is_flagged_under_its_member_and_tallied() {
     };
     assert_eq!(at(0).await, at(1).await);
 
-    let tally: Value = consortium.json(&["review", "tally"]).await;
+    let mut tally = Value::Null;
+    eventually("the gateways have stored their counts", async || {
+        tally = consortium.json(&["review", "members"]).await;
+        tally["answers"].as_u64() >= Some(2 * (honest.len() + victims.len()) as u64)
+    })
+    .await;
     let replays = attacked.iter().filter(|answer| answer.alerts.contains(&replay)).count() + 2 * replayed;
     assert_eq!(tally["answers"], 2 * honest.len() + 2 * victims.len());
-    assert_eq!(tally["members"]["telecom"]["replay"], replays);
+    assert_eq!(tally["members"]["telecom"]["marks"]["replay"], replays);
     let members = tally["members"].as_object().unwrap();
-    let dissenter = members.iter().max_by_key(|(_, marks)| marks["dissent"].as_u64()).unwrap().0;
+    let dissenter = members.iter().max_by_key(|(_, its)| its["marks"]["dissent"].as_u64()).unwrap().0;
     assert_eq!(dissenter, "telecom", "{tally}");
-    assert!(success(consortium.command(&["review", "tally"]).await).contains("telecom"));
 
     success(consortium.command(&["rollback"]).await);
     let alerts = |answers: Vec<Answer>| answers.into_iter().map(|answer| answer.alerts).collect::<Vec<_>>();

@@ -13,6 +13,7 @@ mod decision_log;
 mod defences;
 mod disclosure;
 mod edge;
+mod evidence;
 mod explanations;
 mod fair_lending;
 mod grading;

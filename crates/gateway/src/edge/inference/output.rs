@@ -6,8 +6,8 @@ use serde::Serialize;
 
 use super::Failure;
 use crate::{
-    Mark,
     answer::{Answer, Refusal},
+    mark::Mark,
 };
 
 /// A tensor has no nulls or lists. Null is the empty string or NaN, and a list is joined with commas.

@@ -124,7 +124,7 @@ async fn five_organisations_follow_the_tutorial_to_a_first_answer() {
     // The bank sees nothing of another member's machine, and still finds what is wrong there.
     let dir = machines[0].root.join("etc/tribunal");
     let operator = |command: &[&str]| tribunal(&[command, &["--dir", text(&dir)]].concat());
-    for command in [&["status"][..], &["review", "tally"]] {
+    for command in [&["status"][..], &["review", "members", "--json"]] {
         success(operator(command).await);
     }
     machines[1].nodes[0].kill().await.unwrap();

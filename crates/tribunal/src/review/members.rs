@@ -1,0 +1,42 @@
+//! `tribunal review members`: the evidence for a decision to expel one.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::Args;
+use cluster::store::Store;
+use report::Dossier;
+
+use crate::common::Reporting;
+
+#[derive(Args)]
+pub struct Members {
+    #[command(flatten)]
+    target: Reporting,
+    /// How many days to cover, up to today
+    #[arg(long, default_value_t = 28, value_parser = clap::value_parser!(u16).range(1..=3660))]
+    days: u16,
+    /// Leave out what only the bank may see: the members' values, and the reasons for their vetoes
+    #[arg(long)]
+    shareable: bool,
+    /// Write the page to this HTML file [default: members.html, or none with --json]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+impl Members {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let (operator, store) =
+            (self.target.cluster.operator()?, Store::open(&self.target.cluster.config()?.store)?);
+        let sheets = control::conduct::read(&store, self.days.into()).await?;
+        let reports = if self.shareable { None } else { Some(operator.reports().all().await?) };
+        let dossier =
+            Dossier::new(&operator.charter.names(operator.charter.everyone()), sheets, reports.as_deref());
+        let Some(out) = self.out.or((!self.target.json).then(|| "members.html".into())) else {
+            return self.target.print(&dossier, "");
+        };
+        std::fs::write(&out, dossier.page()?).with_context(|| format!("cannot write {}", out.display()))?;
+        let readers = if self.shareable { "Every member may see it" } else { "It is for the bank alone" };
+        self.target.print(&dossier, format!("The page on the members is in {}. {readers}.", out.display()))
+    }
+}
