@@ -1,7 +1,7 @@
 // Each member and each node, and the few sentences at the top that say what matters now.
 
 import { badge, code, heading, html, notice, show, table, unseen } from "./dom.js";
-import { duration, list, percent, plural } from "./format.js";
+import { NOTHING, duration, list, percent, plural } from "./format.js";
 import { markShare } from "./traffic.js";
 
 const CONDITIONS = {
@@ -17,6 +17,8 @@ const ALERTS = ["replay", "anomaly", "no_record"];
 const MAX_NAMED = 3;
 /** A share of recent answers that is worth a colour. */
 const NOTABLE = 0.01;
+/** An update usually reaches a gateway well within this. */
+const LATE_SECONDS = 5;
 
 const isUp = (node) => CONDITIONS[node.condition].tone === "good";
 const isUnknown = (node) => node.condition === "unknown";
@@ -27,7 +29,7 @@ const having = (nodes, role) =>
     .sort((a, b) => nameOf(a).localeCompare(nameOf(b), "en", { numeric: true }));
 
 export function showHealth(overview) {
-  const members = overview.members.map((name) => memberOf(name, overview.nodes));
+  const members = overview.members.map((name) => memberOf(name, overview));
   const share = (title, meaning) => [
     title,
     { class: "number wide", title: `The share of recent answers ${meaning}` },
@@ -35,6 +37,7 @@ export function showHealth(overview) {
   const columns = [
     "Member",
     "State",
+    ["Data", { title: "How fresh its data is at this gateway, and how many updates it has had since it was sealed" }],
     "Embedders",
     "Trainers",
     share("Silent", "that it did not contribute to"),
@@ -52,7 +55,7 @@ export function showHealth(overview) {
   show("summary", summary(overview, members));
 }
 
-function memberOf(name, nodes) {
+function memberOf(name, { nodes, served }) {
   const own = nodes.filter((node) => node.member === name);
   const [embedders, trainers] = [having(own, "embedder"), having(own, "trainer")];
   const lacks = (some) => !some.some(isUp) && !some.some(isUnknown);
@@ -72,10 +75,10 @@ function memberOf(name, nodes) {
     return ["warn", "Weakened"];
   };
   const [tone, state] = standing();
-  return { name, embedders, trainers, absent, lapse, tone, state };
+  return { name, embedders, trainers, absent, lapse, tone, state, freshness: served?.freshness[name] };
 }
 
-function memberRow({ name, embedders, trainers, tone, state }) {
+function memberRow({ name, embedders, trainers, tone, state, freshness }) {
   const share = (marks, alarm) => {
     const most = Math.max(...marks.map((mark) => markShare(name, mark)));
     return html("td", { class: `number wide ${most >= NOTABLE ? alarm : "muted"}` }, percent(most));
@@ -89,12 +92,21 @@ function memberRow({ name, embedders, trainers, tone, state }) {
     { "data-member": name },
     html("th", { scope: "row" }, name),
     html("td", { class: tone }, state),
+    freshnessCell(freshness),
     nodesCell(embedders, numbered),
     nodesCell(trainers, numbered),
     share(["silent"], "bad"),
     share(ALERTS, "bad"),
     share(["dissent"], ""),
   );
+}
+
+function freshnessCell(freshness) {
+  if (!freshness) return html("td", { class: "muted" }, NOTHING);
+  const { updates, wait_seconds: wait, behind } = freshness;
+  if (wait >= LATE_SECONDS) return html("td", { class: "warn" }, `${Math.round(wait)} s behind`);
+  if (behind) return html("td", { class: "warn" }, "Catching up");
+  return html("td", { class: "muted" }, updates > 0 ? `Fresh, ${plural(updates, "update")}` : "As sealed");
 }
 
 const hubLabel = (node) =>

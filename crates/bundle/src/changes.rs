@@ -229,6 +229,11 @@ pub struct ChangeOpening {
 }
 
 impl ChangeOpening {
+    /// Where these changes left their author.
+    pub fn until(&self) -> Cursor {
+        self.statement.until
+    }
+
     /// The embedding, if this author signed it for this customer.
     pub fn check(&self, author: Author, customer: Fingerprint, row: Row) -> Option<&[u8]> {
         let statement = &self.statement;

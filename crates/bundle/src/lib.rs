@@ -21,7 +21,7 @@ use model::{Heads, Layout, WeightsError, alerts::Alerts, scoring::Recipe};
 
 pub use self::{
     overlay::{Inputs, Overlay, Snapshot},
-    receipt::{Proven, Receipt, Unproven},
+    receipt::{NoReceipt, Proven, Receipt, Unproven},
     seal::{SealedRows, Subject},
 };
 

@@ -1,13 +1,24 @@
-//! Receipts: one customer's part of a bundle, with proofs that lead to what the members signed.
+//! Receipts: one customer's part of a version at one revision, with proofs that lead to what the members signed.
+//!
+//! A receipt shows that each member signed its contribution for this customer and version, and had done so by this
+//! revision. It cannot show that the member had sent nothing newer. It does give the member's position in its log at
+//! that revision, over the bank's signature, so the member itself can tell.
 
-use std::io;
+use std::{borrow::Cow, io};
 
-use charter::{Charter, CustomerId, Publication, Revision, Row, Unsigned};
-use model::alerts::Alerts;
+use charter::{Charter, CustomerId, Fingerprint, MemberSet, Publication, Revision, Row, Unsigned};
+use cluster::store::Store;
+use commit::overlay::{Head, Origin};
+use model::{Layout, alerts::Alerts};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bundle, Subject, seal::Opening};
+use crate::{
+    Snapshot, Subject,
+    changes::ChangeOpening,
+    entries::{ReadError, Shelf, SignedHead, author},
+    seal::Opening,
+};
 
 /// What `tribunal review verify` recomputes an answer from.
 #[derive(Serialize, Deserialize, JsonSchema)]
@@ -16,18 +27,34 @@ pub struct Receipt {
     /// The version's manifest, every member's signature, and the opening of its commitment to the heads.
     #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
     pub publication: Publication,
-    /// The customer's place on the roster. Every member's seal binds the one to the other.
+    /// Absent at revision 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "SignedHead")]
+    revision: Option<SignedHead>,
+    /// The customer's place on the roster, or after it if they were added. Every proof binds the one to the other.
     row: u32,
     /// One for each member, in the charter's order.
-    contributions: Vec<Opening>,
-    alerts: Opening,
+    contributions: Vec<Proof>,
+    alerts: Proof,
+}
+
+/// Where one embedding, or the alerts, came from.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+enum Proof {
+    Sealed(Opening),
+    Changed(Box<ChangeOpening>),
+    /// The member had yet to answer for an added customer, so its embedding is all zeros.
+    Awaited,
 }
 
 /// What a receipt proves about its customer.
 pub struct Proven<'a> {
     pub revision: Revision,
+    /// The members whose data was out of date, so that the answer must count them as missing.
+    pub behind: MemberSet,
     /// One for each member, in the charter's order.
-    pub embeddings: Vec<&'a [u8]>,
+    pub embeddings: Vec<Cow<'a, [u8]>>,
     pub alerts: Alerts,
 }
 
@@ -35,27 +62,66 @@ pub struct Proven<'a> {
 pub enum Unproven {
     #[error(transparent)]
     Unsigned(#[from] Unsigned),
+    #[error("the bank has not signed its revision")]
+    Revision,
     #[error("it must have one contribution for each member")]
     Contributions,
-    #[error("the contribution of {0} is not the one that it sealed for this customer")]
+    #[error("the contribution of {0} is not one that it had signed for this customer by that revision")]
     Unsealed(String),
-    #[error("the proof of its alerts does not lead to the manifest")]
+    #[error("the proof of its alerts does not lead to the manifest, or to the bank's signature")]
     Alerts,
 }
 
-impl Bundle {
-    /// It hashes a page of every seal, so keep this off the threads that serve.
-    pub fn receipt(&self, row: Row) -> io::Result<Receipt> {
-        let contents = &self.publication.manifest.contents;
-        let members = self.charter.everyone().iter().zip(&self.members);
-        let openings = members
-            .map(|(member, sealed)| sealed.open(contents, Subject::Embeddings(member), &self.roster, row));
+#[derive(Debug, thiserror::Error)]
+pub enum NoReceipt {
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Proof(#[from] io::Error),
+}
+
+impl Snapshot {
+    /// It hashes a page of every seal, so keep this off the threads that serve. Once there have been updates, it also
+    /// reads the entries that it cites from the bank's store, since their signatures are not kept in memory.
+    pub async fn receipt(&self, row: Row, store: &Store) -> Result<Receipt, NoReceipt> {
+        let (shelf, charter) = (Shelf(store.clone()), &self.bundle.charter);
+        let mut revision = None;
+        if self.revision > Revision(0) {
+            let head = shelf.find(self.revision).await?.signed_head();
+            let head = head.filter(|it| it.is_by(&charter.members[charter.bank().index()].public_key));
+            revision = Some(head.ok_or(ReadError::Lost(self.revision))?);
+        }
+        let mut contributions = Vec::new();
+        for member in charter.everyone().iter() {
+            contributions.push(self.prove(Subject::Embeddings(member), row, &shelf).await?);
+        }
+        let alerts = self.prove(Subject::Alerts, row, &shelf).await?;
         Ok(Receipt {
-            publication: self.publication.clone(),
+            publication: self.bundle.publication.clone(),
+            revision,
             row: row.0,
-            contributions: openings.collect::<io::Result<_>>()?,
-            alerts: self.alerts.open(contents, Subject::Alerts, &self.roster, row)?,
+            contributions,
+            alerts,
         })
+    }
+
+    async fn prove(&self, subject: Subject, row: Row, shelf: &Shelf) -> Result<Proof, NoReceipt> {
+        let (bundle, member) = (&self.bundle, subject.member());
+        let Publication { version, ref manifest, .. } = bundle.publication;
+        let Some(revision) = self.source(subject, row) else {
+            if row.0 >= manifest.customers {
+                return Ok(Proof::Awaited);
+            }
+            let sealed = member.map_or(&bundle.alerts, |member| &bundle.members[member.index()]);
+            return Ok(Proof::Sealed(sealed.open(&manifest.contents, subject, &bundle.roster, row)?));
+        };
+        let entry = shelf.find(revision).await?;
+        let author = author(&bundle.charter, &bundle.layout, (version, manifest.digest()), member);
+        let customers = |row| self.fingerprint(row);
+        let signed = entry.changes(version, member).find(|it| it.changes.rows.binary_search(&row).is_ok());
+        let verified = signed.and_then(|it| it.verify(author, customers).ok());
+        let opening = verified.map(|it| it.open(row, customers)).transpose()?.flatten();
+        Ok(Proof::Changed(opening.ok_or(ReadError::Lost(revision))?.into()))
     }
 }
 
@@ -63,19 +129,60 @@ impl Receipt {
     /// Follows every proof up to the signatures of this charter's members.
     pub fn verify(&self, charter: &Charter, customer: CustomerId) -> Result<Proven<'_>, Unproven> {
         self.publication.verify(charter)?;
+        let head = match &self.revision {
+            Some(signed) if signed.is_by(&charter.members[charter.bank().index()].public_key) => &signed.head,
+            Some(_) => return Err(Unproven::Revision),
+            None => &Head::default(),
+        };
         if self.contributions.len() != charter.members.len() {
             return Err(Unproven::Contributions);
         }
-        let (manifest, row) = (&self.publication.manifest, Row(self.row));
-        let customer = customer.key().fingerprint(&manifest.contents.salt);
-        let embeddings = charter.everyone().iter().zip(&self.contributions).map(|(member, opening)| {
-            let sealed = opening.check(manifest, Subject::Embeddings(member), customer, row);
-            sealed.ok_or_else(|| Unproven::Unsealed(charter.name(member).into()))
+        let customer = customer.key().fingerprint(&self.publication.manifest.contents.salt);
+        let (origin, layout) = (Origin::of(&self.publication, charter), Layout::of(charter));
+        let claim = Claim { receipt: self, charter, layout, origin, head, customer };
+
+        let embeddings = charter.everyone().iter().zip(&self.contributions).map(|(member, proof)| {
+            let embedding = claim.check(Subject::Embeddings(member), proof);
+            embedding.ok_or_else(|| Unproven::Unsealed(charter.name(member).into()))
         });
         let embeddings = embeddings.collect::<Result<_, _>>()?;
+        let alerts = claim.check(Subject::Alerts, &self.alerts).and_then(|it| it[..].try_into().ok());
+        let alerts = Alerts::from_bytes(alerts.ok_or(Unproven::Alerts)?);
+        Ok(Proven { revision: head.revision, behind: head.summary.behind(&claim.origin), embeddings, alerts })
+    }
+}
 
-        let alerts = self.alerts.check(manifest, Subject::Alerts, customer, row);
-        let alerts = alerts.and_then(|bytes| bytes.try_into().ok()).ok_or(Unproven::Alerts)?;
-        Ok(Proven { revision: Revision(0), embeddings, alerts: Alerts::from_bytes(alerts) })
+/// What every proof in a receipt must be about.
+struct Claim<'a> {
+    receipt: &'a Receipt,
+    charter: &'a Charter,
+    layout: Layout,
+    origin: Origin,
+    head: &'a Head,
+    customer: Fingerprint,
+}
+
+impl Claim<'_> {
+    fn check<'p>(&self, subject: Subject, proof: &'p Proof) -> Option<Cow<'p, [u8]>> {
+        let Publication { version, ref manifest, .. } = self.receipt.publication;
+        let (row, member) = (Row(self.receipt.row), subject.member());
+        match proof {
+            Proof::Sealed(opening) => opening.check(manifest, subject, self.customer, row).map(Cow::from),
+            Proof::Changed(opening) => {
+                let until = opening.until();
+                let is_in_time = match member {
+                    Some(member) => {
+                        let reached = *self.head.summary.cursors(&self.origin).get(member.index())?;
+                        reached == until || reached.is_after(until)
+                    }
+                    // Alerts are signed with their revision in the place of a position.
+                    None => until.position <= self.head.revision.0,
+                };
+                let author = author(self.charter, &self.layout, (version, manifest.digest()), member);
+                opening.check(author, self.customer, row).filter(|_| is_in_time).map(Cow::from)
+            }
+            Proof::Awaited if row.0 < manifest.customers => None,
+            Proof::Awaited => member.map(|member| vec![0; self.layout.embedding_bytes(member)].into()),
+        }
     }
 }

@@ -41,6 +41,13 @@ pub enum Subject {
 }
 
 impl Subject {
+    pub(crate) fn member(self) -> Option<MemberId> {
+        match self {
+            Self::Embeddings(member) => Some(member),
+            Self::Alerts => None,
+        }
+    }
+
     fn root(self, manifest: &Manifest) -> Option<Digest> {
         match self {
             Self::Embeddings(member) => manifest.seals.get(member.index()).map(|seal| seal.root),
@@ -143,6 +150,11 @@ impl SealedRows {
     /// The number of rows, and of bytes in each.
     pub fn shape(&self) -> [usize; 2] {
         [self.values.len() / self.width, self.width]
+    }
+
+    /// Row by row.
+    pub fn values(&self) -> &[u8] {
+        &self.values
     }
 
     pub fn value(&self, row: Row) -> &[u8] {

@@ -31,6 +31,11 @@ impl ServingTerms {
         Duration::from_millis(self.presence_ms)
     }
 
+    /// How long an update may wait for a gateway that goes on answering without it.
+    pub fn staleness(&self) -> Duration {
+        self.lease().min(Duration::from_secs(60))
+    }
+
     pub fn lease(&self) -> Duration {
         Duration::from_secs(self.lease_seconds)
     }

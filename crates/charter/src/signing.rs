@@ -13,7 +13,7 @@ impl Signature {
         Self(signing_key(secret).sign(&statement.0).to_bytes())
     }
 
-    /// The bank's, on the entry of updates that has this digest.
+    /// The bank's, on the entry of updates whose head has this digest.
     pub fn on_entry(entry: Digest, secret: &Secret) -> Self {
         Self::on(entry_statement(entry), secret)
     }

@@ -1,44 +1,72 @@
 //! What each panel should say about a customer, worked out from the bank's store. No gateway is asked,
 //! and every bundle is checked against its members' signatures.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
 use bundle::{Bundle, Inputs, Overlay, Snapshot};
-use charter::{Charter, CustomerId, FieldValues, Panel, Publication, Version};
+use charter::{Charter, CustomerId, FieldValues, MemberSet, Panel, Publication, Revision, Version};
 use client::{Alert, AlertKind};
 use cluster::{cache::Cache, config::OperatorConfig, store::Store};
 use control::operator::Operator;
 use model::{Drivers, alerts::Alerts};
+use tokio::sync::Mutex;
 
 pub struct Archive {
     operator: Operator,
     store: Store,
-    preserved: BTreeMap<Version, Arc<Reference>>,
+    /// The versions that have been loaded. They stay, also once the cluster has retired them.
+    loaded: Mutex<BTreeMap<Version, Overlay>>,
 }
 
-/// What one version holds about its customers.
-pub struct Reference {
-    snapshot: Arc<Snapshot>,
-    pub charter: Charter,
+/// One version at every revision. A look-up at any of them costs the same, so a history may come in any order.
+pub struct Timeline(Vec<Arc<Snapshot>>);
+
+/// What one version holds about its customers at one revision.
+#[derive(Clone, Copy)]
+pub struct Reference<'a> {
+    snapshot: &'a Snapshot,
+    /// The members that must be missing, because the version lacked updates that they had acknowledged.
+    pub behind: MemberSet,
+}
+
+impl Timeline {
+    /// `None` if there has been no such revision. Those before the version's first change are all alike.
+    pub fn at(&self, revision: Revision) -> Option<Reference<'_>> {
+        let reached = self.0.partition_point(|it| it.revision <= revision);
+        let snapshot =
+            self.0[..reached].last().filter(|it| reached < self.0.len() || it.revision == revision)?;
+        let behind = if snapshot.revision == revision { snapshot.behind } else { MemberSet::EMPTY };
+        Some(Reference { snapshot, behind })
+    }
+}
+
+impl<'a> Reference<'a> {
+    pub fn charter(&self) -> &'a Charter {
+        &self.snapshot.bundle.charter
+    }
+
     /// The bench is last.
-    pub panels: Vec<Panel>,
-}
+    pub fn panels(&self) -> &'a [Panel] {
+        self.snapshot.bundle.layout.panels()
+    }
 
-impl Reference {
     /// One for each panel, if the customer is on the roster.
     pub fn risks(&self, customer: CustomerId, application: FieldValues) -> Option<Vec<f32>> {
         let inputs = self.inputs(customer)?;
-        Some(self.snapshot.bundle.heads.risks(&inputs.embeddings(), application.of(&self.charter), 1))
+        Some(self.snapshot.bundle.heads.risks(&inputs.embeddings(), application.of(self.charter()), 1))
     }
 
-    /// The alerts that were published with the version, and those that the application draws, in the order in which an answer lists them.
+    /// The customer's alerts at this revision, and those that the application draws, in the order in which an answer lists them.
     pub fn alerts(&self, customer: CustomerId, application: FieldValues) -> Vec<Alert> {
         let Some(inputs) = self.inputs(customer) else { return Vec::new() };
         let Alerts { replay, anomaly, no_record, withdrawn, incomplete, out_of_range } =
-            self.snapshot.bundle.heads.alerts_with(inputs.alerts, application.of(&self.charter));
+            self.snapshot.bundle.heads.alerts_with(inputs.alerts, application.of(self.charter()));
         let named = |(kind, members)| {
-            self.charter.names(members).into_iter().map(move |member| Alert::at(&member, kind))
+            self.charter().names(members).into_iter().map(move |member| Alert::at(&member, kind))
         };
         [(AlertKind::Replay, replay), (AlertKind::Anomaly, anomaly), (AlertKind::NoRecord, withdrawn)]
             .into_iter()
@@ -55,7 +83,7 @@ impl Reference {
     /// How the members and the fields drove this customer's `risk`.
     pub fn drivers(&self, customer: CustomerId, application: FieldValues, risk: f64) -> Option<Drivers> {
         let inputs = self.inputs(customer)?;
-        Some(self.snapshot.bundle.heads.drivers(&inputs.embeddings(), application.of(&self.charter), risk))
+        Some(self.snapshot.bundle.heads.drivers(&inputs.embeddings(), application.of(self.charter()), risk))
     }
 
     fn inputs(&self, customer: CustomerId) -> Option<Inputs> {
@@ -68,14 +96,17 @@ impl Archive {
         Ok(Self {
             operator: Operator::new(config)?,
             store: Store::open(&config.store)?,
-            preserved: BTreeMap::new(),
+            loaded: Mutex::default(),
         })
     }
 
-    /// Keeps the served version in memory, so that its answers can be checked after it has been retired.
+    /// Keeps the versions in memory with their updates so far, so that their answers can be checked after they have
+    /// been retired. That is the served one, and those that were preserved before.
     pub async fn preserve(&mut self) -> Result<()> {
-        let served = self.operator.record().await?.serving.active.context("no version is served")?;
-        self.preserved.insert(served.version, self.load(served).await?);
+        let served = self.newest().await?.context("no version is served")?;
+        for version in self.loaded.get_mut().keys().copied().chain([served]).collect::<Vec<_>>() {
+            self.timeline(version).await?;
+        }
         Ok(())
     }
 
@@ -84,24 +115,25 @@ impl Archive {
     }
 
     /// `None` if the version is neither preserved nor kept by the cluster.
-    pub(super) async fn reference(&self, version: Version) -> Result<Option<Arc<Reference>>> {
-        if let Some(preserved) = self.preserved.get(&version) {
-            return Ok(Some(preserved.clone()));
+    pub(super) async fn timeline(&self, version: Version) -> Result<Option<Timeline>> {
+        let (mut loaded, serving) = (self.loaded.lock().await, self.operator.record().await?.serving);
+        if let Some(publication) =
+            serving.past.into_iter().chain(serving.active).find(|it| it.version == version)
+        {
+            let cannot = || format!("cannot load version {version}");
+            let overlay = match loaded.entry(version) {
+                Entry::Occupied(overlay) => overlay.into_mut(),
+                Entry::Vacant(place) => place.insert(self.load(publication).await.with_context(cannot)?),
+            };
+            overlay.load(self.operator.head().await?).await.with_context(cannot)?;
         }
-        let serving = self.operator.record().await?.serving;
-        let mut served = serving.past.into_iter().chain(serving.active);
-        let Some(publication) = served.find(|served| served.version == version) else { return Ok(None) };
-        self.load(publication).await.map(Some).with_context(|| format!("cannot load version {version}"))
+        Ok(loaded.get(&version).map(|overlay| Timeline(overlay.history().into())))
     }
 
-    async fn load(&self, publication: Publication) -> Result<Arc<Reference>> {
+    async fn load(&self, publication: Publication) -> Result<Overlay> {
         let disk = tempfile::tempdir()?;
         let cache = Cache::open(disk.path(), self.store.clone())?;
         let bundle = Bundle::load(&cache, &self.operator.charter, publication).await?;
-        Ok(Arc::new(Reference {
-            charter: bundle.charter.clone(),
-            panels: bundle.layout.panels().to_vec(),
-            snapshot: Overlay::new(bundle.into()).snapshot().clone(),
-        }))
+        Ok(Overlay::with_history(bundle.into(), &self.store))
     }
 }

@@ -1,8 +1,8 @@
 //! Holds histories of load to the system's promises.
 //!
 //! The histories are read twice and never kept. The first reading notes which versions answered,
-//! and when each was first seen. The [`Archive`] then loads those versions from the bank's store, and
-//! the second reading holds each line to the [`promises`].
+//! and when each was first seen. The [`Archive`] then loads those versions from the bank's store, with all
+//! their updates, and the second reading holds each line to the [`promises`].
 
 mod archive;
 mod lines;
@@ -13,14 +13,13 @@ mod survey;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
-    sync::Arc,
     time::Duration,
 };
 
 use anyhow::Result;
 pub use archive::Archive;
-use archive::Reference;
-use charter::Version;
+use archive::Timeline;
+use charter::{Revision, Version};
 use client::Status;
 use cluster::blocking;
 use lines::{Entry, fold_lines};
@@ -33,12 +32,12 @@ pub async fn check(archive: &Archive, histories: &[PathBuf], clock_skew: Duratio
     let surveys = blocking(move || paths.iter().map(|path| Survey::of(path)).collect::<Result<Vec<_>>>());
     let surveys = surveys.await?;
 
-    let mut references = BTreeMap::new();
+    let mut timelines = BTreeMap::new();
     for &version in surveys.iter().flat_map(|survey| &survey.versions).collect::<BTreeSet<_>>() {
-        references.extend(archive.reference(version).await?.map(|found| (version, found)));
+        timelines.extend(archive.timeline(version).await?.map(|found| (version, found)));
     }
     let newest = archive.newest().await?;
-    let checker = Checker { surveys, references, newest, clock_skew };
+    let checker = Checker { surveys, timelines, newest, clock_skew };
     let paths = histories.to_vec();
     blocking(move || checker.run(&paths)).await
 }
@@ -47,7 +46,7 @@ struct Checker {
     /// By history.
     surveys: Vec<Survey>,
     /// Lacks the versions that have been retired, or were never published.
-    references: BTreeMap<Version, Arc<Reference>>,
+    timelines: BTreeMap<Version, Timeline>,
     newest: Option<Version>,
     clock_skew: Duration,
 }
@@ -94,8 +93,13 @@ impl Checker {
         *report.by_version.entry(version).or_default() += 1;
         report.note(Promise::Monotonic, promises::monotonic(line, version, horizon), &place);
         report.add_evidence(Promise::Monotonic, promises::could_go_backwards(line, horizon));
-        match self.references.get(&version) {
-            Some(reference) => {
+        let at_its_revision = |timeline| Timeline::at(timeline, Revision(answer.revision?));
+        match &self.timelines.get(&version).map(at_its_revision) {
+            Some(None) => {
+                let error = format!("version {version} has had no revision {:?}", answer.revision);
+                report.note(Promise::Recomputed, Err(error), &place)
+            }
+            Some(Some(reference)) => {
                 report.note(
                     Promise::Recomputed,
                     promises::recomputed(line, answer, *customer, reference),

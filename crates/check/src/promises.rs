@@ -72,6 +72,7 @@ pub fn fair_refusal(
     let refuses = (status, action) == (&Status::Refused, &Action::Refer);
     let silent = prediction.is_none() && risk.is_none() && risk_bounds.is_none() && could_flip.is_empty();
     let silent = silent && answer.offer.is_none() && !answer.within_grace;
+    let silent = silent && answer.revision.is_some() == reference.is_some();
     let unexplained = answer.panels.is_none()
         && answer.base_risk.is_none()
         && answer.drivers.is_none()
@@ -96,9 +97,15 @@ pub fn fair_refusal(
 }
 
 pub fn recomputed(line: &Line, answer: &Answer, customer: CustomerId, reference: &Reference) -> Kept {
-    let member = |name: &String| reference.charter.member(name).ok_or_else(|| format!("{name} is no member"));
+    let member =
+        |name: &String| reference.charter().member(name).ok_or_else(|| format!("{name} is no member"));
     let missing: MemberSet = answer.missing.iter().map(member).collect::<Result<_, _>>()?;
-    require!(reference.charter.names(missing) == answer.missing, "it names a missing member twice")?;
+    require!(reference.charter().names(missing) == answer.missing, "it names a missing member twice")?;
+    let may_answer = |member| missing.contains(member) && member != reference.charter().bank();
+    require!(
+        reference.behind.iter().all(may_answer),
+        "it was given from data that was out of date: {answer:?}"
+    )?;
     let Some(scored) = Scored::of(line, customer, reference).filter(|_| missing.len() < 2) else {
         return fair_refusal(line, answer, customer, Some(reference));
     };
@@ -109,7 +116,7 @@ pub fn recomputed(line: &Line, answer: &Answer, customer: CustomerId, reference:
 
 /// What the request said of this version's application fields.
 fn asked(line: &Line, reference: &Reference) -> FieldValues {
-    FieldValues::new(&reference.charter, |name| line.application.as_ref()?.get(name)?.as_f64())
+    FieldValues::new(reference.charter(), |name| line.application.as_ref()?.get(name)?.as_f64())
 }
 
 fn has_http_status(line: &Line, expected: u16) -> Kept {
@@ -118,7 +125,7 @@ fn has_http_status(line: &Line, expected: u16) -> Kept {
 
 /// What every panel says about one customer.
 struct Scored<'a> {
-    reference: &'a Reference,
+    reference: &'a Reference<'a>,
     customer: CustomerId,
     application: FieldValues,
     risks: Vec<f32>,
@@ -131,10 +138,10 @@ impl<'a> Scored<'a> {
     }
 
     /// The answer that should have been given. Every field is spelt out, so that a new one cannot pass
-    /// unchecked. The customer and the version are taken from `recorded`, because other checks cover them.
+    /// unchecked. The customer, version and revision are taken from `recorded`, because other checks cover them.
     /// A history cannot show how long a member had been missing, so any grace that the charter allows is believed.
     fn answer(&self, missing: MemberSet, explain: bool, recorded: &Answer) -> Answer {
-        let charter = &self.reference.charter;
+        let charter = self.reference.charter();
         let alerts = self.reference.alerts(self.customer, self.application);
         let (risk, risk_bounds, could_flip) = self.clamped();
         let prediction = self.predict(risk);
@@ -193,7 +200,7 @@ impl<'a> Scored<'a> {
     fn clamped(&self) -> (f64, Option<[f64; 2]>, MemberSet) {
         let mut risk = self.bench();
         let mut could_flip = MemberSet::EMPTY;
-        for member in self.reference.charter.everyone().iter() {
+        for member in self.reference.charter().everyone().iter() {
             let untouched = self.without(member);
             let (least, greatest) = (untouched[0], untouched[untouched.len() - 1]);
             risk = risk.max(least).min(greatest);
@@ -207,10 +214,10 @@ impl<'a> Scored<'a> {
 
     /// The recorded offer's risk is kept if it differs only by rounding.
     fn offer(&self, recorded: Option<Offer>) -> Offer {
-        let Charter { policy, cutoff, .. } = &self.reference.charter;
+        let Charter { policy, cutoff, .. } = self.reference.charter();
         let bench = self.bench();
         let (mut floor, mut ceiling, mut highest, mut highest_mean) = (0.0f64, 1.0f64, 0.0f64, f64::MIN);
-        for suspect in self.reference.charter.everyone().iter().filter(|&it| Some(it) != self.trusted()) {
+        for suspect in self.reference.charter().everyone().iter().filter(|&it| Some(it) != self.trusted()) {
             let untouched = self.counted().filter(|(panel, _)| !panel.contains(suspect));
             let risks: Vec<_> = untouched.map(|(_, risk)| risk).collect();
             let greatest = risks.iter().copied().fold(0.0, f64::max);
@@ -241,7 +248,7 @@ impl<'a> Scored<'a> {
                 .map(|(_, risk)| risk)
                 .fold(0.0, f64::max)
         };
-        let suspects = self.reference.charter.everyone().iter().filter(|&it| Some(it) != self.trusted());
+        let suspects = self.reference.charter().everyone().iter().filter(|&it| Some(it) != self.trusted());
         let member = suspects.min_by(|&a, &b| highest_without(a).total_cmp(&highest_without(b)))?;
         let is_bad_news = declines(self.bench()) && self.counted().any(|(_, risk)| declines(risk));
         (is_bad_news && !declines(highest_without(member))).then_some(member)
@@ -250,7 +257,7 @@ impl<'a> Scored<'a> {
     /// The action when the panels disagree.
     fn by_policy(&self, offer: Offer) -> Action {
         let all_approve = self.counted().all(|(_, risk)| self.predict(risk) == Prediction::Approve);
-        match self.reference.charter.policy.flagged {
+        match self.reference.charter().policy.flagged {
             FlaggedPolicy::Refer => Action::Refer,
             FlaggedPolicy::Strict if all_approve => Action::Approve,
             FlaggedPolicy::Offer if offer.limit == 1.0 => Action::Approve,
@@ -260,7 +267,7 @@ impl<'a> Scored<'a> {
     }
 
     fn trusted(&self) -> Option<MemberId> {
-        let charter = &self.reference.charter;
+        let charter = self.reference.charter();
         charter.policy.trust_label_holder.then(|| charter.bank())
     }
 
@@ -288,11 +295,11 @@ impl<'a> Scored<'a> {
     /// The panels, and then the bench.
     fn all(&self) -> impl Iterator<Item = (Panel, f64)> {
         let risks = self.risks.iter().map(|&risk| if risk.is_finite() { f64::from(risk) } else { 1.0 });
-        self.reference.panels.iter().copied().zip(risks)
+        self.reference.panels().iter().copied().zip(risks)
     }
 
     fn predict(&self, risk: f64) -> Prediction {
-        if risk <= self.reference.charter.cutoff { Prediction::Approve } else { Prediction::Decline }
+        if risk <= self.reference.charter().cutoff { Prediction::Approve } else { Prediction::Decline }
     }
 }
 

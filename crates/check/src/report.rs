@@ -24,7 +24,7 @@ impl Promise {
 
     fn wording(self) -> &'static str {
         match self {
-            Self::Recomputed => "each answer equals its recomputation, bit for bit",
+            Self::Recomputed => "each answer equals its recomputation at its revision, bit for bit",
             Self::Monotonic => "no request gets a version below one already seen",
             Self::Unanimous => "certified means that all panels agree",
             Self::SameCustomer => "each answer is for the customer asked about",

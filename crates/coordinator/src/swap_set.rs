@@ -1,9 +1,11 @@
 //! Trying a candidate on the applications in the recent decision log.
 
-use bundle::{Bundle, BundleError, Overlay};
-use charter::{Candidate, FieldValues, MemberSet};
+use std::sync::Arc;
+
+use bundle::{Bundle, BundleError, Overlay, Snapshot};
+use charter::{Candidate, Cursor, FieldValues, MemberSet};
 use cluster::blocking;
-use control::clock;
+use control::{clock, ledger::keys};
 use decisions::recent::{self, Application};
 use model::{offer::Action, scoring::Case};
 use report::SwapSet;
@@ -32,7 +34,7 @@ impl Attempt<'_> {
         }
         let version = served.version;
         let served = match Bundle::load(&hub.cache, charter, served).await {
-            Ok(bundle) => actions(bundle, applications.clone()).await,
+            Ok(bundle) => actions(self.on_the_same_data(bundle, candidate).await, applications.clone()).await,
             Err(BundleError::Store(error)) if !error.is_lost() => return Err(error.into()),
             // A new version is the way to replace a damaged one.
             Err(error) => {
@@ -41,15 +43,33 @@ impl Attempt<'_> {
             }
         };
         let candidate = Bundle::of_candidate(&hub.cache, charter, candidate.clone()).await?;
+        let candidate = Arc::new(Snapshot::sealed(candidate.into()));
         Ok(SwapSet::new((version, &served), &actions(candidate, applications).await, tokens))
+    }
+
+    /// The served version at the last revision whose updates are all in the candidate's files. Later ones will be
+    /// applied to the candidate too, so they must not count as changes. Entries that cannot be read are done without.
+    async fn on_the_same_data(&self, served: Bundle, candidate: &Candidate) -> Arc<Snapshot> {
+        let (hub, contents) = (&self.leader.hub, &candidate.manifest.contents);
+        let mut overlay = Overlay::with_history(served.into(), hub.store());
+        if let Ok((head, _)) = keys::overlay(&hub.ledger).await {
+            overlay.follow(&head).await.ok();
+        }
+        let is_contained = |snapshot: &&Arc<Snapshot>| {
+            snapshot.bundle.charter.members.iter().zip(&snapshot.cursors).all(|(member, cursor)| {
+                contents
+                    .place(&member.name)
+                    .is_none_or(|it| cursor.position <= Cursor::at_start(contents, it).position)
+            })
+        };
+        overlay.history().iter().rfind(is_contained).unwrap_or(&overlay.history()[0]).clone()
     }
 }
 
 /// What a gateway would do if every member were present. It refers a customer whom it does not know.
-async fn actions(bundle: Bundle, applications: Vec<Application>) -> Vec<Action> {
-    let sealed = Overlay::new(bundle.into()).snapshot().clone();
+async fn actions(snapshot: Arc<Snapshot>, applications: Vec<Application>) -> Vec<Action> {
     let action = move |Application { customer, fields }: Application| {
-        let (bundle, inputs) = (&sealed.bundle, sealed.inputs(sealed.row(customer)?));
+        let (bundle, inputs) = (&snapshot.bundle, snapshot.inputs(snapshot.row(customer)?));
         let value_of = |name: &str| fields.iter().find(|(given, _)| given == name).map(|&(_, value)| value);
         let values = FieldValues::new(&bundle.charter, value_of);
         let fields = values.of(&bundle.charter);

@@ -1,9 +1,10 @@
 //! What the gateway says about one application, and how that is written in JSON.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
-use bundle::{Receipt, Snapshot};
+use bundle::{NoReceipt, Receipt, Snapshot};
 use charter::{Charter, CustomerId, FieldMap, FieldValues, MemberId, MemberSet, Revision, Version};
+use cluster::store::Store;
 use decisions::Decision;
 use model::{
     Layout,
@@ -226,11 +227,11 @@ impl Answer {
     }
 
     /// A refusal gets none. It may take a second, so keep it off the threads that serve.
-    pub fn add_receipt(&mut self) -> io::Result<()> {
+    pub async fn add_receipt(&mut self, store: &Store) -> Result<(), NoReceipt> {
         if let (Some(snapshot), Ok(_)) = (&self.version, self.verdict)
             && let Some(row) = snapshot.row(self.customer)
         {
-            self.receipt = Some(Box::new(snapshot.bundle.receipt(row)?));
+            self.receipt = Some(Box::new(snapshot.receipt(row, store).await?));
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Working an answer out again from its receipt or from its record in the log.
 
 use bundle::{Proven, Receipt, Unproven};
-use charter::{Charter, CustomerId, Digest, FieldValues, Revision, Version};
+use charter::{Charter, CustomerId, Digest, FieldValues, MemberSet, Revision, Version};
 use model::{
     Heads, Layout, WeightsError,
     alerts::Alerts,
@@ -32,6 +32,8 @@ pub enum Forgery {
     OtherHeads(Version),
     #[error("its contributions do not fit its version")]
     Contributions,
+    #[error("the data of {0} was out of date at that revision, so it must be missing")]
+    Behind(String),
     #[error("no answer is given while two members are missing")]
     TooFewMembers,
     #[error("its `{field}` is {stated}, but should be {due}")]
@@ -54,7 +56,8 @@ impl Auditor {
     /// the record of that.
     pub fn verify(&self, mut stated: Map<String, Value>) -> Result<(), Forgery> {
         let receipt = Receipt::deserialize(stated.remove("receipt").unwrap_or_default())?;
-        let Proven { revision, embeddings, alerts } = receipt.verify(&self.charter, customer(&stated)?)?;
+        let Proven { revision, behind, embeddings, alerts } =
+            receipt.verify(&self.charter, customer(&stated)?)?;
         let (publication, manifest) = (&receipt.publication, &receipt.publication.manifest);
         if manifest.contents.charter != self.charter.digest() {
             return Err(Forgery::OtherCharter(manifest.contents.charter));
@@ -62,7 +65,11 @@ impl Auditor {
         if publication.heads.digest != self.heads_digest {
             return Err(Forgery::OtherHeads(publication.version));
         }
+        let embeddings: Vec<_> = embeddings.iter().map(AsRef::as_ref).collect();
         let due = self.recompute((publication.version, revision), &stated, &embeddings, alerts)?;
+        if let Some(member) = behind.iter().find(|&member| !self.missing(&stated).contains(member)) {
+            return Err(Forgery::Behind(self.charter.name(member).into()));
+        }
         compare(due.keys().chain(stated.keys()).map(String::as_str), &stated, &due)
     }
 
@@ -100,6 +107,11 @@ impl Auditor {
         Ok(due.into())
     }
 
+    fn missing(&self, stated: &Map<String, Value>) -> MemberSet {
+        let missing = stated.get("missing").and_then(Value::as_array).into_iter().flatten();
+        missing.filter_map(|name| self.charter.member(name.as_str()?)).collect()
+    }
+
     fn recompute(
         &self,
         (version, revision): (Version, Revision),
@@ -107,8 +119,7 @@ impl Auditor {
         embeddings: &[&[u8]],
         alerts: Alerts,
     ) -> Result<Map<String, Value>, Forgery> {
-        let missing = stated.get("missing").and_then(Value::as_array).into_iter().flatten();
-        let missing = missing.filter_map(|name| self.charter.member(name.as_str()?)).collect();
+        let missing = self.missing(stated);
         let recently_present = stated.get("within_grace") == Some(&Value::Bool(true));
         // No member signs the terms. The answer must be the one that is due for those that it states.
         let application =

@@ -75,6 +75,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         admission: Admission::new(deadline),
         versions: versions.clone(),
         log: log.clone(),
+        store: store.clone(),
         metrics: metrics.clone(),
         console: console.clone(),
     });

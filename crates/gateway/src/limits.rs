@@ -107,6 +107,11 @@ pub const FIRST_PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a loaded version is checked for whether every member stands by it yet.
 pub const PRESENCE_POLL: Duration = Duration::from_millis(25);
 
+// Updates. How long a gateway may go without them follows from the charter.
+
+/// Between reads of the ledger's head of updates.
+pub const HEAD_POLL: Duration = Duration::from_millis(100);
+
 // Pings. How often they are sent follows from the charter, in `commit::presence`.
 
 pub const DIRECTORY_REFRESH: Duration = Duration::from_millis(250);

@@ -1,8 +1,9 @@
 //! What a gateway counts, for Prometheus and for the console.
 
-use std::time::Duration;
+use std::{sync::atomic::AtomicU64, time::Duration};
 
-use charter::{Charter, MAX_MEMBERS, MemberId};
+use bundle::Snapshot;
+use charter::{Charter, MAX_MEMBERS, MemberId, Revision};
 use cluster::Node;
 use control::{
     conduct::Sheet,
@@ -22,7 +23,8 @@ const LATENCY_BUCKETS_S: [f64; 13] =
 
 pub struct Metrics {
     pub version: Gauge,
-
+    revision: Gauge,
+    revisions_behind: Gauge,
     request_seconds: Histogram,
     batch_request_seconds: Histogram,
     latencies: Latencies,
@@ -36,7 +38,9 @@ pub struct Metrics {
 pub struct MemberMetrics {
     name: String,
     pub embedders_up: Gauge,
-
+    /// By the member's own word, in its last reply to a ping.
+    pub update_wait_seconds: Gauge<f64, AtomicU64>,
+    update_position: Gauge,
     tally: [Counter; Mark::ALL.len()],
 }
 
@@ -51,6 +55,12 @@ impl Metrics {
         let refusals = labelled("refusals", "Applications refused", "reason");
         let up = Family::<[(&str, String); 1], Gauge>::default();
         let up = node.register("embedders_up", "A member's embedders that answer this gateway", up);
+        let waits = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+        let waits =
+            node.register("update_wait_seconds", "The age of a member's oldest update not yet served", waits);
+        let positions = Family::<[(&str, String); 1], Gauge>::default();
+        let positions =
+            node.register("update_position", "How far a member's log of updates is served", positions);
 
         let tally = Family::<[(&str, String); 2], Counter>::default();
         let tally = node.register("tally", "Answers that gave a member a mark", tally);
@@ -60,12 +70,19 @@ impl Metrics {
                 tally.get_or_create_owned(&[("member", name.into()), ("mark", mark.name().into())])
             }),
             embedders_up: up.get_or_create_owned(&[("member", name.into())]),
+            update_wait_seconds: waits.get_or_create_owned(&[("member", name.into())]),
+            update_position: positions.get_or_create_owned(&[("member", name.into())]),
         };
 
         let latency = |name, help| node.register(name, help, Histogram::new(LATENCY_BUCKETS_S));
         Self {
             version: node.register("version", "The version being served", Gauge::default()),
-
+            revision: node.register("revision", "The revision being served", Gauge::default()),
+            revisions_behind: node.register(
+                "revisions_behind",
+                "Announced, and not yet served",
+                Gauge::default(),
+            ),
             request_seconds: latency("request_seconds", "From reading one application to its answer"),
             batch_request_seconds: latency("batch_request_seconds", "The same, for a request with several"),
             refusals: Refusal::ALL.map(|refusal| refusals(refusal.name())),
@@ -99,6 +116,16 @@ impl Metrics {
             if marks.iter().any(|&count| count > 0) {
                 let own = self.members.iter().find(|own| own.name == member.name);
                 own.inspect(|own| add_to(&own.tally, marks));
+            }
+        }
+    }
+
+    pub fn note_freshness(&self, served: &Snapshot, announced: Revision) {
+        self.revision.set(served.revision.0 as i64);
+        self.revisions_behind.set(announced.0.saturating_sub(served.revision.0) as i64);
+        for own in &self.members {
+            if let Some(member) = served.bundle.charter.member(&own.name) {
+                own.update_position.set(served.cursors[member.index()].position as i64);
             }
         }
     }

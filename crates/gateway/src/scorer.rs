@@ -25,8 +25,11 @@ impl Scorer {
     pub async fn pin(versions: &Versions) -> Result<Self, Refusal> {
         let Served { snapshot, presence } = versions.pin().await?;
         let absence = presence.roll_call(versions.patience).await?;
-        let recently_present = absence.longest < snapshot.bundle.charter.policy.absence_grace();
-        Ok(Self { snapshot, missing: absence.missing, recently_present })
+        // A member whose acknowledged updates the version lacks is missing too, and has no grace.
+        let missing = MemberSet::from_bits(absence.missing.bits() | snapshot.behind.bits());
+        let recently_present =
+            snapshot.behind.is_empty() && absence.longest < snapshot.bundle.charter.policy.absence_grace();
+        Ok(Self { snapshot, missing, recently_present })
     }
 
     pub fn charter(&self) -> &Charter {

@@ -101,7 +101,11 @@ impl embedder_server::Embedder for Embedder {
         }
         self.pings.inc();
         self.node.note_contact();
-        Ok(Response::new(PresenceReply { stands_by, head_json: wire::json(&*self.head.borrow()) }))
+        Ok(Response::new(PresenceReply {
+            stands_by,
+            head_json: wire::json(&*self.head.borrow()),
+            waited_ms: Vec::new(),
+        }))
     }
 
     async fn changes(

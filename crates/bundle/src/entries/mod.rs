@@ -8,7 +8,8 @@ mod shelf;
 use std::sync::Arc;
 
 use charter::{
-    Charter, Cursor, Digest, Fingerprint, MemberId, MemberSet, Revision, RosterChange, Row, Secret, Version,
+    Charter, Cursor, Digest, Fingerprint, MemberId, MemberSet, PublicKey, Publication, Revision,
+    RosterChange, Row, Secret, Version,
 };
 use cluster::{
     blocking,
@@ -21,6 +22,7 @@ use futures::future::try_join_all;
 use model::{Layout, alerts::Alerts};
 use rayon::prelude::*;
 
+pub(crate) use self::shelf::SignedHead;
 use self::shelf::{ALWAYS_LOOSE, Span};
 pub use self::shelf::{Shelf, Stored};
 use crate::{
@@ -67,13 +69,17 @@ pub struct Base {
 
 impl Base {
     pub fn of(bundle: &Bundle) -> Self {
-        Self {
-            origin: Origin::of(&bundle.publication, &bundle.charter),
-            manifest: bundle.publication.manifest.digest(),
-            charter: bundle.charter.clone(),
-            layout: bundle.layout.clone(),
-            roster: bundle.roster.clone(),
-        }
+        Self::new(&bundle.publication, bundle.charter.clone(), bundle.roster.clone())
+    }
+
+    /// `charter` is the one that the version was made under.
+    pub fn new(publication: &Publication, charter: Charter, roster: Roster) -> Self {
+        let (origin, layout) = (Origin::of(publication, &charter), Layout::of(&charter));
+        Self { origin, manifest: publication.manifest.digest(), charter, layout, roster }
+    }
+
+    pub fn bank_key(&self) -> &PublicKey {
+        &self.charter.members[self.origin.bank.index()].public_key
     }
 
     /// The customers whom these roster changes add.
@@ -250,7 +256,7 @@ fn check(
 ) -> Option<Vec<Entry>> {
     let origin = &base.origin;
     // The last entry's digest covers all those before it.
-    stored.last().filter(|last| last.is_by(&base.charter.members[origin.bank.index()].public_key))?;
+    stored.last().filter(|last| last.is_by(base.bank_key()))?;
     let mut unchecked = Vec::new();
     for Stored { head, mut parts, .. } in stored {
         parts.retain(|part| part.changes.as_ref().is_some_and(|it| it.version == origin.version.0));

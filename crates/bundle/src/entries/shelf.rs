@@ -10,7 +10,7 @@
 use std::{ops::RangeInclusive, pin::pin};
 
 use bytes::Bytes;
-use charter::{Digest, PublicKey, Revision, Secret, Signature};
+use charter::{Digest, MemberId, PublicKey, Revision, Secret, Signature, Version};
 use cluster::{
     blocking,
     store::{Store, StoreError},
@@ -19,6 +19,11 @@ use cluster::{
 use commit::overlay::{Head, Summary};
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::ReadError;
+use crate::changes::SignedChanges;
 
 const LOOSE: &str = "overlay/entries";
 const PACKS: &str = "overlay/packs";
@@ -54,7 +59,7 @@ impl Stored {
         };
         let encoded = Bytes::from(body.encode_to_vec());
         let head = Head { revision, digest: Digest::of(&encoded), summary };
-        let signature = Bytes::copy_from_slice(&Signature::on_entry(head.digest, secret).0);
+        let signature = Bytes::copy_from_slice(&Signature::on_entry(Digest::of_json(&head), secret).0);
         Self { head, previous, parts: body.parts, signed: wire::StoredEntry { body: encoded, signature } }
     }
 
@@ -66,7 +71,38 @@ impl Stored {
     }
 
     pub(super) fn is_by(&self, key: &PublicKey) -> bool {
-        wire::signature(&self.signed.signature).is_ok_and(|it| key.has_signed_entry(self.head.digest, &it))
+        self.signed_head().is_some_and(|head| head.is_by(key))
+    }
+
+    pub(crate) fn signed_head(&self) -> Option<SignedHead> {
+        Some(SignedHead { head: self.head.clone(), signature: wire::signature(&self.signed.signature).ok()? })
+    }
+
+    /// Its changes under this version from one member, or with no member, its alerts.
+    pub(crate) fn changes(
+        &self,
+        version: Version,
+        member: Option<MemberId>,
+    ) -> impl Iterator<Item = SignedChanges> {
+        let parts = self.parts.iter().filter(move |part| part.member == member.map(|it| it.0.into()));
+        let changes = parts.filter_map(|part| part.changes.clone()).filter(move |it| it.version == version.0);
+        changes.filter_map(|changes| changes.try_into().ok())
+    }
+}
+
+/// The bank's word that a revision exists, and of how far each member's changes had come by then. It shows no row.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct SignedHead {
+    #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
+    pub head: Head,
+    #[schemars(with = "String", pattern("^[0-9a-f]*$"))]
+    signature: Signature,
+}
+
+impl SignedHead {
+    pub fn is_by(&self, key: &PublicKey) -> bool {
+        key.has_signed_entry(Digest::of_json(&self.head), &self.signature)
     }
 }
 
@@ -106,6 +142,27 @@ impl Shelf {
         } else {
             Head { revision, digest: Digest::default(), ..head }
         })
+    }
+
+    /// The announced head, or the store's newest if that is later. Only the bank's signature vouches for that one.
+    pub async fn later_than(&self, announced: Head, bank: &PublicKey) -> Result<Head, ReadError> {
+        let stored = self.newest().await?;
+        let revision = stored.revision;
+        if revision > announced.revision && !self.find(revision).await?.is_by(bank) {
+            return Err(ReadError::Lost(revision));
+        }
+        Ok(announced.or_later(stored))
+    }
+
+    /// One entry, loose or packed.
+    pub(crate) async fn find(&self, revision: Revision) -> Result<Stored, ReadError> {
+        let mut found = self.entry(revision.0).await?;
+        if found.is_none()
+            && let Some(span) = self.packs().await?.iter().rfind(|span| span.contains(&revision.0))
+        {
+            found = self.pack(span).await?.into_iter().find(|entry| entry.head.revision == revision);
+        }
+        found.ok_or(ReadError::Lost(revision))
     }
 
     /// The loose entries from `first` to the head. It begins later if some are absent, or do not lead to the head.

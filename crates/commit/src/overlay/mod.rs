@@ -49,6 +49,7 @@ impl Origin {
 
 /// An entry, as far as it can be told without its rows. The default is the head before any entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Head {
     pub revision: Revision,
     /// Of the entry, which holds its predecessor's digest in turn.
@@ -72,6 +73,7 @@ impl Head {
 
 /// What all the entries up to one have come to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Summary {
     /// The sequence number of the ledger's record that it was made under.
     pub record: u64,

@@ -1,24 +1,66 @@
 //! What the bank's store holds of the versions that are kept.
 
+use std::collections::{HashMap, HashSet};
+
 use anyhow::Context;
-use bundle::SealedRows;
-use charter::{Charter, Contents, MemberId, Publication, Slopes, Version};
+use bundle::{
+    SealedRows,
+    changes::Changes,
+    entries::{Base, Reader, Shelf},
+};
+use charter::{
+    Charter, Contents, CustomerId, CustomerKey, MemberId, Publication, Revision, RosterChange, Row, Slopes,
+    Version,
+};
+use commit::overlay::Head;
 use data::{CustomerList, Roster};
 use model::{Heads, Layout};
 
 use super::Operator;
-use crate::models;
+use crate::{ledger::keys, models};
 
 const NO_VERSION: &str = "no version is served yet; run `tribunal train`";
 
-/// What the bank holds from one member in one version.
+/// What the bank holds from one member in one version, with every update so far.
 pub struct Contributions {
     pub version: Version,
+    pub revision: Revision,
     /// The one that the version was made under.
     pub charter: Charter,
     pub member: MemberId,
     pub customers: CustomerList,
-    pub embeddings: SealedRows,
+    /// For each of those customers in turn.
+    pub embeddings: Vec<u8>,
+}
+
+/// Whom a version knows, after its additions and erasures.
+struct Customers {
+    roster: Roster,
+    revision: Revision,
+    added: Vec<CustomerId>,
+    added_rows: HashMap<CustomerKey, Row>,
+    erased: HashSet<Row>,
+}
+
+impl Customers {
+    fn row(&self, key: &CustomerKey) -> Option<Row> {
+        let row = self.added_rows.get(key).copied().or_else(|| self.roster.row_of_key(key));
+        row.filter(|row| !self.erased.contains(row))
+    }
+
+    fn apply(&mut self, change: &RosterChange) {
+        self.erased.extend(self.row(&change.key()));
+        if let RosterChange::Added(customer) = *change {
+            self.added_rows.insert(customer.key(), Row((self.roster.len() + self.added.len()) as u32));
+            self.added.push(customer);
+        }
+    }
+
+    /// `sealed` has the roster's IDs.
+    fn iter(&self, sealed: &CustomerList) -> impl Iterator<Item = (Row, CustomerId)> {
+        let rows = (0..).map(Row).zip(sealed.iter().chain(self.added.iter().copied()));
+        rows.filter(|(row, _)| !self.erased.contains(row))
+    }
 }
 
 impl Operator {
@@ -31,28 +73,74 @@ impl Operator {
         self.roster_of(&self.kept(None).await?.manifest.contents).await
     }
 
-    /// The IDs on the served version's roster, by row.
-    pub async fn customers(&self) -> anyhow::Result<CustomerList> {
-        self.customers_of(&self.kept(None).await?.manifest.contents).await
+    /// The head of updates that the ledger announces.
+    pub async fn head(&self) -> anyhow::Result<Head> {
+        Ok(keys::overlay(&self.ledger).await?.0)
     }
 
-    /// Of a kept version, or of the served one.
+    /// The IDs that the served version knows: its roster's by row, and then those that were added.
+    pub async fn customers(&self) -> anyhow::Result<CustomerList> {
+        let served = self.kept(None).await?;
+        let sealed = self.customers_of(&served.manifest.contents).await?;
+        let cursors = self.head().await?.summary.cursors.remove(&served.version).unwrap_or_default();
+        if cursors.iter().all(|cursor| cursor.roster_changes == 0) {
+            return Ok(sealed);
+        }
+        Ok(self.replay(&served, |_, _| ()).await?.iter(&sealed).map(|(_, customer)| customer).collect())
+    }
+
+    /// Of a kept version, or of the served one. A customer who has been erased since is left out of either.
     pub async fn contributions(
         &self,
         version: Option<Version>,
         member: &str,
     ) -> anyhow::Result<Contributions> {
-        let publication = self.kept(version).await?;
-        let charter = self.charter_of(&publication).await?;
-        let member =
-            charter.member_named(member).with_context(|| format!("in version {}", publication.version))?;
-        Ok(Contributions {
-            version: publication.version,
-            charter,
-            member,
-            customers: self.customers_of(&publication.manifest.contents).await?,
-            embeddings: SealedRows::load(&self.store, &publication.manifest, member).await?,
-        })
+        let (publication, served) = (self.kept(version).await?, self.kept(None).await?);
+        let (version, charter) = (publication.version, self.charter_of(&publication).await?);
+        let member = charter.member_named(member).with_context(|| format!("in version {version}"))?;
+        let width = Layout::of(&charter).embedding_bytes(member);
+        let mut values =
+            SealedRows::load(&self.store, &publication.manifest, member).await?.values().to_vec();
+        let update = |author, changes: &Changes| {
+            let added = changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Added(_)));
+            values.resize(values.len() + added.count() * width, 0);
+            for change in changes.iter().filter(|_| author == member) {
+                values[change.row.0 as usize * width..][..width].copy_from_slice(change.embedding);
+            }
+        };
+        let known = self.replay(&publication, update).await?;
+        let known_now =
+            if version < served.version { Some(self.replay(&served, |_, _| ()).await?) } else { None };
+
+        let (sealed, mut embeddings) = (self.customers_of(&publication.manifest.contents).await?, Vec::new());
+        let customers = known
+            .iter(&sealed)
+            .filter(|(_, customer)| known_now.as_ref().is_none_or(|now| now.row(&customer.key()).is_some()))
+            .inspect(|(row, _)| embeddings.extend(&values[row.0 as usize * width..][..width]))
+            .map(|(_, customer)| customer)
+            .collect();
+        Ok(Contributions { version, revision: known.revision, charter, member, customers, embeddings })
+    }
+
+    /// Reads a version's updates without loading its bundle, and shows each member's changes in order.
+    async fn replay(
+        &self,
+        publication: &Publication,
+        mut show: impl FnMut(MemberId, &Changes),
+    ) -> anyhow::Result<Customers> {
+        let roster = self.roster_of(&publication.manifest.contents).await?;
+        let base = Base::new(publication, self.charter_of(publication).await?, roster.clone());
+        let head = Shelf(self.store.clone()).later_than(self.head().await?, base.bank_key()).await?;
+        let (added, added_rows, erased) = Default::default();
+        let mut customers = Customers { roster, revision: head.revision, added, added_rows, erased };
+        let mut reader = Reader::new(&self.store, base.into());
+        while let Some(entries) = reader.next(&head).await? {
+            for (member, changes) in entries.iter().flat_map(|entry| &entry.changes) {
+                changes.roster_changes.iter().for_each(|change| customers.apply(change));
+                show(*member, changes);
+            }
+        }
+        Ok(customers)
     }
 
     async fn customers_of(&self, contents: &Contents) -> anyhow::Result<CustomerList> {

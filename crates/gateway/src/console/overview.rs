@@ -1,8 +1,9 @@
 //! All that the console shows of the cluster, as one document.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use charter::{Role, RunId, Version};
+use bundle::Snapshot;
+use charter::{Cursor, Revision, Role, RunId, Version};
 use cluster::Node;
 use commit::{Job, Outcome, Record};
 use control::{
@@ -49,11 +50,24 @@ pub struct Overview {
 #[derive(Serialize)]
 struct Served {
     version: Version,
+    revision: Revision,
+    /// By member.
+    freshness: BTreeMap<String, Freshness>,
     /// Those that made it. After an amendment they may not be the charter's.
     members: Vec<String>,
     cutoff: f64,
     /// The names of its application fields.
     application: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Freshness {
+    /// How many entries of its log are served on top of what it sealed.
+    updates: u64,
+    /// How long its oldest update that this gateway lacks has waited, by its own word.
+    wait_seconds: f64,
+    /// It has acknowledged updates that this version lacks.
+    behind: bool,
 }
 
 #[derive(Serialize)]
@@ -110,7 +124,7 @@ impl Observer {
             promptly(operator.record()),
             versions.pin(),
         );
-        let (charter, served) = (&node.charter, served.ok().map(|served| served.snapshot.bundle.clone()));
+        let (charter, served) = (&node.charter, served.ok().map(|served| served.snapshot));
         let mut nodes = self.roll.nodes(charter, members);
         nodes.extend(servers.into_iter().map(|(url, answered)| NodeHealth {
             name: url,
@@ -125,12 +139,7 @@ impl Observer {
             gateway: node.name.clone(),
             label_holder: charter.label_holder.clone(),
             members: charter.member_names(),
-            served: served.map(|it| Served {
-                version: it.publication.version,
-                members: it.charter.member_names(),
-                cutoff: it.charter.cutoff,
-                application: it.charter.application.clone(),
-            }),
+            served: served.map(|snapshot| Served::of(&snapshot, &self.sources)),
             nodes,
             traffic: Rates::of(self.roll.traffic().collect(), own),
             status,
@@ -141,6 +150,30 @@ impl Observer {
 
 async fn promptly<T, E>(call: impl Future<Output = Result<T, E>>) -> Option<T> {
     timeout(limits::OVERVIEW_TIMEOUT, call).await.ok()?.ok()
+}
+
+impl Served {
+    fn of(snapshot: &Snapshot, Sources { node, metrics, .. }: &Sources) -> Self {
+        let (publication, charter) = (&snapshot.bundle.publication, &snapshot.bundle.charter);
+        let freshness = charter.everyone().iter().filter_map(|member| {
+            let (name, start) =
+                (charter.name(member), Cursor::at_start(&publication.manifest.contents, member));
+            let freshness = Freshness {
+                updates: snapshot.cursors[member.index()].position - start.position,
+                wait_seconds: metrics.of(node.charter.member(name)?).update_wait_seconds.get(),
+                behind: snapshot.behind.contains(member),
+            };
+            Some((name.to_owned(), freshness))
+        });
+        Self {
+            version: publication.version,
+            revision: snapshot.revision,
+            freshness: freshness.collect(),
+            members: charter.member_names(),
+            cutoff: charter.cutoff,
+            application: charter.application.clone(),
+        }
+    }
 }
 
 impl Rates {

@@ -21,11 +21,14 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
+use bundle::NoReceipt;
 use cluster::{
     Node,
     net::{Caller, Site},
     quota::{Exceeded, Resource},
+    store::Store,
 };
+use tokio::runtime::Handle;
 use tracing::Instrument;
 
 use self::{
@@ -61,6 +64,8 @@ pub struct Edge {
     pub admission: Admission,
     pub versions: Arc<Versions>,
     pub log: Arc<Log>,
+    /// The bank's.
+    pub store: Store,
     pub metrics: Arc<Metrics>,
     pub console: Arc<Console>,
 }
@@ -155,8 +160,18 @@ impl Edge {
         tracing::debug!(elapsed = ?began.elapsed(), "logged");
         self.metrics.note_request(&answers, began.elapsed());
         if wants_receipt {
-            let add = move || answers.iter_mut().try_for_each(Answer::add_receipt).map(|()| answers);
-            return account.work(true, add).await.map_err(|_| Rejection::Unwritable);
+            let (runtime, store) = (Handle::current(), self.store.clone());
+            let add = async move {
+                for answer in &mut answers {
+                    answer
+                        .add_receipt(&store)
+                        .await
+                        .inspect_err(|error| tracing::warn!("no receipt: {error}"))?;
+                }
+                Ok::<_, NoReceipt>(answers)
+            };
+            // The worker stays taken while the store is read, which bounds what a token can have read at once.
+            return account.work(true, move || runtime.block_on(add)).await.map_err(|_| Rejection::NoReceipt);
         }
         Ok(answers)
     }

@@ -247,6 +247,10 @@ pub enum Rejection {
     OverQuota(#[from] Exceeded),
     #[error("the answer cannot be written as JSON")]
     Unwritable,
+    #[error(
+        "the bank's store cannot give the updates that this receipt must cite; try again, or ask without one"
+    )]
+    NoReceipt,
     #[error("the body may have at most {max_bytes} bytes")]
     TooLarge { max_bytes: usize },
     #[error("a call may list at most {MAX_BATCH_CUSTOMERS} `customer_ids` or `applications`; split it")]

@@ -13,8 +13,9 @@ use std::{
     time::Duration,
 };
 
+use bundle::Snapshot;
 use charter::{MAX_MEMBERS, MemberId, MemberSet, Publication, Role, SignedVersion, Version};
-use cluster::Node;
+use cluster::{Node, wire};
 use commit::{
     Moment, Record,
     presence::{self, Absence, Reply, Timers},
@@ -41,6 +42,8 @@ pub struct Presence {
     /// In nanoseconds of this machine's monotonic clock. While nobody is missing, a request reads only this.
     all_present_until: AtomicU64,
     machine: watch::Receiver<presence::Presence>,
+    /// What pings report of the version. Nobody is asked about it until the gateway has caught up with its updates.
+    pub applied: watch::Sender<Option<Arc<Snapshot>>>,
 }
 
 impl Presence {
@@ -143,6 +146,7 @@ impl Members {
                 places,
                 all_present_until: AtomicU64::default(),
                 machine: self.machine.subscribe(),
+                applied: watch::Sender::new(None),
             }
         };
         let mut versions = lock(&self.versions);
@@ -216,14 +220,22 @@ impl Members {
         }
     }
 
-    /// The member's own signatures on the versions that it is to be asked about. One that a rollback has
-    /// carried over names an earlier number.
-    fn questions(&self, member: MemberId) -> Vec<(Version, SignedVersion)> {
-        let question = |it: &Arc<Presence>| {
-            let place = it.places.iter().position(|&own| own == Some(member))?;
-            Some((it.version, it.signed[place].clone()))
-        };
-        lock(&self.versions).values().filter_map(question).collect()
+    /// A ping to this member, and the versions that it asks about. Each goes by the member's own signature, and one
+    /// that a rollback has carried over names an earlier number.
+    fn ping_for(&self, member: MemberId) -> (wire::PresenceRequest, Vec<Version>) {
+        let mut ping = wire::PresenceRequest { gateway: self.node.name.clone(), ..Default::default() };
+        let mut asked = Vec::new();
+        for presence in lock(&self.versions).values() {
+            let place = presence.places.iter().position(|&own| own == Some(member));
+            let Some((place, snapshot)) = place.zip(presence.applied.borrow().clone()) else { continue };
+            if asked.is_empty() {
+                ping.revision = snapshot.revision.0;
+            }
+            ping.versions.push((&presence.signed[place]).into());
+            ping.positions.push(snapshot.cursors[place].position);
+            asked.push(presence.version);
+        }
+        (ping, asked)
     }
 
     fn hear(&self, member: MemberId, address: &str, reply: &Reply) {

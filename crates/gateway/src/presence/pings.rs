@@ -103,15 +103,13 @@ pub async fn keep_pinging(members: Arc<Members>, member: MemberId, address: Stri
 
 /// Returns `None` if the connection has failed, or the reply makes no sense.
 async fn ping(members: &Members, member: MemberId, address: &str, mut connection: Connection) -> Option<()> {
-    let (asked, sent) = (members.questions(member), clock::now());
-    let request = wire::PresenceRequest {
-        versions: asked.iter().map(|(_, signed)| signed.into()).collect(),
-        ..Default::default()
-    };
+    let ((request, asked), sent) = (members.ping_for(member), clock::now());
     let reply = connection.ping(request).await.ok()?.into_inner();
     let head = wire::document(&reply.head_json).ok()?;
     let stands_by =
-        asked.iter().zip(reply.stands_by).filter_map(|(&(version, _), yes)| yes.then_some(version));
+        asked.into_iter().zip(reply.stands_by).filter_map(|(version, yes)| yes.then_some(version));
+    let waited = Duration::from_millis(reply.waited_ms.first().copied().unwrap_or(0));
+    members.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
     members.hear(member, address, &Reply { sent, stands_by: stands_by.collect(), head });
     Some(())
 }

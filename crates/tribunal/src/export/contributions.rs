@@ -19,7 +19,7 @@ const BATCH_ROWS: usize = 65_536;
 pub struct Contributions {
     #[command(flatten)]
     cluster: Target,
-    /// The member whose sealed embeddings to write
+    /// The member whose embeddings to write, with its updates
     #[arg(long)]
     member: String,
     /// A version that is still kept [default: the served one]
@@ -35,9 +35,9 @@ impl Contributions {
         let operator = self.cluster.operator()?;
         let held = operator.contributions(self.version, &self.member).await?;
         write_whole(&self.out, Readers::Owner, async |file| write(&held, file)).await?;
-        let (customers, version) = (held.customers.len(), held.version);
+        let (customers, version, revision) = (held.customers.len(), held.version, held.revision);
         eprintln!(
-            "wrote {}'s values for the {customers} customers of version {version} to {}",
+            "wrote {}'s values for the {customers} customers of version {version}, at revision {revision}, to {}",
             self.member,
             self.out.display()
         );
@@ -51,7 +51,8 @@ fn write(held: &Held, file: &File) -> anyhow::Result<()> {
         let rows = || rows.clone().map(|row| Row(row as u32));
         let ids = StringArray::from_iter_values(rows().map(|row| held.customers.customer(row).to_string()));
         let values = names.iter().enumerate().map(|(at, name)| {
-            let values = rows().map(|row| decode_embedding(held.embeddings.value(row)[at]));
+            let values =
+                rows().map(|row| decode_embedding(held.embeddings[row.0 as usize * names.len() + at]));
             (name.as_str(), Arc::new(Float32Array::from_iter_values(values)) as ArrayRef)
         });
         RecordBatch::try_from_iter([("customer_id", Arc::new(ids) as ArrayRef)].into_iter().chain(values))

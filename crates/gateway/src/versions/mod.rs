@@ -1,4 +1,7 @@
-//! Which version this gateway may serve. It drives the [`Lease`], and loads what the ledger names.
+//! Which version this gateway may serve. It drives the [`Lease`], and has [`loading`] load what the
+//! ledger names and keep it up to date.
+
+mod loading;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,11 +11,12 @@ use std::{
     time::Duration,
 };
 
-use bundle::{Bundle, Overlay, Snapshot};
-use charter::{Digest, MemberSet, Publication, Version};
+use bundle::Snapshot;
+use charter::{Digest, MemberSet, Revision, Version};
 use cluster::{Node, cache::Cache, ledger::Ledger, metrics::Reading, store::StoreError, wire};
 use commit::{
     Job, Moment, Record,
+    overlay::Head,
     rollout::{self, Disbelief, Lease, RENEWAL, StoredCopy},
 };
 use control::{
@@ -47,13 +51,15 @@ pub struct Versions {
     /// How long a request waits for a read of the ledger, if the lease does not cover it, or for replies.
     pub patience: Duration,
     known: watch::Sender<Known>,
+    /// The head of updates, as the ledger last gave it.
+    announced: watch::Sender<Head>,
     /// A request is waiting for a fresh read of the ledger.
     wanted_now: Notify,
     /// Held until a write of the registration has ended.
     writing: Arc<Mutex<()>>,
 }
 
-/// A version that is loaded, and who stands by it.
+/// A version that is loaded, at its newest revision, and who stands by it.
 #[derive(Clone)]
 pub struct Served {
     pub snapshot: Arc<Snapshot>,
@@ -72,6 +78,11 @@ struct Known {
     read: Option<Moment>,
     /// When the last write of the registration began that succeeded.
     written: Option<Moment>,
+    /// What was announced when the lease began on its version. Requests wait for it, so that no switch of versions
+    /// takes back an update or an erasure that the old one had served.
+    first_revision: Revision,
+    /// What has been announced for so long that the gateway must refuse without it, since it may hold an erasure.
+    overdue: Revision,
 }
 
 impl Known {
@@ -79,8 +90,24 @@ impl Known {
         if !self.lease.covers(arrived) {
             return Err(Refusal::CatchingUp);
         }
-        let version = self.lease.version().ok_or(Refusal::NoVersion)?;
-        self.loaded.get(&version).cloned().ok_or(Refusal::CatchingUp)
+        self.lease.version().ok_or(Refusal::NoVersion)?;
+        // Another member that is behind is only missing. But what the bank has to say may be an erasure.
+        let is_fresh = |Served { snapshot, .. }: &&Served| {
+            snapshot.revision >= self.first_revision.max(self.overdue)
+                && !snapshot.behind.contains(snapshot.bundle.charter.bank())
+        };
+        self.active().filter(is_fresh).cloned().ok_or(Refusal::CatchingUp)
+    }
+
+    /// Whether a request has nothing to gain by waiting.
+    fn is_settled(&self, arrived: Moment) -> bool {
+        let is_nearly_there =
+            |it: &Served| (self.overdue..self.first_revision).contains(&it.snapshot.revision);
+        self.lease.covers(arrived) && !self.active().is_some_and(is_nearly_there)
+    }
+
+    fn active(&self) -> Option<&Served> {
+        self.loaded.get(&self.lease.version()?)
     }
 
     /// During a switch the lease covers nothing ahead, and it is enough that the ledger is answering.
@@ -113,7 +140,7 @@ impl Known {
     }
 }
 
-/// The tasks that load versions, and then wait for every member to stand by them.
+/// The tasks that load versions, and then follow their updates.
 type Loading = BTreeMap<Version, AbortOnDropHandle<()>>;
 
 impl Versions {
@@ -136,6 +163,8 @@ impl Versions {
             ready: None,
             read: None,
             written: None,
+            first_revision: Revision(0),
+            overdue: Revision(0),
         };
         Ok(Self {
             node,
@@ -146,6 +175,7 @@ impl Versions {
             metrics,
             patience,
             known: watch::Sender::new(known),
+            announced: watch::Sender::default(),
             wanted_now: Notify::new(),
             writing: Arc::default(),
         })
@@ -156,14 +186,14 @@ impl Versions {
     pub async fn pin(&self) -> Result<Served, Refusal> {
         let arrived = clock::now();
         let patience = match &*self.known.borrow() {
-            known if known.lease.covers(arrived) => return known.pin(arrived),
+            known if known.is_settled(arrived) => return known.pin(arrived),
             // A ledger that answered lately is only slow, and is as slow for every other gateway.
             known if known.has_news(arrived) => self.patience * 2,
             _ => self.patience,
         };
         let mut known = self.known.subscribe();
         self.wanted_now.notify_one();
-        timeout(patience, known.wait_for(|known| known.lease.covers(arrived))).await.ok();
+        timeout(patience, known.wait_for(|known| known.is_settled(arrived))).await.ok();
         known.borrow().pin(arrived)
     }
 
@@ -175,7 +205,13 @@ impl Versions {
         let known = self.known.subscribe();
         let lease = Reading::new(move || known.borrow().lease.remaining(clock::now()).as_secs_f64());
         self.node.register("lease_remaining_seconds", "How long it could serve without the ledger", lease);
-        tokio::join!(self.keep_reading(), self.keep_writing(), self.members.watch_for_pauses()).0
+        tokio::join!(
+            self.keep_reading(),
+            self.keep_writing(),
+            self.keep_reading_heads(),
+            self.members.watch_for_pauses()
+        )
+        .0
     }
 
     /// Gives the lease up, so that no roll-out waits for it to run out.
@@ -228,10 +264,17 @@ impl Versions {
                 Err(disbelief) => return Err(disbelief.into()),
             }
         };
+        let goes_on = {
+            let known = self.known.borrow();
+            known.lease.version() == lease.version()
+                && (known.lease.covers(read_at) || known.has_news(read_at))
+        };
+        let first_revision = if goes_on { Revision(0) } else { self.read_head().await?.revision };
         self.metrics.version.set(lease.version().map_or(0, |version| version.0 as i64));
         self.follow(&record, read_at, loading);
         self.known.send_modify(|known| {
             (known.lease, known.read) = (lease, Some(read_at));
+            known.first_revision = known.first_revision.max(first_revision);
             known.loaded.retain(|version, _| loading.contains_key(version));
             known.loading.retain(|version| loading.contains_key(version));
         });
@@ -305,33 +348,5 @@ impl Versions {
         }
         let folders = wanted.iter().map(|wanted| bundle::folder(wanted.manifest.contents.run));
         self.cache.keep_only(folders.collect());
-    }
-
-    async fn load(self: Arc<Self>, publication: Publication, presence: Arc<Presence>, is_rollback: bool) {
-        let version = publication.version;
-        self.known.send_modify(|known| _ = known.loading.insert(version));
-        let bundle = loop {
-            let loaded = Bundle::load(&self.cache, &self.node.charter, publication.clone()).await;
-            self.known.send_modify(|known| _ = known.loading.remove(&version));
-            match loaded {
-                Ok(bundle) => break Arc::new(bundle),
-                Err(error) => tracing::warn!("cannot load a version yet: {error}"),
-            }
-            sleep(limits::LOAD_RETRY).await;
-        };
-        let wait_until = async |is_enough: &(dyn Fn(MemberSet) -> bool + Sync)| {
-            while !is_enough(presence.awaited(clock::now())) {
-                sleep(limits::PRESENCE_POLL).await;
-            }
-        };
-        timeout(limits::FIRST_PING_TIMEOUT, wait_until(&|missing| missing.is_empty())).await.ok();
-        let served = Served { snapshot: Overlay::new(bundle).snapshot().clone(), presence: presence.clone() };
-        self.known.send_modify(|known| drop(known.loaded.insert(version, served)));
-        // A member that has poisoned the served version must not keep it served by staying away.
-        let bank = self.node.charter.bank();
-        let spared = usize::from(is_rollback && presence.expelled().is_empty());
-        wait_until(&|missing| missing.len() <= spared && !missing.contains(bank)).await;
-        self.known.send_modify(|known| known.ready = known.ready.max(Some(version)));
-        tracing::info!("ready");
     }
 }

@@ -1,0 +1,218 @@
+//! One version at one revision, and how an entry makes the next.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::{Arc, PoisonError, RwLock, Weak},
+};
+
+use arrayvec::ArrayVec;
+use charter::{
+    Cursor, CustomerId, CustomerKey, Fingerprint, MAX_MEMBERS, MemberId, MemberSet, Revision, RosterChange,
+    Row,
+};
+use model::alerts::Alerts;
+
+use super::cells::{Cells, Column};
+use crate::{Bundle, Subject, changes::Change, entries::Entry};
+
+/// The columns before these hold the members' embeddings.
+const ALERTS: Column = MAX_MEMBERS as Column;
+/// It has no value. An erased row is never used again.
+const ERASED: Column = ALERTS + 1;
+/// The customers who were added are in so many sets, so that a look-up seldom waits for the writer.
+const ADDED_SHARDS: usize = 256;
+
+/// One version at one revision. It never changes, and stays readable for as long as it is held.
+pub struct Snapshot {
+    pub bundle: Arc<Bundle>,
+    pub revision: Revision,
+    /// How far each member's changes reach.
+    pub cursors: Vec<Cursor>,
+    /// The members that have acknowledged updates which this lacks.
+    pub behind: MemberSet,
+    /// The roster's, and one for each addition.
+    rows: u32,
+    changes: Arc<Changed>,
+}
+
+/// What all the snapshots of a version share.
+struct Changed {
+    cells: Cells,
+    /// These go by the whole key. The roster's salt is public by the time that they are added, so two IDs
+    /// could have been prepared to share a fingerprint.
+    added: Vec<RwLock<BTreeSet<(CustomerKey, Row)>>>,
+    /// Of each added row, in order.
+    fingerprints: RwLock<Vec<Fingerprint>>,
+}
+
+/// All that a version holds about one customer at one revision.
+pub struct Inputs {
+    /// Every member's embedding, side by side in the charter's order.
+    pub contributions: Vec<u8>,
+    pub alerts: Alerts,
+    width: usize,
+}
+
+impl Inputs {
+    /// One for each member.
+    pub fn embeddings(&self) -> ArrayVec<&[u8], MAX_MEMBERS> {
+        self.contributions.chunks(self.width).collect()
+    }
+}
+
+impl Snapshot {
+    /// `None` for a customer who is unknown, which includes one who has been erased.
+    pub fn row(&self, customer: CustomerId) -> Option<Row> {
+        self.row_of_key(customer.key())
+    }
+
+    pub(crate) fn fingerprint(&self, row: Row) -> Option<Fingerprint> {
+        let roster = &self.bundle.roster;
+        (row.0 < self.rows).then(|| match (row.0 as usize).checked_sub(roster.len()) {
+            None => roster.fingerprint(row),
+            Some(nth) => self.changes.fingerprints.read().unwrap_or_else(PoisonError::into_inner)[nth],
+        })
+    }
+
+    /// An added customer has zeros from each member that has yet to answer for them.
+    pub fn inputs(&self, row: Row) -> Inputs {
+        let (members, width) = (&self.bundle.members, self.bundle.embedding_bytes());
+        let mut contributions = vec![0; members.len() * width];
+        let mut alerts = self.sealed_alerts(row).unwrap_or(Alerts { no_record: true, ..Alerts::default() });
+        if (row.0 as usize) < self.bundle.roster.len() {
+            let embeddings = contributions.chunks_mut(width).zip(members);
+            embeddings.for_each(|(embedding, sealed)| embedding.copy_from_slice(sealed.value(row)));
+        }
+        self.changes.cells.read(row, self.revision, |column, _, value| match column {
+            ERASED => {}
+            ALERTS => alerts = alerts_in(value),
+            member => contributions[usize::from(member) * width..][..width].copy_from_slice(&value[..width]),
+        });
+        Inputs { contributions, alerts, width }
+    }
+
+    /// The revision whose entry has this row's embedding or alerts, unless they are still the sealed ones.
+    pub(crate) fn source(&self, subject: Subject, row: Row) -> Option<Revision> {
+        let column = match subject {
+            Subject::Embeddings(MemberId(member)) => member,
+            Subject::Alerts => ALERTS,
+        };
+        self.newest((row, column), |revision, _| revision)
+    }
+
+    fn sealed_alerts(&self, row: Row) -> Option<Alerts> {
+        ((row.0 as usize) < self.bundle.roster.len()).then(|| alerts_in(self.bundle.alerts.value(row)))
+    }
+
+    fn row_of_key(&self, key: CustomerKey) -> Option<Row> {
+        let added = || {
+            let shard = self.changes.shard(key).read().unwrap_or_else(PoisonError::into_inner);
+            shard.range((key, Row(0))..(key, Row(self.rows))).next_back().map(|&(_, row)| row)
+        };
+        let is_live = |&row: &Row| self.newest((row, ERASED), |_, _| ()).is_none();
+        self.bundle.roster.row_of_key(&key).filter(is_live).or_else(|| added().filter(is_live))
+    }
+
+    /// Reads a cell, if it has been written.
+    fn newest<T>(&self, (row, wanted): (Row, Column), read: impl Fn(Revision, &[u8]) -> T) -> Option<T> {
+        let mut found = None;
+        self.changes.cells.read(row, self.revision, |column, revision, value| {
+            if column == wanted {
+                found = Some(read(revision, value));
+            }
+        });
+        found
+    }
+}
+
+impl Changed {
+    fn shard(&self, key: CustomerKey) -> &RwLock<BTreeSet<(CustomerKey, Row)>> {
+        &self.added[usize::from(key.0[0]) % ADDED_SHARDS]
+    }
+}
+
+fn alerts_in(value: &[u8]) -> Alerts {
+    Alerts::from_bytes(value.as_chunks().0[0])
+}
+
+impl Snapshot {
+    /// The version as it was sealed.
+    pub fn sealed(bundle: Arc<Bundle>) -> Self {
+        let (rows, contents) = (bundle.roster.len(), &bundle.publication.manifest.contents);
+        let changes = Changed {
+            cells: Cells::new(rows, bundle.embedding_bytes().max(Alerts::BYTES)),
+            added: (0..ADDED_SHARDS).map(|_| RwLock::default()).collect(),
+            fingerprints: RwLock::default(),
+        };
+        Self {
+            revision: Revision(0),
+            cursors: bundle.charter.everyone().iter().map(|it| Cursor::at_start(contents, it)).collect(),
+            behind: MemberSet::EMPTY,
+            rows: rows as u32,
+            changes: changes.into(),
+            bundle,
+        }
+    }
+
+    /// It is always a new row, so nothing that was known of an erased customer returns.
+    fn add(&mut self, customer: CustomerKey) {
+        let Self { bundle, rows, changes, .. } = self;
+        let fingerprint = customer.fingerprint(&bundle.roster.salt());
+        changes.fingerprints.write().unwrap_or_else(PoisonError::into_inner).push(fingerprint);
+        changes
+            .shard(customer)
+            .write()
+            .unwrap_or_else(PoisonError::into_inner)
+            .insert((customer, Row(*rows)));
+        *rows += 1;
+    }
+}
+
+/// The one writer of what a version's snapshots share.
+pub(super) struct Writer {
+    pub newest: Arc<Snapshot>,
+    /// The snapshots before it that somebody may still hold, oldest first.
+    earlier: VecDeque<Weak<Snapshot>>,
+}
+
+impl Writer {
+    pub fn new(bundle: Arc<Bundle>) -> Self {
+        Self { newest: Snapshot::sealed(bundle).into(), earlier: VecDeque::new() }
+    }
+
+    /// Makes the next snapshot. No earlier one sees any of the entry, and this one sees all of it.
+    pub fn apply(&mut self, entry: Entry) {
+        while self.earlier.pop_front_if(|snapshot| snapshot.strong_count() == 0).is_some() {}
+        let oldest_read = self.earlier.iter().find_map(Weak::upgrade).unwrap_or(self.newest.clone()).revision;
+        let Entry { revision, cursors, behind, changes, alerts } = entry;
+        let Snapshot { bundle, rows, changes: shared, .. } = &*self.newest;
+        let write = |cell, value: &[u8]| shared.cells.write(cell, revision, value, oldest_read);
+        let mut next = Snapshot {
+            bundle: bundle.clone(),
+            revision,
+            cursors,
+            behind,
+            rows: *rows,
+            changes: shared.clone(),
+        };
+
+        for (member, changes) in &changes {
+            for change in &changes.roster_changes {
+                next.row_of_key(change.key()).inspect(|&row| write((row, ERASED), &[]));
+                if let RosterChange::Added(customer) = change {
+                    next.add(customer.key());
+                }
+            }
+            changes.iter().for_each(|change| write((change.row, member.0), change.embedding));
+        }
+        // Most changes leave a customer's alerts as they were, and those take no room.
+        for Change { row, embedding: value, .. } in alerts.iter().flat_map(|alerts| alerts.iter()) {
+            let before = next.newest((row, ALERTS), |_, value| alerts_in(value)).or(next.sealed_alerts(row));
+            if before != Some(alerts_in(value)) {
+                write((row, ALERTS), value);
+            }
+        }
+        self.earlier.push_back(Arc::downgrade(&self.newest));
+        self.newest = next.into();
+    }
+}
