@@ -85,5 +85,6 @@ early model in PyTorch, whose figures are marked as such.
 - [Rollbacks](rollbacks.md): why one member cannot block one.
 - [The console](console.md): seeing every node without asking any, and a report behind a token.
 - [Standard interfaces](interfaces.md): a document written by hand, gRPC inside the gateway's bounds, and the Python client.
+- [Releases](releases.md): which may run side by side, and how they are packaged.
 - [Auditing from outside](auditing-from-outside.md): a twin for an oracle, and why one audit replaced two.
 - [Five audits on separate machines](audit-rounds.md): the record of each round, and what it found.

@@ -4,6 +4,8 @@
 
 The table is "Default of Credit Card Clients" (I-Cheng Yeh, UCI Machine Learning Repository, CC BY 4.0), which has
 30,000 real customers. docs/installing.md says where to get it. To use your own data, replace `frames`.
+
+The bank holds the one column that matters most here, so expect the report to say that the others add nothing to it.
 """
 
 import subprocess
