@@ -138,7 +138,7 @@ impl Receipt {
             return Err(Unproven::Contributions);
         }
         let customer = customer.key().fingerprint(&self.publication.manifest.contents.salt);
-        let (origin, layout) = (Origin::of(&self.publication, charter), Layout::of(charter));
+        let (origin, layout) = (Origin::of(&self.publication, &charter.label_holder), Layout::of(charter));
         let claim = Claim { receipt: self, charter, layout, origin, head, customer };
 
         let embeddings = charter.everyone().iter().zip(&self.contributions).map(|(member, proof)| {

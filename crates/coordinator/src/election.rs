@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     Hub, draws,
     leader::{BEAT, Leader},
-    rollout, runs,
+    overlay, rollout, runs,
 };
 
 const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
@@ -124,6 +124,7 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
     let work = async {
         leader.check_ledger().await;
         let gateways = rollout::Gateways::new(hub.charter());
+        let _updates = AbortOnDropHandle::new(tokio::spawn(overlay::lead(leader.clone())));
         tokio::join!(runs::serve_orders(&leader, &gateways), gateways.watch(&leader))
     };
     // A task of its own, so that nothing in the work can delay the pulse.

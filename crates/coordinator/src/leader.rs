@@ -2,6 +2,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use charter::{MemberSet, Secret};
 use cluster::{
     ledger::{LedgerError, Revision},
@@ -12,7 +13,7 @@ use commit::{Moment, Record};
 use control::{
     clock,
     ledger::{
-        keys::{LEADER, PULSE, RECORD},
+        keys::{LEADER, PULSE, Pulse, RECORD},
         mirror,
     },
 };
@@ -90,6 +91,11 @@ impl Leader {
                 std::future::pending().await
             }
         }
+    }
+
+    /// One try at writing another key than the record, if that is still at this revision.
+    pub async fn put(&self, key: &str, value: Bytes, at: Revision) -> Result<Option<Revision>, LedgerError> {
+        self.hub.ledger.put(key, value, &[(LEADER, self.seat), (key, at)]).await
     }
 
     /// Waits for the writes of callers that gave up, and returns the record after them.
@@ -206,6 +212,7 @@ impl Leader {
         loop {
             let written = self.written.lock().await;
             let pulse = self.progress.pulse(self.hub.charter(), &written.0, *self.hub.reach.borrow());
+            let pulse = Pulse { lagging: self.hub.overlay.lagging(), ..pulse };
             self.hub.metrics.show(&written.0, &pulse);
             self.hub.metrics.count_pause(&written.0, &pulse, BEAT);
             let put = self

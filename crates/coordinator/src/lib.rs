@@ -18,6 +18,7 @@ mod leader;
 mod member_checks;
 mod metrics;
 mod opening;
+mod overlay;
 mod pace;
 mod progress;
 mod reach;
@@ -55,21 +56,23 @@ use control::ledger::{
 use tokio::{net::TcpListener, sync::watch};
 use tonic::service::Routes;
 
-use self::{bank_alone::BankAlone, metrics::Metrics, registry::Registry};
+use self::{bank_alone::BankAlone, metrics::Metrics, overlay::Overlay, registry::Registry};
 
 pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
     let directory = Directory { ledger: ledger.clone(), charter: node.charter.clone() };
+    let cache = node.cache(&config.store)?;
     let hub = Arc::new(Hub {
         data: config.data,
         secret: config::read_private::<SecretFile>(&config.secret)?.secret,
-        cache: node.cache(&config.store)?,
         ledger,
         directory: directory.clone(),
         metrics: Metrics::new(&node),
         reach: watch::Sender::default(),
         founded: OnceLock::new(),
         bank_alone: BankAlone::default(),
+        overlay: Overlay::new(&node, cache.store())?,
+        cache,
         node: node.clone(),
     });
     let admit = |peer: Peer| matches!(peer.role, Role::Trainer | Role::Embedder);
@@ -80,6 +83,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = election::stand(hub.clone()) => match never {},
         never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(registry.attendance())) => match never {},
         never = control::conduct::keep(&node, hub.store(), || hub.metrics.conduct(hub.charter())) => match never {},
+        never = overlay::follow(&hub) => match never {},
         never = reach::keep(&hub) => match never {},
         never = rollout::witness_founding(&hub) => match never {},
     }
@@ -98,6 +102,7 @@ struct Hub {
     /// A moment at which no version had ever been served, if this process was there to see it.
     founded: OnceLock<Moment>,
     bank_alone: BankAlone,
+    overlay: Overlay,
 }
 
 impl Hub {

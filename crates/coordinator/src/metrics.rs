@@ -19,6 +19,7 @@ pub struct Metrics {
     pub waited_seconds: Vec<Seconds>,
     /// By member.
     paused_seconds: Vec<Seconds>,
+    pub revision: Gauge,
     run: Gauge,
     steps: Gauge,
     running: Gauge,
@@ -65,6 +66,7 @@ impl Metrics {
             step: gauge("step", "The step of the heads in memory"),
             committed_step: gauge("committed_step", "The last step that it committed"),
             batches_in_flight: gauge("batches_in_flight", "Batches received and not yet answered"),
+            revision: gauge("revision", "The newest revision that it has written or read"),
             run: gauge("run", "The latest run"),
             steps: gauge("planned_steps", "The steps that the latest run needs in all"),
             running: gauge("running", "1 while a run is active"),

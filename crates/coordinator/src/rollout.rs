@@ -17,7 +17,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::{Hub, leader::Leader};
+use super::{Hub, leader::Leader, overlay};
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 const DECIDE_EVERY: Duration = Duration::from_millis(25);
@@ -54,10 +54,13 @@ impl Gateways {
                 }
                 Err(_) => (None, false),
             };
-            match decision {
+            match decision.map(|decision| heed_updates(leader, version, decision)) {
                 Some(Decision::Enter(phase)) => {
                     if phase == Phase::Announced {
-                        tracing::warn!(version = version.0, "a lease that may be held postpones the switch");
+                        tracing::warn!(
+                            version = version.0,
+                            "a lease that may be held, or an update, postpones the switch"
+                        );
                     }
                     leader.update(move |record| record.enter(phase)).await;
                     continue;
@@ -101,11 +104,27 @@ impl Gateways {
     }
 }
 
+/// Holds a switch back until the next version has the members' updates. That is asked again at the last step,
+/// in case another leader's entry has come between.
+fn heed_updates(leader: &Leader, version: Version, decision: Decision) -> Decision {
+    let Decision::Enter(phase @ (Phase::Switching | Phase::Decided)) = decision else { return decision };
+    match (overlay::allow_switch(leader, version), phase) {
+        (Ok(()), _) => decision,
+        (Err(late), Phase::Switching) => Decision::Wait(Delay::Updates(late)),
+        (Err(_), _) => Decision::Enter(Phase::Announced),
+    }
+}
+
 /// Whom a roll-out is paused for, and what it waits for.
 async fn blame(hub: &Hub, delay: Delay) -> (MemberSet, String) {
     const LOADING: &str =
         "gateways to load it and hear from every member, or for the leases of silent ones to run out";
     let cause = match (lacking_everywhere(&hub.ledger, hub.charter()).await, delay) {
+        (_, Delay::Updates(late)) if !late.is_empty() => {
+            let members = late.iter().filter_map(|name| hub.charter().member(name)).collect();
+            return (members, "their updates to catch up with it".into());
+        }
+        (_, Delay::Updates(_)) => "the coordinator to read the updates in the bank's store".into(),
         (Some(members), _) => return (members, "one of their embedders to stand by it".into()),
         (None, Delay::Gateways(gateways)) if gateways.is_empty() => format!("{LOADING}: none is running"),
         (None, Delay::Gateways(gateways)) => format!("{LOADING}: {}", gateways.join(", ")),

@@ -202,6 +202,7 @@ impl Attempt<'_> {
             self.carry_over(member, &mut publication).await?;
         }
         self.leader.with_store(|| control::models::keep(self.leader.hub.store(), &publication)).await;
+        self.leader.promptly(crate::overlay::until_another_version_is_allowed(self.leader)).await;
         let announce = move |record: &mut Record| {
             record.run_mut().reach(Stage::Rollout, clock::unix_ms());
             record.announce(publication);

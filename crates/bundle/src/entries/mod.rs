@@ -74,7 +74,7 @@ impl Base {
 
     /// `charter` is the one that the version was made under.
     pub fn new(publication: &Publication, charter: Charter, roster: Roster) -> Self {
-        let (origin, layout) = (Origin::of(publication, &charter), Layout::of(&charter));
+        let (origin, layout) = (Origin::of(publication, &charter.label_holder), Layout::of(&charter));
         Self { origin, manifest: publication.manifest.digest(), charter, layout, roster }
     }
 
@@ -288,5 +288,6 @@ fn check(
         }
         Some(entry)
     };
-    unchecked.into_par_iter().map(verify).collect()
+    // A few entries stay on this thread, and so never wait for a pool that a run is keeping busy.
+    unchecked.into_par_iter().with_min_len(ALWAYS_LOOSE / 4).map(verify).collect()
 }

@@ -112,6 +112,16 @@ const ADDRESS_CHANGES: Rate = Rate::per_second(4).with_burst(8 * MAX_ADDRESSES a
 /// The milliseconds for which training may wait for one member alone, beyond what each step allows it.
 const OVERRUN_MS: Rate = Rate::per_second(100).with_burst(8000);
 
+/// The changed rows that a coordinator takes from one member, other than to catch a version up.
+pub const CHANGED_ROWS: Rate = Rate::per_second(50_000);
+
+/// One member may change as many rows under one version as there are customers, and at least this many. Gateways
+/// read them all when they start.
+pub const CHANGED_ROWS_PER_VERSION: u64 = 10_000_000;
+
+/// Beyond that it gets this many a second, so that its data stays fresh under a version that cannot be replaced.
+pub const CHANGED_ROWS_TRICKLE: u32 = 200;
+
 /// The TLS handshakes that this node begins with one member's addresses, whatever those turn out to be.
 /// Exceeding it is no breach, because a proxy in front of an honest member's dead nodes has the same effect.
 const DIALS: Rate = Rate::per_second(100).with_burst(256);
@@ -139,6 +149,10 @@ pub enum Resource {
     StoreSpace,
     /// How long a run waits for one member after all the others have answered.
     Time,
+    /// The rows that a member's updates add to the overlay, by the second or under one version.
+    ChangedRows,
+    /// Changes that are forged, malformed, replayed or ambiguous, of which a member may send none.
+    BadChanges,
     Applications,
     /// The decisions that a token adds to the log.
     Decisions,
@@ -162,7 +176,7 @@ impl Resource {
         Self::BufferBytes,
         Self::Overhead,
     ];
-    const OF_MEMBERS: [Self; 12] = [
+    const OF_MEMBERS: [Self; 14] = [
         Self::Handshakes,
         Self::Connections,
         Self::CallsInFlight,
@@ -175,6 +189,8 @@ impl Resource {
         Self::TrainingMessages,
         Self::StoreSpace,
         Self::Time,
+        Self::ChangedRows,
+        Self::BadChanges,
     ];
 
     /// The name that it has in JSON, in metrics and in the log.

@@ -13,9 +13,9 @@
 
 mod sequencer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use charter::{Charter, Cursor, Digest, MemberId, MemberSet, Publication, Revision, Version};
+use charter::{Cursor, Digest, MemberId, MemberSet, Publication, Revision, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::sequencer::{Draft, Misconduct, Offer, Question, Sequencer, Wanted};
@@ -31,14 +31,15 @@ pub struct Origin {
 }
 
 impl Origin {
-    /// `charter` is the one that the version was made under.
-    pub fn of(publication: &Publication, charter: &Charter) -> Self {
-        let at_start = |member| Cursor::at_start(&publication.manifest.contents, member);
+    /// `bank` is the name of the label holder, which no amendment changes.
+    pub fn of(publication: &Publication, bank: &str) -> Self {
+        let contents = &publication.manifest.contents;
+        let members = MemberSet::all(contents.members.len()).iter();
         Self {
             version: publication.version,
-            members: charter.names(charter.everyone()),
-            bank: charter.bank(),
-            cursors: charter.everyone().iter().map(at_start).collect(),
+            members: contents.members.clone(),
+            bank: contents.place(bank).unwrap_or(MemberId(0)),
+            cursors: members.map(|member| Cursor::at_start(contents, member)).collect(),
         }
     }
 
@@ -84,6 +85,9 @@ pub struct Summary {
     pub firsts: BTreeMap<Version, Revision>,
     /// Only for the versions that a gateway may still be serving.
     pub cursors: BTreeMap<Version, Vec<Cursor>>,
+    /// Those of them in which the bank has once had nothing left to say. Until then no position shows that its
+    /// erasures are all there, since a roster may list a customer whom it erased before the version's start.
+    pub vetted: BTreeSet<Version>,
 }
 
 impl Summary {
@@ -95,6 +99,11 @@ impl Summary {
         self.cursors.get(&origin.version).unwrap_or(&origin.cursors)
     }
 
+    /// How many additions and erasures the bank has made under this version.
+    pub fn roster_changes(&self, origin: &Origin) -> u64 {
+        self.cursors(origin)[origin.bank.index()].roster_changes
+    }
+
     /// The members that have acknowledged updates which this version lacks.
     pub fn behind(&self, origin: &Origin) -> MemberSet {
         self.below_floors(origin, self.cursors(origin))
@@ -103,6 +112,11 @@ impl Summary {
     /// The same, if the version's members stood at these cursors.
     pub fn below_floors(&self, origin: &Origin, cursors: &[Cursor]) -> MemberSet {
         let members = (0..).map(MemberId).zip(origin.members.iter().zip(cursors));
-        members.filter(|(_, (name, cursor))| cursor.position < self.floor(name)).map(|(id, _)| id).collect()
+        let below = members.filter(|(_, (name, cursor))| cursor.position < self.floor(name));
+        below.map(|(member, _)| member).chain(self.awaits_erasures(origin).then_some(origin.bank)).collect()
+    }
+
+    fn awaits_erasures(&self, origin: &Origin) -> bool {
+        origin.cursors[origin.bank.index()].position > 0 && !self.vetted.contains(&origin.version)
     }
 }

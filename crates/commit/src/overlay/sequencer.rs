@@ -13,7 +13,6 @@ const PATIENCE: Duration = Duration::from_secs(6);
 pub struct Wanted {
     pub record: u64,
     pub active: Option<Origin>,
-    /// It may be left out until the coordinator has loaded it.
     pub next: Option<Origin>,
     /// Oldest first.
     pub kept: Vec<Version>,
@@ -22,24 +21,24 @@ pub struct Wanted {
 }
 
 impl Wanted {
-    /// `None` if the active version is not `loaded` yet.
-    pub fn of(record: &Record, loaded: impl Fn(Version) -> Option<Origin>) -> Option<Self> {
+    pub fn of(record: &Record, bank: &str) -> Self {
         let serving = &record.serving;
-        let wanted = Self {
+        Self {
             record: record.sequence,
-            active: serving.version().and_then(&loaded),
-            next: serving.next.as_ref().and_then(|next| loaded(next.publication.version)),
+            active: serving.active.as_ref().map(|active| Origin::of(active, bank)),
+            next: serving.next.as_ref().map(|next| Origin::of(&next.publication, bank)),
             kept: serving.kept().map(|kept| kept.version).collect(),
             is_rollback: record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. })),
             is_switching: record.is_switching(),
-        };
-        // Only a leader that knows the next version can keep the active one from running ahead of it.
-        let is_known = wanted.active.is_some() == serving.active.is_some();
-        (is_known && (wanted.next.is_some() || !wanted.is_switching)).then_some(wanted)
+        }
     }
 
     fn origins(&self) -> impl Iterator<Item = &Origin> {
         self.active.iter().chain(&self.next)
+    }
+
+    fn origin(&self, version: Version) -> Option<&Origin> {
+        self.origins().find(|origin| origin.version == version)
     }
 }
 
@@ -50,8 +49,8 @@ pub struct Question {
     /// Its place in that version.
     pub member: MemberId,
     pub since: Cursor,
-    /// How many the bank has made. It is `None` for the bank, which may make more.
-    pub roster_changes: Option<u64>,
+    /// How many the bank has made.
+    pub roster_changes: u64,
     /// The member's log is known to go up to here, so getting this far is catching up.
     pub floor: u64,
 }
@@ -62,7 +61,16 @@ pub struct Offer<C> {
     pub question: Question,
     pub since: Cursor,
     pub until: Cursor,
-    pub changes: C,
+    /// With none, both cursors are the question's.
+    pub changes: Option<C>,
+    /// The member has nothing more to say for now.
+    pub is_all: bool,
+}
+
+impl<C> Offer<C> {
+    fn vets(&self, origin: &Origin) -> bool {
+        self.is_all && self.question.member == origin.bank
+    }
 }
 
 /// What no honest member does. Each reads on from the member's name.
@@ -86,7 +94,7 @@ pub struct Draft<C> {
 }
 
 /// One leader's side of the protocol. `C` is a member's changes, which it never looks into.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Sequencer<C> {
     /// The newest entry that is known to be in the store.
     head: Head,
@@ -130,6 +138,11 @@ impl<C> Sequencer<C> {
         &self.head
     }
 
+    /// Until the next entry is written, there is no overlay to read.
+    pub fn is_restarting(&self) -> bool {
+        self.restarting
+    }
+
     pub fn on_record(&mut self, wanted: Wanted) {
         self.wanted = wanted;
     }
@@ -143,7 +156,7 @@ impl<C> Sequencer<C> {
                 version: origin.version,
                 member: place,
                 since: cursors[place.index()],
-                roster_changes: (place != origin.bank).then(|| cursors[origin.bank.index()].roster_changes),
+                roster_changes: summary.roster_changes(origin),
                 floor: summary.floor(member),
             })
         };
@@ -162,15 +175,21 @@ impl<C> Sequencer<C> {
     }
 
     /// A reply is taken whole, or not at all.
-    pub fn on_reply(&mut self, member: &str, offers: Vec<Offer<C>>) -> Result<(), Misconduct> {
-        for Offer { question, since, until, .. } in &offers {
+    pub fn on_reply(&mut self, member: &str, mut offers: Vec<Offer<C>>) -> Result<(), Misconduct> {
+        let (summary, wanted) = (&self.head.summary, &self.wanted);
+        offers.retain(|offer| {
+            let origin = wanted.origin(offer.question.version);
+            origin.is_some_and(|it| offer.changes.is_some() || offer.vets(it) && summary.awaits_erasures(it))
+        });
+        for Offer { question, since, until, .. } in offers.iter().filter(|offer| offer.changes.is_some()) {
             if *since != question.since {
                 return Err(Misconduct::Replay);
             }
             if !until.is_after(*since) {
                 return Err(Misconduct::Equivocation);
             }
-            if question.roster_changes.is_some_and(|made| until.roster_changes > made) {
+            let answers = wanted.origin(question.version).filter(|it| it.bank != question.member);
+            if answers.is_some_and(|it| until.roster_changes > summary.roster_changes(it)) {
                 return Err(Misconduct::Invention);
             }
         }
@@ -189,9 +208,11 @@ impl<C> Sequencer<C> {
         }
         let (revision, mut summary) = (self.head.revision.next(), self.tidied());
         if self.restarting {
+            self.raise_floors(&mut summary);
             for origin in self.wanted.origins() {
                 summary.firsts.insert(origin.version, revision);
                 summary.cursors.insert(origin.version, origin.cursors.clone());
+                summary.vetted.remove(&origin.version);
             }
         }
         // A leader's first entry is empty. Once that is written, no earlier leader's can take a name from under one
@@ -218,13 +239,12 @@ impl<C> Sequencer<C> {
         summary: &mut Summary,
         revision: Revision,
     ) -> Vec<Offer<C>> {
-        let origin = |offer: &Offer<C>| self.wanted.origins().find(|it| it.version == offer.question.version);
+        let origin = |offer: &Offer<C>| self.wanted.origin(offer.question.version);
         reply.retain(|offer| {
             origin(offer).is_some_and(|it| summary.cursors(it)[offer.question.member.index()] == offer.since)
         });
         // Around a switch, the active version may not raise a floor that the next one has yet to reach.
-        if let Some(next) = &self.wanted.next
-            && (self.wanted.is_switching || self.in_step == Some(next.version))
+        if let Some(next) = self.imminent()
             && let Some(place) = next.place(member).filter(|&it| !summary.behind(next).contains(it))
         {
             let offered = reply.iter().find(|offer| offer.question.version == next.version);
@@ -232,11 +252,22 @@ impl<C> Sequencer<C> {
             reply.retain(|offer| offer.until.position <= reach);
         }
         for (offer, origin) in reply.iter().filter_map(|offer| Some((offer, origin(offer)?))) {
+            if offer.vets(origin) && summary.awaits_erasures(origin) {
+                summary.vetted.insert(origin.version);
+            }
             summary.firsts.entry(origin.version).or_insert(revision);
             let cursors = summary.cursors.entry(origin.version).or_insert_with(|| origin.cursors.clone());
             cursors[offer.question.member.index()] = offer.until;
         }
         reply
+    }
+
+    /// The next version, if it could become the active one at any moment.
+    fn imminent(&self) -> Option<&Origin> {
+        self.wanted
+            .next
+            .as_ref()
+            .filter(|next| self.wanted.is_switching || self.in_step == Some(next.version))
     }
 
     /// The head's summary, without what no kept version needs.
@@ -246,6 +277,7 @@ impl<C> Sequencer<C> {
         let replaced = kept.iter().rfind(|&&version| active.as_ref().is_some_and(|it| version < it.version));
         summary.firsts.retain(|version, _| kept.contains(version));
         summary.cursors.retain(|version, _| kept.contains(version) && Some(version) >= replaced);
+        summary.vetted.retain(|version| summary.cursors.contains_key(version));
         // A member that is expelled may come back with a new log, and no rollback crosses either change.
         if let Some(active) = active {
             summary.floors.retain(|member, _| active.members.contains(member));
@@ -277,13 +309,25 @@ impl<C> Sequencer<C> {
     /// The head to write to the ledger, if it should have another. While lost entries are being made again,
     /// gateways do better to go on with what they have than to lose members.
     pub fn announcement(&mut self, now: Moment) -> Option<Head> {
-        let active = self.wanted.active.as_ref().filter(|_| !self.restarting);
-        let active = active.filter(|_| self.head.revision > self.announced.revision)?;
-        let (before, after) = (self.announced.summary.behind(active), self.head.summary.behind(active));
-        let loses_one = after.iter().any(|member| !before.contains(member));
-        let awaited = (self.announced.revision, after.contains(active.bank));
-        let is_patient = self.awaited_for_announcement.observe(awaited, now) < PATIENCE;
-        (!loses_one || !is_patient && !after.contains(active.bank)).then(|| self.head.clone())
+        if self.restarting || self.head.revision <= self.announced.revision {
+            return None;
+        }
+        let (mut loses_one, mut loses_the_bank) = (false, false);
+        for origin in self.wanted.active.iter().chain(self.imminent()) {
+            let (before, after) = (self.announced.summary.behind(origin), self.head.summary.behind(origin));
+            loses_one |= after.iter().any(|member| !before.contains(member));
+            loses_the_bank |= after.contains(origin.bank) && !before.contains(origin.bank);
+        }
+        let waited = self.awaited_for_announcement.observe((self.announced.revision, loses_the_bank), now);
+        (!loses_one || !loses_the_bank && waited >= PATIENCE).then(|| self.head.clone())
+    }
+
+    /// Whether another version may be announced. A version can become active with updates beyond the floors, from its
+    /// files or from running ahead. The store must have those floors before a gateway loads a version that may lack them.
+    pub fn allows_another_version(&self) -> bool {
+        let mut raised = self.head.summary.clone();
+        self.raise_floors(&mut raised);
+        raised == self.head.summary
     }
 
     /// Allows a switch to this version, or returns the names of the members that have yet to catch up in it.
@@ -291,19 +335,13 @@ impl<C> Sequencer<C> {
     pub fn allow_switch(&mut self, version: Version, now: Moment) -> Result<(), Vec<String>> {
         let next = self.wanted.next.as_ref().filter(|next| next.version == version && !self.restarting);
         let next = next.ok_or_else(Vec::new)?;
-        let mut newest = self.writing.clone().unwrap_or_else(|| self.head.summary.clone());
-        self.raise_floors(&mut newest);
-        // Gateways must have been told of the floors too, which the active version's own files may have raised.
-        let mut told = self.announced.summary.clone();
-        let active_start = self.wanted.active.iter().flat_map(|it| it.members.iter().zip(&it.cursors));
-        for (member, start) in active_start {
-            told.floors.insert(member.clone(), told.floor(member).max(start.position));
-        }
-        let mut late = MemberSet::from_bits(newest.behind(next).bits() | told.behind(next).bits());
-
+        let (newest, told) = (self.writing.as_ref().unwrap_or(&self.head.summary), &self.announced.summary);
+        // It is not enough that a member has caught up, until gateways have been told so.
         let cursors = told.cursors(next);
+        let lacking = [newest.behind(next), told.behind(next), newest.below_floors(next, cursors)];
+        let mut late: MemberSet = lacking.into_iter().flat_map(MemberSet::iter).collect();
         if !late.contains(next.bank) && self.roster_target.is_none_or(|(of, _)| of != version) {
-            self.roster_target = Some((version, cursors[next.bank.index()].roster_changes));
+            self.roster_target = Some((version, told.roster_changes(next)));
         }
         if let Some((_, target)) = self.roster_target.filter(|&(of, _)| of == version) {
             let unanswered = (0..).map(MemberId).zip(cursors).filter(|(_, it)| it.roster_changes < target);

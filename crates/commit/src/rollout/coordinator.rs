@@ -34,6 +34,8 @@ pub enum Delay {
     Gateways(Vec<String>),
     /// For this long, until any lease that the ledger may have forgotten has run out.
     ForgottenLeases(Duration),
+    /// For these members to catch up in the next version. [`crate::overlay::Sequencer::allow_switch`] tells that.
+    Updates(Vec<String>),
 }
 
 /// The coordinator's watch on the gateways.

@@ -1,5 +1,7 @@
 //! Everything that is in the ledger.
 
+use std::collections::BTreeMap;
+
 use charter::{Charter, Digest, MemberSet, RunId, Step, Version};
 use cluster::ledger::{Entry, Ledger, LedgerError, Revision};
 use commit::rollout::Registration;
@@ -45,6 +47,8 @@ pub struct Pulse {
     pub reach: Option<Reach>,
     /// Why this leader will do no work at all.
     pub refusal: Option<String>,
+    /// The members whose updates are not being taken as they come, each with the reason.
+    pub lagging: BTreeMap<String, String>,
 }
 
 impl Pulse {

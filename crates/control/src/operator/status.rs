@@ -1,10 +1,10 @@
 //! Which version is served, and what training is doing.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use charter::{Digest, LabelPrivacy, MemberId, MemberSet, Night, RunId, Step, Version};
 use cluster::{ledger::Revision, quota::Breach};
-use commit::{Job, Order, Outcome, Record, Rejection, Run, Serving, Stage};
+use commit::{Job, Order, Outcome, Record, Rejection, Run, Serving, Stage, overlay::Origin};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +26,10 @@ const WATCH_EVERY: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub version: Option<Version>,
+    /// The newest that gateways have been told to serve.
+    pub revision: charter::Revision,
+    /// The members whose updates are not being served as they come, each with the reason.
+    pub lagging: BTreeMap<String, String>,
     pub model_digest: Option<Digest>,
     /// How long it has been served, by this machine's clock.
     pub version_age_seconds: Option<u64>,
@@ -82,7 +86,15 @@ pub enum State {
 impl Operator {
     pub async fn status(&self) -> Result<Status, ReadError> {
         let quota_breaches = self.quota_breaches().await?;
-        Ok(Status { quota_breaches, ..self.look().await?.0 })
+        let ((mut status, seen), (head, _)) = (self.look().await?, keys::overlay(&self.ledger).await?);
+        if let Some(active) = &seen.record.serving.active {
+            let origin = Origin::of(active, &self.charter.label_holder);
+            for member in head.summary.behind(&origin).iter() {
+                let reason = status.lagging.entry(origin.members[member.index()].clone());
+                reason.or_insert_with(|| "has yet to catch up with the served version".into());
+            }
+        }
+        Ok(Status { quota_breaches, revision: head.revision, ..status })
     }
 
     async fn quota_breaches(&self) -> Result<Vec<QuotaBreach>, ReadError> {
@@ -127,6 +139,8 @@ impl Operator {
             version_age_seconds: age.map(|age| age.as_secs()),
             version_is_old: age > Some(self.charter.max_version_age()),
             version: serving.version(),
+            revision: charter::Revision(0),
+            lagging: mem::take(&mut pulse.lagging),
             model_digest: serving.active.as_ref().map(|active| active.candidate().model_digest()),
             past_versions: serving.past.iter().map(|past| past.version).collect(),
             label_privacy: seen.record.label_privacy(),

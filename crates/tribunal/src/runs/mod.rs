@@ -150,9 +150,11 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
             "warning: the bank's store did not answer, so nothing shows that the ledger is not an old backup"
         );
     }
-    let served = status
-        .version
-        .map_or("No version is served yet.".into(), |version| format!("Serving version {version}."));
+    let served =
+        status.version.map_or("No version is served yet.".into(), |version| match status.revision.0 {
+            0 => format!("Serving version {version}."),
+            revision => format!("Serving version {version} at revision {revision}."),
+        });
     let training = &status.training;
     let run = training.run.map_or_else(String::new, |run| format!("Run {run}: {}.", describe(training)));
     let committed = match training.steps {
@@ -166,6 +168,9 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
             HumanDuration(Duration::from_secs(age))
         ));
     }
+    lines.extend(
+        status.lagging.iter().map(|(member, reason)| format!("{member}'s updates lag: it {reason}.")),
+    );
     let earlier = status.rejected.as_ref().filter(|rejected| Some(rejected.run) != training.run);
     lines.extend(earlier.map(|it| format!("The candidate of run {} was rejected: {}.", it.run, it.reason)));
     let warnings = training.warning.iter().flat_map(|warning| warning.lines());

@@ -1,0 +1,331 @@
+//! Drives `commit::overlay`: from the members' changes to the revision that gateways are told of.
+//!
+//! Every coordinator keeps a [`Replica`] of the wanted versions' overlays, so that a standby can take over in
+//! seconds. The leader also has an [`Asker`] for each member, and one loop that writes their replies in entries.
+
+mod asker;
+mod replica;
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{self, Arc, PoisonError},
+    time::Duration,
+};
+
+use bundle::{
+    changes::{MAX_ROWS, VerifiedChanges},
+    entries::{ReadError, Reader, Shelf},
+};
+use charter::Version;
+use cluster::{
+    Node,
+    cache::Cache,
+    ledger::Revision,
+    quota::{Rate, TokenBucket},
+    store::Store,
+    wire,
+};
+use commit::overlay::{Head, Sequencer, Wanted};
+use control::{
+    clock,
+    ledger::keys::{self, LEADER, LOST_ENTRIES, OVERLAY},
+};
+use futures::future::select_all;
+use tokio::{
+    sync::{Mutex, watch},
+    time::{Instant, sleep, timeout},
+};
+
+use self::{
+    asker::Asker,
+    replica::{Replica, Track},
+};
+use super::{
+    Hub,
+    leader::{BEAT, Leader},
+};
+
+/// A lone update is written at once. A steady stream shares entries, since a gateway that starts must check each.
+const ENTRIES: Rate = Rate::per_second(2).with_burst(60);
+/// How often the ledger is read for what others have written there.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const TIDY_EVERY: Duration = Duration::from_secs(5);
+
+pub struct Overlay {
+    /// The leader holds the lock for as long as it leads.
+    replica: Mutex<Replica>,
+    stint: sync::Mutex<sync::Weak<Stint>>,
+}
+
+/// A leader's work on the overlay, until something makes it read the store afresh.
+struct Stint {
+    leader: Arc<Leader>,
+    /// Whoever changes it in a way that matters to others wakes them.
+    state: watch::Sender<State>,
+}
+
+struct State {
+    sequencer: Sequencer<VerifiedChanges>,
+    /// The versions that are loaded and up to date, which are the ones that members are asked about.
+    tracks: Vec<Arc<Track>>,
+    lagging: BTreeMap<String, String>,
+}
+
+/// Why a stint ends.
+#[derive(PartialEq)]
+enum Setback {
+    /// Another coordinator has written an entry.
+    Overtaken,
+    /// The store cannot give back an entry that a wanted version needs.
+    Lost,
+}
+
+impl Overlay {
+    pub fn new(node: &Node, store: &Store) -> std::io::Result<Self> {
+        // The runs' cache is emptied as each run ends, and a standby's never is.
+        let cache = Cache::open(&node.data_dir.join("versions"), store.clone())?;
+        Ok(Self { replica: Replica::new(cache, node.charter.clone()).into(), stint: sync::Mutex::default() })
+    }
+
+    pub fn lagging(&self) -> BTreeMap<String, String> {
+        self.stint().map(|stint| stint.state.borrow().lagging.clone()).unwrap_or_default()
+    }
+
+    fn stint(&self) -> Option<Arc<Stint>> {
+        self.stint.lock().unwrap_or_else(PoisonError::into_inner).upgrade()
+    }
+}
+
+/// See [`Sequencer::allow_switch`]. With no names, it is the coordinator that is not ready.
+pub fn allow_switch(leader: &Leader, version: Version) -> Result<(), Vec<String>> {
+    let stint = leader.hub.overlay.stint().ok_or_else(Vec::new)?;
+    stint.consult(|sequencer| sequencer.allow_switch(version, clock::now()))
+}
+
+/// See [`Sequencer::allows_another_version`].
+pub async fn until_another_version_is_allowed(leader: &Leader) {
+    let allows = |stint: Arc<Stint>| stint.consult(|sequencer| sequencer.allows_another_version());
+    while !leader.hub.overlay.stint().is_some_and(allows) {
+        sleep(BEAT / 4).await;
+    }
+}
+
+/// Keeps the replica up to date whenever this coordinator does not lead.
+pub async fn follow(hub: &Hub) -> Infallible {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Ok(((record, _), (head, _))) =
+            tokio::try_join!(keys::record(&hub.ledger), keys::overlay(&hub.ledger))
+        else {
+            continue;
+        };
+        // What was read is out of date by the time that a leader lets go.
+        let Ok(mut replica) = hub.overlay.replica.try_lock() else { continue };
+        match replica.follow(&record, &head).await {
+            Ok(()) => _ = hub.metrics.revision.set(head.revision.0 as i64),
+            Err(ReadError::Lost(_)) => keys::report_lost_entries(&hub.ledger).await,
+            Err(error) => tracing::warn!(%error, "cannot follow the updates"),
+        }
+    }
+}
+
+pub async fn lead(leader: Arc<Leader>) -> Infallible {
+    let hub = &leader.hub;
+    let (mut replica, mut is_lost) = (hub.overlay.replica.lock().await, false);
+    // A loss may take the newest entries from both the store and the ledger, and no revision may be used twice.
+    let mut known = Head::default();
+    loop {
+        let Ok((announced, _)) = keys::overlay(&hub.ledger).await else {
+            sleep(BEAT).await;
+            continue;
+        };
+        known = known.or_later(announced.clone());
+        let bank = &hub.charter().members[hub.charter().bank().index()].public_key;
+        let head = match shelf(hub).later_than(known.clone(), bank).await {
+            Ok(head) => head,
+            // It is damaged or forged, so all that it shows is that its revision is taken.
+            Err(ReadError::Lost(revision)) => {
+                is_lost = true;
+                Head { revision, ..known }
+            }
+            Err(_) => {
+                sleep(LOOK_EVERY).await;
+                continue;
+            }
+        };
+        if is_lost {
+            tracing::error!("the bank's store has lost updates, so the members will be asked for them again");
+            replica.clear();
+        }
+        let sequencer = Sequencer::new(head, announced, is_lost);
+        let state = watch::Sender::new(State { sequencer, tracks: Vec::new(), lagging: BTreeMap::new() });
+        let stint = Arc::new(Stint { leader: leader.clone(), state });
+        *hub.overlay.stint.lock().unwrap_or_else(PoisonError::into_inner) = Arc::downgrade(&stint);
+
+        let askers = hub.charter().everyone().iter().map(|member| Box::pin(Asker::new(&stint, member).run()));
+        let setback = tokio::select! {
+            setback = stint.write(&mut replica) => setback,
+            (never, ..) = select_all(askers) => match never {},
+            never = stint.tidy() => match never {},
+            () = stint.find_a_loss() => Setback::Lost,
+        };
+        // A ledger that was restored can give two coordinators the same seat, and then fences neither.
+        if hub
+            .ledger
+            .get(LEADER)
+            .await
+            .is_ok_and(|it| it.is_some_and(|it| it.value != hub.node.name.as_bytes()))
+        {
+            leader.deposed.cancel();
+        }
+        let State { sequencer, .. } = &*stint.state.borrow();
+        (is_lost, known) = (setback == Setback::Lost, sequencer.head().clone());
+    }
+}
+
+fn shelf(hub: &Hub) -> Shelf {
+    Shelf(hub.store().clone())
+}
+
+impl Stint {
+    /// Calls on the sequencer, once that knows the latest record. It wakes nobody.
+    fn consult<T>(&self, call: impl FnOnce(&mut Sequencer<VerifiedChanges>) -> T) -> T {
+        let mut result = None;
+        self.state.send_if_modified(|State { sequencer, .. }| {
+            sequencer.on_record(Wanted::of(&self.leader.record(), &self.leader.hub.charter().label_holder));
+            result = Some(call(sequencer));
+            false
+        });
+        result.expect("the closure has run")
+    }
+
+    fn head(&self) -> Head {
+        self.state.borrow().sequencer.head().clone()
+    }
+
+    async fn write(&self, replica: &mut Replica) -> Setback {
+        let (mut news, mut pace, mut looked) = (self.state.subscribe(), TokenBucket::new(ENTRIES), None);
+        loop {
+            let mut rest = Duration::ZERO;
+            let turn = async {
+                if self.follow(replica).await?
+                    && let Some(rows) = self.write_entry(replica).await?
+                    // The members' quotas bound the large entries, and a version that is catching up needs them.
+                    && rows < MAX_ROWS / 4
+                {
+                    rest = pace.charge(1).unwrap_or_default();
+                }
+                self.announce(&mut looked).await
+            };
+            if let Err(setback) = turn.await {
+                return setback;
+            }
+            sleep(rest).await;
+            timeout(BEAT / 4, news.changed()).await.ok();
+        }
+    }
+
+    /// Returns whether the replica is at the head, and so fit to examine more changes.
+    async fn follow(&self, replica: &mut Replica) -> Result<bool, Setback> {
+        if self.state.borrow().sequencer.is_restarting() {
+            return Ok(true);
+        }
+        match replica.follow(&self.leader.record(), &self.head()).await {
+            Ok(()) => {}
+            Err(ReadError::Lost(_)) => return Err(Setback::Lost),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the updates");
+                sleep(LOOK_EVERY).await;
+                return Ok(false);
+            }
+        }
+        let tracks = replica.tracks();
+        // The askers' questions depend on the record too, which `consult` takes in.
+        self.consult(|_| ());
+        self.state.send_if_modified(|state| {
+            let is_same = state.tracks.iter().map(Arc::as_ptr).eq(tracks.iter().map(Arc::as_ptr));
+            state.tracks = tracks;
+            !is_same
+        });
+        Ok(true)
+    }
+
+    /// Returns the number of rows in the entry, if there was anything to write.
+    async fn write_entry(&self, replica: &mut Replica) -> Result<Option<usize>, Setback> {
+        let hub = &self.leader.hub;
+        let Some(draft) = self.consult(Sequencer::draft) else { return Ok(None) };
+        let rows =
+            draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
+        let entry = replica.examine(draft, hub.secret.clone()).await;
+        loop {
+            match shelf(hub).write(&entry).await {
+                Ok(true) => break,
+                Ok(false) => return Err(Setback::Overtaken),
+                Err(error) => tracing::warn!(%error, "cannot write the updates yet"),
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        replica.on_written();
+        hub.metrics.revision.set(entry.head.revision.0 as i64);
+        self.state.send_modify(|state| state.sequencer.on_written(entry.head.digest));
+        Ok(Some(rows))
+    }
+
+    /// `looked` is when the ledger was last read, and the revision of the head's key, unless a write is in doubt.
+    async fn announce(&self, looked: &mut Option<(Instant, Revision)>) -> Result<(), Setback> {
+        let ledger = &self.leader.hub.ledger;
+        if looked.is_none_or(|(at, _)| at.elapsed() > LOOK_EVERY) {
+            let Ok((announced, revision)) = keys::overlay(ledger).await else { return Ok(()) };
+            if announced.revision > self.head().revision {
+                return Err(Setback::Overtaken);
+            }
+            self.consult(|sequencer| sequencer.on_announced(announced));
+            *looked = Some((Instant::now(), revision));
+        }
+        if let Some(head) = self.consult(|sequencer| sequencer.announcement(clock::now()))
+            && let Some((at, revision)) = looked.take()
+            && let Ok(Some(revision)) = self.leader.put(OVERLAY, wire::json(&head), revision).await
+        {
+            self.consult(|sequencer| sequencer.on_announced(head));
+            *looked = Some((at, revision));
+        }
+        Ok(())
+    }
+
+    /// The leader never needs an old entry itself. So it reads them all whenever another node has reported a loss,
+    /// and returns if the report is true.
+    async fn find_a_loss(&self) {
+        let hub = &self.leader.hub;
+        loop {
+            sleep(2 * LOOK_EVERY).await;
+            let Ok(Some(_)) = hub.ledger.get(LOST_ENTRIES).await else { continue };
+            hub.ledger.delete(LOST_ENTRIES, &[]).await.ok();
+            let (head, tracks) = (self.head(), self.state.borrow().tracks.clone());
+            for track in tracks {
+                let mut reader = Reader::new(hub.store(), track.base.clone());
+                loop {
+                    match reader.next(&head).await {
+                        Ok(Some(_)) => {}
+                        Err(ReadError::Lost(_)) => return,
+                        Ok(None) | Err(_) => break,
+                    }
+                }
+            }
+        }
+    }
+
+    async fn tidy(&self) -> Infallible {
+        let mut tidied = Head::default();
+        loop {
+            sleep(TIDY_EVERY).await;
+            let head = self.head();
+            if head != tidied {
+                match shelf(&self.leader.hub).tidy(&head).await {
+                    Ok(()) => tidied = head,
+                    Err(error) => tracing::warn!(%error, "cannot pack or delete old updates yet"),
+                }
+            }
+        }
+    }
+}
