@@ -14,7 +14,10 @@ use tokio::{sync::watch, time::sleep};
 use tokio_util::sync::DropGuard;
 use tonic::{Request, Response, Status, service::Routes, transport::Channel};
 
-use crate::imposter::Imposter;
+use crate::{
+    forger::{Forger, Forgery},
+    imposter::Imposter,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
@@ -32,6 +35,7 @@ pub enum Lie {
 /// Serves until it is dropped.
 pub struct Liar {
     lie: watch::Sender<Option<Lie>>,
+    forgery: watch::Sender<Option<(Forgery, Forger)>>,
     _serving: DropGuard,
 }
 
@@ -40,13 +44,24 @@ impl Liar {
     pub async fn stand_before(cluster: &mut LocalCluster, embedder: &str) -> anyhow::Result<Self> {
         let imposter = Imposter::displace(cluster.node(embedder)?).await?;
         let (lie, told) = watch::channel(None);
+        let (forgery, forging) = watch::channel(None);
         let line = |role| imposter.line_as(cluster, role).map(EmbedderClient::new);
-        let service = Service { honest: line(Role::Gateway)?, changes: line(Role::Coordinator)?, told };
-        Ok(Self { lie, _serving: imposter.serve(cluster, Routes::new(EmbedderServer::new(service)))? })
+        let service =
+            Service { honest: line(Role::Gateway)?, changes: line(Role::Coordinator)?, told, forging };
+        Ok(Self {
+            lie,
+            forgery,
+            _serving: imposter.serve(cluster, Routes::new(EmbedderServer::new(service)))?,
+        })
     }
 
     pub fn tell(&self, lie: Option<Lie>) {
         self.lie.send_replace(lie);
+    }
+
+    /// From now on, answers the coordinator with these changes in place of the member's own.
+    pub fn forge(&self, forgery: Forgery, forger: Forger) {
+        self.forgery.send_replace(Some((forgery, forger)));
     }
 }
 
@@ -54,6 +69,7 @@ struct Service {
     honest: EmbedderClient<Channel>,
     changes: EmbedderClient<Channel>,
     told: watch::Receiver<Option<Lie>>,
+    forging: watch::Receiver<Option<(Forgery, Forger)>>,
 }
 
 #[tonic::async_trait]
@@ -73,6 +89,9 @@ impl Embedder for Service {
     }
 
     async fn changes(&self, request: Request<ChangesRequest>) -> Result<Response<ChangesReply>, Status> {
+        if let Some((forgery, forger)) = &*self.forging.borrow() {
+            return Ok(Response::new(forger.reply(*forgery, request.get_ref())));
+        }
         self.changes
             .clone()
             .max_decoding_message_size(wire::MAX_MESSAGE_BYTES)

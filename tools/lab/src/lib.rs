@@ -4,6 +4,7 @@
 pub mod attack;
 pub mod campaign;
 pub mod flood;
+pub mod forger;
 mod imposter;
 pub mod liar;
 pub mod patrol;

@@ -55,8 +55,24 @@ fn rollout_keeps_its_promises_while_the_ledger_is_restored() -> Result<(), Failu
 }
 
 #[test]
+fn updates_keep_their_promises() -> Result<(), Failure> {
+    let tally = run(simulation(Protocol::Updates, None), 0..SCHEDULES)?;
+    let situations = [
+        "entries adopted",
+        "entries overtaken",
+        "lies named",
+        "overlays begun again",
+        "restores",
+        "switches",
+        "switches without a member",
+    ];
+    assert_reached(&tally, &situations);
+    Ok(())
+}
+
+#[test]
 fn a_seed_replays_exactly() {
-    for protocol in [Protocol::Training, Protocol::Rollout, Protocol::Presence] {
+    for protocol in [Protocol::Training, Protocol::Rollout, Protocol::Presence, Protocol::Updates] {
         let once = |seeds| run(simulation(protocol, None), seeds);
         assert_eq!(once(0..50), once(0..50));
         assert_ne!(once(0..50), once(50..100));
@@ -117,4 +133,21 @@ fn each_flaw_in_surviving_a_restore_is_caught() {
     for flaw in [Flaw::ForgottenLease, Flaw::ForgottenSwitch, Flaw::UncopiedDecision] {
         assert!(matches!(catch(Protocol::Restores, flaw), Broken::WentBackwards { .. }), "{flaw:?}");
     }
+}
+
+#[test]
+fn each_flaw_in_updates_is_caught() {
+    let catch = |flaw| catch(Protocol::Updates, flaw);
+    for flaw in [Flaw::OverwrittenEntry, Flaw::UnmarkedDeletion] {
+        assert!(matches!(catch(flaw), Broken::TwoMeanings { .. }), "{flaw:?}");
+    }
+    for flaw in [Flaw::HeadFromLedgerAlone, Flaw::IgnoredFloor, Flaw::UnwrittenFloors] {
+        assert!(matches!(catch(flaw), Broken::UpdateLost { .. }), "{flaw:?}");
+    }
+    for flaw in [Flaw::SwitchBeforeCatchUp, Flaw::NoLockstep] {
+        assert_eq!(catch(flaw), Broken::BankBehind, "{flaw:?}");
+    }
+    assert_eq!(catch(Flaw::NoAdoption), Broken::Stuck);
+    assert!(matches!(catch(Flaw::UncheckedCursor), Broken::OutOfOrder { .. }));
+    assert_eq!(catch(Flaw::SilenceVets), Broken::ErasureUndone);
 }

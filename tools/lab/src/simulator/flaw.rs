@@ -42,4 +42,24 @@ pub enum Flaw {
     ForgottenSwitch,
     /// The coordinator activates a version without first having the decision copied to the bank's store.
     UncopiedDecision,
+    /// An entry of updates is written whether or not its name is free.
+    OverwrittenEntry,
+    /// An entry counts as written although its name was free only because it had been packed.
+    UnmarkedDeletion,
+    /// A new leader goes on from the ledger's head, and does not look for later entries in the store.
+    NoAdoption,
+    /// A gateway that starts takes the ledger's head for the newest.
+    HeadFromLedgerAlone,
+    /// A gateway takes a member for present although the version lacks some of its updates.
+    IgnoredFloor,
+    /// A version is announced before the store has the floors that the active one came with.
+    UnwrittenFloors,
+    /// The coordinator takes a member's changes to begin where it asked them to.
+    UncheckedCursor,
+    /// The coordinator takes a bank that cannot answer for a version to have no erasures for it.
+    SilenceVets,
+    /// A switch does not wait for the next version to catch up.
+    SwitchBeforeCatchUp,
+    /// The active version may run ahead of the next one during a switch.
+    NoLockstep,
 }

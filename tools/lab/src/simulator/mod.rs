@@ -14,6 +14,7 @@ mod presence;
 mod promise;
 mod rollout;
 mod training;
+mod updates;
 
 use std::{collections::BTreeMap, fmt, ops::Range, panic};
 
@@ -29,6 +30,7 @@ pub enum Protocol {
     Presence,
     /// Roll-outs, while the ledger is restored from backups of any age.
     Restores,
+    Updates,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -66,6 +68,7 @@ pub fn run(simulation: Simulation, seeds: Range<u64>) -> Result<Tally, Failure> 
 fn run_one(simulation: Simulation, seed: u64) -> Result<Tally, Failure> {
     let schedule = || match simulation.protocol {
         Protocol::Training => training::simulate(simulation, seed),
+        Protocol::Updates => updates::simulate(simulation, seed),
         Protocol::Presence => presence::simulate(simulation, seed),
         Protocol::Rollout | Protocol::Restores => rollout::simulate(simulation, seed),
     };
@@ -81,7 +84,9 @@ trait World {
 
 impl Tally {
     fn add(&mut self, what: &'static str, times: u64) {
-        *self.0.entry(what).or_default() += times;
+        if times > 0 {
+            *self.0.entry(what).or_default() += times;
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-use charter::{MemberId, MemberSet, Step, Term, Version};
+use charter::{MemberId, MemberSet, Revision, Step, Term, Version};
 
 /// A promise that did not hold.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -31,6 +31,18 @@ pub enum Broken {
     GraceRenewed { member: MemberId },
     #[error("a gateway doubted itself when it was well, or was plainly cut off")]
     NeedlessDoubt,
+    #[error("revision {revision} was announced or served with another meaning than it first had")]
+    TwoMeanings { revision: Revision },
+    #[error("an answer took {member:?} for present, and lacked one of its acknowledged updates")]
+    UpdateLost { member: MemberId },
+    #[error("an update of {member:?} was skipped, applied twice or applied out of order")]
+    OutOfOrder { member: MemberId },
+    #[error("an answer was given for a customer whose erasure had been acknowledged")]
+    ErasureUndone,
+    #[error(
+        "gateways were left to refuse everything, because the active version lacked updates of the bank's"
+    )]
+    BankBehind,
     #[error("the work did not finish after the faults had stopped")]
     Stuck,
     #[error("an assertion failed")]

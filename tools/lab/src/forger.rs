@@ -1,0 +1,82 @@
+//! Changes that no honest embedder would send, under a member's true signature.
+
+use anyhow::{Context, Result, bail};
+use bundle::{Bundle, changes::Changes};
+use charter::{Cursor, MemberId, Row, Secret};
+use cluster::{
+    cache::Cache,
+    config::{self, NodeConfig, RoleConfig, SecretFile},
+    store::Store,
+    wire,
+};
+use control::operator::Operator;
+use local::LocalCluster;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Forgery {
+    /// Changes from the start of the version, which it has long passed.
+    Replay,
+    /// Other rows for the position that it has already reported.
+    Equivocation,
+    /// A new embedding for every customer, as often as it is asked.
+    Flood,
+}
+
+/// It forges under the version that was served when it was made.
+pub struct Forger {
+    /// Only for what a member is told too: the roster and the manifest.
+    bundle: Bundle,
+    member: MemberId,
+    secret: Secret,
+}
+
+impl Forger {
+    /// With the secret of the member that runs this trainer.
+    pub async fn new(cluster: &LocalCluster, trainer: &str) -> Result<Self> {
+        let (node, bank) = (cluster.node(trainer)?, cluster.operator_config()?);
+        let RoleConfig::Trainer(own) = config::read::<NodeConfig>(&node.config)?.role else {
+            bail!("{trainer} is not a trainer");
+        };
+        let (operator, disk) = (Operator::new(&bank)?, tempfile::tempdir()?);
+        let served = operator.record().await?.serving.active.context("no version is served")?;
+        let cache = Cache::open(disk.path(), Store::open(&bank.store)?)?;
+        Ok(Self {
+            member: served.manifest.contents.place(&node.member).context("it has no part in the version")?,
+            bundle: Bundle::load(&cache, &operator.charter, served).await?,
+            secret: config::read_private::<SecretFile>(&own.secret)?.secret,
+        })
+    }
+
+    pub fn reply(&self, forgery: Forgery, request: &wire::ChangesRequest) -> wire::ChangesReply {
+        let found = |wanted: &wire::ChangesWanted| {
+            let since: Cursor = wanted.since.unwrap_or_default().into();
+            let changes = (wanted.version == self.bundle.version().0).then(|| self.forge(forgery, since));
+            wire::ChangesFound { changes, roster_changes_held: since.roster_changes, problem: String::new() }
+        };
+        wire::ChangesReply { versions: request.versions.iter().map(found).collect(), head: 0 }
+    }
+
+    fn forge(&self, forgery: Forgery, asked: Cursor) -> wire::Changes {
+        let Bundle { publication, roster, .. } = &self.bundle;
+        let later = Cursor { position: asked.position + 1, ..asked };
+        let (since, until) = match forgery {
+            Forgery::Replay => (Cursor::at_start(&publication.manifest.contents, self.member), later),
+            Forgery::Equivocation => (asked, asked),
+            Forgery::Flood => (asked, later),
+        };
+        let (rows, width) = (roster.len(), self.bundle.layout.embedding_bytes(self.member));
+        let changes = Changes {
+            version: publication.version,
+            since,
+            until,
+            roster_changes: Vec::new(),
+            rows: (0..rows as u32).map(Row).collect(),
+            embeddings: vec![until.position as u8; rows * width].into(),
+            records: vec![true; rows],
+            salt_key: self.secret.derive("forgeries"),
+        };
+        let signed =
+            changes.sign(publication.manifest.digest(), |row| Some(roster.fingerprint(row)), &self.secret);
+        (&signed.expect("every row is on the roster")).into()
+    }
+}
