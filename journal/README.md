@@ -42,6 +42,7 @@ early model in PyTorch, whose figures are marked as such.
 - [A shorter night](a-shorter-night.md): reading before there is a roster, and decoding each file once.
 - [Customer IDs](customer-ids.md): any string in 16 bytes, so that not even a chosen pair collides.
 - [The synthetic world](synthetic-world.md): hard enough not to flatter the model.
+- [Tables as their owners keep them](tables.md): descriptions, partitions and S3, and how a table is held still while it is read.
 - [Broken data](broken-data.md): comparing each file with the last, accepting a change once, and keeping the roster out of it.
 
 ## Training, the ledger and the stores

@@ -17,7 +17,7 @@ By the number alone, an accepted cut in the roster would halt all the others too
 | A marker file beside the data | The member can do it alone, but an export job would soon write it every night. |
 | A flag on `train` and `refresh` that names the member | Chosen. It lives in one run's order, so it cannot stay on. The bank could abuse it, but only to train on worse data. |
 
-**A column that becomes constant only warns.** It is what a failed join looks like when nulls are filled with 0, but also what a withdrawn product looks like, and it is neither a loss of coverage nor a change of type.
+**A column that becomes constant only warns**, unless most of its values had to move for that. It is what a failed join looks like when nulls are filled with 0, but also what a withdrawn product looks like.
 
 **Words for "missing".** `none` and `unknown` count as missing only among numbers. In a column of categories, "insurance: none" is not the same as an empty cell.
 
@@ -26,6 +26,34 @@ neighbours' labels differ, which is the Wald-Wolfowitz runs test. Only the bank 
 
 **A full disk.** `doctor` used to write 16 bytes through whichever S3 server answered, and retried. With one of three SeaweedFS servers limited to files of 256 kB, that passed.
 It now writes eight objects of 1 MiB through each server, without retries.
+
+## Shuffled IDs and new units
+
+A file whose IDs were shuffled kept all its counts, and passed. Incomes in cents only warned, that the column "now has one value". Both move most customers' embeddings at once.
+
+| what to compare | verdict |
+|---|---|
+| The sealed embeddings | The bank chooses the roster and trains the towers. It could make a tower that swings on one customer's cell, and read that cell from the halt. They also all move in every `train`. |
+| Raw values of a sample | The best signal, but it puts raw cells in the member's store, which today holds only bins. |
+| Binned cells of the 1,024 customers in the file whose keys are lowest | Chosen. They are what the towers read, and the bank has no hand in them. Old cells are carried into new bins through their edges, so one rule serves `train` too. |
+
+The bank still chooses which of the member's own kept bins a run uses, and can hold the baseline back by not publishing. Either gives it a few more bits about a whole column, and none about a customer of its choosing.
+
+A shuffle is measured by each column's correlation with the night before. A new unit is measured by the total variation between the two nights' distributions, in bands of half a standard deviation,
+which honest churn leaves near zero however much each customer moves. On real clusters, with `synth` (20,000 customers, 100 features) and with the Taiwan table, five members each:
+
+| the night | `synth` | Taiwan |
+|---|---|---|
+| 15 nights on which 5% of rows are replaced and every amount moves by about 2%, then 3 with 30% and 5% | no halt, no warning | the same |
+| One member's IDs are shuffled: all, 60%, 40% | halts, halts, passes | the same |
+| One of three columns is multiplied by 100, 0.01 or 12 | 9 of 9 halt | 9 of 9 halt |
+| The same, by 2 | 1 halts, 2 warn | 3 warn |
+
+Taiwan also has six real months of each customer's account. Taking a month for a night, five members held the arrears, the bill and the amount paid, alone or together: 25 comparisons.
+The member that held only the amount paid was halted in four of its five months, and the others never warned. So a table of one or two columns now halts only below a correlation of a quarter, and those four are warnings.
+
+Our first rule halted whenever three quarters of the columns had lost their correlation. The audit's world draws 40 of each member's 43 columns afresh every night, and would have halted on all of them.
+So one steady column now turns the halt into a warning. The price is that a file that is sorted by region, and shifted by one row, only warns. A member whose every column is fresh each night must still accept each run.
 
 ## The roster must not steer the checks
 

@@ -50,9 +50,10 @@ impl DataError {
 pub enum Problem {
     #[error("cannot be read: {0}; check the path and its permissions")]
     Unreadable(#[from] io::Error),
-    #[error("cannot be reached: {0}; check the server, and `s3.endpoints` or AWS_ENDPOINT_URL")]
+    /// The advice comes first, since a server's words may be cut short on their way to the operator.
+    #[error("cannot be reached; check the server, and `s3.endpoints` or AWS_ENDPOINT_URL: {0}")]
     Unreachable(String),
-    #[error("cannot be opened: {0}; check the bucket's name, and `s3.credentials` or the AWS_* variables")]
+    #[error("cannot be opened; check the bucket's name, and `s3.credentials` or the AWS_* variables: {0}")]
     Refused(String),
     #[error("is in S3, and only a file on this machine will do here; copy it")]
     NotLocal,
@@ -76,8 +77,6 @@ pub enum Problem {
         "has no column `{0}`, which its description lists under `ignore`; correct the name, or remove it"
     )]
     NothingToIgnore(String),
-    #[error("has a column `{0}`, though its description gives that role to another; list it under `ignore`")]
-    Reserved(String),
     #[error(
         "seems to have {0:?} between its columns; say so in the table's TOML file, with `csv = {{ delimiter = \"{shown}\" }}`",
         shown = .0.escape_default()

@@ -7,9 +7,12 @@ use charter::CustomerKey;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Kind, MISSING, Preprocessing, preprocessing::OTHER};
+use crate::{
+    Kind, MISSING, Preprocessing,
+    preprocessing::{Cohort, OTHER},
+};
 
-/// Counts of what a member's file holds. They stay in the member's store.
+/// Counts of what a member's file holds, and a sample of its cells. They stay in the member's store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Profile {
     /// The customers for whom any column has a value.
@@ -17,6 +20,7 @@ pub struct Profile {
     /// It changes when any cell does, and not with the order of the rows.
     checksum: u64,
     columns: Vec<ColumnProfile>,
+    cohort: Cohort,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +48,10 @@ pub enum Change {
     OtherKind { column: String, before: Kind, now: Kind },
     #[error("column `{0}` now has one value for everyone")]
     Constant(String),
+    #[error("most values in column `{0}` have moved together, as when a unit changes")]
+    Shifted(String, Fall),
+    #[error("most customers' rows no longer resemble their last ones, as when IDs are shuffled")]
+    Shuffled(Fall),
 }
 
 /// A count that is lower than chance explains.
@@ -77,9 +85,11 @@ impl Change {
     /// Whether the run must stop unless the change is accepted. The others only draw a warning.
     pub fn is_breaking(&self) -> bool {
         match self {
-            Self::FewerCustomers(fall) | Self::FewerValues(_, fall) | Self::NewCategories(_, fall) => {
-                *fall == Fall::Collapse
-            }
+            Self::FewerCustomers(fall)
+            | Self::FewerValues(_, fall)
+            | Self::NewCategories(_, fall)
+            | Self::Shifted(_, fall)
+            | Self::Shuffled(fall) => *fall == Fall::Collapse,
             Self::ColumnGone(_) | Self::OtherKind { .. } => true,
             Self::Constant(_) => false,
         }
@@ -99,12 +109,17 @@ impl Profile {
             }
         };
         let columns = preprocessing.columns().zip(preprocessing.kinds()).enumerate().map(column).collect();
-        Self { customers: counts.customers, checksum: counts.checksum, columns }
+        Self {
+            customers: counts.customers,
+            checksum: counts.checksum,
+            columns,
+            cohort: counts.cohort.clone(),
+        }
     }
 
-    /// What has changed for the worse, with the breaking changes first. `same_preprocessing` is for a
-    /// refresh, which cannot learn new categories.
-    pub fn changes_since(&self, earlier: &Self, same_preprocessing: bool) -> Vec<Change> {
+    /// What has changed for the worse, with the breaking changes first. `bins` made the earlier profile and
+    /// this one. If they were `refitted` to this very file, then new categories and units do no harm.
+    pub fn changes_since(&self, earlier: &Self, bins: [&Preprocessing; 2], refitted: bool) -> Vec<Change> {
         let (before, now) = (earlier.customers, self.customers);
         let fewer_customers = Fall::of(before, now).map(Change::FewerCustomers);
         let of_column = |old: &ColumnProfile| {
@@ -117,7 +132,7 @@ impl Profile {
                 Some(Change::OtherKind { column, before: old.kind, now: new.kind })
             } else if let Some(fall) = Fall::of_part((old.present, before), (new.present, now)) {
                 Some(Change::FewerValues(column, fall))
-            } else if let Some(fall) = unrecognised.filter(|_| same_preprocessing) {
+            } else if let Some(fall) = unrecognised.filter(|_| !refitted) {
                 Some(Change::NewCategories(column, fall))
             } else {
                 (old.varies && !new.varies && new.present > 1).then_some(Change::Constant(column))
@@ -125,6 +140,12 @@ impl Profile {
         };
         let mut changes: Vec<_> =
             fewer_customers.into_iter().chain(earlier.columns.iter().filter_map(of_column)).collect();
+        for change in Cohort::changes((&earlier.cohort, bins[0]), (&self.cohort, bins[1])) {
+            changes.push(match change {
+                Change::Shifted(column, _) if refitted => Change::Shifted(column, Fall::Notable),
+                change => change,
+            });
+        }
         changes.sort_by_key(|change| !change.is_breaking());
         changes
     }
@@ -134,6 +155,7 @@ impl Profile {
 pub(crate) struct Counts {
     customers: u64,
     checksum: u64,
+    cohort: Cohort,
     present: Vec<u32>,
     other: Vec<u32>,
     /// One less than the lowest byte. That wraps [`MISSING`] round, so that it is never the lowest.
@@ -147,6 +169,7 @@ impl Counts {
         Self {
             customers: 0,
             checksum: 0,
+            cohort: Cohort::default(),
             present,
             other,
             lowest: vec![u8::MAX; width],
@@ -157,7 +180,10 @@ impl Counts {
     /// Takes a row of cells for each customer.
     pub fn add(&mut self, customers: &[CustomerKey], cells: &[u8]) {
         for (customer, cells) in customers.iter().zip(cells.chunks_exact(self.present.len().max(1))) {
-            self.customers += u64::from(cells.iter().any(|&cell| cell != MISSING));
+            if cells.iter().any(|&cell| cell != MISSING) {
+                self.customers += 1;
+                self.cohort.offer(customer, cells);
+            }
             self.checksum = self.checksum.wrapping_add(xxh3_64_with_seed(cells, customer.prefix()));
             update(&mut self.present, cells, |count, cell| count + u32::from(cell != MISSING));
             update(&mut self.other, cells, |count, cell| count + u32::from(cell == OTHER));

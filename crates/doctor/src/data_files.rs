@@ -8,12 +8,22 @@ use std::{
 use charter::Charter;
 use data::{DataError, Doubt, HISTORY, Kind, Roster, Survey, history_in};
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{error::Elapsed, timeout};
 
-use crate::{Check, Finding};
+use crate::{Check, Finding, Report};
 
 const READING: Duration = Duration::from_secs(15);
 const PATIENCE: Duration = Duration::from_secs(40);
+
+/// One table by itself, which needs no charter and no node.
+pub async fn table(path: &Path) -> Report {
+    let (name, path) = (path.file_stem().unwrap_or_default().to_string_lossy(), path.to_owned());
+    let read = move || {
+        let source = cluster::tables::at(&path)?;
+        source.survey(source.has_labels(), Instant::now() + READING)
+    };
+    Report::new(findings_of(&name, &timeout(PATIENCE, cluster::blocking(read)).await, None))
+}
 
 /// Takes each member's name with its folder.
 pub async fn check(charter: &Charter, folders: impl IntoIterator<Item = (String, PathBuf)>) -> Vec<Finding> {
@@ -57,33 +67,49 @@ async fn read(charter: &Charter, folders: Vec<(String, PathBuf)>, is_for_trainin
     let survey = async |(member, folder): (String, PathBuf)| {
         let (name, has_labels) = (member.clone(), is_for_training && member == charter.label_holder);
         let fields = if has_labels { charter.application.clone() } else { Vec::new() };
+        let charter = charter.clone();
         let read = move || {
             let source = cluster::tables::find(&folder, &name)?;
             source.require_fields(&fields)?;
-            source.survey(has_labels, Instant::now() + READING)
+            let banned = source.features(has_labels).into_iter().filter(|column| charter.bans(column));
+            let banned: Vec<String> = banned.map(Into::into).collect();
+            let source = source.without(|column| banned.iter().any(|it| it == column));
+            let mut survey = source.survey(has_labels, Instant::now() + READING)?;
+            survey.columns.extend(banned.into_iter().map(|column| (column, "banned by the charter".into())));
+            for field in fields {
+                survey.columns.entry(field).or_default().insert_str(0, "an application field: ");
+            }
+            Ok(survey)
         };
         (member, timeout(PATIENCE, cluster::blocking(read)).await)
     };
     let (surveys, copies) = tokio::join!(join_all(folders.into_iter().map(survey)), copies);
     let roster = surveys.iter().find(|(member, _)| *member == charter.label_holder);
     let roster = roster.and_then(|(_, survey)| survey.as_ref().ok()?.as_ref().ok());
-    let finding = |(member, survey): &(String, Result<Result<Survey, _>, _>)| {
-        let subject = Check::Data.of(member);
-        match survey {
-            Ok(Ok(survey)) => judge(member, survey, roster),
-            Ok(Err(error)) => {
-                subject.failed(error, "mend the file. Each run reads it afresh, with no restart")
-            }
-            Err(_) => subject.failed("reading it does not return", "check the disk or mount that it is on"),
+    let findings = surveys.iter().flat_map(|(member, survey)| findings_of(member, survey, roster));
+    findings.chain(copies.unwrap_or_default()).collect()
+}
+
+fn findings_of(
+    member: &str,
+    survey: &Result<Result<Survey, DataError>, Elapsed>,
+    roster: Option<&Survey>,
+) -> Vec<Finding> {
+    let subject = Check::Data.of(member);
+    let survey = match survey {
+        Ok(Ok(survey)) => survey,
+        Ok(Err(error)) => {
+            return vec![subject.failed(error, "mend the file. Each run reads it afresh, with no restart")];
+        }
+        Err(_) => {
+            return vec![
+                subject.failed("reading it does not return", "check the disk or server that it is on"),
+            ];
         }
     };
-    let mut findings: Vec<_> = surveys.iter().map(finding).collect();
-    for (member, survey) in &surveys {
-        let doubts = survey.iter().flatten().flat_map(|survey| &survey.doubts);
-        findings.extend(doubts.map(|doubt| warn(member, doubt)));
-    }
-    findings.extend(copies.unwrap_or_default());
-    findings
+    let column = |(name, reading)| Check::Column.of(member).ok(format!("`{name}`: {reading}"));
+    let doubts = survey.doubts.iter().map(|doubt| warn(member, doubt));
+    survey.columns.iter().map(column).chain(doubts).chain([judge(member, survey, roster)]).collect()
 }
 
 fn warn(member: &str, doubt: &Doubt) -> Finding {
@@ -126,10 +152,12 @@ fn judge(member: &str, survey: &Survey, roster: Option<&Survey>) -> Finding {
     }
     let knows_nobody = roster.is_some_and(|roster| roster.is_whole && !roster.overlaps(survey));
     match survey.labelled {
-        Some(0) => subject.failed("no customer has a label", "fill `default` with 0 or 1 where it is known"),
+        Some(0) => subject.failed("no customer has a label", "fill in the label where the outcome is known"),
         Some(labelled) => subject.ok(format!("{shape}; {labelled} labels")),
-        None if knows_nobody => subject
-            .failed("it holds none of the roster's customers", "use the label holder's IDs in `customer_id`"),
+        None if knows_nobody => subject.failed(
+            "it holds none of the roster's customers",
+            "use the label holder's IDs, written as it writes them, with any leading zeros",
+        ),
         None => subject.ok(shape),
     }
 }

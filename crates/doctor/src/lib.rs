@@ -1,4 +1,4 @@
-//! Finds what is wrong with one [`node`] or a whole [`consortium`], and says how to fix it.
+//! Finds what is wrong with one [`table`], one [`node`] or a whole [`consortium`], and says how to fix it.
 //!
 //! Checks run side by side, each under a time limit. They change nothing but one object that they put
 //! in a store and delete again, and no finding quotes a secret or a cell of a member's file.
@@ -15,6 +15,7 @@ mod stores;
 use std::time::{Duration, Instant};
 
 pub use consortium::consortium;
+pub use data_files::table;
 pub use node::node;
 pub use report::{Check, Finding, Report, Severity};
 use tokio::time::sleep;

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Check {
+    /// How one column of a table is understood.
+    Column,
     Configuration,
     Charter,
     Certificate,
@@ -81,7 +83,9 @@ impl Display for Report {
         for alike in fine.chunk_by(|a, b| a.check == b.check) {
             let check = alike[0].check;
             match alike.len() {
-                many @ 9.. => writeln!(f, "ok       {check:<14}all {many} checks pass")?,
+                many @ 9.. if check != Check::Column => {
+                    writeln!(f, "ok       {check:<14}all {many} checks pass")?
+                }
                 _ => alike
                     .iter()
                     .try_for_each(|it| writeln!(f, "ok       {check:<14}{}: {}", it.subject, it.detail))?,

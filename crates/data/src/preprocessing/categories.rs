@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{MISSING, is_common};
 use crate::source::Category;
 
-const MAX_FREQUENT: usize = 24;
+pub(crate) const MAX_FREQUENT: usize = 24;
 pub(crate) const OTHER: u8 = 1;
 const FIRST_FREQUENT: u8 = 2;
 
@@ -40,10 +40,24 @@ impl CategoryBins {
     }
 
     pub fn bin(&self, categories: &[Option<Category>]) -> Vec<u8> {
-        let byte = |category: Category| {
-            let mut bytes = (FIRST_FREQUENT..u8::MAX).zip(&self.frequent);
-            bytes.find(|(_, frequent)| **frequent == category).map_or(OTHER, |(byte, _)| byte)
-        };
-        categories.iter().map(|category| category.map_or(MISSING, byte)).collect()
+        categories.iter().map(|category| category.map_or(MISSING, |category| self.byte(category))).collect()
+    }
+
+    /// The byte that these bins give to one of `old`'s. Its "other" may be any category that it did not know.
+    pub fn translate(&self, old: &Self, byte: u8, now: u8) -> u8 {
+        match (old.category(byte), self.category(now)) {
+            (Some(before), _) => self.byte(before),
+            (None, Some(category)) if old.byte(category) == OTHER => now,
+            (None, _) => OTHER,
+        }
+    }
+
+    fn byte(&self, category: Category) -> u8 {
+        let mut bytes = (FIRST_FREQUENT..u8::MAX).zip(&self.frequent);
+        bytes.find(|(_, frequent)| **frequent == category).map_or(OTHER, |(byte, _)| byte)
+    }
+
+    fn category(&self, byte: u8) -> Option<Category> {
+        self.frequent.get(usize::from(byte.checked_sub(FIRST_FREQUENT)?)).copied()
     }
 }

@@ -4,6 +4,7 @@ mod binner;
 mod categories;
 mod exposure;
 mod layout;
+mod movement;
 mod numbers;
 mod picked;
 mod sample;
@@ -14,7 +15,12 @@ use charter::{Digest, Input, Secret};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::{binner::Binner, categories::OTHER, layout::Layout};
+pub(crate) use self::{
+    binner::Binner,
+    categories::{MAX_FREQUENT, OTHER},
+    layout::Layout,
+    movement::Cohort,
+};
 use self::{
     categories::CategoryBins,
     numbers::NumberBins,
@@ -151,7 +157,7 @@ impl Bins {
     }
 }
 
-fn is_common(rows: usize, sampled_rows: usize) -> bool {
+pub(crate) fn is_common(rows: usize, sampled_rows: usize) -> bool {
     rows as f64 >= COMMON_SHARE * sampled_rows as f64
 }
 

@@ -50,6 +50,16 @@ impl NumberBins {
         }
     }
 
+    /// Of the bytes that these bins give to the numbers in one of `old`'s, the nearest to `now`.
+    pub fn translate(&self, old: &Self, byte: u8, now: u8) -> u8 {
+        let bin = old.0.partition_point(|&(_, steps)| steps < byte as i8);
+        let low = bin.checked_sub(1).map_or(f64::MIN, |below| old.0[below].0.next_up());
+        let high = old.0.get(bin).map_or(f64::MAX, |&(highest, _)| highest);
+        let steps =
+            |number| self.0.get(self.0.partition_point(|bin| bin.0 < number)).map_or(i8::MAX, |bin| bin.1);
+        (now as i8).max(steps(low)).min(steps(high)) as u8
+    }
+
     pub fn index(&self) -> NumberIndex {
         let (mut highest, mut bytes) = ([f64::INFINITY; 512], [MISSING; 512]);
         let edges = self.0.len().min(256).saturating_sub(1);

@@ -186,6 +186,10 @@ fn widen<T: ArrowPrimitiveType>(cells: &ArrayRef, convert: impl Fn(T::Native) ->
 }
 
 impl DecimalMark {
+    pub(super) fn other(self) -> Self {
+        if self == Self::Point { Self::Comma } else { Self::Point }
+    }
+
     /// Also reads thousands, as in `1,234.5` or `1.234,5`, but only in groups of three. So a number with the
     /// wrong decimal mark is seldom a number at all, and its column draws a warning.
     pub(super) fn parse(self, text: &str) -> Option<f64> {
@@ -195,6 +199,8 @@ impl DecimalMark {
         {
             return Some(number);
         }
+        // A spreadsheet writes a number as it shows it.
+        let text = text.trim_matches(['$', '€', '£', '%', ' ', '\u{a0}']);
         let (whole, fraction) = text.split_once(mark).unwrap_or((text, ""));
         let (separators, digits) =
             ([other, ' ', '\u{a0}', '\u{202f}', '\''], whole.trim_start_matches(['-', '+']));
@@ -226,7 +232,7 @@ fn parse_numbers(cells: &BinaryArray, mark: DecimalMark) -> Result<Vec<f64>, Mis
     cells.iter().enumerate().map(|(position, cell)| number(cell).ok_or(Misfit(position))).collect()
 }
 
-fn parse_number(cell: &[u8], mark: DecimalMark) -> Option<f64> {
+pub(super) fn parse_number(cell: &[u8], mark: DecimalMark) -> Option<f64> {
     static UTC: LazyLock<Option<Tz>> = LazyLock::new(|| "+00:00".parse().ok());
     match str::from_utf8(cell).ok()? {
         "true" | "True" | "TRUE" => Some(1.0),

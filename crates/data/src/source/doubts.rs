@@ -22,6 +22,12 @@ pub enum Doubt {
     StrayText { column: String, row: u64 },
     #[error("column `{0}` all but copies the label, and so is probably not known when a customer applies")]
     CopiesLabel(String),
+    #[error("column `{0}` is read as categories, but would be numbers with the other decimal mark")]
+    OtherDecimalMark(String),
+    #[error("column `{0}` is read as categories, and none is common, so the model learns nothing from it")]
+    NoCommonValue(String),
+    #[error("column `{0}` has IDs that were written as fractions, and these will match nobody else's")]
+    FloatIds(String),
 }
 
 impl Doubt {
@@ -29,6 +35,12 @@ impl Doubt {
         match self {
             Self::StrayText { .. } => "correct that cell and any like it, or leave them empty",
             Self::CopiesLabel(_) => "remove the column, unless it was recorded before the loan was made",
+            Self::OtherDecimalMark(_) => "set `csv = { decimal = \",\" }` or \".\" in the table's TOML file",
+            Self::NoCommonValue(_) => {
+                "list it under `ignore` if it is a name or an ID. Otherwise export numbers bare, with no \
+                 unit, and dates as 2026-01-31"
+            }
+            Self::FloatIds(_) => "export them as integers or as text",
         }
     }
 }
@@ -54,6 +66,8 @@ impl fmt::Display for Kind {
 pub(crate) struct Mixture {
     numbers: u64,
     words: u64,
+    /// The words that would be numbers with the other decimal mark.
+    mismarked: u64,
     first_word_row: Option<u64>,
     /// A Parquet column of strings holds categories, even if each of them spells a number.
     is_typed_as_strings: bool,
@@ -77,6 +91,8 @@ impl Mixture {
                 None if !is_typed || cell.is_none_or(<[u8]>::is_empty) => {}
                 Some(false) | None => {
                     self.words += 1;
+                    let as_other = is_number(cell.unwrap_or_default(), cells.mark().other());
+                    self.mismarked += u64::from(!is_typed && as_other == Some(true));
                     self.first_word_row.get_or_insert(row);
                 }
             }
@@ -92,6 +108,9 @@ impl Mixture {
     }
 
     pub fn doubt(&self, column: &str) -> Option<Doubt> {
+        if 2 * self.mismarked > self.words {
+            return Some(Doubt::OtherDecimalMark(column.into()));
+        }
         let row = self.first_word_row.filter(|_| self.numbers > self.words)?;
         Some(Doubt::StrayText { column: column.into(), row })
     }

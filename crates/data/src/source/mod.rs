@@ -113,14 +113,15 @@ impl Source {
         let schema = source.unless_changed(source.schema())?;
         source.mixes_ids = schema.id_types.len() > 1;
         for name in schema.kinds.into_keys() {
+            let table = &source.description;
             let ours = match name.as_str() {
-                name if source.description.ignores(name) => {
+                name if name == table.id() => ID_COLUMN,
+                name if name == table.label_column() && !table.ignores(name) => LABEL_COLUMN,
+                // The description has given these two roles to other columns.
+                name if table.ignores(name) || [ID_COLUMN, LABEL_COLUMN].contains(&name) => {
                     source.ignored.insert(name.into());
                     continue;
                 }
-                name if name == source.description.id() => ID_COLUMN,
-                name if name == source.description.label_column() => LABEL_COLUMN,
-                ID_COLUMN | LABEL_COLUMN => return Err(source.error(Problem::Reserved(name))),
                 name => name,
             };
             source.columns.insert(ours.into(), name);

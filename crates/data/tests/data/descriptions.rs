@@ -111,7 +111,6 @@ fn a_bad_description_says_how_to_mend_it() {
         ("", "party,y\n1,0", "id = "),
         ("id = 'party'", "party,y\n1,0", "label = "),
         ("id = 'party'", "party,default\n1,0\n1,1", "column `party`, row 2: duplicate"),
-        ("id = 'party'", "party,customer_id\n1,0", "`customer_id`, though"),
         ("", "customer_id,default\n1,Bad31337", "bad = [...]"),
         ("label = { column = 'y', bad = ['B'], good = ['G'] }", "customer_id,y\n1,G\n2,31337", "`y`, row 2"),
         ("label = { column = 'y', bad = ['B'] }", "", "both `bad` and `good`"),

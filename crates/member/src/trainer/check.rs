@@ -3,7 +3,7 @@
 
 use charter::{Manifest, RunId};
 use cluster::{folders, wire};
-use data::{Change, DataError, Profile};
+use data::{Change, DataError, Preprocessing, Profile};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -19,6 +19,7 @@ const MAX_LISTED: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 struct Profiles {
+    preprocessing: Preprocessing,
     current: Profile,
     history: Option<Profile>,
 }
@@ -26,7 +27,11 @@ struct Profiles {
 impl Profiles {
     fn of(material: &Material) -> Self {
         let history = material.history.as_ref().map(|history| history.profile.clone());
-        Self { current: material.current.profile.clone(), history }
+        Self {
+            preprocessing: material.preprocessing.clone(),
+            current: material.current.profile.clone(),
+            history,
+        }
     }
 }
 
@@ -57,10 +62,13 @@ impl Session {
             ]);
         };
 
-        let histories = now.history.zip(earlier.history).map(|profiles| ("in its history, ", profiles));
+        // New bins are fitted to the history, if there is one, and today's rows must then go with them.
+        let (bins, refitted) = ([&earlier.preprocessing, &now.preprocessing], order.preprocessing.is_none());
+        let current = ("", (now.current, earlier.current), refitted && now.history.is_none());
+        let histories = now.history.zip(earlier.history).map(|both| ("in its history, ", both, refitted));
         let mut changes = Vec::new();
-        for (place, (now, earlier)) in [("", (now.current, earlier.current))].into_iter().chain(histories) {
-            let found = now.changes_since(&earlier, order.preprocessing.is_some());
+        for (place, (now, earlier), refitted) in [current].into_iter().chain(histories) {
+            let found = now.changes_since(&earlier, bins, refitted);
             changes.extend(found.into_iter().map(|change| (format!("{place}{change}"), change)));
         }
         if self.member() == self.charter().bank() {

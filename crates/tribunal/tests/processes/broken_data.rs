@@ -91,6 +91,15 @@ async fn a_collapse_stops_the_run_unless_that_one_run_accepts_it() {
     assert_stops(consortium.command(&["refresh"]).await, &["telecom", "`plan`"]);
     assert_eq!(consortium.status().await.version, Some(Version(1)));
 
+    write(data, "telecom", "minutes,plan", CUSTOMERS, |customer| {
+        telecom((customer + 1501) * 7 % CUSTOMERS + customer / 2 % 2)
+    });
+    for job in ["refresh", "train"] {
+        assert_stops(consortium.command(&[job]).await, &["telecom", "shuffled"]);
+    }
+    write(data, "telecom", "minutes,plan", CUSTOMERS, |customer| telecom(customer).replace('.', "00."));
+    assert_stops(consortium.command(&["refresh"]).await, &["telecom", "`minutes`", "unit"]);
+
     write(data, "telecom", "minutes,plan", 1000, telecom);
     let accepting = |member| ["refresh", "--accept-data-change", member];
     assert_stops(consortium.command(&accepting("insurer")).await, &["--accept-data-change telecom"]);
@@ -134,6 +143,9 @@ async fn doubtful_columns_draw_warnings_from_doctor_and_from_the_first_run() {
     write(data, "telecom", "minutes,plan", CUSTOMERS, with_minutes("n/a"));
     let seen = success(consortium.command(&["doctor"]).await);
     assert!(seen.contains("telecom: 3000 rows; columns: 1 of numbers, 1 of categories"), "{seen}");
+    for column in ["`minutes`: numbers, mostly about 31000", "`plan`: categories, 2", "429 defaulted"] {
+        assert!(seen.contains(column), "{seen}");
+    }
 
     write(data, "telecom", "minutes,plan", CUSTOMERS, with_minutes("oops"));
     let outcome = |customer| ["repaid", "written off"][usize::from(defaults(customer))];
@@ -150,7 +162,9 @@ async fn doubtful_columns_draw_warnings_from_doctor_and_from_the_first_run() {
     assert_warns(train, &["insurer", "label"]);
 
     write(data, "insurer", "arrears", CUSTOMERS, |_| "0".into());
-    assert_warns(consortium.command(&["refresh"]).await, &["insurer", "`arrears`", "one value"]);
+    assert_stops(consortium.command(&["refresh"]).await, &["insurer", "`arrears`", "moved"]);
+    let accepted = consortium.command(&["refresh", "--accept-data-change", "insurer"]).await;
+    assert_warns(accepted, &["insurer", "`arrears`", "one value"]);
 }
 
 #[tokio::test]

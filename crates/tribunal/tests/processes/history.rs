@@ -76,7 +76,7 @@ async fn a_history_makes_the_report_true_and_only_todays_customers_are_scored() 
     records.borrowed(shifted).unwrap().write(&file).unwrap();
     let newcomer = [world.customer(world.roster().end - 1)];
     let before = consortium.client().score_all(&newcomer, true).await.unwrap();
-    assert_eq!(consortium.train().await.model_digest, trained.model_digest);
+    assert_eq!(consortium.train_accepting(&["telecom"]).await.model_digest, trained.model_digest);
     assert_ne!(consortium.client().score_all(&newcomer, true).await.unwrap()[0].panels, before[0].panels);
     let comparison = consortium.json::<Report>(&["report"]).await.comparison.unwrap();
     assert!(comparison.drift > 0.0 && comparison.auc.is_some_and(|auc| auc.served == auc.candidate));

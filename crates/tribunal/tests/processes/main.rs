@@ -30,4 +30,5 @@ mod receipts;
 mod replays;
 mod serving;
 mod support;
+mod tables;
 mod training;

@@ -102,7 +102,8 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
     let customers = consortium.customers().into_iter();
     let shifted = bank.borrowed(customers.clone().zip(customers.cycle().skip(1))).unwrap();
     shifted.write(&consortium.file("bank")).unwrap();
-    assert_fails_naming(consortium.command(&["refresh"]).await, &["run 3", "gates.max_auc_drop"]);
+    let refresh = ["refresh", "--accept-data-change", "bank"];
+    assert_fails_naming(consortium.command(&refresh).await, &["run 3", "gates.max_auc_drop"]);
     let status = consortium.status().await;
     assert_eq!((status.version, status.training.state), (Some(Version(1)), State::Idle));
     assert_eq!(status.rejected.unwrap().run, RunId(3));

@@ -1,0 +1,79 @@
+//! A consortium whose members keep their tables in their own ways, one of them in S3.
+
+use std::{fs, path::Path};
+
+use cluster::store::{Store, StoreConfig};
+use data::synth::World;
+use servers::S3;
+
+use crate::support::*;
+
+const CUSTOMERS: u64 = 3000;
+
+fn write(path: &Path, header: &str, row: impl Fn(u64) -> String) {
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, format!("{header}\n{}", (0..CUSTOMERS).map(|id| row(id) + "\n").collect::<String>()))
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn described_tables_train_the_same_model_as_plain_ones_and_outlast_an_outage() {
+    let mut s3 = S3::start(&["exports"]).unwrap();
+    let (config, defaults) = (s3.config("exports"), |id: u64| id.is_multiple_of(7));
+    let world = World::new(small_world()).unwrap();
+    let plain = |settings: &mut local::Settings| {
+        settings.replicas = 1;
+        let bank = |id| format!("{},{}.5,{}", world.customer(id), id * 37 % 1001, u8::from(defaults(id)));
+        fs::remove_file(settings.data.join("bank.parquet")).unwrap();
+        write(&settings.data.join("bank.csv"), "customer_id,debt,default", bank);
+    };
+    let consortium = Consortium::up_with(small_world(), plain).await;
+    let (data, expected) = (&consortium.settings.data, consortium.train().await.model_digest);
+
+    let loan = |id| {
+        format!(
+            "{};Name {id};{},5;{}",
+            world.customer(id),
+            id * 37 % 1001,
+            ["Good", "Bad"][usize::from(defaults(id))]
+        )
+    };
+    write(&data.join("exports/loans.csv"), "party;name;debt;outcome", loan);
+    let bank = "source = 'exports/loans.csv'\nid = 'party'\nignore = ['name']\n\
+        csv = { delimiter = ';', decimal = ',' }\nlabel = { column = 'outcome', bad = ['Bad'], good = ['Good'] }";
+    fs::write(data.join("bank.toml"), bank).unwrap();
+    fs::remove_file(data.join("bank.csv")).unwrap();
+
+    let (store, file) = (Store::open(&config).unwrap(), consortium.file("telecom"));
+    store.put("nightly/day=1/part-0.parquet", fs::read(&file).unwrap().into()).await.unwrap();
+    store.put("nightly/_SUCCESS", Default::default()).await.unwrap();
+    fs::remove_file(file).unwrap();
+    let StoreConfig { endpoints, credentials: Some(key), authority: Some(pem), .. } = &config else {
+        panic!()
+    };
+    let describe = |source: &str, rest: &str| {
+        let s3 = format!("s3 = {{ endpoints = {endpoints:?}, credentials = {key:?}, authority = {pem:?} }}");
+        fs::write(data.join("telecom.toml"), format!("source = 's3://{source}'\n{s3}\n{rest}")).unwrap();
+    };
+    describe("exports/nihgtly", "");
+    assert_fails_naming(consortium.command(&["train"]).await, &["telecom", "no Parquet"]);
+    describe("elsewhere/nightly", "");
+    assert_fails_naming(consortium.command(&["train"]).await, &["telecom", "bucket's name"]);
+    describe("exports/nightly/day=1/part-0.parquet", "");
+    assert_eq!(consortium.train().await.model_digest, expected);
+    describe("exports/nightly/", "ignore = ['day']");
+    let seen = success(consortium.command(&["doctor"]).await);
+    assert!(seen.contains("telecom: `day`: ignored") && seen.contains("bank: `debt`: numbers"), "{seen}");
+
+    // With its bucket out of reach, a member makes the run wait, and does not call its table broken.
+    (0..3).for_each(|server| s3.kill(server));
+    let mend = async {
+        let is_waiting = async || {
+            let reason = consortium.status().await.training.reason;
+            reason.is_some_and(|reason| reason.contains("cannot be reached"))
+        };
+        eventually("the run waits for the bucket", is_waiting).await;
+        s3.restart(&[0, 1, 2]).unwrap();
+    };
+    assert_eq!(tokio::join!(consortium.train(), mend).0.model_digest, expected);
+}
