@@ -13,7 +13,6 @@ use cluster::{
     identity::{CharterFile, Keys, LONGEST_LIFE_DAYS},
     store::StoreConfig,
 };
-use data::Source;
 
 use crate::{
     Lifetime, LocalCluster, LocalNode,
@@ -111,9 +110,9 @@ impl LocalCluster {
         let model = self.nodes.iter().find(|node| node.role == Role::Trainer);
         let config: NodeConfig = config::read(&model.context("the cluster has no trainer")?.config)?;
         let RoleConfig::Trainer(trainer) = config.role else { bail!("{} is not a trainer", config.name) };
-        Source::find(&trainer.data, name)?;
+        cluster::tables::find(&trainer.data, name)?;
         if let Some(history) = data::history_in(&trainer.data) {
-            Source::find(&history, name)?;
+            cluster::tables::find(&history, name)?;
         }
         let folder = self.keys_of(name);
         if folder.join("card.toml").exists() {
