@@ -27,7 +27,7 @@ impl Attempt<'_> {
         contents: &Contents,
         (roster, heads): (&Roster, &Heads),
         assessment: &Assessment,
-        mut history: History,
+        history: impl Future<Output = Result<History, RunError>>,
     ) -> Result<(Manifest, History, SampledEmbeddings), RunError> {
         // With `rich`, one member's embeddings for 40 million customers are over a gigabyte. With two at a
         // time, one can be on its way while the other is examined.
@@ -70,8 +70,8 @@ impl Attempt<'_> {
             // The bank's own trouble must not be put down to the member.
             Ok(self.leader.hub.store().save(&bundle::folder(self.run), file).await.map(|_| examined))
         });
-        let (seals, examined, held_out): (_, Vec<_>, _) =
-            examine.await?.into_iter().collect::<Result<_, _>>()?;
+        let (examined, mut history) = tokio::try_join!(examine, history)?;
+        let (seals, examined, held_out): (_, Vec<_>, _) = examined.into_iter().collect::<Result<_, _>>()?;
         let new_towers = matches!(self.pinned(|run| run.job), Job::Train { .. });
         let terms = Terms::new(self.leader.hub.charter(), new_towers);
         let raise = move || {

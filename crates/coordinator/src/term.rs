@@ -17,6 +17,7 @@ use control::{
     clock,
     reports::{self, Report},
 };
+use futures::TryFutureExt;
 use model::{Applications, Heads, Layout, Outcomes, Plan};
 use tracing::Instrument;
 
@@ -302,7 +303,6 @@ impl Attempt<'_> {
     ) -> Result<(Candidate, Report), RunError> {
         self.reach(Stage::Sealing).await;
         let (store, folder) = (self.leader.hub.store(), bundle::folder(self.run));
-        store.save(&folder, pinned.customers.to_bytes()).await?;
         let blinded = Blinded {
             digest: store.save(&folder, heads.clone()).await?,
             nonce: self.pinned(|run| run.nonce),
@@ -311,7 +311,7 @@ impl Attempt<'_> {
             run: self.run,
             charter: store.save(&folder, self.leader.hub.charter().to_toml().into()).await?,
             members: self.leader.hub.charter().member_names(),
-            roster: store.save(&folder, pinned.roster.to_bytes()).await?,
+            roster: pinned.inputs.roster,
             salt: pinned.roster.salt(),
             heads_commitment: blinded.commitment(),
             towers,
@@ -321,12 +321,17 @@ impl Attempt<'_> {
         };
         let heads = Heads::from_bytes(&self.layout, &heads)?;
         let assessment = self.assessment(pinned).await?;
-        let history = self.alert_history(pinned).await?;
-        let (manifest, history, sampled) =
-            self.examine(&contents, (&pinned.roster, &heads), &assessment, history).await?;
-        self.keep_alert_history(&manifest, history).await?;
+        // At full size each of these is about a gigabyte, which can be on its way while the members seal.
+        let ((manifest, history, sampled), ..) = tokio::try_join!(
+            self.examine(&contents, (&pinned.roster, &heads), &assessment, self.alert_history(pinned)),
+            store.save(&folder, pinned.customers.to_bytes()).err_into(),
+            store.save(&folder, pinned.roster.to_bytes()).err_into(),
+        )?;
         let candidate = Candidate { manifest, heads: blinded };
-        let report = self.assess((&candidate, heads), assessment, sampled).await?;
+        let (report, ()) = tokio::try_join!(
+            self.assess((&candidate, heads), assessment, sampled),
+            self.keep_alert_history(&candidate.manifest, history),
+        )?;
         if let Some(warning) = report.warning() {
             let bank = self.leader.hub.charter().label_holder.clone();
             self.leader.update(move |record| record.run_mut().warn(&bank, &warning)).await;

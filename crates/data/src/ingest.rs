@@ -54,9 +54,7 @@ impl SortedFile {
                 return Err(source.error(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS }));
             }
             let cells = transpose(&binner.bin(&batch).map_err(|problem| source.error(problem))?, keys.len());
-            let mut put = |(at, &key)| spill.put(key, &cells[at * width..][..width]);
-            let (spilled, ()) =
-                rayon::join(|| keys.iter().enumerate().try_for_each(&mut put), || counts.add(keys, &cells));
+            let (spilled, ()) = rayon::join(|| spill.put(keys, &cells), || counts.add(keys, &cells));
             spilled.map_err(DataError::disk(scratch))
         })?;
         let twice = |[first, row]: [u32; 2]| Problem::DuplicateRow {

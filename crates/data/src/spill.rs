@@ -44,21 +44,29 @@ impl Spill {
         Ok(Self { scratch: scratch.into(), columns, parts, rows: 0 })
     }
 
-    /// Takes the file's next row. There may be no more of them than a roster can hold.
-    pub fn put(&mut self, key: CustomerKey, cells: &[u8]) -> io::Result<()> {
-        let part = &mut self.parts[(key.prefix() >> (u64::BITS - PART_BITS)) as usize];
-        part.entries.push(Entry { key, row: self.rows, slot: part.entries.len() as u32 });
-        part.buffer.extend(cells);
-        self.rows += 1;
-        if part.buffer.len() >= WRITE_BYTES {
-            let file = match &mut part.file {
-                Some(file) => file,
-                none => none.insert(tempfile::tempfile_in(&self.scratch)?),
-            };
-            file.write_all(&part.buffer)?;
-            part.buffer.clear();
+    /// Takes the file's next rows. There may be no more of them in all than a roster can hold.
+    pub fn put(&mut self, keys: &[CustomerKey], cells: &[u8]) -> io::Result<()> {
+        let (first_row, known) =
+            (self.rows, Vec::from_iter(self.parts.iter().map(|part| part.entries.len())));
+        for &key in keys {
+            let part = &mut self.parts[(key.prefix() >> (u64::BITS - PART_BITS)) as usize];
+            part.entries.push(Entry { key, row: self.rows, slot: part.entries.len() as u32 });
+            self.rows += 1;
         }
-        Ok(())
+        self.parts.par_iter_mut().zip(known).try_for_each(|(part, known)| {
+            for entry in &part.entries[known..] {
+                part.buffer.extend(&cells[(entry.row - first_row) as usize * self.columns..][..self.columns]);
+            }
+            if part.buffer.len() >= WRITE_BYTES {
+                let file = match &mut part.file {
+                    Some(file) => file,
+                    none => none.insert(tempfile::tempfile_in(&self.scratch)?),
+                };
+                file.write_all(&part.buffer)?;
+                part.buffer.clear();
+            }
+            Ok(())
+        })
     }
 
     /// If a customer comes twice, returns the two rows.

@@ -1,9 +1,10 @@
 //! What a member can see. The factors shape a customer's lasting *habit* for each measure, and a column is
 //! one month's noisy view of a habit. So more months give a sharper picture, but never the truth.
 
-use std::sync::Arc;
+use std::{f32::consts::LOG2_E, sync::Arc};
 
 use arrow_array::{ArrayRef, BooleanArray, Float32Array, Int32Array, StringArray};
+use arrow_buffer::{BooleanBuffer, NullBuffer};
 use arrow_schema::{DataType, Field};
 
 use super::{
@@ -105,39 +106,71 @@ impl Column {
         Field::new(&self.name, kind, true)
     }
 
-    /// One cell for each of these rows of a group, from its customer's habit.
+    /// One cell for each of these rows of a group, from its customer's habit. No loop here branches on a random
+    /// number, since the mispredictions would cost more than all the rest of an ingest.
     pub fn cells(&self, rows: &[usize], habits: &[f32], rng: SeededRng) -> ArrayRef {
         let noise = (1.0 - self.fidelity * self.fidelity).sqrt();
         let draws_per_row = 1 + usize::from(self.missing > 0.0);
-        let views = rows.iter().zip(habits).map(|(row, habit)| {
-            let mut rng = rng.after(row * draws_per_row);
-            let view = self.fidelity * habit + noise * rng.normal();
-            let missing = self.missing > 0.0 && rng.uniform() < self.missing * (1.0 + self.reticence * view);
-            (!missing).then_some(view)
-        });
-        let skewed = |median: f32, view: f32| median * libm::expf(self.skew * view);
+        let view = |(&row, &habit): (&usize, &f32)| {
+            self.fidelity * habit + noise * rng.after(row * draws_per_row).normal()
+        };
+        let views: Vec<f32> = rows.iter().zip(habits).map(view).collect();
+        let is_present = |at: usize| {
+            rng.after(2 * rows[at] + 1).uniform() >= self.missing * (1.0 + self.reticence * views[at])
+        };
+        let nulls = (self.missing > 0.0)
+            .then(|| NullBuffer::new(BooleanBuffer::collect_bool(rows.len(), is_present)));
+
+        let skewed = |median: f32, shift: f32| map(&views, |view| median * exp(self.skew * (view - shift)));
         let cents = |amount: f32| (amount * 100.0) as i32 as f32 / 100.0;
+        let floats = |values: Vec<f32>| Arc::new(Float32Array::new(values.into(), nulls.clone()));
+        let integers = |values: Vec<i32>| Arc::new(Int32Array::new(values.into(), nulls.clone()));
         match self.shape {
-            Shape::Amount(median) => array::<Float32Array, _>(views, |view| cents(skewed(median, view))),
-            Shape::Sometimes(median) => {
-                array::<Float32Array, _>(views, |view| cents((skewed(median, view - 0.4) - median).max(0.0)))
+            Shape::Amount(median) => floats(map(&skewed(median, 0.0), cents)),
+            Shape::Sometimes(median) => floats(map(&skewed(median, 0.4), |it| cents((it - median).max(0.0)))),
+            Shape::Count(median) => integers(map(&skewed(median, 0.0), |count| count as i32)),
+            Shape::Percent => integers(map(&views, |view| (42.0 + 30.0 * view).clamp(0.0, 100.0) as i32)),
+            Shape::Flag => {
+                let flags = BooleanBuffer::collect_bool(views.len(), |at| views[at] > self.skew);
+                Arc::new(BooleanArray::new(flags, nulls))
             }
-            Shape::Count(median) => array::<Int32Array, _>(views, |view| skewed(median, view) as i32),
-            Shape::Percent => {
-                array::<Int32Array, _>(views, |view| (42.0 + 30.0 * view).clamp(0.0, 100.0) as i32)
+            Shape::Levels(names) => {
+                let ranks = map(&views, |view| 1.0 / (1.0 + exp(-1.7 * view)));
+                let name = |(at, rank): (usize, f32)| {
+                    let name = names[((rank * rank * names.len() as f32) as usize).min(names.len() - 1)];
+                    nulls.as_ref().is_none_or(|nulls| nulls.is_valid(at)).then_some(name)
+                };
+                Arc::new(ranks.into_iter().enumerate().map(name).collect::<StringArray>())
             }
-            Shape::Flag => array::<BooleanArray, _>(views, |view| view > self.skew),
-            Shape::Levels(names) => array::<StringArray, _>(views, |view| {
-                let rank = 1.0 / (1.0 + libm::expf(-1.7 * view));
-                names[((rank * rank * names.len() as f32) as usize).min(names.len() - 1)]
-            }),
         }
     }
 }
 
-fn array<A, T>(views: impl Iterator<Item = Option<f32>>, cell: impl Fn(f32) -> T) -> ArrayRef
-where
-    A: arrow_array::Array + FromIterator<Option<T>> + 'static,
-{
-    Arc::new(views.map(|view| view.map(&cell)).collect::<A>())
+fn map<T>(numbers: &[f32], cell: impl Fn(f32) -> T) -> Vec<T> {
+    numbers.iter().map(|&number| cell(number)).collect()
+}
+
+/// For powers from -80 to 80. It has no branches, so a loop over it vectorises. The power is split into a whole
+/// number of doublings and a small rest, for which a short rational function is exact to the last bit or so.
+fn exp(power: f32) -> f32 {
+    /// Adding it rounds to a whole number, and leaves that in the last bits.
+    const ROUNDER: f32 = (3 << 22) as f32;
+    /// The logarithm of two, in two parts so that multiples of the first are exact.
+    const LN_2: [f32; 2] = [0.693_145_75, 1.428_606_8e-6];
+    let rounded = power * LOG2_E + ROUNDER;
+    let [high, low] = LN_2.map(|part| part * (rounded - ROUNDER));
+    let rest = power - high - low;
+    let bent = rest - rest * rest * (0.166_666_25 - rest * rest * 0.002_766_733_3);
+    let doublings = f32::from_bits(rounded.to_bits().wrapping_add(127) << 23);
+    (1.0 + (rest * bent / (2.0 - bent) - low + (power - high))) * doublings
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn exp_agrees_with_the_librarys() {
+        for power in (-80_000..80_000).map(|step| step as f32 / 1000.0) {
+            assert!(super::exp(power).to_bits().abs_diff(libm::expf(power).to_bits()) <= 1, "{power}");
+        }
+    }
 }

@@ -3,6 +3,7 @@
 //! is read in the same way, into a second table that goes when the run ends.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
@@ -12,7 +13,7 @@ use cluster::{blocking, folders, store::unless_lost, wire};
 use commit::Ingested;
 use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, SortedFile, Table};
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
     future::{BoxFuture, Shared},
     stream,
 };
@@ -30,7 +31,7 @@ use crate::{
 };
 
 /// How many shards are on their way to or from the store at once.
-const PARALLEL_SHARDS: usize = 8;
+const PARALLEL_SHARDS: usize = 16;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Order {
@@ -204,12 +205,14 @@ impl Session {
             let emit = |shard| sender.blocking_send(shard).map_err(|_| io::ErrorKind::Interrupted.into());
             file.into_shards(&order, &cancelled, emit).map_err(TrainerError::from)
         });
+        // In any order, so that a shard whose server is slow does not leave the other servers idle.
         let saved = stream::poll_fn(move |context| shards.poll_recv(context))
-            .map(|shard| self.home.cache.save(folder, shard))
-            .buffered(PARALLEL_SHARDS)
+            .enumerate()
+            .map(|(at, shard)| self.home.cache.save(folder, shard).map_ok(move |digest| (at, digest)))
+            .buffer_unordered(PARALLEL_SHARDS)
             .inspect(|_| self.home.note_headway())
             .err_into();
-        let ((profile, doubts), shards) = tokio::try_join!(place, saved.try_collect())?;
-        Ok((Part { roster, shards, profile }, doubts))
+        let ((profile, doubts), shards) = tokio::try_join!(place, saved.try_collect::<BTreeMap<_, _>>())?;
+        Ok((Part { roster, shards: shards.into_values().collect(), profile }, doubts))
     }
 }
