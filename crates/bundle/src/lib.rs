@@ -17,6 +17,7 @@ mod watch;
 use charter::{Candidate, Charter, CharterError, Publication, RunId, Unsigned, Version};
 use cluster::{cache::Cache, folders, store::StoreError};
 use data::{DataError, Roster};
+use futures::{StreamExt, TryStreamExt, stream};
 use model::{Heads, Layout, WeightsError, alerts::Alerts, scoring::Recipe};
 
 pub use self::{
@@ -112,9 +113,12 @@ impl Bundle {
             return Err(BundleError::Misshapen("alerts"));
         }
 
+        // Two at a time, so that one is fetched while the other is checked and copied to the disk.
+        let files = Vec::from_iter(manifest.seals.iter().map(|seal| load(seal.embeddings)));
+        let files: Vec<_> = stream::iter(files).buffered(2).try_collect().await?;
         let mut members = Vec::new();
-        for (member, seal) in charter.everyone().iter().zip(&manifest.seals) {
-            let sealed = SealedRows::from_bytes(load(seal.embeddings).await?)?;
+        for (member, file) in charter.everyone().iter().zip(files) {
+            let sealed = SealedRows::from_bytes(file)?;
             if sealed.shape() != [roster.len(), layout.embedding_bytes(member)] {
                 return Err(BundleError::Misshapen("embeddings"));
             }

@@ -70,7 +70,7 @@ impl NumberBins {
         let shift = (last.saturating_sub(first) / SLOTS as u32).checked_ilog2().map_or(0, |bits| bits + 1);
         let mut index = NumberIndex { highest, bytes, first, shift, below: [0; SLOTS], crowding: 0 };
         let slots: Vec<_> = highest[..edges].iter().map(|&edge| index.slot(edge)).collect();
-        index.below = std::array::from_fn(|slot| slots.partition_point(|&its| its < slot) as u8);
+        index.below = std::array::from_fn(|slot| slots.partition_point(|&its| its < slot as u32) as u8);
         index.crowding = slots.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(0);
         index
     }
@@ -102,18 +102,20 @@ impl NumberIndex {
 
     /// A fixed number of steps and no branches, so the processor overlaps one number's with the next's.
     fn bisect<const STEPS: u32>(&self, numbers: &[f64]) -> Vec<u8> {
-        let byte = |&number: &f64| {
-            let mut bin = usize::from(self.below[self.slot(number)]);
+        // Apart from the look-ups, finding the slots vectorises.
+        let slots: Vec<_> = numbers.iter().map(|&number| self.slot(number)).collect();
+        let byte = |(&number, slot): (&f64, u32)| {
+            let mut bin = usize::from(self.below[slot as usize % SLOTS]);
             for step in (0..STEPS).rev() {
                 bin += usize::from(self.highest[bin + (1 << step) - 1] < number) << step;
             }
             select_unpredictable(number.is_nan(), MISSING, self.bytes[bin])
         };
-        numbers.iter().map(byte).collect()
+        numbers.iter().zip(slots).map(byte).collect()
     }
 
-    fn slot(&self, number: f64) -> usize {
-        ((ordered(number).saturating_sub(self.first) >> self.shift) as usize).min(SLOTS - 1)
+    fn slot(&self, number: f64) -> u32 {
+        (ordered(number).saturating_sub(self.first) >> self.shift).min(SLOTS as u32 - 1)
     }
 }
 

@@ -1,9 +1,7 @@
 //! A file that holds only a synthetic world's settings. Its rows are made as they are read, so a
 //! benchmark can ingest more than its disks could hold as Parquet.
 
-use std::io::Read;
-
-use arrow_array::ArrayRef;
+use std::{io::Read, iter};
 
 use super::{BATCH_ROWS, Cells, Reader, storage::Window, take_within};
 use crate::{
@@ -33,7 +31,17 @@ impl Recipe {
 
     pub fn reader(&self, columns: Vec<usize>) -> impl Reader {
         let file = MemberFile::new(&self.world, self.member);
-        Batches((0..file.groups()).flat_map(move |group| batches(file.group(group, &columns))))
+        let (mut groups, mut group, mut customers, mut first) = (0..file.groups(), 0, Vec::new(), 0);
+        // A batch at a time, which stays in the processor's cache where a whole group would not.
+        Batches(iter::from_fn(move || {
+            while first == customers.len() {
+                group = groups.next()?;
+                (customers, first) = (file.customers_in(group), 0);
+            }
+            let rows = Vec::from_iter((first..customers.len()).take(BATCH_ROWS));
+            first += rows.len();
+            Some(file.rows(group, &customers, &rows, &columns).into_iter().map(Cells::Typed).collect())
+        }))
     }
 
     /// Makes only these rows, and gives `visit` those of each group, with how many they are.
@@ -47,13 +55,6 @@ impl Recipe {
             first += customers.len() as u64;
         }
     }
-}
-
-fn batches(group: Vec<ArrayRef>) -> impl Iterator<Item = Vec<Cells>> {
-    let rows = group.first().map_or(0, |column| column.len());
-    (0..rows).step_by(BATCH_ROWS).map(move |first| {
-        group.iter().map(|column| Cells::Typed(column.slice(first, BATCH_ROWS.min(rows - first)))).collect()
-    })
 }
 
 struct Batches<I>(I);

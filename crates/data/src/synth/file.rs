@@ -75,7 +75,7 @@ impl<'a> MemberFile<'a> {
     }
 
     /// One row group's cells, for the fields at these positions.
-    pub fn group(&self, group: u64, positions: &[usize]) -> Vec<ArrayRef> {
+    fn group(&self, group: u64, positions: &[usize]) -> Vec<ArrayRef> {
         let customers = self.customers_in(group);
         self.rows(group, &customers, &Vec::from_iter(0..customers.len()), positions)
     }

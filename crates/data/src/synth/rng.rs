@@ -43,7 +43,9 @@ impl SeededRng {
     /// Nearly a standard normal: the sum of five uniforms, from one draw.
     pub fn normal(&mut self) -> f32 {
         let bits = self.bits();
-        let sum: u64 = (0..5).map(|part| (bits >> (12 * part)) & 0xfff).sum();
+        // Five fields of 12 bits are added in pairs, and one product then gathers the three sums at the top.
+        let pairs = (bits & 0x0fff_000f_ff00_0fff) + (bits >> 12 & 0x000f_ff00_0fff);
+        let sum = pairs.wrapping_mul(1 << 48 | 1 << 24 | 1) >> 48;
         (sum as i32 as f32 - 2.5 * 4095.0) * ((12.0f32 / 5.0).sqrt() / 4096.0)
     }
 }
