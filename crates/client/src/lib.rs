@@ -13,12 +13,14 @@
 //! | `call.rs` | one call, from the queue through its attempts to a reply |
 //! | `balancer.rs` | which gateway to ask, how much to ask of it, and the retry budget, with no I/O |
 //! | `pool.rs`, `endpoint.rs` | the connections to one gateway |
+//! | `intake.rs` | a member's updates, which go to its own embedders |
 
 mod answer;
 mod balancer;
 mod call;
 mod endpoint;
 mod error;
+mod intake;
 mod pool;
 
 use std::{sync::Arc, time::Duration};
@@ -36,6 +38,7 @@ pub use call::Exchange;
 use call::Shared;
 pub use endpoint::Http;
 pub use error::Error;
+pub use intake::{Accepted, Intake, MAX_UPDATE_BYTES};
 pub use pool::Reply;
 
 pub const SCORE_PATH: &str = "/v1/score";

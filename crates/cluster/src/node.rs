@@ -33,7 +33,7 @@ pub struct Node {
     pub name: String,
     pub charter: Arc<Charter>,
     pub identity: Identity,
-    /// What a gateway shows its clients.
+    /// What a gateway or an embedder shows its HTTP clients.
     pub https: Option<Key>,
     pub data_dir: PathBuf,
     /// Cancelled when the node should finish what it is doing and exit.

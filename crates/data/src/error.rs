@@ -143,6 +143,8 @@ pub enum Problem {
          to one of those lists under `label`, or to `unknown` to score such customers without training on them"
     )]
     UnlistedLabel { column: String, row: u64 },
+    #[error("has no column `{0}`; an update replaces whole rows, so give every column of the table")]
+    NotWhole(String),
     #[error("column `{0}` is gone, but the model was trained on it; restore it, or train afresh")]
     ColumnGone(String),
     #[error(

@@ -17,6 +17,7 @@ mod profile;
 pub mod reasons;
 mod record;
 mod roster;
+mod rows;
 mod source;
 mod spill;
 pub mod synth;
@@ -29,12 +30,14 @@ pub use error::{DataError, Problem};
 pub use ingest::{SortedFile, ingest};
 pub use labelled::Labelled;
 pub use loan_terms::LoanTerms;
-pub use preprocessing::{MISSING, Preprocessing};
+pub use preprocessing::{MISSING, Preprocessing, RowBinner};
 pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;
+pub use rows::Rows;
 pub use source::{
-    Description, Doubt, Entry, Kind, MAX_COLUMNS, S3Access, Source, Storage, Survey, history_in, members_in,
+    ContainsUpdates, Description, Doubt, Entry, Kind, MAX_COLUMNS, S3Access, Source, Storage, Survey,
+    history_in, members_in,
 };
 pub use table::Table;
 pub use tensor::Tensor;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use charter::CustomerId;
 
-use crate::{DataError, Preprocessing, Source, preprocessing::Binner};
+use crate::{DataError, Preprocessing, RowBinner, Rows, Source, preprocessing::Binner};
 
 /// One customer's row of a member's file, in the order of [`Preprocessing::columns`].
 pub struct Record {
@@ -15,6 +15,12 @@ pub struct Record {
 }
 
 impl Record {
+    /// Of an update's one row.
+    pub fn of(row: &Rows, binner: &RowBinner) -> Self {
+        let value = |name| row.column(name).map(|cells| cells.value(0)).unwrap_or_default();
+        Self { cells: binner.bin(row), values: binner.preprocessing.columns().map(value).collect() }
+    }
+
     /// Reads the whole file once. A customer that it lacks is left out.
     pub fn find(
         source: &Source,

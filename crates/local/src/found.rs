@@ -1,6 +1,7 @@
 //! Writing all that five organisations would otherwise set up apart: keys, a charter, configurations.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf, absolute},
 };
@@ -16,7 +17,7 @@ use cluster::{
 use serde::Serialize;
 
 use crate::{
-    Lifetime, LocalCluster, LocalNode, Machines,
+    INTAKES_FILE, Lifetime, LocalCluster, LocalNode, Machines,
     posts::{self, Post},
     write,
 };
@@ -150,6 +151,7 @@ impl<'a> Founding<'a> {
         write_toml(&self.dir.join("tokens.toml"), &Tokens { tokens: tokens.into() })?;
 
         let scheme = if self.tls() { "https" } else { "http" };
+        self.write_intakes(posts, scheme)?;
         let cluster = LocalCluster {
             dir: self.dir.clone(),
             gateways: addresses(Role::Gateway).map(|at| format!("{scheme}://{at}")).collect(),
@@ -172,6 +174,27 @@ impl<'a> Founding<'a> {
         cluster.save().map(|()| cluster)
     }
 
+    /// Gives each member a token of its own for updates, and tells the commands where its embedders take them.
+    fn write_intakes(&self, posts: &[Post], scheme: &str) -> anyhow::Result<()> {
+        let mut intakes = BTreeMap::new();
+        for Member { name, .. } in &self.charter.members {
+            let (token, tokens) = (hex::encode(random::<24>()?), self.update_tokens(name));
+            let token = Token { name: OPERATOR_TOKEN.into(), token, permissions: vec![Permission::Update], quota_factor: None };
+            if !tokens.exists() {
+                write_toml(&tokens, &Tokens { tokens: vec![token] })?;
+            }
+            let url = |post: &Post| Some(format!("{scheme}://{}:{}", post.host, post.intake?.port()));
+            let urls = posts.iter().filter(|post| post.member == *name).filter_map(url).collect();
+            let authority = self.tls().then(|| self.folder(name).join("authority.crt"));
+            intakes.insert(name, ServersConfig { urls, tokens, authority });
+        }
+        write_toml(&self.dir.join(INTAKES_FILE), &intakes)
+    }
+
+    fn update_tokens(&self, member: &str) -> PathBuf {
+        self.folder(member).join("update-tokens.toml")
+    }
+
     fn node(&self, post: &Post, ledger: &LedgerConfig, coordinators: &[String]) -> anyhow::Result<LocalNode> {
         let (data, store, ledger) = (self.data.clone(), self.store(&post.member), ledger.clone());
         let secret = self.folder(&post.member).join("secret.toml");
@@ -187,7 +210,11 @@ impl<'a> Founding<'a> {
             Role::Coordinator => {
                 (RoleConfig::Coordinator(CoordinatorConfig { data, secret, store, ledger }), learning)
             }
-            Role::Embedder => (RoleConfig::Embedder(EmbedderConfig { store, enlist }), 1),
+            Role::Embedder => {
+                let (tokens, tls) = (self.update_tokens(&post.member), self.tls().then(|| self.https(post)).transpose()?);
+                let intake = post.intake.map(|listen| IntakeConfig { listen, data, tokens, tls });
+                (RoleConfig::Embedder(EmbedderConfig { secret, store, enlist, intake }), (cores / 8).clamp(1, 2))
+            }
             Role::Gateway => {
                 let (tokens, limits) = (self.dir.join("tokens.toml"), self.settings.limits);
                 let tls = self.tls().then(|| self.https(post)).transpose()?;

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! DIR/cluster.json   the gateways, the token and the nodes
-//!     charter.toml, charter.signatures, operator.toml, tokens.toml
+//!     charter.toml, charter.signatures, operator.toml, tokens.toml, updates.toml
 //!     charters/      those that have been replaced, by digest
 //!     nodes/         each node's configuration, log and process ID
 //!     keys/          by member
@@ -20,15 +20,16 @@ mod records;
 mod signal;
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
 };
 
 use anyhow::Context;
 use charter::Role;
-use client::Gateways;
+use client::{Gateways, Intake};
 use cluster::{
-    config::{NodeConfig, OPERATOR_TOKEN, OperatorConfig, Tokens, WatchedNode},
+    config::{NodeConfig, OPERATOR_TOKEN, OperatorConfig, ServersConfig, Tokens, WatchedNode},
     files::{self, Readers},
 };
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,9 @@ pub use posts::{Machine, Machines};
 pub use processes::Lifetime;
 pub use records::Records;
 pub use signal::signal;
+
+/// It has a table for each member that updates can be handed in for, from this folder.
+const INTAKES_FILE: &str = "updates.toml";
 
 /// What `cluster.json` holds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -148,11 +152,6 @@ fn write(path: &Path, text: &str) -> anyhow::Result<()> {
 
 /// The gateways of the cluster that `up` made in `dir`, or else those in its `operator.toml`, with the operator's token.
 pub fn gateways_in(dir: &Path) -> anyhow::Result<Gateways> {
-    let operators = |file: &Path| {
-        let found = Tokens::read(file)?.into_iter().find(|token| token.name == OPERATOR_TOKEN);
-        let missing = || format!("{} needs a token with the name {OPERATOR_TOKEN:?}", file.display());
-        found.map(|found| found.token).with_context(missing)
-    };
     let (urls, token, authority) = match LocalCluster::find(dir)? {
         // A machine that only sends load may have been given nothing but `cluster.json`.
         Some(LocalCluster { gateways, token, authority, .. }) => {
@@ -165,4 +164,22 @@ pub fn gateways_in(dir: &Path) -> anyhow::Result<Gateways> {
         }
     };
     Ok(Gateways { urls, token, authority_pem: authority.as_deref().map(files::read).transpose()? })
+}
+
+/// Where this member's embedders take updates, by the `updates.toml` in `dir`, with its operator's token.
+pub fn intake_in(dir: &Path, member: &str) -> anyhow::Result<Intake> {
+    let file = dir.join(INTAKES_FILE);
+    anyhow::ensure!(file.exists(), "there is no {}; docs/updates.md says what it holds", file.display());
+    let mut intakes: BTreeMap<String, ServersConfig> = cluster::config::read(&file)?;
+    let listed = Vec::from_iter(intakes.keys().cloned()).join(", ");
+    let unlisted = || format!("{member} is not a member in {}; choose one of {listed}", file.display());
+    let ServersConfig { urls, tokens, authority } = intakes.remove(member).with_context(unlisted)?;
+    let authority_pem = authority.map(|file| files::read(&dir.join(file))).transpose()?;
+    Intake::new(urls, operators(&dir.join(tokens))?, authority_pem)
+}
+
+fn operators(tokens: &Path) -> anyhow::Result<String> {
+    let found = Tokens::read(tokens)?.into_iter().find(|token| token.name == OPERATOR_TOKEN);
+    let missing = || format!("{} needs a token with the name {OPERATOR_TOKEN:?}", tokens.display());
+    found.map(|found| found.token).with_context(missing)
 }

@@ -38,6 +38,8 @@ pub struct Post {
     pub host: String,
     pub listen: SocketAddr,
     pub metrics: SocketAddr,
+    /// Where an embedder takes updates.
+    pub intake: Option<SocketAddr>,
 }
 
 impl Post {
@@ -61,6 +63,7 @@ pub fn on_loopback(
     embeds_ledger: bool,
     former: Option<&LocalCluster>,
 ) -> anyhow::Result<(Vec<Post>, Ports)> {
+    let intakes = replicas * charter.members.len();
     let machine =
         |member: &String, roles| Machine { host: "127.0.0.1".into(), member: member.clone(), roles };
     let replicas = |roles: [Role; 2]| roles.iter().flat_map(|&role| vec![role; replicas]).collect();
@@ -72,7 +75,7 @@ pub fn on_loopback(
 
     let nodes: usize = machines.iter().map(|machine| machine.roles.len()).sum();
     let former = former.and_then(|former| former.nodes.first()?.address.parse::<SocketAddr>().ok());
-    let mut ports = Ports::claim(2 * nodes as u16, former.map(|address| address.port()))?;
+    let mut ports = Ports::claim((2 * nodes + intakes) as u16, former.map(|address| address.port()))?;
     Ok((posts(&machines, || ports.take()), ports))
 }
 
@@ -89,8 +92,10 @@ fn posts(machines: &[Machine], mut socket: impl FnMut() -> SocketAddr) -> Vec<Po
                 host: host.clone(),
                 listen: socket(),
                 metrics: socket(),
+ intake: None,
             });
         }
     }
+    posts.iter_mut().filter(|post| post.role == Role::Embedder).for_each(|post| post.intake = Some(socket()));
     posts
 }

@@ -19,6 +19,8 @@ pub enum TrainerError {
     Weights(#[from] WeightsError),
     #[error(transparent)]
     Task(#[from] JoinError),
+    #[error("cannot read its log of updates: {0:#}")]
+    Log(anyhow::Error),
     /// A message from the coordinator was malformed, or did not arrive.
     #[error("{}", explain(.0))]
     Call(#[from] Status),
@@ -65,7 +67,7 @@ impl TrainerError {
         match self {
             Self::Data(error) => !error.is_bad_input(),
             Self::Call(status) => wire::is_retryable(status),
-            Self::Store(_) | Self::Task(_) | Self::Superseded | Self::TableNotKept => true,
+            Self::Store(_) | Self::Log(_) | Self::Task(_) | Self::Superseded | Self::TableNotKept => true,
             // A `Begin` that arrives late, after the coordinator has repeated it, empties the session.
             Self::NotIngested | Self::NotFrozen => true,
             _ => false,

@@ -1,5 +1,5 @@
-//! What each member runs. The [`trainer`] and [`reasons`] are the only code that sees features. The
-//! [`embedder`] tells the gateways that the member stands by what its trainers have sealed.
+//! What each member runs, which is the only code that sees features. The [`trainer`] takes part in runs. The
+//! [`embedder`] stands by what the trainers have sealed, and embeds the rows that have changed since.
 
 mod archive;
 pub mod disclosure;

@@ -11,6 +11,8 @@ pub struct Listing {
     pub current: Part,
     /// Its shards go when the run ends.
     pub history: Option<Part>,
+    /// The last position in the log of updates that `current` contains.
+    pub position: u64,
     /// From the member's secret. Without it, the bank could find a small table's cells by trying them all.
     pub salt: Digest,
 }

@@ -2,7 +2,7 @@
 //! explain, and the highest that was ever signed, below which the member signs nothing more.
 
 use anyhow::bail;
-use charter::{Digest, Manifest, Version};
+use charter::{Digest, Manifest, SignedVersion, Version};
 use cluster::{
     store::{Store, StoreError, unless_lost},
     wire,
@@ -42,6 +42,11 @@ pub async fn manifest(store: &Store, version: Version) -> anyhow::Result<Manifes
         ),
         _ => bail!("the bank proposed several manifests as version {version}"),
     }
+}
+
+/// The manifest that this signature is on.
+pub async fn exactly(store: &Store, signed: &SignedVersion) -> anyhow::Result<Manifest> {
+    Ok(wire::document(&store.series(SIGNED).load(signed.version.0, signed.manifest).await?)?)
 }
 
 /// Records that this member signs `manifest` as `version`, unless it has a rival. The bank could ask

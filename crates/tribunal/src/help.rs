@@ -2,7 +2,7 @@
 
 use clap::{Command, Subcommand, builder::Styles};
 
-use crate::{answers, export, grading, repair, review, runs, stress, trial, upkeep};
+use crate::{answers, export, grading, repair, review, runs, stress, trial, updates, upkeep};
 
 /// What a lender uses most, in the order in which a newcomer meets them. The others are only named.
 const EVERYDAY: [&str; 10] =
@@ -12,7 +12,11 @@ pub fn template() -> String {
     let subjects = [
         ("trials", [commands::<trial::Command>(), commands::<stress::Command>()].concat()),
         ("versions", [commands::<runs::Command>(), commands::<export::Command>()].concat()),
-        ("members", [commands::<answers::Command>(), commands::<review::Command>()].concat()),
+        (
+            "members",
+            [commands::<updates::Command>(), commands::<answers::Command>(), commands::<review::Command>()]
+                .concat(),
+        ),
         ("production", commands::<upkeep::Command>()),
         ("graders", vec![grading::Command::augment_subcommands(Command::new("grade"))]),
         ("repairs", vec![repair::Command::augment_subcommands(Command::new("repair"))]),

@@ -10,6 +10,7 @@ mod review;
 mod runs;
 mod stress;
 mod trial;
+mod updates;
 mod upkeep;
 
 use std::process::ExitCode;
@@ -34,6 +35,8 @@ enum Command {
     #[command(flatten)]
     Runs(runs::Command),
     #[command(flatten)]
+    Updates(updates::Command),
+    #[command(flatten)]
     Answers(answers::Command),
     #[command(flatten)]
     Review(review::Command),
@@ -56,6 +59,7 @@ impl Command {
         match self {
             Self::Trial(command) => command.run().await,
             Self::Runs(command) => command.run().await,
+            Self::Updates(command) => command.run().await,
             Self::Answers(command) => command.run().await,
             Self::Review(command) => command.run().await,
             Self::Export(command) => command.run().await,

@@ -61,8 +61,24 @@ impl TrainerConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EmbedderConfig {
+    pub secret: PathBuf,
     pub store: StoreConfig,
     pub enlist: EnlistConfig,
+    /// Without it, this embedder takes no submissions, but still sends what the member's others have taken.
+    pub intake: Option<IntakeConfig>,
+}
+
+/// Where the member's own systems hand in updates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct IntakeConfig {
+    pub listen: SocketAddr,
+    /// The trainers' folder of data. Only the member's TOML file is read from it, if there is one.
+    pub data: PathBuf,
+    /// A file of the member's own [`super::Tokens`].
+    pub tokens: PathBuf,
+    /// Required unless it listens on loopback.
+    pub tls: Option<HttpsConfig>,
 }
 
 /// How a member's node makes itself known to the bank.
@@ -141,6 +157,7 @@ impl RoleConfig {
     pub fn secret(&self) -> Option<&Path> {
         match self {
             Self::Trainer(TrainerConfig { secret, .. })
+            | Self::Embedder(EmbedderConfig { secret, .. })
             | Self::Coordinator(CoordinatorConfig { secret, .. }) => Some(secret),
             _ => None,
         }
@@ -174,6 +191,10 @@ impl RoleConfig {
     }
 
     pub fn https(&self) -> Option<&HttpsConfig> {
-        if let Self::Gateway(gateway) = self { gateway.tls.as_ref() } else { None }
+        match self {
+            Self::Gateway(gateway) => gateway.tls.as_ref(),
+            Self::Embedder(embedder) => embedder.intake.as_ref()?.tls.as_ref(),
+            _ => None,
+        }
     }
 }

@@ -16,7 +16,7 @@ pub struct OperatorConfig {
     pub store: StoreConfig,
     pub ledger: LedgerConfig,
     /// For the commands that score.
-    pub gateways: Option<GatewaysConfig>,
+    pub gateways: Option<ServersConfig>,
     /// The nodes whose metrics the operator can read, for `doctor`.
     #[serde(default)]
     pub nodes: Vec<WatchedNode>,
@@ -31,13 +31,14 @@ pub struct WatchedNode {
     pub metrics: String,
 }
 
+/// How a command reaches the gateways, or one member's embedders.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct GatewaysConfig {
+pub struct ServersConfig {
     pub urls: Vec<String>,
     /// A file of [`super::Tokens`], of which the one named `operator` is used.
     pub tokens: PathBuf,
-    /// A PEM file that vouches for the gateways, besides the system's authorities.
+    /// A PEM file that vouches for the servers, besides the system's authorities.
     pub authority: Option<PathBuf>,
 }
 

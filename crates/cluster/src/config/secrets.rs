@@ -73,9 +73,12 @@ pub enum Permission {
     Reports,
     /// See the console's overview: health, traffic, training and the reports' headlines.
     Overview,
+    /// Hand in updates. It is a member's embedders that ask for this one, and they have their own file of tokens.
+    Update,
 }
 
 impl Permission {
+    /// All that mean something to a gateway.
     pub const ALL: [Self; 5] = [Self::Score, Self::Explain, Self::Receipts, Self::Reports, Self::Overview];
 }
 

@@ -30,7 +30,10 @@ use super::{
     ACCEPT_PAUSE, DRAIN_TIMEOUT,
     connection_table::{Caller, ConnectionTable},
 };
-use crate::quota::meter::MeteredSocket;
+use crate::{
+    identity::{Key, provider},
+    quota::meter::MeteredSocket,
+};
 
 /// How many new connections may wait in one runtime's queue. An idle runtime takes them as fast as they
 /// come. A saturated one takes only this many each time its queue comes round, and the rest stay in the
@@ -53,10 +56,21 @@ pub struct PublicListener {
 }
 
 pub struct Tls {
-    pub acceptor: TlsAcceptor,
+    acceptor: TlsAcceptor,
     /// Handshakes run here. One costs as much as many requests, and when a gateway dies, all its
     /// clients arrive at the others at once.
-    pub runtime: Handle,
+    runtime: Handle,
+}
+
+impl Tls {
+    pub fn new(key: Key, runtime: Handle) -> Result<Self, rustls::Error> {
+        let mut tls = rustls::ServerConfig::builder_with_provider(provider().into())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(key));
+        tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        Ok(Self { acceptor: Arc::new(tls).into(), runtime })
+    }
 }
 
 pub trait Site: Send + Sync + 'static {

@@ -154,7 +154,7 @@ impl Server {
         socket.set_nodelay(true)?;
         let mut stream = self.acceptor.accept(MeteredSocket::new(socket)).await?;
         let peer = self.identity.recognise(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
-        let account = self.identity.accounts().of(peer.member).clone();
+        let account = self.identity.accounts().of_caller(peer).clone();
         let Ok(_permit) = account.admit_handshake().and_then(|()| account.admit_connection()) else {
             return Ok(None);
         };

@@ -14,10 +14,13 @@ use super::{
     ADDRESS_CHANGES, DIALS, NAME_LOOKUPS, OVERRUN_MS, Quota, Resource, TokenBucket,
     breaches::{Breach, Breaches, Counters, Exceeded, Spender},
 };
+use crate::identity::Peer;
 
 /// One account for each member of the charter.
 pub struct Accounts {
     by_member: Vec<Arc<Account>>,
+    /// At an embedder, the bank's coordinators have one of their own.
+    apart: Option<(Peer, Arc<Account>)>,
     /// A gateway counts for its clients itself, and only their breaches are kept here.
     tokens: Mutex<Vec<Arc<Breaches>>>,
     pub(crate) counters: Counters,
@@ -31,7 +34,20 @@ impl Accounts {
             let quota = Quota::at(role, member == charter.bank());
             Arc::new(Account::new(charter.name(member), quota, &counters))
         };
-        Self { by_member: charter.everyone().iter().map(open).collect(), tokens: Mutex::default(), counters }
+        let apart = (role == Role::Embedder).then(|| {
+            let coordinators = Peer { member: charter.bank(), role: Role::Coordinator };
+            (coordinators, Arc::new(Account::new(&charter.label_holder, Quota::ASKING, &counters)))
+        });
+        let by_member = charter.everyone().iter().map(open).collect();
+        Self { by_member, apart, tokens: Mutex::default(), counters }
+    }
+
+    /// The one that pays for this peer's calls.
+    pub(crate) fn of_caller(&self, peer: Peer) -> &Arc<Account> {
+        self.apart
+            .as_ref()
+            .filter(|(apart, _)| *apart == peer)
+            .map_or(self.of(peer.member), |(_, account)| account)
     }
 
     pub fn of(&self, member: MemberId) -> &Arc<Account> {
@@ -47,7 +63,8 @@ impl Accounts {
 
     /// The limits that any member or token has exceeded within [`Breach::REMEMBERED`].
     pub fn breaches(&self) -> Vec<Breach> {
-        let members = self.by_member.iter().flat_map(|account| account.breaches.recent());
+        let accounts = self.by_member.iter().chain(self.apart.iter().map(|(_, account)| account));
+        let members = accounts.flat_map(|account| account.breaches.recent());
         members.chain(lock(&self.tokens).iter().flat_map(|token| token.recent())).collect()
     }
 }

@@ -81,6 +81,11 @@ impl Quota {
         ..Self::ENLISTING
     };
 
+    /// The bank's coordinators at an embedder. They have an account apart from the gateways', so that
+    /// relaying many roster changes slows no ping.
+    const ASKING: Self =
+        Self { connections: 16, calls_in_flight: 8, bytes: Rate::per_second(64 << 20), ..Self::TRAINING };
+
     /// The bank's own nodes at the embedded ledger. Refusing them would protect nobody.
     const LEDGER: Self = Self {
         handshakes: Rate::UNLIMITED,

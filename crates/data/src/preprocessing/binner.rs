@@ -2,7 +2,8 @@ use rayon::prelude::*;
 
 use super::{Bins, Column, MISSING, Preprocessing, categories::OTHER, numbers::NumberIndex};
 use crate::{
-    Doubt, Problem,
+    Doubt, Problem, Rows,
+    ingest::transpose,
     source::{Batch, Cells, Misfit, Mixture},
 };
 
@@ -58,6 +59,44 @@ impl<'a> Binner<'a> {
             Evidence::Nothing | Evidence::Categories => mixture.doubt(&column.name).map(Ok),
         };
         self.0.into_iter().filter_map(verdict).collect()
+    }
+}
+
+/// Bins the rows of updates. They come a few at a time, so the columns' indexes are built once.
+pub struct RowBinner {
+    pub preprocessing: Preprocessing,
+    indexes: Vec<Option<NumberIndex>>,
+}
+
+impl RowBinner {
+    pub fn new(preprocessing: Preprocessing) -> Self {
+        let index =
+            |column: &Column| if let Bins::Numbers(bins) = &column.bins { Some(bins.index()) } else { None };
+        Self { indexes: preprocessing.columns.iter().map(index).collect(), preprocessing }
+    }
+
+    /// Row after row, with a byte for each of [`Preprocessing::columns`]. Rows may be older than the
+    /// preprocessing, so a column that is absent, or of another kind, counts as null.
+    pub fn bin(&self, rows: &Rows) -> Vec<u8> {
+        let columns = self.columns(rows, 1).map(|bytes| bytes.unwrap_or_else(|_| vec![MISSING; rows.len()]));
+        transpose(&columns.collect::<Vec<_>>(), rows.len())
+    }
+
+    /// Fails if [`Self::bin`] would have to leave a column out.
+    pub(crate) fn check(&self, rows: &Rows, first_row: u64) -> Result<(), Problem> {
+        self.columns(rows, first_row).try_for_each(|bytes| bytes.map(drop))
+    }
+
+    fn columns(&self, rows: &Rows, first_row: u64) -> impl Iterator<Item = Result<Vec<u8>, Problem>> {
+        self.preprocessing.columns.iter().zip(&self.indexes).map(move |(column, index)| {
+            let cells = rows.column(&column.name).ok_or_else(|| Problem::NotWhole(column.name.clone()))?;
+            let bytes = match (&column.bins, index) {
+                (_, Some(index)) => cells.numbers().map(|numbers| index.bin(&numbers)),
+                (Bins::Categories(bins), _) => cells.categories(0..rows.len()).map(|names| bins.bin(&names)),
+                _ => Ok(vec![MISSING; rows.len()]),
+            };
+            bytes.map_err(|Misfit(position)| kind_changed(column, first_row + position as u64))
+        })
     }
 }
 

@@ -15,6 +15,7 @@ use charter::{Digest, Input, Secret};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+pub use self::binner::RowBinner;
 pub(crate) use self::{
     binner::Binner,
     categories::{MAX_FREQUENT, OTHER},

@@ -5,9 +5,11 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, SystemTime},
 };
 
 use arrow_array::BooleanArray;
+use arrow_cast::parse::string_to_timestamp_nanos;
 use bytes::Bytes;
 use serde::Deserialize;
 
@@ -34,6 +36,17 @@ pub struct Description {
     pub(super) label: Option<Label>,
     #[serde(default)]
     pub s3: S3Access,
+    pub(super) contains_updates: Option<ContainsUpdates>,
+}
+
+/// Which of a member's updates its table already contains. TOML gives a position, or a date and time.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub enum ContainsUpdates {
+    /// Those up to this position in its log, so 0 means none.
+    Through(u64),
+    /// Those that it accepted before this time.
+    Before(SystemTime),
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -209,6 +222,25 @@ impl Label {
             _ => (0..cells.len()).map(label).collect::<Result<_, _>>()?,
         };
         Ok(Cells::Typed(Arc::new(BooleanArray::from(labels))))
+    }
+}
+
+impl TryFrom<toml::Value> for ContainsUpdates {
+    type Error = &'static str;
+
+    fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
+        let parsed = match value {
+            toml::Value::Integer(position) => position.try_into().ok().map(Self::Through),
+            toml::Value::Datetime(time) if time.offset.is_some() => {
+                let nanos =
+                    string_to_timestamp_nanos(&time.to_string()).ok().and_then(|it| it.try_into().ok());
+                nanos.map(|nanos| Self::Before(SystemTime::UNIX_EPOCH + Duration::from_nanos(nanos)))
+            }
+            _ => None,
+        };
+        parsed.ok_or(
+            "`contains_updates` must be a position, or a time with its zone such as 2030-01-31T02:00:00Z",
+        )
     }
 }
 

@@ -16,7 +16,7 @@ pub(crate) const ROWS_PER_TASK: usize = 1_024;
 
 /// A batch's IDs. Each is taken exactly as it is written, with any spaces or leading zeros.
 pub(crate) struct Ids {
-    text: StringArray,
+    pub text: StringArray,
     /// The column itself, if the file holds integers there.
     pub(super) integers: Option<ArrayRef>,
     pub keys: Vec<CustomerKey>,

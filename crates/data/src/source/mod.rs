@@ -23,18 +23,18 @@ use charter::{CustomerKey, Row};
 use rayon::prelude::*;
 
 pub(crate) use self::{
-    cells::{Category, Cells, Misfit},
+    cells::{Category, Cells, DecimalMark, Misfit},
     doubts::Mixture,
-    ids::ROWS_PER_TASK,
+    ids::{FileIds, ROWS_PER_TASK},
 };
 pub use self::{
-    description::{Description, S3Access, members_in},
+    description::{ContainsUpdates, Description, S3Access, members_in},
     doubts::{Doubt, Kind},
     storage::{Entry, Storage},
     survey::Survey,
 };
 use self::{
-    ids::{FileIds, Ids},
+    ids::Ids,
     parts::{Format, Part, Schema},
 };
 use crate::{CustomerList, DataError, HISTORY, ID_COLUMN, LABEL_COLUMN, Problem, Roster};
@@ -159,9 +159,10 @@ impl Source {
         self.description.ignore.iter().find(|&column| !self.ignored.contains(column)).cloned()
     }
 
-    /// When the oldest of its files was written, by the clock of the disk or the bucket.
-    pub fn written(&self) -> SystemTime {
-        self.files.iter().map(|file| file.written).min().unwrap_or(SystemTime::UNIX_EPOCH)
+    /// Unless its description says, they are those that were accepted before the oldest of its files was written.
+    pub fn contains_updates(&self) -> ContainsUpdates {
+        let written = self.files.iter().map(|file| file.written).min().unwrap_or(SystemTime::UNIX_EPOCH);
+        self.description.contains_updates.unwrap_or(ContainsUpdates::Before(written))
     }
 
     pub fn has_labels(&self) -> bool {

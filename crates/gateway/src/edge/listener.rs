@@ -1,6 +1,6 @@
 //! The clients' connections: their TLS, their number, and the threads that serve them.
 
-use std::{io, sync::Arc, thread};
+use std::{io, thread};
 
 use cluster::{
     identity::Key,
@@ -20,7 +20,7 @@ pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> an
     let cores = Handle::current().metrics().num_workers();
     Ok(PublicListener {
         socket,
-        tls: tls.map(https).transpose()?,
+        tls: tls.map(|key| anyhow::Ok(Tls::new(key, client_thread("handshakes")?)?)).transpose()?,
         max_connections,
         runtimes: (0..cores).map(|_| client_thread("clients")).collect::<Result<_, _>>()?,
     })
@@ -34,13 +34,4 @@ fn client_thread(name: &str) -> io::Result<Handle> {
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
     Ok(handle)
-}
-
-fn https(key: Key) -> anyhow::Result<Tls> {
-    let mut tls = rustls::ServerConfig::builder_with_provider(cluster::identity::provider().into())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_cert_resolver(Arc::new(key));
-    tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    Ok(Tls { acceptor: Arc::new(tls).into(), runtime: client_thread("handshakes")? })
 }

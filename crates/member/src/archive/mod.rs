@@ -86,6 +86,9 @@ impl Archive {
             }
         }
         signed::forget(&self.store, &expired).await?;
+        if let Some(&oldest) = signed::versions(&self.store).await?.first() {
+            updates::compact::expire(&self.store, oldest).await?;
+        }
         // If the bank keeps a version after all, its days start again when it is retired.
         versions.retain(|version| !expired.contains(version) && !kept.versions.contains(version));
         let is_spent = |name: &str| number_at(name, 1).is_some_and(|it| !versions.contains(&Version(it)));
@@ -108,6 +111,8 @@ impl Archive {
             }
         }
         for &run in &kept.runs.kept {
+            // The embedders need it after a rollback.
+            needed.insert((run, "roster"));
             // Its signature may be lost, or missing from a listing that is out of date.
             if !needed.contains(&(run, "towers")) {
                 needed.extend(ARCHIVED_KINDS.map(|kind| (run, kind)));

@@ -45,7 +45,7 @@ impl Nights {
             shards: futures::future::join_all(shards.iter().map(|shard| save("table", shard.clone()))).await,
             profile,
         };
-        let listing = Listing { preprocessing, current, history: None, salt: Digest::default() };
+        let listing = Listing { position: 0, preprocessing, current, history: None, salt: Digest::default() };
         let (preprocessing, tables) =
             (vec![preprocessing], vec![save("listing", wire::json(&listing)).await]);
         let contents =

@@ -135,9 +135,11 @@ impl Session {
             unless_lost(self.store().load(&folders::sealed(self.run, kind), digest).await)
         };
         let Some(listing) = load("listing", ingested.table).await? else { return Ok(None) };
-        let Listing { preprocessing, current, history, .. } = wire::document(&listing)?;
+        let Listing { preprocessing, current, history, position, .. } = wire::document(&listing)?;
         let rosters = (current.roster, history.as_ref().map(|history| history.roster));
-        if (rosters, preprocessing) != ((order.roster, order.history), ingested.preprocessing) {
+        if (rosters, preprocessing, position)
+            != ((order.roster, order.history), ingested.preprocessing, ingested.position)
+        {
             return Err(TrainerError::OtherRoster);
         }
         let Some(preprocessing) = load("preprocessing", preprocessing).await? else { return Ok(None) };
@@ -167,7 +169,7 @@ impl Session {
 
         let wanted =
             Wanted { run: self.run, history: order.history.is_some(), preprocessing: order.preprocessing };
-        let Files { preprocessing, current, history } = self.home.read(wanted).await?;
+        let Files { preprocessing, current, history, position } = self.home.read(wanted).await?;
 
         let save = async |kind, bytes| self.store().save(&folders::sealed(self.run, kind), bytes).await;
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
@@ -184,9 +186,9 @@ impl Session {
         };
         let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
-        let listing = Listing { preprocessing, current, history, salt };
+        let listing = Listing { preprocessing, current, history, position, salt };
         Ok((
-            Ingested { preprocessing, table: save("listing", wire::json(&listing)).await?, position: 0 },
+            Ingested { preprocessing, table: save("listing", wire::json(&listing)).await?, position },
             doubts,
         ))
     }

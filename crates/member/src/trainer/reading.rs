@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use charter::{Digest, RunId};
+use charter::{Charter, Digest, RunId};
 use cluster::{blocking, folders, wire};
 use data::{HISTORY, Preprocessing, SortedFile};
 use tokio_util::task::AbortOnDropHandle;
@@ -29,6 +29,8 @@ pub struct Files {
     pub preprocessing: Preprocessing,
     pub current: SortedFile,
     pub history: Option<SortedFile>,
+    /// The last position in the log of updates that `current` contains.
+    pub position: u64,
 }
 
 #[derive(Default)]
@@ -54,6 +56,11 @@ impl Drop for CancelOnDrop {
     fn drop(&mut self) {
         self.0.store(true, Ordering::Relaxed);
     }
+}
+
+/// The heads read the application fields from each request. A tower would add the last loan's.
+pub fn is_left_out(charter: &Charter, is_label_holder: bool, column: &str) -> bool {
+    (is_label_holder && charter.application.iter().any(|field| field == column)) || charter.bans(column)
 }
 
 impl Home {
@@ -90,18 +97,16 @@ impl Home {
             None => None,
         };
         let (turn, cancel) = (self.reader.turn.clone().lock_owned().await, CancelOnDrop::default());
-        let cancelled = cancel.0.clone();
+        let (cancelled, store) = (cancel.0.clone(), self.cache.store().clone());
         let read = move || {
             let (_turn, charter) = (turn, &self.node.charter);
             let name = charter.name(self.node.identity.peer().member);
             let is_label_holder = name == charter.label_holder;
-            // The heads read the application fields from each request. A tower would add the last loan's.
-            let fields = if is_label_holder { &charter.application[..] } else { &[] };
-            let is_left_out =
-                |column: &str| fields.iter().any(|field| field == column) || charter.bans(column);
+            let is_left_out = |column: &str| is_left_out(charter, is_label_holder, column);
             let find =
                 |folder: &Path| cluster::tables::find(folder, name).map(|source| source.without(is_left_out));
             let current = find(&self.data)?;
+            let contains = current.contains_updates();
             let history = wanted.history.then(|| find(&self.data.join(HISTORY))).transpose()?;
             let preprocessing = match earlier {
                 Some(earlier) => earlier,
@@ -110,8 +115,10 @@ impl Home {
             };
             let sort = |source| SortedFile::read(&source, &preprocessing, &self.node.data_dir, &cancelled);
             let (current, history) = (sort(current)?, history.map(sort).transpose()?);
-            Ok(Files { preprocessing, current, history })
+            Ok::<_, TrainerError>((preprocessing, current, history, contains))
         };
-        blocking(read).await
+        let (preprocessing, current, history, contains) = blocking(read).await?;
+        let position = updates::position(&store, contains).await.map_err(TrainerError::Log)?;
+        Ok(Files { preprocessing, current, history, position })
     }
 }

@@ -58,6 +58,8 @@ impl Session {
                 .seal()
             })
         };
+        // The embedders need it to round this version's updates, whatever is amended later.
+        self.store().save(&folders::sealed(self.run, "charter"), self.charter().to_toml().into()).await?;
         self.store().save(&seals(contents), statement(contents, &seal.await)).await?;
         Ok((values, salt_key))
     }

@@ -8,7 +8,7 @@ mod towers;
 
 use clap::Subcommand;
 
-use crate::answers::reasons;
+use crate::{answers::reasons, updates};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -27,6 +27,8 @@ pub enum Export {
     Customers(customers::Customers),
     /// At the bank: write the noisy labels that training uses, for a member to fit a grader to
     Labels(labels::Labels),
+    /// At a member: print the IDs that the bank has added, and for which it has handed in no row
+    NewCustomers(updates::NewCustomers),
     /// At the bank: write what a member needs for `reasons`, once for each version
     Slopes(reasons::Slopes),
     /// At a member: write its towers and preprocessing to a folder, from its own store
@@ -40,6 +42,7 @@ impl Command {
             Self::Contributions(contributions) => contributions.run().await,
             Self::Export(Export::Customers(customers)) => customers.run().await,
             Self::Export(Export::Labels(labels)) => labels.run().await,
+            Self::Export(Export::NewCustomers(customers)) => customers.run().await,
             Self::Export(Export::Slopes(slopes)) => slopes.run().await,
             Self::Export(Export::Towers(towers)) => towers.run().await,
         }

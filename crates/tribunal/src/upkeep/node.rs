@@ -14,7 +14,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::common::enter_node;
 
-/// Training gives way to any scoring on the same machine.
+/// Training, and embedding updates, give way to any scoring or pings on the same machine.
 const LEARNING_NICENESS: i32 = 10;
 
 #[derive(Args)]
@@ -46,7 +46,7 @@ impl Run {
             config.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
         anyhow::ensure!(threads > 0, "`threads` in {} must be at least 1", self.config.display());
         let learns = matches!(config.role, RoleConfig::Trainer(_) | RoleConfig::Coordinator(_));
-        if learns {
+        if learns || matches!(config.role, RoleConfig::Embedder(_)) {
             let give_way = |_| _ = rustix::process::nice(LEARNING_NICENESS);
             rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(give_way).build_global()?;
         }

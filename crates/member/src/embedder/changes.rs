@@ -1,0 +1,354 @@
+//! The coordinator's one question: what has changed, under this version, since this cursor? A switch, a
+//! rollback, a failover and an empty disk are all that question asked again, so no answer is remembered.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use bundle::changes::Changes;
+use charter::{Cursor, CustomerKey, RosterChange, Row, SignedVersion, Version};
+use cluster::{on_own_thread, wire};
+use data::{MISSING, Roster};
+use tokio::{
+    sync::OwnedMutexGuard,
+    time::{Instant, timeout},
+};
+use tonic::Status;
+use updates::Segment;
+
+use super::{
+    Home,
+    roster_changes::{MAX_ROSTER_CHANGES, RosterChanges},
+    sealed::Sealed,
+};
+
+/// How long a question waits for news, or for a version to load.
+const PATIENCE: Duration = Duration::from_secs(1);
+const ASKED_WITHIN: Duration = Duration::from_secs(3);
+/// A reply takes no further entry once it has this many rows, this many bytes of embeddings, or this many entries.
+const REPLY_ROWS: usize = 32_768;
+const REPLY_BYTES: usize = 1 << 20;
+const REPLY_ENTRIES: usize = 512;
+
+/// What the coordinator has told this embedder.
+#[derive(Default)]
+pub struct Told {
+    /// The versions of the latest question, the active one first.
+    versions: Vec<Followed>,
+    when: Option<Instant>,
+    /// Erased customers whose rows may still be in the log, each with the head at the time.
+    pub erased: HashMap<CustomerKey, u64>,
+}
+
+pub struct Followed {
+    pub version: Version,
+    pub signed: SignedVersion,
+    pub since: Cursor,
+    pub roster_changes: RosterChanges,
+    /// Whether the bank has no more roster changes to relay.
+    pub is_settled: bool,
+    /// The head when the question before this one was answered.
+    offered: u64,
+    /// Whether everyone whom the bank erased before the cursor is known to be off this roster.
+    has_no_erased: bool,
+}
+
+impl Home {
+    pub async fn changes(
+        self: &Arc<Self>,
+        request: wire::ChangesRequest,
+    ) -> Result<wire::ChangesReply, Status> {
+        let mut wanted = Vec::new();
+        for version in request.versions {
+            let signed = (&version.signed.clone().unwrap_or_default()).try_into()?;
+            if !self.has_signed(&signed) {
+                return Err(Status::invalid_argument("this member has not signed that version"));
+            }
+            wanted.push((signed, version));
+        }
+        let answer = async |wanted: Vec<_>| {
+            let (home, told) = (self.clone(), self.told.clone().lock_owned().await);
+            on_own_thread(home.answer(told, wanted)).await
+        };
+        let reply = answer(wanted.clone()).await?;
+        let is_idle = |(found, (_, wanted)): (&wire::ChangesFound, &(_, wire::ChangesWanted))| {
+            let since = wanted.since.unwrap_or_default();
+            let is_level = since.position >= reply.head && since.roster_changes == found.roster_changes_held;
+            !found.problem.is_empty() || (found.changes.is_none() && is_level)
+        };
+        if reply.versions.iter().zip(&wanted).all(is_idle)
+            && timeout(PATIENCE, self.log.wait_beyond(reply.head)).await.is_ok()
+        {
+            return answer(wanted).await;
+        }
+        Ok(reply)
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        mut told: OwnedMutexGuard<Told>,
+        wanted: Vec<(SignedVersion, wire::ChangesWanted)>,
+    ) -> Result<wire::ChangesReply, Status> {
+        let head = self.log.head();
+        told.take_in(wanted, head)?;
+        let mut versions = Vec::new();
+        for followed in &mut told.versions {
+            self.gateways().note_position(followed.since.position);
+            let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
+            followed.roster_changes.truncate(held);
+            followed.offered = head;
+            let (changes, problem) = match found {
+                Ok(changes) => (changes, String::new()),
+                Err(error) => (None, cluster::quote(format!("{error:#}"))),
+            };
+            versions.push(wire::ChangesFound { changes, roster_changes_held: held as u64, problem });
+        }
+        Ok(wire::ChangesReply { versions, head })
+    }
+
+    async fn find(self: &Arc<Self>, followed: &mut Followed, head: u64) -> Result<Option<wire::Changes>> {
+        let (since, held) = (followed.since, followed.roster_changes.len());
+        let Some(unanswered) = held.checked_sub(since.roster_changes as usize) else { return Ok(None) };
+        let may_have_erased = self.is_bank && head > 0 && !followed.has_no_erased;
+        if since.position >= head && unanswered == 0 && !may_have_erased {
+            return Ok(None);
+        }
+        // The loading carries on if this question gives up on it.
+        let (home, signed) = (self.clone(), followed.signed.clone());
+        let loading = tokio::spawn(async move { home.versions.with_roster(&signed).await });
+        let (sealed, roster) = timeout(PATIENCE, loading).await.ok().context("it is still loading")???;
+        ensure!(since.position >= sealed.start, "the cursor is before the version's start");
+
+        let mut draft = Draft::new(self, &sealed, &roster, since);
+        if self.is_bank {
+            ensure!(unanswered == 0, "it was sent roster changes that the bank has yet to make");
+            draft.erase_stragglers(followed).await;
+        } else {
+            draft.until.roster_changes += unanswered.min(draft.limit / 2) as u64;
+        }
+        draft.take_entries(followed, head).await?;
+        if !self.is_bank {
+            draft.answer_additions(followed).await?;
+        }
+        draft.sign(followed)
+    }
+}
+
+impl Told {
+    /// The active version, if this is the embedder that the coordinator is asking.
+    pub fn active(&self) -> Option<&Followed> {
+        self.versions.first().filter(|_| self.when.is_some_and(|when| when.elapsed() < ASKED_WITHIN))
+    }
+
+    fn take_in(
+        &mut self,
+        wanted: Vec<(SignedVersion, wire::ChangesWanted)>,
+        head: u64,
+    ) -> Result<(), Status> {
+        let mut before = std::mem::take(&mut self.versions);
+        for (signed, wanted) in wanted {
+            let (version, since) = (Version(wanted.version), wanted.since.unwrap_or_default().into());
+            let known = before.iter().position(|it| (it.version, &it.signed) == (version, &signed));
+            let mut followed = known.map(|at| before.swap_remove(at)).unwrap_or_else(|| Followed {
+                version,
+                signed,
+                since,
+                roster_changes: RosterChanges::default(),
+                is_settled: false,
+                offered: 0,
+                has_no_erased: false,
+            });
+            let (first, held) = (wanted.first_roster_change as usize, &mut followed.roster_changes);
+            if first <= held.len() {
+                if first + wanted.roster_changes.len() > MAX_ROSTER_CHANGES {
+                    return Err(Status::resource_exhausted("a version cannot take so many roster changes"));
+                }
+                held.truncate(first);
+                for change in &wanted.roster_changes {
+                    let change = change.try_into()?;
+                    held.push(&change);
+                    match change {
+                        RosterChange::Erased(_) if self.erased.len() == MAX_ROSTER_CHANGES => {}
+                        RosterChange::Erased(key) => _ = self.erased.entry(key).or_insert(head),
+                        RosterChange::Added(customer) => _ = self.erased.remove(&customer.key()),
+                    }
+                }
+            }
+            followed.is_settled =
+                wanted.roster_changes.is_empty() && since.roster_changes == held.len() as u64;
+            followed.has_no_erased &= since.roster_changes >= followed.since.roster_changes;
+            followed.since = since;
+            self.versions.push(followed);
+        }
+        self.when = Some(Instant::now());
+        Ok(())
+    }
+}
+
+/// One version's changes, as they are gathered.
+struct Draft<'a> {
+    home: &'a Home,
+    sealed: &'a Sealed,
+    roster: &'a Roster,
+    limit: usize,
+    until: Cursor,
+    roster_changes: Vec<RosterChange>,
+    /// Each row's latest cells.
+    rows: BTreeMap<Row, Vec<u8>>,
+}
+
+impl<'a> Draft<'a> {
+    fn new(home: &'a Home, sealed: &'a Sealed, roster: &'a Roster, since: Cursor) -> Self {
+        let limit = REPLY_ROWS.min(REPLY_BYTES / sealed.embedding_bytes);
+        Self { home, sealed, roster, limit, until: since, roster_changes: Vec::new(), rows: BTreeMap::new() }
+    }
+
+    fn row(&self, followed: &Followed, key: &CustomerKey) -> Option<Row> {
+        followed.roster_changes.row(self.roster, key, self.until.roster_changes as usize)
+    }
+
+    /// Only the bank does this. The change is held just until the reply is made, since it may never be committed.
+    fn change_roster(&mut self, followed: &mut Followed, change: RosterChange) {
+        followed.roster_changes.push(&change);
+        self.roster_changes.push(change);
+        self.until.roster_changes += 1;
+    }
+
+    /// A roster is made without the customers who were erased before it. This catches any that slipped through.
+    async fn erase_stragglers(&mut self, followed: &mut Followed) {
+        if followed.has_no_erased {
+            return;
+        }
+        let customers = self.home.log.customers().await;
+        let stands = |&(key, &erased): &(&CustomerKey, &u64)| {
+            erased <= followed.since.position && customers.row(key).is_none_or(|added| added < erased)
+        };
+        let erased = customers.erasures.iter().filter(stands).map(|(&key, _)| key);
+        let stragglers: Vec<_> =
+            erased.filter(|key| self.row(followed, key).is_some()).take(self.limit / 2).collect();
+        followed.has_no_erased = stragglers.is_empty();
+        stragglers.into_iter().for_each(|key| self.change_roster(followed, RosterChange::Erased(key)));
+    }
+
+    /// Takes the entries after the cursor, in order, each whole or not at all.
+    async fn take_entries(&mut self, followed: &mut Followed, head: u64) -> Result<()> {
+        let (mut rows, mut entries) = (0, 0);
+        while self.until.position < head {
+            let Some(segment) = self.home.log.segment(self.until.position + 1).await? else {
+                self.until.position = head;
+                break;
+            };
+            for (at, entry) in segment.entries().iter().enumerate() {
+                if entry.position <= self.until.position {
+                    continue;
+                }
+                if entry.position > head {
+                    self.until.position = head;
+                }
+                // The bank may have added a customer after it asked, and the submitter may know so. Were the row
+                // passed over now, the submitter would hear that it is served before it is. The next question tells.
+                let must_wait = !self.home.is_bank
+                    && entry.position > followed.offered
+                    && entry.keys().any(|key| self.row(followed, &key).is_none());
+                if entry.position > head || must_wait || rows >= self.limit || entries == REPLY_ENTRIES {
+                    return Ok(());
+                }
+                self.take_entry(followed, &segment, at).await?;
+                (rows, entries) = (rows + entry.keys().len(), entries + 1);
+                self.until.position = entry.position;
+            }
+            self.until.position = segment.last().min(head);
+        }
+        Ok(())
+    }
+
+    async fn take_entry(&mut self, followed: &mut Followed, segment: &Segment, at: usize) -> Result<()> {
+        let entry = &segment.entries()[at];
+        if entry.erases || entry.keys().len() == 0 {
+            for key in entry.keys() {
+                if let Some(row) = self.row(followed, &key) {
+                    self.rows.remove(&row);
+                    self.change_roster(followed, RosterChange::Erased(key));
+                }
+            }
+            return Ok(());
+        }
+        let rows = segment.rows(at)?;
+        let (cells, customers) = (self.sealed.binner.bin(&rows), self.home.log.customers().await);
+        for (within, (key, customer)) in entry.keys().zip(rows.customers()).enumerate() {
+            // Or a later version would learn the ID of a customer who is gone.
+            if customers.is_erased_after(&key, entry.position) {
+                continue;
+            }
+            if self.home.is_bank && self.row(followed, &key).is_none() {
+                self.change_roster(followed, RosterChange::Added(customer));
+            }
+            if let Some(row) = self.row(followed, &key) {
+                self.rows.insert(row, cells[within * self.columns()..][..self.columns()].to_vec());
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives each customer who was added the row that is waiting for them in the log, or else a row of nulls.
+    async fn answer_additions(&mut self, followed: &Followed) -> Result<()> {
+        let places = followed.since.roster_changes as usize..self.until.roster_changes as usize;
+        let (customers, mut waiting) = (self.home.log.customers().await, BTreeMap::<_, HashMap<_, _>>::new());
+        for key in followed.roster_changes.additions(places).map(|addition| addition.key) {
+            let row = self.row(followed, &key).context("an added customer has no row")?;
+            if !self.rows.contains_key(&row) {
+                self.rows.insert(row, vec![MISSING; self.columns()]);
+                // A row beyond the cursor comes in its turn.
+                if let Some(position) = customers.row(&key).filter(|&it| it <= self.until.position) {
+                    waiting.entry(position).or_default().insert(key, row);
+                }
+            }
+        }
+        drop(customers);
+        for (position, wanted) in waiting {
+            let Some(segment) = self.home.log.segment(position).await? else { continue };
+            let Ok(at) = segment.entries().binary_search_by_key(&position, |entry| entry.position) else {
+                continue;
+            };
+            let found = segment.entries()[at].keys().map(|key| wanted.get(&key));
+            let (chosen, found): (Vec<_>, Vec<_>) = found.map(|row| (row.is_some(), row)).unzip();
+            if chosen.contains(&true) {
+                let cells = self.sealed.binner.bin(&segment.rows(at)?.filter(&chosen));
+                let cells = cells.chunks(self.columns().max(1)).map(<[u8]>::to_vec);
+                self.rows.extend(found.into_iter().flatten().copied().zip(cells));
+            }
+        }
+        Ok(())
+    }
+
+    fn columns(&self) -> usize {
+        self.sealed.binner.preprocessing.columns().len()
+    }
+
+    fn sign(self, followed: &Followed) -> Result<Option<wire::Changes>> {
+        let (Followed { version, signed, since, roster_changes, .. }, until) = (followed, self.until);
+        if until == *since {
+            return Ok(None);
+        }
+        let cells: Vec<_> = self.rows.values().map(Vec::as_slice).collect();
+        let changes = Changes {
+            version: *version,
+            since: *since,
+            until,
+            roster_changes: self.roster_changes,
+            rows: self.rows.keys().copied().collect(),
+            embeddings: self.sealed.embed(&cells).into(),
+            records: cells.iter().map(|cells| cells.iter().any(|&cell| cell != MISSING)).collect(),
+            salt_key: self
+                .home
+                .secret
+                .derive(&format!("salts for changes to {version}, {since:?} to {until:?}")),
+        };
+        self.home.metrics.rows_sent.inc_by(cells.len() as u64);
+        let customers = |row| roster_changes.fingerprint(self.roster, row);
+        Ok(Some((&changes.sign(signed.manifest, customers, &self.home.secret)?).into()))
+    }
+}

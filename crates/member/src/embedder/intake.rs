@@ -1,0 +1,295 @@
+//! Where a member hands in its updates: HTTP, on a listener that only the member's own tokens open.
+//! `docs/updates.md` describes the four calls.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use axum::{
+    Json,
+    body::Body,
+    http::{Request, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use charter::{CustomerId, Digest};
+use cluster::{
+    blocking,
+    config::{IntakeConfig, Permission, Tokens},
+    net::{self, Caller, Owner, PublicListener, Site, Tls},
+};
+use data::{DataError, Description};
+use futures::StreamExt;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, SemaphorePermit, mpsc, oneshot},
+    time::{sleep, timeout},
+};
+use updates::{Appended, ENTRY_ROWS, Submission};
+
+use super::Home;
+use crate::{signed, trainer::is_left_out};
+
+const MAX_CONNECTIONS: usize = 4096;
+const MAX_BODY_BYTES: usize = 256 << 20;
+/// The bodies in memory at once. However small one is, it counts as the least.
+const BUFFER_BYTES: usize = 2 * MAX_BODY_BYTES;
+const LEAST_BODY_BYTES: usize = 2 << 20;
+/// How many bodies are parsed at once.
+const PARSERS: usize = 2;
+/// How long a body may stay silent.
+const BODY_SILENCE: Duration = Duration::from_secs(10);
+/// How long one call waits for the gateways, and how often it looks.
+const SERVED_PATIENCE: Duration = Duration::from_secs(2);
+const SERVED_POLL: Duration = Duration::from_millis(20);
+
+type Waiting = (Submission, oneshot::Sender<Result<Appended, String>>);
+
+struct Intake {
+    home: Arc<Home>,
+    data: PathBuf,
+    tokens: PathBuf,
+    owner: Arc<Owner>,
+    buffers: Semaphore,
+    parsers: Arc<Semaphore>,
+    /// The buffers bound it.
+    queue: mpsc::UnboundedSender<Waiting>,
+    /// Counts the submissions that came with no ID.
+    unnamed: AtomicU64,
+}
+
+struct Refusal(StatusCode, String);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Erasures {
+    customer_ids: Vec<CustomerId>,
+}
+
+pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
+    let IntakeConfig { listen, data, tokens, .. } = config;
+    let node = home.node.clone();
+    ensure!(
+        node.https.is_some() || listen.ip().is_loopback(),
+        "plain HTTP is allowed on loopback only; give `role.embedder.intake.tls` a certificate and a key to listen on {listen}"
+    );
+    Tokens::read(&tokens)?;
+    let listener = PublicListener {
+        socket: net::listen(listen)?,
+        tls: node.https.clone().map(|key| Tls::new(key, Handle::current())).transpose()?,
+        max_connections: MAX_CONNECTIONS,
+        runtimes: vec![Handle::current()],
+    };
+    let (queue, waiting) = mpsc::unbounded_channel();
+    tokio::spawn(commit(home.clone(), waiting));
+    let owner = Owner::new(node.identity.accounts().of_token("updates"));
+    let (buffers, parsers) = (Semaphore::new(BUFFER_BYTES), Semaphore::new(PARSERS).into());
+    let intake = Intake { home, data, tokens, owner, buffers, parsers, queue, unnamed: 0.into() };
+    listener.serve(intake, node.stopping.clone()).await;
+    Ok(())
+}
+
+/// Whatever arrives during one write to the store shares the next.
+async fn commit(home: Arc<Home>, mut waiting: mpsc::UnboundedReceiver<Waiting>) {
+    let mut group = Vec::new();
+    while waiting.recv_many(&mut group, usize::MAX).await > 0 {
+        group.retain(|(_, reply)| !reply.is_closed());
+        let (submissions, replies): (Vec<_>, Vec<_>) = group.drain(..).unzip();
+        let served = home.gateways().highest_position;
+        let appended = home.log.append(&submissions, served).await.map_err(|error| format!("{error:#}"));
+        for (at, reply) in replies.into_iter().enumerate() {
+            reply.send(appended.as_ref().map(|all| all[at]).map_err(Clone::clone)).ok();
+        }
+    }
+}
+
+impl Site for Intake {
+    async fn respond(&self, request: Request<Body>, caller: &Arc<Caller>) -> Response {
+        match self.route(request, caller).await {
+            Ok(reply) => Json(reply).into_response(),
+            Err(Refusal(status, error)) => {
+                self.home.metrics.refused.inc();
+                (status, Json(json!({ "error": error }))).into_response()
+            }
+        }
+    }
+}
+
+impl Intake {
+    async fn route(&self, request: Request<Body>, caller: &Arc<Caller>) -> Result<Value, Refusal> {
+        self.authorize(request.headers().get(header::AUTHORIZATION).cloned()).await?;
+        caller.vouch_for(&self.owner);
+        let position =
+            request.uri().path().strip_prefix("/v1/served/").and_then(|number| number.parse().ok());
+        match (request.method().as_str(), request.uri().path(), position) {
+            ("POST", "/v1/updates", _) => self.submit(request, caller, false).await,
+            ("POST", "/v1/erasures", _) => self.submit(request, caller, true).await,
+            ("GET", "/v1/new-customers", _) => self.new_customers().await,
+            ("GET", _, Some(position)) => Ok(json!({ "revision": self.served(position).await })),
+            _ => Err(Refusal(StatusCode::NOT_FOUND, "there is no such call; see docs/updates.md".into())),
+        }
+    }
+
+    /// The file is read for each request, so tokens rotate without a restart.
+    async fn authorize(&self, shown: Option<header::HeaderValue>) -> Result<(), Refusal> {
+        let refusal = || {
+            Refusal(
+                StatusCode::UNAUTHORIZED,
+                "send one of this member's own tokens with the permission `update`".into(),
+            )
+        };
+        // Digests are compared, so that the time taken says nothing about a token.
+        let shown = Digest::of(
+            shown.as_ref().and_then(|it| it.as_bytes().strip_prefix(b"Bearer ")).ok_or_else(refusal)?,
+        );
+        let file = self.tokens.clone();
+        let tokens = blocking(move || Tokens::read(&file)).await.map_err(|error| {
+            tracing::warn!("{error:#}");
+            unavailable("the embedder cannot read its tokens")
+        })?;
+        let found = tokens.iter().find(|known| Digest::of(known.token.as_bytes()) == shown);
+        found.filter(|it| it.permissions.contains(&Permission::Update)).map(drop).ok_or_else(refusal)
+    }
+
+    async fn submit(&self, request: Request<Body>, caller: &Caller, erases: bool) -> Result<Value, Refusal> {
+        let id = match request.headers().get("idempotency-key") {
+            Some(key) => Digest::of(key.as_bytes()),
+            None => Digest::of_json(&(
+                &self.home.node.name,
+                cluster::clock::unix_us(),
+                self.unnamed.fetch_add(1, Relaxed),
+            )),
+        };
+        let (body, _room) = self.read(request, caller).await?;
+        if erases && !self.home.is_bank {
+            return Err(Refusal(StatusCode::FORBIDDEN, "only the bank can erase a customer".into()));
+        }
+        let Some(version) = self.home.served_version() else {
+            return Err(match signed::highest(self.home.log.store()).await.map_err(unavailable)?.0 {
+                0 => Refusal(
+                    StatusCode::CONFLICT,
+                    "no version is served yet; put the rows in the table, and train".into(),
+                ),
+                _ => unavailable("no gateway has told this embedder which version is served"),
+            });
+        };
+        let (sealed, home, data) = (
+            self.home.versions.get(&version).await.map_err(unavailable)?,
+            self.home.clone(),
+            self.data.clone(),
+        );
+        let parser = self.parsers.clone().acquire_owned().await;
+        let submission = blocking(move || {
+            let (_parser, digest, node) = (parser, Digest::of(&body), &home.node);
+            if erases {
+                return parse_erasures(&body).map(|keys| Submission::of_erasures(id, digest, &keys));
+            }
+            let source = description(&data, node.identity.name())?.open_rows(Path::new("the update"), body);
+            let source =
+                source.map(|it| it.without(|column| is_left_out(&node.charter, home.is_bank, column)));
+            let pieces = source.and_then(|it| it.whole_rows(home.is_bank, &sealed.binner, ENTRY_ROWS));
+            Ok(Submission::of_rows(id, digest, &pieces.map_err(malformed)?))
+        });
+        let (submission, (reply, appended)) = (submission.await?, oneshot::channel());
+        let rows = submission.rows();
+        self.queue.send((submission, reply)).ok();
+        match appended.await.map_err(unavailable)?.map_err(unavailable)? {
+            Appended::At(position) => {
+                self.home.metrics.rows_accepted.inc_by(rows as u64);
+                Ok(json!({ "rows": rows, "position": position }))
+            }
+            Appended::IdTaken => Err(Refusal(
+                StatusCode::UNPROCESSABLE_ENTITY,
+                "another submission has had this ID; give each its own".into(),
+            )),
+        }
+    }
+
+    async fn read(
+        &self,
+        request: Request<Body>,
+        caller: &Caller,
+    ) -> Result<(Bytes, SemaphorePermit<'_>), Refusal> {
+        let too_large = || {
+            let advice =
+                format!("a submission may have at most {} MB; split it, or refresh", MAX_BODY_BYTES >> 20);
+            Refusal(StatusCode::PAYLOAD_TOO_LARGE, advice)
+        };
+        let announced =
+            request.headers().get(header::CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+        let most = Some(announced.unwrap_or(MAX_BODY_BYTES))
+            .filter(|&it| it <= MAX_BODY_BYTES)
+            .ok_or_else(too_large)?;
+        let room = self.buffers.acquire_many(most.max(LEAST_BODY_BYTES) as u32).await.map_err(unavailable)?;
+        let (mut chunks, mut body) =
+            (request.into_body().into_data_stream(), Vec::with_capacity(announced.unwrap_or(0)));
+        while let Some(chunk) =
+            timeout(BODY_SILENCE, chunks.next()).await.map_err(|_| unavailable("the body stalled"))?
+        {
+            let chunk = chunk.map_err(malformed)?;
+            caller.note_read(chunk.len());
+            if body.len() + chunk.len() > most {
+                return Err(too_large());
+            }
+            body.extend_from_slice(&chunk);
+        }
+        Ok((body.into(), room))
+    }
+
+    async fn served(&self, position: u64) -> Option<u64> {
+        let served = async {
+            loop {
+                let revision = self.home.gateways().revision_serving(position);
+                match revision {
+                    Some(revision) => return revision,
+                    None => sleep(SERVED_POLL).await,
+                }
+            }
+        };
+        timeout(SERVED_PATIENCE, served).await.ok()
+    }
+
+    /// The customers whom the bank has added to the served version, and of whom the log has no row.
+    async fn new_customers(&self) -> Result<Value, Refusal> {
+        self.home.log.catch_up().await.map_err(unavailable)?;
+        let (told, customers) = (self.home.told.clone().lock_owned().await, self.home.log.customers().await);
+        blocking(move || {
+            let active = told.active().filter(|it| it.roster_changes.len() as u64 >= it.since.roster_changes);
+            let changes = &active
+                .ok_or_else(|| unavailable("the coordinator is not asking this embedder"))?
+                .roster_changes;
+            let new = changes.additions(0..changes.len()).filter(|it| customers.row(&it.key).is_none());
+            Ok(json!({ "customer_ids": new.map(|it| it.customer).collect::<Vec<_>>() }))
+        })
+        .await
+    }
+}
+
+/// An embedder's machine need not have the table, only its TOML file if it has one.
+fn description(data: &Path, member: &str) -> Result<Description, Refusal> {
+    let file = data.join(format!("{member}.toml"));
+    let described = |error: DataError| Refusal(StatusCode::CONFLICT, error.to_string());
+    if file.exists() { Description::at(&file).map_err(described) } else { Ok(Description::default()) }
+}
+
+fn parse_erasures(body: &[u8]) -> Result<Vec<charter::CustomerKey>, Refusal> {
+    let Erasures { customer_ids } = serde_json::from_slice(body).map_err(malformed)?;
+    let keys = Vec::from_iter(customer_ids.iter().map(CustomerId::key));
+    if keys.is_empty() { Err(malformed("name at least one customer")) } else { Ok(keys) }
+}
+
+fn malformed(error: impl ToString) -> Refusal {
+    Refusal(StatusCode::BAD_REQUEST, error.to_string())
+}
+
+fn unavailable(error: impl std::fmt::Display) -> Refusal {
+    Refusal(StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}"))
+}

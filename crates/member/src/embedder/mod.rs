@@ -1,0 +1,226 @@
+//! Keeps a member present, and its embeddings fresh.
+//!
+//! Gateways already hold the member's sealed embeddings, and give full answers only while one of its embedders
+//! answers their pings. A ping names no customer, so the member learns nothing of who applies, and has no way to
+//! treat one applicant differently from another.
+//!
+//! The member's changed rows come in through [`intake`], wait in its log, and leave as embeddings through [`changes`].
+
+mod changes;
+mod gateways;
+mod intake;
+mod roster_changes;
+mod sealed;
+mod upkeep;
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use charter::{PublicKey, Role, Secret, SignedVersion};
+use cluster::{
+    Node,
+    config::{self, EmbedderConfig, SecretFile},
+    identity::Peer,
+    net, on_own_thread,
+    store::Store,
+    wire::{self, PresenceReply, PresenceRequest, embedder_server},
+};
+use commit::Link;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use tokio::{net::TcpListener, sync::watch, time::sleep};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Request, Response, Status, service::Routes};
+use updates::Log;
+
+use self::{changes::Told, gateways::Gateways, sealed::Versions};
+use crate::{enlist::Enlistment, witness};
+
+/// How often the member's memory of the ledger is read from its store. It is longer than a gateway
+/// takes to read the ledger again, so that the gateway catches up with each head.
+const RECALL_EVERY: Duration = Duration::from_secs(3);
+/// A call names the active version, and the next one during a roll-out.
+const MAX_VERSIONS: usize = 2;
+/// Checking a signature costs more than all the rest of a ping, so this many are remembered.
+const REMEMBERED_SIGNATURES: usize = 4;
+/// The member does not stand by a version at a gateway that has lacked one of its updates for longer.
+const LONGEST_WAIT_MS: u64 = 60_000;
+
+pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> anyhow::Result<()> {
+    let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
+    let secret = config::read_private::<SecretFile>(&config.secret)?.secret;
+    let opening = async { tokio::join!(recall(cache.store().clone()), open_log(cache.store())) };
+    let Some(((head, _recalling), log)) = node.stopping.run_until_cancelled(opening).await else {
+        return Ok(());
+    };
+    let member = node.identity.peer().member;
+    let home = Arc::new(Home {
+        key: node.charter.members[member.index()].public_key.clone(),
+        secret,
+        is_bank: member == node.charter.bank(),
+        head,
+        verified: Mutex::default(),
+        log,
+        versions: Versions::new(cache, node.identity.name()),
+        gateways: Mutex::default(),
+        told: Arc::default(),
+        metrics: Metrics::of(&node),
+        node: node.clone(),
+    });
+    let _following = AbortOnDropHandle::new(tokio::spawn(home.clone().follow_log()));
+    let _tending = AbortOnDropHandle::new(tokio::spawn(on_own_thread(home.clone().tend_log())));
+
+    net::mark_low_delay(&listener);
+    let callers = [Role::Gateway, Role::Coordinator].map(|role| node.bank(role));
+    let service = embedder_server::EmbedderServer::new(Embedder(home.clone()));
+    let routes = Routes::new(service.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
+    let admit = move |peer| callers.contains(&peer);
+    let serve =
+        async { Ok(net::serve(listener, &node.identity, admit, routes, node.stopping.clone()).await?) };
+    let enlist = async {
+        enlistment.keep(&node, || ()).await;
+        Ok(())
+    };
+    let take_in = async {
+        let Some(config) = config.intake else { return Ok(()) };
+        intake::serve(home, config).await
+    };
+    tokio::try_join!(serve, enlist, take_in).map(drop)
+}
+
+/// An embedder that had not read the log could not tell whether a gateway lacks an update.
+async fn open_log(store: &Store) -> Log {
+    loop {
+        match Log::open(store.clone()).await {
+            Ok(log) => return log,
+            Err(error) => tracing::warn!("not answering until the log of updates is read: {error:#}"),
+        }
+        sleep(RECALL_EVERY / 3).await;
+    }
+}
+
+/// Follows the member's memory of the ledger. It returns once it has read that, since an embedder that
+/// remembered nothing would stand by any old version. A store that goes down later does not make the member absent.
+async fn recall(store: Store) -> (watch::Receiver<Link>, AbortOnDropHandle<()>) {
+    let first = loop {
+        match witness::remembered(&store).await {
+            Ok(link) => break link,
+            Err(error) => tracing::warn!("not answering until the member's store does: {error}"),
+        }
+        sleep(RECALL_EVERY / 3).await;
+    };
+    let (latest, head) = watch::channel(first);
+    let recalling = tokio::spawn(async move {
+        loop {
+            sleep(RECALL_EVERY).await;
+            if let Ok(link) = witness::remembered(&store).await {
+                latest.send_replace(link);
+            }
+        }
+    });
+    (head, AbortOnDropHandle::new(recalling))
+}
+
+/// What all of an embedder's parts share.
+struct Home {
+    node: Arc<Node>,
+    /// The member's own, from the charter.
+    key: PublicKey,
+    secret: Secret,
+    is_bank: bool,
+    head: watch::Receiver<Link>,
+    verified: Mutex<VecDeque<SignedVersion>>,
+    log: Log,
+    versions: Versions,
+    gateways: Mutex<Gateways>,
+    /// Held while a question is answered, so that the bank can have only one worked on at a time.
+    told: Arc<tokio::sync::Mutex<Told>>,
+    metrics: Metrics,
+}
+
+struct Metrics {
+    pings: Counter,
+    position: Gauge,
+    rows_accepted: Counter,
+    rows_sent: Counter,
+    refused: Counter,
+}
+
+impl Metrics {
+    fn of(node: &Node) -> Self {
+        let counter = |name, help| node.register(name, help, Counter::default());
+        Self {
+            pings: counter("embedder_pings", "Pings answered"),
+            position: node.register("embedder_position", "The head of the log of updates", Gauge::default()),
+            rows_accepted: counter("embedder_rows_accepted", "Rows and erasures acknowledged as durable"),
+            rows_sent: counter("embedder_rows_sent", "Embeddings of changed rows sent to the bank"),
+            refused: counter("embedder_requests_refused", "The member's own requests that were refused"),
+        }
+    }
+}
+
+impl Home {
+    fn gateways(&self) -> MutexGuard<'_, Gateways> {
+        self.gateways.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn served_version(&self) -> Option<SignedVersion> {
+        self.gateways().version.clone()
+    }
+
+    /// The member's signature is the proof, so the answer needs no store, and no old disk can change it.
+    fn has_signed(&self, version: &SignedVersion) -> bool {
+        let mut verified = self.verified.lock().unwrap_or_else(PoisonError::into_inner);
+        if !verified.contains(version) {
+            if !version.is_by(&self.key) {
+                return false;
+            }
+            verified.push_front(version.clone());
+            verified.truncate(REMEMBERED_SIGNATURES);
+        }
+        true
+    }
+
+    fn admit<T>(&self, request: &Request<T>, role: Role, versions: usize) -> Result<(), Status> {
+        if Peer::of(request)? != self.node.bank(role) {
+            return Err(Status::permission_denied(format!("only a {role} may ask this")));
+        }
+        let too_many = || Status::invalid_argument(format!("ask about at most {MAX_VERSIONS} versions"));
+        if versions > MAX_VERSIONS { Err(too_many()) } else { Ok(()) }
+    }
+}
+
+struct Embedder(Arc<Home>);
+
+#[tonic::async_trait]
+impl embedder_server::Embedder for Embedder {
+    async fn ping(&self, request: Request<PresenceRequest>) -> Result<Response<PresenceReply>, Status> {
+        let home = &self.0;
+        home.admit(&request, Role::Gateway, request.get_ref().versions.len())?;
+        let PresenceRequest { versions, positions, revision, mut gateway } = request.into_inner();
+        let mut reply =
+            PresenceReply { head_json: wire::json(&*home.head.borrow()), ..PresenceReply::default() };
+        for (at, version) in versions.iter().enumerate() {
+            let (version, position) = (version.try_into()?, positions.get(at).copied().unwrap_or(0));
+            let (has_signed, waited_ms) = (home.has_signed(&version), home.log.waited_ms(position));
+            if has_signed && at == 0 {
+                home.gateways().hear(std::mem::take(&mut gateway), &version, position, revision);
+            }
+            reply.stands_by.push(has_signed && waited_ms <= LONGEST_WAIT_MS);
+            reply.waited_ms.push(waited_ms);
+        }
+        home.metrics.pings.inc();
+        home.node.note_contact();
+        Ok(Response::new(reply))
+    }
+
+    async fn changes(
+        &self,
+        request: Request<wire::ChangesRequest>,
+    ) -> Result<Response<wire::ChangesReply>, Status> {
+        self.0.admit(&request, Role::Coordinator, request.get_ref().versions.len())?;
+        self.0.changes(request.into_inner()).await.map(Response::new)
+    }
+}

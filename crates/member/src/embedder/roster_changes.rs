@@ -1,0 +1,110 @@
+//! The customers whom the bank has added to one version's roster, and erased from it.
+
+use std::collections::HashMap;
+
+use charter::{CustomerKey, Fingerprint, RosterChange, Row};
+use data::Roster;
+
+/// It bounds what the bank can make an embedder hold for one version, at about 600 MB.
+pub const MAX_ROSTER_CHANGES: usize = 4 << 20;
+
+#[derive(Default)]
+pub struct RosterChanges {
+    changes: Vec<Held>,
+    /// For each addition, its place among the changes.
+    additions: Vec<u32>,
+    /// For each customer who is in a change, the place of their latest.
+    latest: HashMap<CustomerKey, u32>,
+}
+
+struct Held {
+    key: CustomerKey,
+    /// `None` for an erasure.
+    added: Option<Box<str>>,
+    /// What `latest` held for the customer before.
+    earlier: Option<u32>,
+}
+
+/// A customer whom the bank has added, and has not erased since.
+pub struct Addition<'a> {
+    pub customer: &'a str,
+    pub key: CustomerKey,
+}
+
+impl RosterChanges {
+    pub fn len(&self) -> usize {
+        self.changes.len()
+    }
+
+    pub fn push(&mut self, change: &RosterChange) {
+        let (key, place) = (change.key(), self.changes.len() as u32);
+        let added =
+            if let RosterChange::Added(customer) = change { Some(customer.as_str().into()) } else { None };
+        self.additions.extend(added.is_some().then_some(place));
+        self.changes.push(Held { key, added, earlier: self.latest.insert(key, place) });
+    }
+
+    pub fn truncate(&mut self, len: usize) {
+        for Held { key, earlier, .. } in self.changes.drain(len.min(self.changes.len())..).rev() {
+            match earlier {
+                Some(earlier) => self.latest.insert(key, earlier),
+                None => self.latest.remove(&key),
+            };
+        }
+        self.additions.truncate(self.additions_before(len));
+    }
+
+    /// The customer's row, unless they are unknown or erased, or were added only after the first `changes`.
+    pub fn row(&self, roster: &Roster, key: &CustomerKey, changes: usize) -> Option<Row> {
+        let Some(&place) = self.latest.get(key) else { return roster.row_of_key(key) };
+        let counts = (place as usize) < changes && self.changes[place as usize].added.is_some();
+        counts.then(|| Row((roster.len() + self.additions_before(place as usize)) as u32))
+    }
+
+    pub fn fingerprint(&self, roster: &Roster, row: Row) -> Option<Fingerprint> {
+        let Some(addition) = (row.0 as usize).checked_sub(roster.len()) else {
+            return Some(roster.fingerprint(row));
+        };
+        Some(self.changes[*self.additions.get(addition)? as usize].key.fingerprint(&roster.salt()))
+    }
+
+    /// Those among this range of the changes.
+    pub fn additions(&self, places: std::ops::Range<usize>) -> impl Iterator<Item = Addition<'_>> {
+        places.filter_map(|place| {
+            let Held { key, added, .. } = &self.changes[place];
+            let customer = added.as_deref().filter(|_| self.latest[key] as usize == place)?;
+            Some(Addition { customer, key: *key })
+        })
+    }
+
+    fn additions_before(&self, place: usize) -> usize {
+        self.additions.partition_point(|&addition| (addition as usize) < place)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::CustomerId;
+    use data::CustomerList;
+
+    use super::*;
+
+    #[test]
+    fn a_customer_who_returns_gets_a_new_row_and_truncating_undoes_it() {
+        let roster = Roster::for_inspection(&CustomerList::sorted((0..3).map(CustomerId::from))).unwrap();
+        let [old, new] = [1, 7].map(CustomerId::from);
+        let mut changes = RosterChanges::default();
+        let rows =
+            |changes: &RosterChanges, counted| [old, new].map(|it| changes.row(&roster, &it.key(), counted));
+        [RosterChange::Added(new), RosterChange::Erased(old.key()), RosterChange::Added(old)]
+            .iter()
+            .for_each(|change| changes.push(change));
+        assert_eq!(rows(&changes, 3), [Some(Row(4)), Some(Row(3))]);
+        assert_eq!(rows(&changes, 2), [None, Some(Row(3))]);
+        assert_eq!(changes.fingerprint(&roster, Row(4)), Some(old.key().fingerprint(&roster.salt())));
+        changes.truncate(2);
+        assert_eq!((rows(&changes, 3), changes.fingerprint(&roster, Row(4))), ([None, Some(Row(3))], None));
+        changes.truncate(0);
+        assert_eq!(rows(&changes, 3), [roster.row(old), None]);
+    }
+}

@@ -1,0 +1,112 @@
+//! What it takes to embed a row under one version: its preprocessing, its towers and its roster.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use anyhow::{Context, Result};
+use charter::{Charter, Contents, Cursor, Digest, SignedVersion};
+use cluster::{blocking, cache::Cache, folders, wire};
+use data::{Roster, RowBinner};
+use model::{Layout, Towers};
+use tokio::sync::OnceCell;
+
+use crate::signed;
+
+/// The active version, the next, and the one that a slow gateway may still name.
+const LOADED_VERSIONS: usize = 3;
+
+pub struct Sealed {
+    pub contents: Contents,
+    /// The position that the version's table already contains.
+    pub start: u64,
+    pub binner: RowBinner,
+    pub embedding_bytes: usize,
+    towers: Towers,
+    /// It is large, so it is not fetched until there is an update.
+    roster: OnceCell<Roster>,
+}
+
+/// Loads versions from the member's store, and holds the few that are in use.
+pub struct Versions {
+    pub cache: Cache,
+    member: String,
+    loaded: Mutex<VecDeque<(Digest, Arc<OnceCell<Arc<Sealed>>>)>>,
+}
+
+impl Versions {
+    pub fn new(cache: Cache, member: &str) -> Self {
+        Self { cache, member: member.into(), loaded: Mutex::default() }
+    }
+
+    pub async fn get(&self, version: &SignedVersion) -> Result<Arc<Sealed>> {
+        let cell = {
+            let mut loaded = self.loaded.lock().unwrap_or_else(PoisonError::into_inner);
+            let held = loaded.iter().position(|(manifest, _)| *manifest == version.manifest);
+            let (_, cell) = held.and_then(|at| loaded.remove(at)).unwrap_or_default();
+            loaded.push_front((version.manifest, cell.clone()));
+            loaded.truncate(LOADED_VERSIONS);
+            cell
+        };
+        let unloadable = || format!("cannot load version {} from the member's store", version.version);
+        cell.get_or_try_init(|| self.load(version)).await.cloned().with_context(unloadable)
+    }
+
+    pub async fn with_roster(&self, version: &SignedVersion) -> Result<(Arc<Sealed>, Roster)> {
+        let sealed = self.get(version).await?;
+        let fetch = async || {
+            self.clear_disk();
+            self.roster_of(&sealed.contents).await
+        };
+        let roster = sealed.roster.get_or_try_init(fetch).await?.clone();
+        Ok((sealed, roster))
+    }
+
+    pub async fn roster_of(&self, contents: &Contents) -> Result<Roster> {
+        Ok(Roster::from_bytes(
+            self.cache.load(&folders::sealed(contents.run, "roster"), contents.roster).await?,
+        )?)
+    }
+
+    /// Deletes the copies of rosters that are not in use.
+    pub fn clear_disk(&self) {
+        let loaded = self.loaded.lock().unwrap_or_else(PoisonError::into_inner);
+        let runs = loaded.iter().filter_map(|(_, cell)| Some(cell.get()?.contents.run));
+        self.cache.keep_only(runs.map(|run| folders::sealed(run, "roster")).collect());
+    }
+
+    async fn load(&self, version: &SignedVersion) -> Result<Arc<Sealed>> {
+        let store = self.cache.store();
+        let contents = signed::exactly(store, version).await?.contents;
+        let member = contents.place(&self.member).context("its manifest leaves this member out")?;
+        let load = async |kind, digest| store.load(&folders::sealed(contents.run, kind), digest).await;
+        let (charter, towers, preprocessing) = tokio::try_join!(
+            load("charter", contents.charter),
+            load("towers", contents.towers[member.index()]),
+            load("preprocessing", contents.preprocessing[member.index()]),
+        )?;
+        blocking(move || {
+            let layout = Layout::of(&Charter::from_toml(&String::from_utf8_lossy(&charter))?);
+            Ok(Arc::new(Sealed {
+                start: Cursor::at_start(&contents, member).position,
+                contents,
+                binner: RowBinner::new(wire::document(&preprocessing)?),
+                embedding_bytes: layout.embedding_bytes(member),
+                towers: Towers::from_bytes(&layout, member, &towers)?,
+                roster: OnceCell::new(),
+            }))
+        })
+        .await
+    }
+}
+
+impl Sealed {
+    /// Exactly as a seal would embed these rows of cells.
+    pub fn embed(&self, rows: &[&[u8]]) -> Vec<u8> {
+        let (decode, inputs) = (self.binner.preprocessing.decoder(), self.towers.inputs().max(1));
+        self.towers.embed(rows.len(), |range, out| {
+            rows[range].iter().zip(out.chunks_exact_mut(inputs)).for_each(|(cells, out)| decode(cells, out));
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! What an embedder does about its log in the background: following it, and compacting it.
+
+use std::{collections::HashSet, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use charter::{Cursor, CustomerKey, Version};
+use cluster::{clock, folders};
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
+use updates::{
+    Entry,
+    compact::{self, Needs},
+};
+
+use super::Home;
+use crate::signed;
+
+/// How often the store is asked for another embedder's appends, and how many such calls pass between thorough ones.
+const POLL_EVERY: Duration = Duration::from_millis(200);
+const POLLS_PER_CATCH_UP: u32 = 10;
+const TEND_EVERY: Duration = Duration::from_secs(2);
+/// An embedder that starts reads the loose segments one at a time.
+const LOOSE_SEGMENTS: usize = 256;
+/// The log is swept after each new version or erasure, and otherwise this often.
+const SWEEP_EVERY: Duration = Duration::from_hours(24);
+/// After a sweep, the next waits this many times as long as it took.
+const SWEEP_REST: u32 = 20;
+/// How long a row waits for the bank to add its customer.
+const STRANGERS_KEPT_MS: u64 = 30 * 24 * 60 * 60 * 1000;
+
+impl Home {
+    pub async fn follow_log(self: Arc<Self>) {
+        let (mut failing, mut loading) = (false, None);
+        for turn in (0..POLLS_PER_CATCH_UP).cycle() {
+            sleep(POLL_EVERY).await;
+            let followed = if turn == 0 { self.catch_up().await } else { self.log.poll().await };
+            if let Err(error) = followed.as_ref().map(|()| failing = false)
+                && !std::mem::replace(&mut failing, true)
+            {
+                tracing::warn!("cannot follow the log of updates: {error:#}");
+            }
+            self.metrics.position.set(self.log.head() as i64);
+            // So that this embedder can take over at once, if the coordinator should turn to it.
+            if let Some(version) = self.served_version().filter(|_| turn == 0 && self.log.head() > 0) {
+                let home = self.clone();
+                loading.take_if(|task: &mut JoinHandle<_>| task.is_finished());
+                loading.get_or_insert_with(|| {
+                    tokio::spawn(async move { home.versions.with_roster(&version).await.is_ok() })
+                });
+            }
+        }
+    }
+
+    /// If the bank has seen positions that the log lacks, they are skipped, or later updates would pass for those.
+    async fn catch_up(&self) -> Result<()> {
+        let served = self.gateways().highest_position;
+        self.log.catch_up().await?;
+        let head = self.log.head();
+        if served > head {
+            tracing::error!(
+                head,
+                served,
+                "the store is an old copy; submit the updates that it has lost again"
+            );
+            self.log.append(&[], served).await?;
+        }
+        Ok(())
+    }
+
+    /// Only the embedder that the coordinator is asking compacts the log, since only it knows the roster changes.
+    pub async fn tend_log(self: Arc<Self>) {
+        let (mut swept, mut rested, mut indexed) = (None, Instant::now(), Instant::now());
+        loop {
+            sleep(TEND_EVERY).await;
+            let began = Instant::now();
+            let tend = async {
+                if began >= rested
+                    && let Some(version) = self.sweep(swept).await?
+                {
+                    swept = Some((version, began));
+                    self.log.forget_dropped().await?;
+                    (rested, indexed) = (Instant::now() + began.elapsed() * SWEEP_REST, began);
+                } else if began - indexed > SWEEP_EVERY {
+                    indexed = began;
+                    self.log.forget_dropped().await?;
+                } else if self.log.head() > 0 && self.told.lock().await.active().is_some() {
+                    compact::pack(self.log.store(), LOOSE_SEGMENTS).await?;
+                }
+                anyhow::Ok(())
+            };
+            if let Err(error) = tend.await {
+                tracing::warn!("cannot compact the log of updates yet: {error:#}");
+                rested = Instant::now() + began.elapsed().max(TEND_EVERY) * SWEEP_REST;
+            }
+        }
+    }
+
+    /// Sweeps the log if that is due, and returns under which version.
+    async fn sweep(&self, last: Option<(Version, Instant)>) -> Result<Option<Version>> {
+        let (mut told, customers) = (self.told.lock().await, self.log.customers().await);
+        told.erased.retain(|key, head| customers.row(key).is_some_and(|position| position <= *head));
+        drop(customers);
+        let Some(active) = told.active().filter(|it| it.is_settled && self.log.head() > 0) else {
+            return Ok(None);
+        };
+        let (version, signed, served) = (active.version, active.signed.clone(), active.since.position);
+        let is_due = last.is_none_or(|(under, when)| under != version || when.elapsed() > SWEEP_EVERY);
+        let mut erased = told.erased.clone();
+        erased.retain(|_, head| *head <= served);
+        if !is_due && erased.is_empty() {
+            return Ok(None);
+        }
+        let added = active.roster_changes.additions(0..active.roster_changes.len());
+        let added: HashSet<_> = added.map(|addition| addition.key).collect();
+        let heard: Vec<_> = erased.keys().copied().collect();
+        erased.retain(|key, _| !added.contains(key));
+        drop(told);
+
+        let (store, mut rosters, mut contained) =
+            (self.log.store(), vec![self.versions.with_roster(&signed).await?.1], served);
+        for manifest in signed::manifests(store).await? {
+            let contents = &manifest.contents;
+            // A version's charter goes when the bank no longer keeps the version.
+            if !store.list(&folders::sealed(contents.run, "charter")).await?.is_empty()
+                && let Some(member) = contents.place(self.node.identity.name())
+            {
+                contained = contained.min(Cursor::at_start(contents, member).position);
+                rosters.push(self.versions.roster_of(contents).await?);
+            }
+        }
+        let now = clock::unix_ms();
+        let is_needless = move |key: &CustomerKey, entry: &Entry| {
+            let mut listed = rosters.iter().map(|roster| roster.row_of_key(key).is_some());
+            let is_old = entry.accepted_ms + STRANGERS_KEPT_MS < now;
+            erased.get(key).is_some_and(|&head| entry.position <= head)
+                || (entry.position <= contained && listed.clone().all(|is| is))
+                || (is_old && !added.contains(key) && !listed.any(|is| is))
+        };
+        compact::sweep(store, Needs { version, served, contained, is_needless: Box::new(is_needless) })
+            .await?;
+        self.versions.clear_disk();
+        let mut told = self.told.lock().await;
+        heard.iter().for_each(|key| _ = told.erased.remove(key));
+        Ok(Some(version))
+    }
+}

@@ -1,0 +1,236 @@
+//! Keeping the log small. [`pack`] joins loose segments, and [`sweep`] moves the rows that no kept version
+//! needs to an archive, where they stay for as long as the member can explain the decisions that used them.
+//!
+//! Several embedders may do either at once, and any may die at any point. That is safe, because an object is
+//! deleted only once one that replaces it is durable.
+
+use std::{mem, sync::Arc};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use charter::{CustomerKey, Version};
+use cluster::{
+    blocking, clock,
+    folders::{delete_where, number_at},
+    store::{Store, StoreError},
+};
+use data::Rows;
+
+use crate::{
+    Customers, Entry, Segment,
+    segment::{compress, encode},
+    shelf::{self, ARCHIVE, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
+};
+
+/// A pack is closed once it is this large.
+const PACK_BYTES: usize = 32 << 20;
+/// Neighbouring packs are joined while they have fewer rows than this between them.
+const SMALL_PACK_ROWS: u64 = 8192;
+/// A pack is not written again just for its superseded rows until they are one in this many.
+const SUPERSEDED_PART: usize = 4;
+/// For this long, an entry that has lost its rows stays to show that its submission was applied.
+const SUBMISSIONS_KEPT_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// What the kept versions still need of the log.
+pub struct Needs {
+    /// The version that is served. What is dropped now can have counted under no later one.
+    pub version: Version,
+    /// The position that it has reached. Nothing later is dropped, or supersedes anything.
+    pub served: u64,
+    /// The files of every kept version contain the entries up to here.
+    pub contained: u64,
+    /// Whether a customer's row in this entry is needless even if it is their latest.
+    pub is_needless: Box<IsNeedless>,
+}
+
+pub type IsNeedless = dyn Fn(&CustomerKey, &Entry) -> bool + Send + Sync;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Kept,
+    /// It does no harm, and may wait until its pack is worth writing again.
+    Superseded,
+    Needless,
+}
+
+/// Joins the loose segments into packs, if there are at least so many.
+pub async fn pack(store: &Store, at_least: usize) -> Result<()> {
+    if store.list(LOOSE).await?.len() < at_least {
+        return Ok(());
+    }
+    let (mut walk, mut pack) = (Walk::after(store, shelf::packed_through(store).await?), Segment::default());
+    let end = shelf::numbers(store, LOOSE).await?.pop().unwrap_or(0);
+    while walk.position < end {
+        let first = walk.position + 1;
+        let Some((Object::Loose { .. }, segment)) = walk.advance().await? else { return Ok(()) };
+        if pack.index.first == 0 {
+            pack.index.first = first;
+        }
+        pack.extend(segment);
+        if pack.bytes() >= PACK_BYTES || walk.position >= end {
+            let last = pack.last();
+            save(store, mem::take(&mut pack)).await?;
+            store.put(&format!("{PACKED}/{last:020}"), Bytes::new()).await?;
+        }
+    }
+    tidy(store).await
+}
+
+/// Packs everything, and then drops what is no longer needed.
+pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
+    pack(store, 1).await?;
+    let (mut walk, mut customers) = (Walk::from_start(store), Customers::default());
+    while let Some((_, index)) = walk.next().await?.filter(|(_, index)| index.first <= needs.served) {
+        index.entries.iter().filter(|it| it.position <= needs.served).for_each(|it| customers.note(it));
+    }
+    let judge = Arc::new(Judge { needs, customers });
+
+    // Oldest first, so that a crash leaves no row without the one that superseded it.
+    let mut packs = shelf::packs(store).await?.into_iter().peekable();
+    while let Some(first) = packs.next() {
+        let (mut group, mut rows) = (vec![first], first.rows);
+        while let Some(next) = packs.next_if(|next| {
+            let last = group[group.len() - 1].last;
+            next.first <= last || (next.first == last + 1 && rows + next.rows < SMALL_PACK_ROWS)
+        }) {
+            rows += next.rows;
+            group.push(next);
+        }
+        let gone = "another embedder is compacting the log";
+        if let [only] = group[..] {
+            let (judge, index) = (judge.clone(), Object::Pack(only).index(store).await?.context(gone)?);
+            if !blocking(move || judge.is_worth_sweeping(&index.entries)).await {
+                continue;
+            }
+        }
+        let mut whole = Segment::default();
+        whole.index.first = first.first;
+        for pack in group {
+            whole.extend(Object::Pack(pack).load(store).await?.context(gone)?);
+        }
+        let (folder, judge) = (format!("{ARCHIVE}/{}", judge.needs.version), judge.clone());
+        let (kept, dropped) = blocking(move || judge.divide(&whole)).await?;
+        if !dropped.entries().is_empty() {
+            // Another sweep under this version may drop other rows of the same range.
+            store.save(&Pack::of(&dropped.index).name_in(&folder), encode(&dropped)).await?;
+        }
+        save(store, kept).await?;
+    }
+    tidy(store).await
+}
+
+/// Deletes the archived rows that only versions before this one can have used.
+pub async fn expire(store: &Store, oldest: Version) -> Result<(), StoreError> {
+    delete_where(store, ARCHIVE, |name| number_at(name, 2).is_some_and(|version| version < oldest.0)).await
+}
+
+async fn save(store: &Store, pack: Segment) -> Result<()> {
+    let name = Pack::of(&pack.index);
+    let (whole, index) = blocking(move || (encode(&pack), encode(&pack.index))).await;
+    store.put(&name.name_in(PACKS), whole).await?;
+    Ok(store.put(&name.name_in(INDEXES), index).await?)
+}
+
+/// Deletes what packs have replaced.
+async fn tidy(store: &Store) -> Result<()> {
+    let (marks, packs) = (shelf::numbers(store, PACKED).await?, shelf::packs(store).await?);
+    let through = |last: Option<&u64>| {
+        let last = last.copied().unwrap_or(0);
+        move |name: &str| number_at(name, 2).is_some_and(|number| number <= last)
+    };
+    delete_where(store, LOOSE, through(marks.last())).await?;
+    // A listing that overlaps this must still find one of the marks.
+    delete_where(store, PACKED, through(marks.iter().rev().nth(shelf::LOOKS))).await?;
+    let is_replaced = |name: &str| Pack::parse(name).is_some_and(|it| packs.iter().any(|by| by.replaces(it)));
+    delete_where(store, PACKS, is_replaced).await?;
+    Ok(delete_where(store, INDEXES, is_replaced).await?)
+}
+
+struct Judge {
+    needs: Needs,
+    /// As of [`Needs::served`].
+    customers: Customers,
+}
+
+impl Judge {
+    fn fates(&self, entry: &Entry) -> Vec<Fate> {
+        let fate = |key: CustomerKey| {
+            let is_superseded = self.customers.row(&key).is_some_and(|latest| latest > entry.position);
+            let is_erased = self.customers.is_erased_after(&key, entry.position);
+            let is_needless = match entry.erases {
+                // An erasure stands for good, unless the bank has added the customer again.
+                true => is_erased || (is_superseded && entry.position <= self.needs.contained),
+                false => is_erased || (self.needs.is_needless)(&key, entry),
+            };
+            match is_superseded && !entry.erases {
+                _ if entry.position > self.needs.served => Fate::Kept,
+                _ if is_needless => Fate::Needless,
+                true => Fate::Superseded,
+                false => Fate::Kept,
+            }
+        };
+        entry.keys().map(fate).collect()
+    }
+
+    fn is_worth_sweeping(&self, entries: &[Entry]) -> bool {
+        let fates: Vec<_> = entries.iter().flat_map(|entry| self.fates(entry)).collect();
+        let superseded = fates.iter().filter(|&&fate| fate == Fate::Superseded).count();
+        fates.contains(&Fate::Needless) || superseded * SUPERSEDED_PART > fates.len()
+    }
+
+    /// Into what is kept, and the rows that are dropped.
+    fn divide(&self, whole: &Segment) -> Result<(Segment, Segment)> {
+        let mut parts = [Segment::default(), Segment::default()];
+        parts.iter_mut().for_each(|it| (it.index.first, it.index.last) = (whole.index.first, whole.last()));
+        for (at, entry) in whole.entries().iter().enumerate() {
+            let fates = self.fates(entry);
+            let is_recent = entry.accepted_ms + SUBMISSIONS_KEPT_MS > clock::unix_ms();
+            for (part, is_kept) in parts.iter_mut().zip([true, false]) {
+                let chosen: Vec<_> = fates.iter().map(|&fate| (fate == Fate::Kept) == is_kept).collect();
+                let keys =
+                    entry.keys().zip(&chosen).filter(|(_, chosen)| **chosen).flat_map(|(key, _)| key.0);
+                let entry = Entry { keys: keys.collect(), ..entry.clone() };
+                let cells = match entry.keys().len() {
+                    0 if is_kept && is_recent => Bytes::new(),
+                    0 => continue,
+                    all if all == fates.len() || entry.erases => whole.cells[at].clone(),
+                    _ => compress(&whole.rows(at)?.filter(&chosen)),
+                };
+                part.push(entry, cells);
+            }
+        }
+        Ok(parts.into())
+    }
+}
+
+/// The row that stood for a customer at the position `until`, if that came after the position `since`.
+/// It looks in the archive too, and reads all that could hold the row, so it is for a few customers only.
+pub async fn row_as_of(store: &Store, customer: CustomerKey, since: u64, until: u64) -> Result<Option<Rows>> {
+    let place = |entries: &[Entry], after: u64| {
+        let is_between = |entry: &&Entry| !entry.erases && after < entry.position && entry.position <= until;
+        let mut entries = entries.iter().enumerate().rev().filter(|(_, entry)| is_between(entry));
+        entries
+            .find_map(|(at, entry)| Some((entry.position, at, entry.keys().position(|it| it == customer)?)))
+    };
+    let (mut walk, mut newest, mut row) = (Walk::after(store, 0), since, None);
+    let mut read = |segment: Segment, newest: &mut u64| {
+        if let Some((position, at, within)) = place(segment.entries(), *newest) {
+            (*newest, row) = (position, Some(segment.rows(at)?.slice(within, 1)));
+        }
+        anyhow::Ok(())
+    };
+    while let Some((object, index)) = walk.next().await?.filter(|(_, index)| index.first <= until) {
+        if place(&index.entries, newest).is_some() {
+            read(object.load(store).await?.context("the log is being compacted; try again")?, &mut newest)?;
+        }
+    }
+    for name in store.list(ARCHIVE).await? {
+        let pack = name.rsplit_once('/').and_then(|(folder, _)| Pack::parse(folder));
+        if pack.is_some_and(|pack| pack.last > newest && pack.first <= until)
+            && let Some(segment) = shelf::load(store, &name).await?
+        {
+            read(segment, &mut newest)?;
+        }
+    }
+    Ok(row)
+}

@@ -1,0 +1,60 @@
+//! A member's log of updates: the rows that have changed since its files were written, and the bank's erasures.
+//!
+//! The log lies in the member's own store, and each entry has a *position* that only rises. Members cannot
+//! reach the ledger, so their embedders agree on the order by writing numbered objects with put-if-absent.
+//! [`Log`] appends and follows, [`compact`] keeps the log small, and the functions here read it from outside.
+
+pub mod compact;
+mod log;
+mod segment;
+mod shelf;
+
+use std::{
+    collections::HashSet,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Result;
+use charter::CustomerKey;
+use cluster::store::Store;
+use data::ContainsUpdates;
+
+pub use self::{
+    log::{Appended, Customers, Log, Submission},
+    segment::{ENTRY_ROWS, Entry, Segment},
+};
+
+/// The customers whom the bank has erased, and has not added again.
+pub async fn erased(store: &Store) -> Result<HashSet<CustomerKey>> {
+    let (mut walk, mut erased) = (shelf::Walk::from_start(store), HashSet::new());
+    while let Some((_, index)) = walk.next().await? {
+        for entry in &index.entries {
+            match entry.erases {
+                true => erased.extend(entry.keys()),
+                false if erased.is_empty() => {}
+                false => entry.keys().for_each(|key| _ = erased.remove(&key)),
+            }
+        }
+    }
+    Ok(erased)
+}
+
+/// The last position that a member's files contain. It is never beyond the head.
+pub async fn position(store: &Store, contains: ContainsUpdates) -> Result<u64> {
+    let is_later = |entry: &&Entry| match contains {
+        ContainsUpdates::Through(position) => entry.position > position,
+        ContainsUpdates::Before(time) => {
+            SystemTime::UNIX_EPOCH + Duration::from_millis(entry.accepted_ms + 1) > time
+        }
+    };
+    let mut walk = shelf::Walk::from_start(store);
+    while let Some((_, index)) = walk.next().await? {
+        if let Some(later) = index.entries.iter().find(is_later) {
+            return Ok(later.position - 1);
+        }
+    }
+    Ok(walk.position)
+}
+
+#[cfg(test)]
+mod tests;

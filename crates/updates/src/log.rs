@@ -1,0 +1,336 @@
+//! An embedder's hold on the log: appending to it, following what other embedders append, and reading it back.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    sync::Arc,
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use charter::{CustomerKey, Digest};
+use cluster::{blocking, clock, store::Store};
+use data::Rows;
+use tokio::sync::{Mutex, OwnedRwLockReadGuard, RwLock, watch};
+
+use crate::{
+    segment::{self, ENTRY_ROWS, Entry, Index, Segment},
+    shelf::{self, LOOKS, Object, Walk},
+};
+
+/// How many of the newest submissions are recognised when they come again.
+const REMEMBERED_SUBMISSIONS: usize = 1 << 20;
+/// The newest segments stay in memory, since the coordinator is about to ask for them.
+const CACHED_SEGMENTS: usize = 256;
+const CACHED_BYTES: usize = 128 << 20;
+/// How far one append may skip ahead. It is the bank that says how far, and it must not use up every position.
+const LONGEST_SKIP: u64 = 1 << 32;
+/// Entries that arrive within a second of each other share one note of when, so this covers over an hour.
+const ARRIVALS: usize = 4096;
+
+/// Rows or erasures that are ready to be appended.
+pub struct Submission {
+    id: Digest,
+    body: Digest,
+    entries: Vec<(Entry, Bytes)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Appended {
+    /// It is durable, and ends at this position. It may have been there already.
+    At(u64),
+    /// Another submission has its ID.
+    IdTaken,
+}
+
+pub struct Log {
+    store: Store,
+    /// Held by whoever moves the head.
+    submissions: Mutex<Submissions>,
+    customers: Arc<RwLock<Customers>>,
+    objects: Mutex<Objects>,
+    tip: watch::Sender<Tip>,
+}
+
+/// Where each customer's latest row and latest erasure are.
+#[derive(Default)]
+pub struct Customers {
+    /// By half of the key, to save memory. Whoever reads the row compares the whole.
+    rows: HashMap<[u8; 16], u64>,
+    pub erasures: HashMap<CustomerKey, u64>,
+}
+
+#[derive(Default)]
+struct Submissions {
+    /// By ID: the digest of the body, and the position.
+    known: HashMap<Digest, (Digest, u64)>,
+    order: VecDeque<Digest>,
+    accepted_ms: u64,
+}
+
+#[derive(Default)]
+struct Objects {
+    /// By last position.
+    places: BTreeMap<u64, Object>,
+    cached: VecDeque<(Object, Arc<Segment>)>,
+}
+
+/// All that a ping needs, so that it waits for no lock that is held for long.
+#[derive(Default)]
+struct Tip {
+    head: u64,
+    /// Positions, each with the time at which the entries since the one before began to wait.
+    arrivals: VecDeque<(u64, i64)>,
+}
+
+impl Submission {
+    /// Each of the pieces may have [`ENTRY_ROWS`] rows. This compresses them, so it blocks.
+    pub fn of_rows(id: Digest, body: Digest, pieces: &[Rows]) -> Self {
+        let entry = |rows: &Rows| {
+            (Entry::of(rows.customers().map(|customer| customer.key()), false), segment::compress(rows))
+        };
+        Self { id, body, entries: pieces.iter().map(entry).collect() }
+    }
+
+    pub fn of_erasures(id: Digest, body: Digest, customers: &[CustomerKey]) -> Self {
+        let entry = |keys: &[CustomerKey]| (Entry::of(keys.iter().copied(), true), Bytes::new());
+        Self { id, body, entries: customers.chunks(ENTRY_ROWS).map(entry).collect() }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.entries.iter().map(|(entry, _)| entry.keys().len()).sum()
+    }
+}
+
+impl Customers {
+    /// The position of this customer's latest row.
+    pub fn row(&self, customer: &CustomerKey) -> Option<u64> {
+        self.rows.get(&half(customer)).copied()
+    }
+
+    /// Whether the customer was erased after this position.
+    pub fn is_erased_after(&self, customer: &CustomerKey, position: u64) -> bool {
+        self.erasures.get(customer).is_some_and(|&erased| erased > position)
+    }
+
+    pub(crate) fn note(&mut self, entry: &Entry) {
+        match entry.erases {
+            true => self.erasures.extend(entry.keys().map(|key| (key, entry.position))),
+            false => self.rows.extend(entry.keys().map(|key| (half(&key), entry.position))),
+        }
+    }
+}
+
+fn half(key: &CustomerKey) -> [u8; 16] {
+    key.0.as_chunks().0[0]
+}
+
+/// Milliseconds by a clock that is never set.
+fn steady_ms() -> i64 {
+    clock::now().0.as_millis() as i64
+}
+
+impl Log {
+    /// Reads every index. Only here does the wall clock say how long entries have waited.
+    pub async fn open(store: Store) -> Result<Self> {
+        let (submissions, customers, objects, tip) = Default::default();
+        let log = Self { store, submissions, customers, objects, tip };
+        let offset = steady_ms() - clock::unix_ms() as i64;
+        let arrived = |entry: &Entry| (entry.accepted_ms as i64 + offset).min(steady_ms());
+        log.walk(&mut *log.submissions.lock().await, arrived).await?;
+        Ok(log)
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    pub fn head(&self) -> u64 {
+        self.tip.borrow().head
+    }
+
+    pub async fn wait_beyond(&self, position: u64) {
+        self.tip.subscribe().wait_for(|tip| tip.head > position).await.ok();
+    }
+
+    /// For how many milliseconds the first entry after this position has waited.
+    pub fn waited_ms(&self, position: u64) -> u64 {
+        let arrivals = &self.tip.borrow().arrivals;
+        let first = arrivals.get(arrivals.partition_point(|&(last, _)| last <= position));
+        first.map_or(0, |&(_, arrived)| (steady_ms() - arrived).max(0) as u64)
+    }
+
+    /// It covers at least the head as it was before this call. Appending waits while it is held.
+    pub async fn customers(&self) -> OwnedRwLockReadGuard<Customers> {
+        self.customers.clone().read_owned().await
+    }
+
+    /// Reads what other embedders have appended.
+    pub async fn catch_up(&self) -> Result<()> {
+        self.walk(&mut *self.submissions.lock().await, |_| steady_ms()).await
+    }
+
+    /// The same for one call to the store if there is nothing new, but it misses news that was packed at once.
+    pub async fn poll(&self) -> Result<()> {
+        match self.store.get(&Object::Loose { first: self.head() + 1 }.name()).await? {
+            Some(_) => self.catch_up().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Forgets the customers whose rows compaction has dropped.
+    pub async fn forget_dropped(&self) -> Result<()> {
+        let afresh = Self::open(self.store.clone()).await?;
+        let _turn = self.submissions.lock().await;
+        afresh.catch_up().await?;
+        let forgotten = std::mem::replace(
+            &mut *self.customers.write().await,
+            std::mem::take(&mut *afresh.customers.write().await),
+        );
+        blocking(|| drop(forgotten)).await;
+        Ok(())
+    }
+
+    /// Makes these durable as one object, each at most once. New entries come after `served`, the highest position
+    /// that the bank has seen. That is beyond the head only if the store was put back to an older copy.
+    pub async fn append(&self, group: &[Submission], served: u64) -> Result<Vec<Appended>> {
+        let mut known = self.submissions.lock().await;
+        loop {
+            let (head, accepted_ms) = (self.head(), clock::unix_ms().max(known.accepted_ms));
+            let (mut segment, mut fresh) = (Segment::default(), HashMap::new());
+            let mut position = served.clamp(head, head + LONGEST_SKIP);
+            let mut place = |Submission { id, body, entries }: &Submission| {
+                let append = || {
+                    for (at, (entry, cells)) in entries.iter().enumerate() {
+                        position += 1;
+                        let submission = (at + 1 == entries.len()).then_some((*id, *body));
+                        segment.push(
+                            Entry { position, accepted_ms, submission, ..entry.clone() },
+                            cells.clone(),
+                        );
+                    }
+                    (*body, position)
+                };
+                let (first, end) =
+                    *known.known.get(id).unwrap_or_else(|| fresh.entry(*id).or_insert_with(append));
+                if first == *body { Appended::At(end) } else { Appended::IdTaken }
+            };
+            let appended = group.iter().map(&mut place).collect();
+            if position == head {
+                return Ok(appended);
+            }
+            (segment.index.first, segment.index.last) = (head + 1, position);
+            let object = Object::Loose { first: head + 1 };
+            let (bytes, segment) = blocking(|| (segment::encode(&segment), Arc::new(segment))).await;
+            if self.store.put_if_absent(&object.name(), bytes).await?
+                && shelf::packed_through(&self.store).await? <= head
+            {
+                self.objects.lock().await.cache(object, segment.clone());
+                self.absorb(&mut known, object, segment.index.clone(), |_| steady_ms()).await;
+                return Ok(appended);
+            }
+            // If these are in the log after all, the next round finds them there.
+            self.walk(&mut known, |_| steady_ms()).await?;
+        }
+    }
+
+    /// The first segment that reaches this position, if any does.
+    pub async fn segment(&self, position: u64) -> Result<Option<Arc<Segment>>> {
+        let mut looks = 0;
+        loop {
+            let objects = self.objects.lock().await;
+            let Some((&last, &object)) = objects.places.range(position..).next() else { return Ok(None) };
+            if let Some((_, segment)) = objects.cached.iter().find(|(cached, _)| *cached == object) {
+                return Ok(Some(segment.clone()));
+            }
+            drop(objects);
+            let loaded = object.load(&self.store).await?;
+            let is_current = match object {
+                Object::Loose { first } => shelf::packed_through(&self.store).await? < first,
+                Object::Pack(_) => true,
+            };
+            if let Some(segment) = loaded.filter(|_| is_current).map(Arc::new) {
+                self.objects.lock().await.cache(object, segment.clone());
+                return Ok(Some(segment));
+            }
+            let (packs, mut objects) = (shelf::packs(&self.store).await?, self.objects.lock().await);
+            for pack in packs {
+                objects.places.extract_if(pack.first..=pack.last, |_, _| true).for_each(drop);
+                objects.places.insert(pack.last, Object::Pack(pack));
+            }
+            looks = if objects.places.get(&last) == Some(&object) { looks + 1 } else { 0 };
+            if looks == LOOKS {
+                tracing::error!(object = object.name(), "the store has lost updates; submit them again");
+                objects.places.remove(&last);
+            }
+        }
+    }
+
+    async fn walk(&self, known: &mut Submissions, arrived: impl Fn(&Entry) -> i64) -> Result<()> {
+        let mut walk = Walk::after(&self.store, self.head());
+        while let Some((object, index)) = walk.next().await? {
+            self.absorb(known, object, index, &arrived).await;
+        }
+        self.tip.send_if_modified(|tip| std::mem::replace(&mut tip.head, walk.position) != walk.position);
+        Ok(())
+    }
+
+    /// The head moves last, so this is simply done again if it is cut short.
+    async fn absorb(
+        &self,
+        known: &mut Submissions,
+        object: Object,
+        index: Index,
+        arrived: impl Fn(&Entry) -> i64,
+    ) {
+        let mut customers = self.customers.clone().write_owned().await;
+        // A large map takes a while to grow.
+        let index = blocking(move || {
+            index.entries.iter().for_each(|entry| customers.note(entry));
+            index
+        })
+        .await;
+        self.objects.lock().await.places.insert(index.last, object);
+        index.entries.iter().for_each(|entry| known.note(entry));
+        self.tip.send_modify(|tip| {
+            index.entries.iter().for_each(|entry| tip.note(entry.position, arrived(entry)));
+            tip.head = index.last;
+        });
+    }
+}
+
+impl Submissions {
+    fn note(&mut self, entry: &Entry) {
+        self.accepted_ms = self.accepted_ms.max(entry.accepted_ms);
+        let Some((id, body)) = entry.submission else { return };
+        self.known.insert(id, (body, entry.position));
+        self.order.push_back(id);
+        if self.order.len() > REMEMBERED_SUBMISSIONS {
+            self.order.pop_front().and_then(|oldest| self.known.remove(&oldest));
+        }
+    }
+}
+
+impl Objects {
+    fn cache(&mut self, object: Object, segment: Arc<Segment>) {
+        self.cached.push_front((object, segment));
+        let mut bytes = 0;
+        let fits = |(_, segment): &&(_, Arc<Segment>)| {
+            bytes += segment.bytes();
+            bytes <= CACHED_BYTES
+        };
+        let fitting = self.cached.iter().take(CACHED_SEGMENTS).take_while(fits).count();
+        self.cached.truncate(fitting.max(1));
+    }
+}
+
+impl Tip {
+    fn note(&mut self, position: u64, arrived: i64) {
+        match self.arrivals.back_mut() {
+            Some((last, since)) if arrived - *since < 1000 => *last = position,
+            _ => self.arrivals.push_back((position, arrived)),
+        }
+        if self.arrivals.len() > ARRIVALS {
+            self.arrivals.pop_front();
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! What one object of the log holds. It is MessagePack, in a Zstandard frame that has a checksum.
+
+use std::io::Write;
+
+use anyhow::Result;
+use bytes::Bytes;
+use charter::{CustomerKey, Digest};
+use data::Rows;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// A larger submission takes several entries. They become durable together, but may be served in turn.
+pub const ENTRY_ROWS: usize = 8192;
+/// Cells are compressed once, as they arrive. The frame around them is there for its checksum.
+const CELLS_LEVEL: i32 = 1;
+const FRAME_LEVEL: i32 = -5;
+
+/// All about one position in the log but its cells.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Entry {
+    pub position: u64,
+    /// By the wall clock of the embedder that accepted it. It never falls from one entry to the next.
+    pub accepted_ms: u64,
+    /// Whether these customers are erased. Otherwise the entry has a row for each.
+    pub erases: bool,
+    /// The last entry of a submission has the digests of its ID and of its body.
+    pub(crate) submission: Option<(Digest, Digest)>,
+    pub(crate) keys: Bytes,
+}
+
+/// The entries from one position to another. Positions in between that have no entry hold nothing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Index {
+    pub first: u64,
+    pub last: u64,
+    pub entries: Vec<Entry>,
+}
+
+/// One group commit, or a pack of many.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Segment {
+    pub(crate) index: Index,
+    /// For each entry, its compressed [`Rows`], or nothing if it has none.
+    pub(crate) cells: Vec<Bytes>,
+}
+
+impl Entry {
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = CustomerKey> + Clone {
+        self.keys.as_chunks().0.iter().map(|&key| CustomerKey(key))
+    }
+
+    pub(crate) fn of(keys: impl Iterator<Item = CustomerKey>, erases: bool) -> Self {
+        Self { keys: keys.flat_map(|key| key.0).collect(), erases, ..Self::default() }
+    }
+}
+
+impl Segment {
+    pub fn last(&self) -> u64 {
+        self.index.last
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.index.entries
+    }
+
+    /// The rows of the entry at this place in [`Self::entries`], in the order of its keys.
+    pub fn rows(&self, at: usize) -> Result<Rows> {
+        Ok(Rows::from_bytes(&zstd::decode_all(&self.cells[at][..])?)?)
+    }
+
+    pub(crate) fn push(&mut self, entry: Entry, cells: Bytes) {
+        self.index.entries.push(entry);
+        self.cells.push(cells);
+    }
+
+    /// Adds what a later segment has beyond this one's end.
+    pub(crate) fn extend(&mut self, later: Self) {
+        let (end, Index { last, entries, .. }) = (self.last(), later.index);
+        let beyond = entries.into_iter().zip(later.cells).filter(|(entry, _)| entry.position > end);
+        beyond.for_each(|(entry, cells)| self.push(entry, cells));
+        self.index.last = last;
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.cells.iter().zip(self.entries()).map(|(cells, entry)| cells.len() + entry.keys.len()).sum()
+    }
+}
+
+pub fn compress(rows: &Rows) -> Bytes {
+    zstd::bulk::compress(&rows.to_bytes(), CELLS_LEVEL).expect("memory takes any write").into()
+}
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    let encode = || -> Result<_> {
+        let mut frame = zstd::Encoder::new(Vec::new(), FRAME_LEVEL)?;
+        frame.include_checksum(true)?;
+        frame.write_all(&rmp_serde::to_vec(value)?)?;
+        Ok(frame.finish()?)
+    };
+    encode().expect("memory takes any write").into()
+}
+
+pub fn decode<T: DeserializeOwned>(object: &[u8]) -> Result<T> {
+    Ok(rmp_serde::from_slice(&zstd::decode_all(object)?)?)
+}

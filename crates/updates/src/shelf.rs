@@ -1,0 +1,172 @@
+//! Where the log lies in a member's store, and how to read it in order.
+//!
+//! ```text
+//! updates/log/FIRST                 a loose segment, written with put-if-absent
+//! updates/packs/FIRST-LAST-ROWS     many segments as one, less the rows that compaction has dropped
+//! updates/indexes/FIRST-LAST-ROWS   a copy of that pack's index, which saves reading its cells
+//! updates/packed/LAST               says that packs reach this far, before any loose segment is deleted
+//! updates/archive/VERSION/...       dropped rows, for as long as decisions under that version can be explained
+//! ```
+//!
+//! Deleting a loose segment frees its name, so a writer that was paused could take the name again. Hence a
+//! loose segment counts only if, *after* it was read or written, the packs are found not to reach it.
+
+use std::{cmp::Reverse, collections::VecDeque};
+
+use anyhow::{Context, Result};
+use cluster::{blocking, folders::number_at, store::Store};
+use serde::de::DeserializeOwned;
+
+use crate::segment::{Index, Segment, decode};
+
+pub const LOOSE: &str = "updates/log";
+pub const PACKS: &str = "updates/packs";
+pub const INDEXES: &str = "updates/indexes";
+pub const PACKED: &str = "updates/packed";
+pub const ARCHIVE: &str = "updates/archive";
+/// A listing can miss an object that is being replaced, so one counts as lost only after so many looks.
+pub const LOOKS: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pack {
+    pub first: u64,
+    pub last: u64,
+    /// How many keys its entries hold.
+    pub rows: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Object {
+    Loose { first: u64 },
+    Pack(Pack),
+}
+
+impl Pack {
+    pub fn of(index: &Index) -> Self {
+        let rows = index.entries.iter().map(|entry| entry.keys().len() as u64).sum();
+        Self { first: index.first, last: index.last, rows }
+    }
+
+    pub fn name_in(self, folder: &str) -> String {
+        format!("{folder}/{:020}-{:020}-{}", self.first, self.last, self.rows)
+    }
+
+    pub fn parse(name: &str) -> Option<Self> {
+        let mut numbers = name.rsplit('/').next()?.split('-').map(|number| number.parse().ok());
+        Some(Self { first: numbers.next()??, last: numbers.next()??, rows: numbers.next()?? })
+    }
+
+    /// No two packs replace each other, so two nodes that compact at once never delete both.
+    pub fn replaces(self, other: Self) -> bool {
+        let is_wider = (self.first, self.last) != (other.first, other.last);
+        self.first <= other.first && other.last <= self.last && (is_wider || self.rows < other.rows)
+    }
+}
+
+impl Object {
+    pub fn name(self) -> String {
+        match self {
+            Self::Loose { first } => format!("{LOOSE}/{first:020}"),
+            Self::Pack(pack) => pack.name_in(PACKS),
+        }
+    }
+
+    pub async fn load(self, store: &Store) -> Result<Option<Segment>> {
+        load(store, &self.name()).await
+    }
+
+    pub async fn index(self, store: &Store) -> Result<Option<Index>> {
+        if let Self::Pack(pack) = self
+            && let Ok(Some(index)) = load(store, &pack.name_in(INDEXES)).await
+        {
+            return Ok(Some(index));
+        }
+        Ok(self.load(store).await?.map(|segment| segment.index))
+    }
+}
+
+pub async fn load<T: DeserializeOwned + Send + 'static>(store: &Store, name: &str) -> Result<Option<T>> {
+    let Some(object) = store.get(name).await? else { return Ok(None) };
+    let advice = || format!("{name} is damaged; restore it, or delete it and submit its rows again");
+    blocking(move || decode(&object)).await.with_context(advice).map(Some)
+}
+
+/// The numbers that name the objects in a folder, in rising order.
+pub async fn numbers(store: &Store, folder: &str) -> Result<Vec<u64>> {
+    Ok(store.list(folder).await?.iter().filter_map(|name| number_at(name, 2)).collect())
+}
+
+pub async fn packed_through(store: &Store) -> Result<u64> {
+    Ok(numbers(store, PACKED).await?.pop().unwrap_or(0))
+}
+
+/// Those that no other replaces, in rising order. Neighbours may overlap.
+pub async fn packs(store: &Store) -> Result<Vec<Pack>> {
+    let mut packs: Vec<_> = store.list(PACKS).await?.iter().filter_map(|name| Pack::parse(name)).collect();
+    packs.sort_unstable_by_key(|pack| (pack.first, Reverse(pack.last), pack.rows));
+    packs.dedup_by(|later, earlier| earlier.replaces(*later));
+    Ok(packs)
+}
+
+/// Reads the log's indexes in order, while other nodes append to it and compact it.
+pub struct Walk<'a> {
+    store: &'a Store,
+    /// All up to here has been read.
+    pub position: u64,
+    packs: VecDeque<Pack>,
+}
+
+impl<'a> Walk<'a> {
+    pub fn from_start(store: &'a Store) -> Self {
+        Self::after(store, 0)
+    }
+
+    pub fn after(store: &'a Store, position: u64) -> Self {
+        Self { store, position, packs: VecDeque::new() }
+    }
+
+    /// The next object, with those of its entries that have not been seen. `None` at the head.
+    pub async fn next(&mut self) -> Result<Option<(Object, Index)>> {
+        Ok(self.advance().await?.map(|(object, segment)| (object, segment.index)))
+    }
+
+    /// The same, with the cells if the object is a loose segment.
+    pub async fn advance(&mut self) -> Result<Option<(Object, Segment)>> {
+        let (store, mut looks) = (self.store, 0);
+        loop {
+            let wanted = self.position + 1;
+            let pack = self.packs.pop_front().filter(|pack| pack.first <= wanted);
+            let object = pack.map_or(Object::Loose { first: wanted }, Object::Pack);
+            let found = match pack {
+                Some(_) => object.index(store).await?.map(|index| Segment { index, cells: Vec::new() }),
+                None => object.load(store).await?,
+            };
+            let packed = if pack.is_some() && found.is_some() { 0 } else { packed_through(store).await? };
+            if let Some(mut segment) = found.filter(|_| packed < wanted) {
+                segment.index.entries.retain(|entry| entry.position >= wanted);
+                self.position = segment.last();
+                return Ok(Some((object, segment)));
+            }
+            let next = if packed >= wanted {
+                self.packs = packs(store).await?.into_iter().filter(|pack| pack.last >= wanted).collect();
+                self.packs.front().map_or(packed + 1, |pack| pack.first)
+            } else {
+                self.packs.clear();
+                match numbers(store, LOOSE).await?.into_iter().find(|&first| first >= wanted) {
+                    Some(first) => first,
+                    None if packed_through(store).await? < wanted => return Ok(None),
+                    None => wanted,
+                }
+            };
+            looks += usize::from(next > wanted);
+            if looks == LOOKS {
+                tracing::error!(
+                    from = wanted,
+                    to = next - 1,
+                    "the store has lost updates; submit them again"
+                );
+                (self.position, looks) = (next - 1, 0);
+            }
+        }
+    }
+}
