@@ -27,8 +27,10 @@ charter: tribunal-charter
 # The names of Secrets. No key passes through Helm, and each pod gets only what its role needs.
 # Each role's certificate is named below, under that role.
 secrets:
-  # secret.toml, for the trainers and the coordinators.
+  # secret.toml, for the trainers, the embedders and the coordinators.
   member: tribunal-secret
+  # tokens.toml, tls.crt and tls.key. With it, each embedder takes your own updates on port 7006: see docs/updates.md.
+  updates: ""
   # tokens.toml, for the gateways and the operator.
   tokens: tribunal-tokens
   # tls.crt and tls.key, which the gateways show their clients, and ca.crt, which vouches for them.

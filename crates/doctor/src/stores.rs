@@ -61,6 +61,9 @@ pub async fn works(member: &str, config: &StoreConfig, need: Need) -> Finding {
         let (sound, down) = (all(true).count(), all(false).count());
         let failures: Vec<_> = probed.iter().flatten().filter_map(|probe| probe.as_ref().err()).collect();
         let Some(first) = failures.first() else {
+            if let Err(error) = timeout(PATIENCE, race(&servers)).await? {
+                return Ok(subject.failed(error, "use a store that honours `If-None-Match: *`, or updates can be lost"));
+            }
             return Ok(subject.ok(format!("{} can be written and read", config.url)));
         };
         let detail =
@@ -89,6 +92,22 @@ async fn probe(store: &Store) -> anyhow::Result<()> {
         Ok(())
     };
     timeout(PATIENCE, probe).await.with_context(|| format!("a server did not answer in {PATIENCE:?}"))?
+}
+
+/// Nodes agree on the order of updates by put-if-absent. So of several writers at once, through any
+/// servers, only one may take a name, and nobody after them.
+async fn race(servers: &[Store]) -> anyhow::Result<()> {
+    for _ in 0..PROBE_ROUNDS {
+        let (name, store) = (format!("{PROBES}/{}", Digest::of(&local::random::<16>()?)), &servers[0]);
+        let writers = (0..PROBE_OBJECTS as u8).zip(servers.iter().cycle());
+        let taken = join_all(writers.map(|(writer, server)| server.put_if_absent(&name, vec![writer].into()))).await;
+        let taken_late = store.put_if_absent(&name, "late".into()).await;
+        store.delete(&name).await?;
+        // S3 may answer a write that overlaps another with an error.
+        let winners = taken.into_iter().flatten().chain([taken_late?]).filter(|&won| won).count();
+        ensure!(winners <= 1, "it does not honour put-if-absent: {winners} writers each took the same name");
+    }
+    Ok(())
 }
 
 /// Opening such a store would make the folder, and perhaps as the wrong user.

@@ -179,7 +179,12 @@ impl<'a> Founding<'a> {
         let mut intakes = BTreeMap::new();
         for Member { name, .. } in &self.charter.members {
             let (token, tokens) = (hex::encode(random::<24>()?), self.update_tokens(name));
-            let token = Token { name: OPERATOR_TOKEN.into(), token, permissions: vec![Permission::Update], quota_factor: None };
+            let token = Token {
+                name: OPERATOR_TOKEN.into(),
+                token,
+                permissions: vec![Permission::Update],
+                quota_factor: None,
+            };
             if !tokens.exists() {
                 write_toml(&tokens, &Tokens { tokens: vec![token] })?;
             }
@@ -211,9 +216,13 @@ impl<'a> Founding<'a> {
                 (RoleConfig::Coordinator(CoordinatorConfig { data, secret, store, ledger }), learning)
             }
             Role::Embedder => {
-                let (tokens, tls) = (self.update_tokens(&post.member), self.tls().then(|| self.https(post)).transpose()?);
+                let (tokens, tls) =
+                    (self.update_tokens(&post.member), self.tls().then(|| self.https(post)).transpose()?);
                 let intake = post.intake.map(|listen| IntakeConfig { listen, data, tokens, tls });
-                (RoleConfig::Embedder(EmbedderConfig { secret, store, enlist, intake }), (cores / 8).clamp(1, 2))
+                (
+                    RoleConfig::Embedder(EmbedderConfig { secret, store, enlist, intake }),
+                    (cores / 8).clamp(1, 2),
+                )
             }
             Role::Gateway => {
                 let (tokens, limits) = (self.dir.join("tokens.toml"), self.settings.limits);

@@ -92,7 +92,7 @@ fn posts(machines: &[Machine], mut socket: impl FnMut() -> SocketAddr) -> Vec<Po
                 host: host.clone(),
                 listen: socket(),
                 metrics: socket(),
- intake: None,
+                intake: None,
             });
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{File, Permissions},
-    io::Write,
+    io::{Read, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf, absolute},
 };
@@ -63,6 +63,16 @@ pub fn print(
 ) -> anyhow::Result<()> {
     let text = if json { serde_json::to_string(report)? } else { in_words.to_string() };
     Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
+}
+
+/// A whole file, or standard input if its name is `-`.
+pub fn read_input(file: &Path) -> anyhow::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let read = match file.as_os_str() == "-" {
+        true => std::io::stdin().read_to_end(&mut bytes),
+        false => File::open(file).and_then(|mut file| file.read_to_end(&mut bytes)),
+    };
+    read.map(|_| bytes).with_context(|| format!("cannot read {}", file.display()))
 }
 
 /// Has `write` fill a draft, which replaces `out` only once it is complete. The umask narrows `readers`.

@@ -4,7 +4,7 @@
 use std::{
     fmt::Write as _,
     fs,
-    io::Write,
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
@@ -12,10 +12,10 @@ use anyhow::{Context, ensure};
 use charter::{Charter, CustomerId, Epsilon};
 use clap::{Args, Subcommand};
 use cluster::files::Readers;
-use data::{Description, reasons::Reason};
+use data::{Description, Source, reasons::Reason};
 use grade::{Findings, Grader, Notice, Settings};
 
-use crate::common::{print, write_whole};
+use crate::common::{print, read_input, write_whole};
 
 /// Without `--json`, only so many of the most exposed columns are listed.
 const LISTED_COLUMNS: usize = 20;
@@ -32,7 +32,7 @@ pub enum Command {
 
 #[derive(Args)]
 pub struct Table {
-    /// The member's raw table: Parquet, CSV, a folder of partitions, or a TOML file that describes it
+    /// The member's raw table: Parquet, CSV, a folder of partitions, a TOML file that describes it, or - for standard input
     #[arg(long, value_name = "FILE")]
     table: PathBuf,
 }
@@ -71,7 +71,7 @@ pub struct Apply {
     /// What `grade fit` wrote
     #[arg(long)]
     grader: PathBuf,
-    /// The Parquet file to write, with `customer_id` and `grade`
+    /// The Parquet file to write, with `customer_id` and `grade`. Give - for standard output, as in a pipe to `update`
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 }
@@ -100,6 +100,15 @@ impl Command {
     }
 }
 
+impl Table {
+    fn open(&self) -> anyhow::Result<Source> {
+        if self.table.as_os_str() != "-" {
+            return Ok(cluster::tables::at(&self.table)?);
+        }
+        Ok(Description::default().open_rows(Path::new("standard input"), read_input(&self.table)?.into())?)
+    }
+}
+
 impl Fit {
     async fn run(self) -> anyhow::Result<()> {
         keep_inputs(
@@ -115,7 +124,7 @@ impl Fit {
             charter: charter.as_ref(),
         };
         let (grader, findings) = grade::fit(
-            cluster::tables::at(&self.raw.table)?,
+            self.raw.open()?,
             &cluster::tables::at(&self.labels)?,
             &settings,
         )?;
@@ -152,7 +161,13 @@ impl Fit {
 impl Apply {
     async fn run(self) -> anyhow::Result<()> {
         keep_inputs(&self.out, [&self.raw.table, &self.grader])?;
-        let (grader, table) = (read_grader(&self.grader)?, cluster::tables::at(&self.raw.table)?);
+        let (grader, table) = (read_grader(&self.grader)?, self.raw.open()?);
+        if self.out.as_os_str() == "-" {
+            // Nothing is written unless every row is sound.
+            let mut graded = Vec::new();
+            grader.apply(&table, &mut graded)?;
+            return Ok(io::stdout().write_all(&graded)?);
+        }
         let rows = write_whole(&self.out, Readers::Anyone, async |file| grader.apply(&table, file)).await?;
         eprintln!("wrote the grades of {rows} customers to {}", self.out.display());
         Ok(())
@@ -162,7 +177,7 @@ impl Apply {
 impl Reasons {
     fn run(self) -> anyhow::Result<()> {
         let notices =
-            read_grader(&self.grader)?.notices(&cluster::tables::at(&self.raw.table)?, &self.customers)?;
+            read_grader(&self.grader)?.notices(&self.raw.open()?, &self.customers)?;
         let mut text = String::new();
         for Notice { customer_id, grade, reasons, .. } in &notices {
             let grade = grade.map_or("no record, and so no grade".into(), |grade| format!("grade {grade}"));

@@ -1,8 +1,7 @@
 //! Handing in what has changed between versions. A member runs these against its own embedders.
 
 use std::{
-    fs,
-    io::{self, Read, Write},
+    io::{self, Write},
     path::PathBuf,
     pin::pin,
     time::Duration,
@@ -14,7 +13,7 @@ use clap::{Args, Subcommand};
 use client::{Accepted, Intake};
 use serde_json::json;
 
-use crate::common::print;
+use crate::common::{print, read_input};
 
 /// An update that is not served by then draws a word of explanation.
 const USUAL_WAIT: Duration = Duration::from_secs(10);
@@ -73,12 +72,7 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Update(Update { submitting, member, file }) => {
-                let (intake, mut rows) = (local::intake_in(&submitting.dir, &member)?, Vec::new());
-                let read = match file.as_os_str() == "-" {
-                    true => io::stdin().read_to_end(&mut rows),
-                    false => fs::File::open(&file).and_then(|mut file| file.read_to_end(&mut rows)),
-                };
-                read.with_context(|| format!("cannot read {}", file.display()))?;
+let (intake, rows) = (local::intake_in(&submitting.dir, &member)?, read_input(&file)?);
                 ensure!(
                     rows.len() <= client::MAX_UPDATE_BYTES,
                     "{} is too large for an update; split it, or refresh",

@@ -48,6 +48,11 @@ impl Entry {
         self.keys.as_chunks().0.iter().map(|&key| CustomerKey(key))
     }
 
+    /// An erasure has none, and compaction may have dropped them all.
+    pub fn has_rows(&self) -> bool {
+        !self.erases && !self.keys.is_empty()
+    }
+
     pub(crate) fn of(keys: impl Iterator<Item = CustomerKey>, erases: bool) -> Self {
         Self { keys: keys.flat_map(|key| key.0).collect(), erases, ..Self::default() }
     }

@@ -1,1 +1,169 @@
+use std::{collections::BTreeMap, fmt::Write, fs, path::Path};
 
+use charter::{CustomerId, Digest, Version};
+use cluster::store::StoreConfig;
+use data::{Description, Preprocessing, Record, RowBinner, Source};
+use tempfile::TempDir;
+
+use super::*;
+use crate::compact::Needs;
+
+struct Member {
+    store: Store,
+    binner: RowBinner,
+    folder: TempDir,
+}
+
+impl Member {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("table.csv"), "customer_id,debt\n1,1\n2,2\n").unwrap();
+        let fitted = Preprocessing::fit(&Source::at(&folder.path().join("table.csv")).unwrap(), false);
+        let store = Store::open(&StoreConfig::folder(&folder.path().join("store"))).unwrap();
+        Self { store, binner: RowBinner::new(fitted.unwrap()), folder }
+    }
+
+    async fn embedder(&self) -> Log {
+        Log::open(self.store.clone()).await.unwrap()
+    }
+
+    fn rows(&self, id: &str, rows: &[(u64, u64)]) -> Submission {
+        let mut csv = String::from("customer_id,debt\n");
+        rows.iter().for_each(|(customer, debt)| writeln!(csv, "{customer},{debt}").unwrap());
+        let source = Description::default().open_rows(Path::new("rows"), csv.clone().into()).unwrap();
+        let pieces = source.whole_rows(false, &self.binner, ENTRY_ROWS).unwrap();
+        Submission::of_rows(Digest::of(id.as_bytes()), Digest::of(csv.as_bytes()), &pieces)
+    }
+
+    fn debt(&self, row: &data::Rows) -> u64 {
+        Record::of(row, &self.binner).values[0].parse().unwrap()
+    }
+
+    /// By position, the customer and the debt of each row.
+    async fn read(&self, log: &Log) -> BTreeMap<u64, Vec<(u64, u64)>> {
+        let (mut read, mut position) = (BTreeMap::new(), 0);
+        while let Some(segment) = log.segment(position + 1).await.unwrap() {
+            for (at, entry) in segment.entries().iter().enumerate().filter(|(_, it)| it.has_rows()) {
+                let rows = segment.rows(at).unwrap();
+                let row = |(at, id): (_, CustomerId)| (id.as_str().parse().unwrap(), self.debt(&rows.slice(at, 1)));
+                read.insert(entry.position, rows.customers().enumerate().map(row).collect());
+            }
+            position = segment.last();
+        }
+        read
+    }
+}
+
+fn key(customer: u64) -> CustomerKey {
+    CustomerId::from(customer).key()
+}
+
+fn erasure(id: &str, customer: u64) -> Submission {
+    Submission::of_erasures(Digest::of(id.as_bytes()), Digest::default(), &[key(customer)])
+}
+
+async fn append(log: &Log, submission: Submission) -> u64 {
+    let [Appended::At(position)] = log.append(&[submission], 0).await.unwrap()[..] else { panic!("refused") };
+    position
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn embedders_that_append_and_pack_at_once_keep_each_submission_once() {
+    let member = Member::new();
+    let (one, other) = (member.embedder().await, member.embedder().await);
+    // Every third submission goes to both.
+    let submit = async |log: &Log, skipped: u64| {
+        let mut positions = BTreeMap::new();
+        for number in (0..150).filter(|number| number % 3 != skipped) {
+            let position = append(log, member.rows(&number.to_string(), &[(7, number)])).await;
+            positions.insert(position, vec![(7, number)]);
+        }
+        positions
+    };
+    let pack = async || {
+        for _ in 0..40 {
+            compact::pack(&member.store, 3).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let (mut acknowledged, more, ..) = tokio::join!(submit(&one, 1), submit(&other, 2), pack(), pack());
+    acknowledged.extend(more);
+    assert_eq!(acknowledged.len(), 150);
+    for log in [one, other, member.embedder().await] {
+        log.catch_up().await.unwrap();
+        assert_eq!((log.head(), member.read(&log).await), (150, acknowledged.clone()));
+        assert_eq!(log.append(&[member.rows("0", &[(7, 1)])], 0).await.unwrap(), [Appended::IdTaken]);
+    }
+}
+
+#[tokio::test]
+async fn an_embedder_that_slept_through_a_packing_does_not_take_a_freed_name() {
+    let member = Member::new();
+    let (sleeper, busy) = (member.embedder().await, member.embedder().await);
+    append(&busy, member.rows("a", &[(1, 10)])).await;
+    compact::pack(&member.store, 1).await.unwrap();
+    assert_eq!(append(&sleeper, member.rows("b", &[(1, 20)])).await, 2);
+    let expected = BTreeMap::from([(1, vec![(1, 10)]), (2, vec![(1, 20)])]);
+    assert_eq!(member.read(&member.embedder().await).await, expected);
+}
+
+#[tokio::test]
+async fn a_log_that_has_lost_entries_gives_none_of_their_positions_again() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    for number in 1..=4 {
+        append(&log, member.rows(&number.to_string(), &[(number, 0)])).await;
+    }
+    for lost in [2, 4] {
+        fs::remove_file(member.folder.path().join(format!("store/updates/log/{lost:020}"))).unwrap();
+    }
+    let log = member.embedder().await;
+    assert_eq!(log.append(&[member.rows("5", &[(5, 0)])], 4).await.unwrap(), [Appended::At(5)]);
+    assert_eq!(Vec::from_iter(member.read(&member.embedder().await).await.into_keys()), [1, 3, 5]);
+    log.append(&[], u64::MAX).await.unwrap();
+    assert!(log.head() < 1 << 33, "the bank cannot use up the positions");
+}
+
+#[tokio::test]
+async fn sweeping_levels_the_log_off_and_the_archive_explains_the_past_until_it_expires() {
+    let (member, mut sizes) = (Member::new(), Vec::new());
+    let (log, store) = (member.embedder().await, &member.store);
+    append(&log, member.rows("doomed", &[(900, 1), (901, 1)])).await;
+    append(&log, erasure("for good", 900)).await;
+    append(&log, erasure("for now", 901)).await;
+    let returned = append(&log, member.rows("back", &[(901, 2)])).await;
+    for night in 1..=6 {
+        let rows = Vec::from_iter((0..100).map(|customer| (customer, night)));
+        let served = append(&log, member.rows(&format!("night {night}"), &rows)).await;
+        append(&log, member.rows(&format!("unserved {night}"), &[(0, 99)])).await;
+        let needs = Needs { version: Version(night), served, contained: 0, is_needless: Box::new(|_, _| false) };
+        compact::sweep(store, needs).await.unwrap();
+        sizes.push(member.read(&member.embedder().await).await.values().map(Vec::len).sum::<usize>());
+        assert_eq!(erased(store).await.unwrap(), [key(900)].into());
+    }
+    assert_eq!(sizes, [102; 6]);
+    assert_eq!(store.list(shelf::PACKS).await.unwrap().len(), 1);
+    assert_eq!(append(&member.embedder().await, member.rows("doomed", &[(900, 1), (901, 1)])).await, 1);
+
+    let debt = async |customer, until| {
+        compact::row_as_of(store, key(customer), 0, until).await.unwrap().map(|row| member.debt(&row))
+    };
+    assert_eq!([debt(5, returned).await, debt(5, returned + 3).await, debt(900, 1).await], [None, Some(2), Some(1)]);
+    compact::expire(store, Version(4)).await.unwrap();
+    assert_eq!([debt(5, returned + 3).await, debt(5, returned + 5).await, debt(900, 1).await], [None, Some(3), None]);
+}
+
+#[tokio::test]
+async fn files_contain_the_entries_that_were_accepted_before_they_were_written() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    append(&log, member.rows("a", &[(1, 1)])).await;
+    tokio::time::sleep(Duration::from_millis(3)).await;
+    let written = SystemTime::now();
+    let large = Vec::from_iter((0..=ENTRY_ROWS as u64).map(|customer| (customer, 2)));
+    assert_eq!(append(&log, member.rows("b", &large)).await, 3);
+    let contained = async |contains| position(&member.store, contains).await.unwrap();
+    assert_eq!(contained(ContainsUpdates::Before(written)).await, 1);
+    assert_eq!(contained(ContainsUpdates::Before(SystemTime::UNIX_EPOCH)).await, 0);
+    assert_eq!([contained(ContainsUpdates::Through(2)).await, contained(ContainsUpdates::Through(9)).await], [2, 3]);
+}

@@ -17,12 +17,20 @@ store = {{ include "tribunal.store" $values.store }}
 {{- end }}
 {{- if has .role (list "trainer" "coordinator") }}
 data = "/srv/tribunal/data"
+{{- end }}
+{{- if has .role (list "trainer" "embedder" "coordinator") }}
 secret = "/etc/tribunal/member/secret.toml"
 {{- end }}
 {{- if has .role (list "trainer" "embedder") }}
 {{- $coordinators := $values.coordinators }}
 {{- with .roles.coordinator }}{{ $coordinators = list }}{{ range .pods }}{{ $coordinators = append $coordinators .address }}{{ end }}{{ end }}
 enlist = { advertise = {{ quote .pod.advertises }}, coordinators = {{ toJson $coordinators }} }
+{{- end }}
+{{- if and (eq .role "embedder") $values.secrets.updates }}
+intake.listen = "0.0.0.0:7006"
+intake.data = "/srv/tribunal/data"
+intake.tokens = "/etc/tribunal/updates/tokens.toml"
+intake.tls = { certificate = "/etc/tribunal/updates/tls.crt", key = "/etc/tribunal/updates/tls.key" }
 {{- end }}
 {{- if has .role (list "coordinator" "gateway") }}
 ledger = {{ include "tribunal.ledger" . }}

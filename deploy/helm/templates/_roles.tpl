@@ -45,8 +45,9 @@ The roles that this member runs, as YAML. Each has its own values, and also:
 - {name: charter, path: /etc/tribunal/charter, volume: {configMap: {name: {{ quote .Values.charter }}}}}
 - {name: tmp, path: /tmp, writable: true, volume: {emptyDir: {}}}
 - {name: disk, path: /var/lib/tribunal, writable: true {{- if not .it.disk }}, volume: {emptyDir: {}}{{ end }}}
-{{- if has .role (list "trainer" "coordinator") }}
-  {{- $_ := set $secrets "member" .Values.secrets.member }}
+{{- if has .role (list "trainer" "embedder" "coordinator") }}{{ $_ := set $secrets "member" .Values.secrets.member }}{{ end }}
+{{- if and (eq .role "embedder") .Values.secrets.updates }}{{ $_ := set $secrets "updates" .Values.secrets.updates }}{{ end }}
+{{- if or (has .role (list "trainer" "coordinator")) (hasKey $secrets "updates") }}
 - {name: data, path: /srv/tribunal/data, volume: {{ toJson .Values.data }}}
 {{- end }}
 {{- if ne .role "ledger" }}

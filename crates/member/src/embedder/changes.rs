@@ -267,7 +267,7 @@ impl<'a> Draft<'a> {
 
     async fn take_entry(&mut self, followed: &mut Followed, segment: &Segment, at: usize) -> Result<()> {
         let entry = &segment.entries()[at];
-        if entry.erases || entry.keys().len() == 0 {
+        if !entry.has_rows() {
             for key in entry.keys() {
                 if let Some(row) = self.row(followed, &key) {
                     self.rows.remove(&row);

@@ -28,11 +28,14 @@ pub struct Sealed {
     roster: OnceCell<Roster>,
 }
 
+/// Whoever wants a version first fills it, and the others wait.
+type Slot = Arc<OnceCell<Arc<Sealed>>>;
+
 /// Loads versions from the member's store, and holds the few that are in use.
 pub struct Versions {
     pub cache: Cache,
     member: String,
-    loaded: Mutex<VecDeque<(Digest, Arc<OnceCell<Arc<Sealed>>>)>>,
+    loaded: Mutex<VecDeque<(Digest, Slot)>>,
 }
 
 impl Versions {
