@@ -17,19 +17,13 @@ use control::operator::Operator;
 use futures::future::join_all;
 use local::{LocalCluster, LocalNode};
 
-use crate::{
-    Check, Finding, Report, Severity, data_files, identity, ledger, node, reach,
-    stores::{self, Need},
-};
+use crate::{Check, Finding, Report, Severity, data_files, identity, ledger, node, reach, stores};
 
 pub async fn consortium(dir: &Path) -> Report {
     let mut findings = Vec::new();
     if let Some(view) = View::open(dir, &mut findings) {
         let charter = view.identity.charter();
-        let works = view
-            .stores
-            .iter()
-            .map(|(&member, store)| stores::works(charter.name(member), store, Need::Write));
+        let works = view.stores.iter().map(|(&member, store)| stores::works(charter.name(member), store));
         let (data, stores, ledger, watched, gateways) = tokio::join!(
             data_files::check(charter, view.data.clone()),
             join_all(works),

@@ -11,10 +11,7 @@ use cluster::{
 };
 use futures::future::{OptionFuture, join_all};
 
-use crate::{
-    Check, Finding, Report, Severity, data_files, identity, ledger, reach,
-    stores::{self, Need},
-};
+use crate::{Check, Finding, Report, Severity, data_files, identity, ledger, reach, stores};
 
 /// Relative paths in `file` are taken from the current folder, which must be the one that holds it.
 pub async fn node(file: &Path) -> Report {
@@ -22,10 +19,9 @@ pub async fn node(file: &Path) -> Report {
     let Some((config, identity)) = on_disk(file, &mut findings) else { return Report::new(findings) };
     let (charter, role) = (identity.charter(), &config.role);
     let member = charter.name(identity.peer().member);
-    let need = if role.role() == Role::Embedder { Need::Read } else { Need::Write };
     let (data, store, version, ledger, coordinators, itself) = tokio::join!(
         data_files::check(charter, role.data().map(|folder| (member.to_owned(), folder.to_owned()))),
-        OptionFuture::from(role.store().map(|store| stores::works(member, store, need))),
+        OptionFuture::from(role.store().map(|store| stores::works(member, store))),
         served_version(role, &identity),
         OptionFuture::from(role.ledger().map(|config| ledger::servers(config, &identity))),
         coordinators(role, &identity),

@@ -28,23 +28,12 @@ const PROBE_ROUNDS: usize = 4;
 const PROBE_OBJECTS: usize = 8;
 const PROBE_BYTES: usize = 1 << 20;
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Need {
-    Read,
-    Write,
-}
-
-pub async fn works(member: &str, config: &StoreConfig, need: Need) -> Finding {
+pub async fn works(member: &str, config: &StoreConfig) -> Finding {
     let subject = Check::Store.of(member);
     let fix = "check its `store` settings, its servers, the free space on each of their disks, and this user's rights to it";
     let examine = async {
         if let Some(folder) = unmade_folder(config) {
             return can_write(folder).map(|()| subject.ok(format!("{} is yet to be made", config.url)));
-        }
-        if need == Need::Read {
-            let listed = timeout(PATIENCE, Store::open(config)?.list(PROBES)).await;
-            listed.with_context(|| format!("{} did not answer in {PATIENCE:?}", config.url))??;
-            return Ok(subject.ok(format!("{} can be read", config.url)));
         }
         let servers = Store::open_each_server(config)?;
         let mut probed = Vec::new();
@@ -62,7 +51,8 @@ pub async fn works(member: &str, config: &StoreConfig, need: Need) -> Finding {
         let failures: Vec<_> = probed.iter().flatten().filter_map(|probe| probe.as_ref().err()).collect();
         let Some(first) = failures.first() else {
             if let Err(error) = timeout(PATIENCE, race(&servers)).await? {
-                return Ok(subject.failed(error, "use a store that honours `If-None-Match: *`, or updates can be lost"));
+                return Ok(subject
+                    .failed(error, "use a store that honours `If-None-Match: *`, or updates can be lost"));
             }
             return Ok(subject.ok(format!("{} can be written and read", config.url)));
         };
@@ -100,7 +90,8 @@ async fn race(servers: &[Store]) -> anyhow::Result<()> {
     for _ in 0..PROBE_ROUNDS {
         let (name, store) = (format!("{PROBES}/{}", Digest::of(&local::random::<16>()?)), &servers[0]);
         let writers = (0..PROBE_OBJECTS as u8).zip(servers.iter().cycle());
-        let taken = join_all(writers.map(|(writer, server)| server.put_if_absent(&name, vec![writer].into()))).await;
+        let taken =
+            join_all(writers.map(|(writer, server)| server.put_if_absent(&name, vec![writer].into()))).await;
         let taken_late = store.put_if_absent(&name, "late".into()).await;
         store.delete(&name).await?;
         // S3 may answer a write that overlaps another with an error.

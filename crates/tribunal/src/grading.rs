@@ -123,11 +123,8 @@ impl Fit {
             earlier: &earlier,
             charter: charter.as_ref(),
         };
-        let (grader, findings) = grade::fit(
-            self.raw.open()?,
-            &cluster::tables::at(&self.labels)?,
-            &settings,
-        )?;
+        let (grader, findings) =
+            grade::fit(self.raw.open()?, &cluster::tables::at(&self.labels)?, &settings)?;
         write_whole(&self.out, Readers::Owner, async |mut file| Ok(file.write_all(&grader.to_json()?)?))
             .await?;
         findings.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
@@ -176,8 +173,7 @@ impl Apply {
 
 impl Reasons {
     fn run(self) -> anyhow::Result<()> {
-        let notices =
-            read_grader(&self.grader)?.notices(&self.raw.open()?, &self.customers)?;
+        let notices = read_grader(&self.grader)?.notices(&self.raw.open()?, &self.customers)?;
         let mut text = String::new();
         for Notice { customer_id, grade, reasons, .. } in &notices {
             let grade = grade.map_or("no record, and so no grade".into(), |grade| format!("grade {grade}"));

@@ -72,7 +72,7 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Update(Update { submitting, member, file }) => {
-let (intake, rows) = (local::intake_in(&submitting.dir, &member)?, read_input(&file)?);
+                let (intake, rows) = (local::intake_in(&submitting.dir, &member)?, read_input(&file)?);
                 ensure!(
                     rows.len() <= client::MAX_UPDATE_BYTES,
                     "{} is too large for an update; split it, or refresh",

@@ -45,7 +45,8 @@ impl Member {
         while let Some(segment) = log.segment(position + 1).await.unwrap() {
             for (at, entry) in segment.entries().iter().enumerate().filter(|(_, it)| it.has_rows()) {
                 let rows = segment.rows(at).unwrap();
-                let row = |(at, id): (_, CustomerId)| (id.as_str().parse().unwrap(), self.debt(&rows.slice(at, 1)));
+                let row =
+                    |(at, id): (_, CustomerId)| (id.as_str().parse().unwrap(), self.debt(&rows.slice(at, 1)));
                 read.insert(entry.position, rows.customers().enumerate().map(row).collect());
             }
             position = segment.last();
@@ -136,7 +137,8 @@ async fn sweeping_levels_the_log_off_and_the_archive_explains_the_past_until_it_
         let rows = Vec::from_iter((0..100).map(|customer| (customer, night)));
         let served = append(&log, member.rows(&format!("night {night}"), &rows)).await;
         append(&log, member.rows(&format!("unserved {night}"), &[(0, 99)])).await;
-        let needs = Needs { version: Version(night), served, contained: 0, is_needless: Box::new(|_, _| false) };
+        let needs =
+            Needs { version: Version(night), served, contained: 0, is_needless: Box::new(|_, _| false) };
         compact::sweep(store, needs).await.unwrap();
         sizes.push(member.read(&member.embedder().await).await.values().map(Vec::len).sum::<usize>());
         assert_eq!(erased(store).await.unwrap(), [key(900)].into());
@@ -148,9 +150,15 @@ async fn sweeping_levels_the_log_off_and_the_archive_explains_the_past_until_it_
     let debt = async |customer, until| {
         compact::row_as_of(store, key(customer), 0, until).await.unwrap().map(|row| member.debt(&row))
     };
-    assert_eq!([debt(5, returned).await, debt(5, returned + 3).await, debt(900, 1).await], [None, Some(2), Some(1)]);
+    assert_eq!(
+        [debt(5, returned).await, debt(5, returned + 3).await, debt(900, 1).await],
+        [None, Some(2), Some(1)]
+    );
     compact::expire(store, Version(4)).await.unwrap();
-    assert_eq!([debt(5, returned + 3).await, debt(5, returned + 5).await, debt(900, 1).await], [None, Some(3), None]);
+    assert_eq!(
+        [debt(5, returned + 3).await, debt(5, returned + 5).await, debt(900, 1).await],
+        [None, Some(3), None]
+    );
 }
 
 #[tokio::test]
@@ -165,5 +173,8 @@ async fn files_contain_the_entries_that_were_accepted_before_they_were_written()
     let contained = async |contains| position(&member.store, contains).await.unwrap();
     assert_eq!(contained(ContainsUpdates::Before(written)).await, 1);
     assert_eq!(contained(ContainsUpdates::Before(SystemTime::UNIX_EPOCH)).await, 0);
-    assert_eq!([contained(ContainsUpdates::Through(2)).await, contained(ContainsUpdates::Through(9)).await], [2, 3]);
+    assert_eq!(
+        [contained(ContainsUpdates::Through(2)).await, contained(ContainsUpdates::Through(9)).await],
+        [2, 3]
+    );
 }
