@@ -90,7 +90,7 @@ async fn runs_a_consortium(adjust: impl Fn(&Kubernetes, &str, &mut Value)) {
     }
     kubernetes.start().await;
     let embedder = kubernetes.pod("bank", "tribunal-embedder-0");
-    assert!(!embedder.has("/srv/tribunal/data") && !embedder.has("/etc/tribunal/member"));
+    assert!(!embedder.has("/srv/tribunal/data") && embedder.has("/etc/tribunal/member"));
     assert!(!kubernetes.pod("bank", "tribunal-coordinator-0").has("/etc/tribunal/https/tls.key"));
 
     let operator = |kubernetes: &Kubernetes, command: &str| {
