@@ -69,36 +69,37 @@ impl Home {
             }
             wanted.push((signed, version));
         }
-        let answer = async |wanted: Vec<_>| {
-            let (home, told) = (self.clone(), self.told.clone().lock_owned().await);
-            on_own_thread(home.answer(told, wanted)).await
-        };
-        let reply = answer(wanted.clone()).await?;
-        let is_idle = |(found, (_, wanted)): (&wire::ChangesFound, &(_, wire::ChangesWanted))| {
-            let since = wanted.since.unwrap_or_default();
+        let cursors: Vec<_> = wanted.iter().map(|(_, wanted)| wanted.since.unwrap_or_default()).collect();
+        let (home, mut told) = (self.clone(), self.told.clone().lock_owned().await);
+        let when = Some(Instant::now());
+        let reply = on_own_thread(async move {
+            told.when = when;
+            told.take_in(wanted, home.log.head())?;
+            Ok::<_, Status>(home.answer(told).await)
+        })
+        .await?;
+        let is_idle = |(found, since): (&wire::ChangesFound, wire::Cursor)| {
             let is_level = since.position >= reply.head && since.roster_changes == found.roster_changes_held;
             !found.problem.is_empty() || (found.changes.is_none() && is_level)
         };
-        if reply.versions.iter().zip(&wanted).all(is_idle)
+        if reply.versions.iter().zip(cursors).all(is_idle)
             && timeout(PATIENCE, self.log.wait_beyond(reply.head)).await.is_ok()
         {
-            return answer(wanted).await;
+            let told = self.told.clone().lock_owned().await;
+            // Otherwise a later question has taken this one's place.
+            if told.when == when {
+                return Ok(on_own_thread(self.clone().answer(told)).await);
+            }
         }
         Ok(reply)
     }
 
-    async fn answer(
-        self: Arc<Self>,
-        mut told: OwnedMutexGuard<Told>,
-        wanted: Vec<(SignedVersion, wire::ChangesWanted)>,
-    ) -> Result<wire::ChangesReply, Status> {
+    async fn answer(self: Arc<Self>, mut told: OwnedMutexGuard<Told>) -> wire::ChangesReply {
         let head = self.log.head();
-        told.take_in(wanted, head)?;
         let mut versions = Vec::new();
         for followed in &mut told.versions {
             self.gateways().note_position(followed.since.position);
             let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
-            followed.roster_changes.truncate(held);
             followed.offered = head;
             let (changes, problem) = match found {
                 Ok(changes) => (changes, String::new()),
@@ -106,7 +107,7 @@ impl Home {
             };
             versions.push(wire::ChangesFound { changes, roster_changes_held: held as u64, problem });
         }
-        Ok(wire::ChangesReply { versions, head })
+        wire::ChangesReply { versions, head }
     }
 
     async fn find(self: &Arc<Self>, followed: &mut Followed, head: u64) -> Result<Option<wire::Changes>> {
@@ -122,18 +123,18 @@ impl Home {
         let (sealed, roster) = timeout(PATIENCE, loading).await.ok().context("it is still loading")???;
         ensure!(since.position >= sealed.start, "the cursor is before the version's start");
 
-        let mut draft = Draft::new(self, &sealed, &roster, since);
+        let mut draft = Draft::new(self, &sealed, &roster, followed);
         if self.is_bank {
             ensure!(unanswered == 0, "it was sent roster changes that the bank has yet to make");
-            draft.erase_stragglers(followed).await;
+            draft.erase_stragglers().await;
         } else {
             draft.until.roster_changes += unanswered.min(draft.limit / 2) as u64;
         }
-        draft.take_entries(followed, head).await?;
+        draft.take_entries(head).await?;
         if !self.is_bank {
-            draft.answer_additions(followed).await?;
+            draft.answer_additions().await?;
         }
-        draft.sign(followed)
+        draft.sign()
     }
 }
 
@@ -158,7 +159,7 @@ impl Told {
                 since,
                 roster_changes: RosterChanges::default(),
                 is_settled: false,
-                offered: 0,
+                offered: head,
                 has_no_erased: false,
             });
             let (first, held) = (wanted.first_roster_change as usize, &mut followed.roster_changes);
@@ -183,7 +184,6 @@ impl Told {
             followed.since = since;
             self.versions.push(followed);
         }
-        self.when = Some(Instant::now());
         Ok(())
     }
 }
@@ -193,6 +193,7 @@ struct Draft<'a> {
     home: &'a Home,
     sealed: &'a Sealed,
     roster: &'a Roster,
+    followed: &'a mut Followed,
     limit: usize,
     until: Cursor,
     roster_changes: Vec<RosterChange>,
@@ -201,40 +202,48 @@ struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    fn new(home: &'a Home, sealed: &'a Sealed, roster: &'a Roster, since: Cursor) -> Self {
+    fn new(home: &'a Home, sealed: &'a Sealed, roster: &'a Roster, followed: &'a mut Followed) -> Self {
         let limit = REPLY_ROWS.min(REPLY_BYTES / sealed.embedding_bytes);
-        Self { home, sealed, roster, limit, until: since, roster_changes: Vec::new(), rows: BTreeMap::new() }
+        Self {
+            home,
+            sealed,
+            roster,
+            limit,
+            until: followed.since,
+            followed,
+            roster_changes: Vec::new(),
+            rows: BTreeMap::new(),
+        }
     }
 
-    fn row(&self, followed: &Followed, key: &CustomerKey) -> Option<Row> {
-        followed.roster_changes.row(self.roster, key, self.until.roster_changes as usize)
+    fn row(&self, key: &CustomerKey) -> Option<Row> {
+        self.followed.roster_changes.row(self.roster, key, self.until.roster_changes as usize)
     }
 
-    /// Only the bank does this. The change is held just until the reply is made, since it may never be committed.
-    fn change_roster(&mut self, followed: &mut Followed, change: RosterChange) {
-        followed.roster_changes.push(&change);
+    /// Only the bank does this.
+    fn change_roster(&mut self, change: RosterChange) {
+        self.followed.roster_changes.push(&change);
         self.roster_changes.push(change);
         self.until.roster_changes += 1;
     }
 
     /// A roster is made without the customers who were erased before it. This catches any that slipped through.
-    async fn erase_stragglers(&mut self, followed: &mut Followed) {
-        if followed.has_no_erased {
+    async fn erase_stragglers(&mut self) {
+        if self.followed.has_no_erased {
             return;
         }
         let customers = self.home.log.customers().await;
         let stands = |&(key, &erased): &(&CustomerKey, &u64)| {
-            erased <= followed.since.position && customers.row(key).is_none_or(|added| added < erased)
+            erased <= self.followed.since.position && customers.row(key).is_none_or(|added| added < erased)
         };
         let erased = customers.erasures.iter().filter(stands).map(|(&key, _)| key);
-        let stragglers: Vec<_> =
-            erased.filter(|key| self.row(followed, key).is_some()).take(self.limit / 2).collect();
-        followed.has_no_erased = stragglers.is_empty();
-        stragglers.into_iter().for_each(|key| self.change_roster(followed, RosterChange::Erased(key)));
+        let stragglers: Vec<_> = erased.filter(|key| self.row(key).is_some()).take(self.limit / 2).collect();
+        self.followed.has_no_erased = stragglers.is_empty();
+        stragglers.into_iter().for_each(|key| self.change_roster(RosterChange::Erased(key)));
     }
 
     /// Takes the entries after the cursor, in order, each whole or not at all.
-    async fn take_entries(&mut self, followed: &mut Followed, head: u64) -> Result<()> {
+    async fn take_entries(&mut self, head: u64) -> Result<()> {
         let (mut rows, mut entries) = (0, 0);
         while self.until.position < head {
             let Some(segment) = self.home.log.segment(self.until.position + 1).await? else {
@@ -251,12 +260,12 @@ impl<'a> Draft<'a> {
                 // The bank may have added a customer after it asked, and the submitter may know so. Were the row
                 // passed over now, the submitter would hear that it is served before it is. The next question tells.
                 let must_wait = !self.home.is_bank
-                    && entry.position > followed.offered
-                    && entry.keys().any(|key| self.row(followed, &key).is_none());
+                    && entry.position > self.followed.offered
+                    && entry.keys().any(|key| self.row(&key).is_none());
                 if entry.position > head || must_wait || rows >= self.limit || entries == REPLY_ENTRIES {
                     return Ok(());
                 }
-                self.take_entry(followed, &segment, at).await?;
+                self.take_entry(&segment, at).await?;
                 (rows, entries) = (rows + entry.keys().len(), entries + 1);
                 self.until.position = entry.position;
             }
@@ -265,13 +274,13 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    async fn take_entry(&mut self, followed: &mut Followed, segment: &Segment, at: usize) -> Result<()> {
+    async fn take_entry(&mut self, segment: &Segment, at: usize) -> Result<()> {
         let entry = &segment.entries()[at];
         if !entry.has_rows() {
             for key in entry.keys() {
-                if let Some(row) = self.row(followed, &key) {
+                if let Some(row) = self.row(&key) {
                     self.rows.remove(&row);
-                    self.change_roster(followed, RosterChange::Erased(key));
+                    self.change_roster(RosterChange::Erased(key));
                 }
             }
             return Ok(());
@@ -283,10 +292,10 @@ impl<'a> Draft<'a> {
             if customers.is_erased_after(&key, entry.position) {
                 continue;
             }
-            if self.home.is_bank && self.row(followed, &key).is_none() {
-                self.change_roster(followed, RosterChange::Added(customer));
+            if self.home.is_bank && self.row(&key).is_none() {
+                self.change_roster(RosterChange::Added(customer));
             }
-            if let Some(row) = self.row(followed, &key) {
+            if let Some(row) = self.row(&key) {
                 self.rows.insert(row, cells[within * self.columns()..][..self.columns()].to_vec());
             }
         }
@@ -294,11 +303,11 @@ impl<'a> Draft<'a> {
     }
 
     /// Gives each customer who was added the row that is waiting for them in the log, or else a row of nulls.
-    async fn answer_additions(&mut self, followed: &Followed) -> Result<()> {
-        let places = followed.since.roster_changes as usize..self.until.roster_changes as usize;
+    async fn answer_additions(&mut self) -> Result<()> {
+        let places = self.followed.since.roster_changes as usize..self.until.roster_changes as usize;
         let (customers, mut waiting) = (self.home.log.customers().await, BTreeMap::<_, HashMap<_, _>>::new());
-        for key in followed.roster_changes.additions(places).map(|addition| addition.key) {
-            let row = self.row(followed, &key).context("an added customer has no row")?;
+        for key in self.followed.roster_changes.additions(places).map(|addition| addition.key) {
+            let row = self.row(&key).context("an added customer has no row")?;
             if !self.rows.contains_key(&row) {
                 self.rows.insert(row, vec![MISSING; self.columns()]);
                 // A row beyond the cursor comes in its turn.
@@ -328,8 +337,8 @@ impl<'a> Draft<'a> {
         self.sealed.binner.preprocessing.columns().len()
     }
 
-    fn sign(self, followed: &Followed) -> Result<Option<wire::Changes>> {
-        let (Followed { version, signed, since, roster_changes, .. }, until) = (followed, self.until);
+    fn sign(self) -> Result<Option<wire::Changes>> {
+        let (Followed { version, signed, since, roster_changes, .. }, until) = (&*self.followed, self.until);
         if until == *since {
             return Ok(None);
         }
@@ -338,7 +347,7 @@ impl<'a> Draft<'a> {
             version: *version,
             since: *since,
             until,
-            roster_changes: self.roster_changes,
+            roster_changes: self.roster_changes.clone(),
             rows: self.rows.keys().copied().collect(),
             embeddings: self.sealed.embed(&cells).into(),
             records: cells.iter().map(|cells| cells.iter().any(|&cell| cell != MISSING)).collect(),
@@ -350,5 +359,13 @@ impl<'a> Draft<'a> {
         self.home.metrics.rows_sent.inc_by(cells.len() as u64);
         let customers = |row| roster_changes.fingerprint(self.roster, row);
         Ok(Some((&changes.sign(signed.manifest, customers, &self.home.secret)?).into()))
+    }
+}
+
+impl Drop for Draft<'_> {
+    /// The bank's new roster changes may never be committed. If they are, the coordinator relays them back.
+    fn drop(&mut self) {
+        let held = &mut self.followed.roster_changes;
+        held.truncate(held.len() - self.roster_changes.len());
     }
 }

@@ -45,8 +45,6 @@ const RECALL_EVERY: Duration = Duration::from_secs(3);
 const MAX_VERSIONS: usize = 2;
 /// Checking a signature costs more than all the rest of a ping, so this many are remembered.
 const REMEMBERED_SIGNATURES: usize = 4;
-/// The member does not stand by a version at a gateway that has lacked one of its updates for longer.
-const LONGEST_WAIT_MS: u64 = 60_000;
 
 pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> anyhow::Result<()> {
     let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
@@ -208,7 +206,8 @@ impl embedder_server::Embedder for Embedder {
             if has_signed && at == 0 {
                 home.gateways().hear(std::mem::take(&mut gateway), &version, position, revision);
             }
-            reply.stands_by.push(has_signed && waited_ms <= LONGEST_WAIT_MS);
+            let is_fresh = Duration::from_millis(waited_ms) <= home.node.charter.serving.staleness();
+            reply.stands_by.push(has_signed && is_fresh);
             reply.waited_ms.push(waited_ms);
         }
         home.metrics.pings.inc();

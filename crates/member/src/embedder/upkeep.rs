@@ -102,7 +102,9 @@ impl Home {
         let (mut told, customers) = (self.told.lock().await, self.log.customers().await);
         told.erased.retain(|key, head| customers.row(key).is_some_and(|position| position <= *head));
         drop(customers);
-        let Some(active) = told.active().filter(|it| it.is_settled && self.log.head() > 0) else {
+        let Some(active) = told.active().filter(|it| {
+            it.is_settled && self.log.head() > 0 && self.served_version().as_ref() == Some(&it.signed)
+        }) else {
             return Ok(None);
         };
         let (version, signed, served) = (active.version, active.signed.clone(), active.since.position);
