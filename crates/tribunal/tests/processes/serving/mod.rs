@@ -5,6 +5,7 @@ mod checker;
 mod heard;
 mod members;
 mod outages;
+mod overlay;
 mod presence;
 mod replicas;
 mod restores;

@@ -15,14 +15,14 @@ use crate::support::{eventually, success};
 
 impl Scene {
     /// As a snapshot of its disk would, which breaks no connection.
-    fn back_up_ledger(&self) -> Vec<u8> {
+    pub(super) fn back_up_ledger(&self) -> Vec<u8> {
         self.signal("ledger", Signal::STOP);
         let backup = fs::read(self.cluster.store("ledger.redb")).unwrap();
         self.signal("ledger", Signal::CONT);
         backup
     }
 
-    async fn put_ledger_back(&mut self, backup: Vec<u8>) {
+    pub(super) async fn put_ledger_back(&mut self, backup: Vec<u8>) {
         self.kill("ledger").await;
         fs::write(self.cluster.store("ledger.redb"), backup).unwrap();
         self.start("ledger");

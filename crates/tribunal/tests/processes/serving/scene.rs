@@ -35,7 +35,11 @@ impl Scene {
     }
 
     pub async fn up_with(adjust: impl FnOnce(&mut Settings)) -> Self {
-        let consortium = Consortium::up_with(small_world(), adjust).await;
+        Self::of(small_world(), adjust).await
+    }
+
+    pub async fn of(world: data::synth::Settings, adjust: impl FnOnce(&mut Settings)) -> Self {
+        let consortium = Consortium::up_with(world, adjust).await;
         let config = consortium.cluster.operator_config().unwrap();
         let (operator, archive) = (Operator::new(&config), Archive::open(&config));
         let mut scene = Self {
@@ -152,7 +156,7 @@ impl Scene {
     }
 
     /// Holds all that was heard to the promises.
-    pub async fn check(self) {
+    pub async fn check(&self) {
         let report = check(&self.archive, &self.histories, Duration::ZERO).await.unwrap();
         assert!(report.is_clean(), "{report}");
     }

@@ -1,0 +1,313 @@
+//! No update that was acknowledged is lost, repeated or reordered on the bank's side, whatever fails or lies.
+//!
+//! The oracle needs no model. Once every member has given a customer a donor's row, every version must score the
+//! two alike. Each change picks another donor, so an update that is lost, or that comes back late, shows at once.
+
+use std::{collections::BTreeMap, fs, path::PathBuf};
+
+use charter::CustomerId;
+use client::{Answer, Client, Status};
+use cluster::quota::{Resource, Spender};
+use data::synth;
+use futures::future::join_all;
+use lab::{
+    forger::{Forger, Forgery},
+    liar::Liar,
+};
+use local::{LocalNode, Records};
+use rustix::process::Signal;
+
+use super::scene::{BOTH, Scene};
+use crate::support::*;
+
+const MEMBERS: [&str; 5] = ["bank", "insurer", "payroll", "retailer", "telecom"];
+/// The customers whose rows are changed in turn. The last is not in the files.
+const TARGETS: usize = 4;
+
+/// The members' operators, and what they have been told is served.
+struct Desk {
+    dir: PathBuf,
+    tables: BTreeMap<&'static str, Records>,
+    gateways: Vec<Client>,
+    targets: Vec<CustomerId>,
+    donors: Vec<CustomerId>,
+    changes: usize,
+    donor_of: BTreeMap<CustomerId, CustomerId>,
+    erased: Vec<CustomerId>,
+}
+
+impl Desk {
+    fn new(scene: &Scene) -> Self {
+        let tables = MEMBERS.map(|member| (member, Records::read(&scene.file(member)).unwrap()));
+        let mut donors = scene.customers();
+        for (_, table) in &tables {
+            let known: std::collections::BTreeSet<_> = table.customers().unwrap().into_iter().collect();
+            donors.retain(|customer| known.contains(customer));
+        }
+        Self {
+            dir: scene.cluster.dir.clone(),
+            tables: tables.into(),
+            gateways: BOTH.iter().map(|&at| Client::new(scene.only(&[at])).unwrap()).collect(),
+            targets: donors.drain(..TARGETS - 1).chain([CustomerId::from(987_654_321_012)]).collect(),
+            donors,
+            changes: 0,
+            donor_of: BTreeMap::new(),
+            erased: Vec::new(),
+        }
+    }
+
+    async fn update(&self, member: &str, target: CustomerId, donor: CustomerId) {
+        let file = self.dir.join(format!("{member}-update.parquet"));
+        self.tables[member].borrowed([(target, donor)].into_iter()).unwrap().write(&file).unwrap();
+        success(tribunal(&["update", "--dir", text(&self.dir), "--member", member, text(&file)]).await);
+    }
+
+    /// Has these members give the next target the next donor's row.
+    async fn change_at(&mut self, members: &[&str]) -> (CustomerId, CustomerId) {
+        let (target, donor) = (self.targets[self.changes % TARGETS], self.donors[self.changes]);
+        // Only the bank can add a customer.
+        self.update(members[0], target, donor).await;
+        join_all(members[1..].iter().map(|member| self.update(member, target, donor))).await;
+        self.changes += 1;
+        self.donor_of.insert(target, donor);
+        (target, donor)
+    }
+
+    async fn change(&mut self) {
+        self.change_at(&MEMBERS).await;
+        self.verify().await;
+    }
+
+    /// Keeps changing rows while `fault` runs, and once more for each target afterwards.
+    async fn through(&mut self, fault: impl Future<Output = ()>) {
+        let is_over = std::cell::Cell::new(false);
+        let work = async {
+            while !is_over.get() {
+                self.change().await;
+            }
+            self.change().await;
+        };
+        tokio::join!(work, async {
+            fault.await;
+            is_over.set(true);
+        });
+    }
+
+    async fn erase(&mut self) {
+        let customer = self.donors.pop().unwrap();
+        success(tribunal(&["erase", "--dir", text(&self.dir), &customer.to_string()]).await);
+        self.erased.push(customer);
+    }
+
+    /// A gateway may refuse for a while, or lack a member. Whatever it does say must be right at the first try.
+    async fn verify(&self) {
+        for gateway in &self.gateways {
+            eventually("a gateway gives full answers", async || self.verify_at(gateway, None).await).await;
+        }
+    }
+
+    /// Returns whether nobody but `absent` was missing. Panels that seat `absent` are not compared.
+    async fn verify_at(&self, gateway: &Client, absent: Option<&str>) -> bool {
+        let pairs = self.donor_of.iter().flat_map(|(&target, &donor)| [target, donor]);
+        let asked: Vec<_> = self.erased.iter().copied().chain(pairs).collect();
+        let Ok(answers) = gateway.score_all(&asked, true).await else { return false };
+        let (erased, pairs) = answers.split_at(self.erased.len());
+        assert!(
+            erased.iter().all(|it| it.status == Status::Refused),
+            "an erased customer is back: {erased:?}"
+        );
+        pairs.chunks(2).all(|pair| {
+            if pair[1].status == Status::Refused {
+                return false;
+            }
+            assert_eq!(panels(&pair[0], absent), panels(&pair[1], absent), "{pair:?}");
+            assert!(!panels(&pair[0], absent).is_empty());
+            pair[0].missing.iter().all(|member| Some(member.as_str()) == absent)
+        })
+    }
+
+    /// Exports the tables again, with the updates in them. The bank's still lists those whom it has erased.
+    fn export(&self, scene: &Scene) {
+        for (member, table) in &self.tables {
+            let mut sources: BTreeMap<_, _> =
+                table.customers().unwrap().into_iter().map(|it| (it, it)).collect();
+            sources.extend(&self.donor_of);
+            table.borrowed(sources.into_iter()).unwrap().write(&scene.file(member)).unwrap();
+        }
+    }
+}
+
+fn panels(answer: &Answer, without: Option<&str>) -> Vec<f64> {
+    let panels = answer.panels.iter().flatten();
+    panels
+        .filter(|it| it.members.iter().all(|member| Some(member.as_str()) != without))
+        .map(|it| it.risk)
+        .collect()
+}
+
+async fn leader(scene: &Scene) -> LocalNode {
+    let mut leaders = Vec::new();
+    eventually("one coordinator leads", async || {
+        leaders.clear();
+        for node in scene.nodes("coordinator") {
+            leaders.extend((node.metric("tribunal_coordinator_leading").await == Some(1.0)).then_some(node));
+        }
+        leaders.len() == 1
+    })
+    .await;
+    leaders.remove(0)
+}
+
+async fn passes(scene: &Scene, revision: u64) {
+    eventually("updates flow", async || {
+        scene.operator.status().await.is_ok_and(|it| it.revision.0 > revision)
+    })
+    .await;
+}
+
+async fn flows(scene: &Scene) {
+    passes(scene, scene.status().await.revision.0 + 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn updates_and_erasures_outlive_failovers_a_restored_ledger_and_lost_entries() {
+    let mut scene = Scene::up().await;
+    let mut desk = Desk::new(&scene);
+    assert_eq!(scene.status().await.revision.0, 0, "no updates, no entries");
+    desk.change().await;
+    let backup = scene.back_up_ledger();
+    desk.erase().await;
+
+    let watch = scene.watch(BOTH);
+    desk.through(async {
+        for fault in [Signal::KILL, Signal::STOP, Signal::KILL] {
+            flows(&scene).await;
+            let struck = leader(&scene).await;
+            struck.signal(fault);
+            flows(&scene).await;
+            match fault {
+                Signal::STOP => struck.signal(Signal::CONT),
+                _ => {
+                    fs::remove_dir_all(&struck.data_dir).unwrap();
+                    scene.start(&struck.name);
+                }
+            }
+        }
+    })
+    .await;
+    scene
+        .heard(watch)
+        .await
+        .assert_all(|it| it.status.is_full() || desk.erased[0].as_str() == it.customer_id);
+
+    // With no coordinator to mend it, the old ledger names a revision from before the erasure.
+    let revision = scene.status().await.revision.0;
+    scene.kill("coordinator").await;
+    scene.stop("gateway-1").await;
+    scene.put_ledger_back(backup).await;
+    assert!(scene.status().await.revision.0 < revision);
+    scene.start("gateway-1");
+    desk.verify().await;
+    scene.start("coordinator");
+    passes(&scene, revision - 1).await;
+    desk.through(flows(&scene)).await;
+    scene.sample(BOTH).await;
+    scene.check().await;
+
+    // Only a gateway that starts has to read the old entries, and it finds that one is gone.
+    let revision = scene.status().await.revision.0;
+    fs::remove_file(scene.cluster.store("bank").join(format!("overlay/entries/{:012}", revision - 2)))
+        .unwrap();
+    scene.stop("gateway-1").await;
+    scene.start("gateway-1");
+    let watch = scene.watch(&[0]);
+    desk.verify().await;
+    desk.change().await;
+    scene
+        .heard(watch)
+        .await
+        .assert_all(|it| it.status.is_full() || desk.erased[0].as_str() == it.customer_id);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn updates_and_erasures_outlive_a_retrain_a_refresh_and_every_rollback() {
+    let mut scene = Scene::up().await;
+    let mut desk = Desk::new(&scene);
+    for _ in 0..TARGETS {
+        desk.change().await;
+    }
+    desk.erase().await;
+
+    // The files are as old as ever, so each of these versions must be given every update again.
+    let watch = scene.watch(BOTH);
+    for command in [&["train", "--epochs", "1"][..], &["refresh"], &["rollback", "--to", "1"]] {
+        desk.through(async { drop(scene.publish(command).await) }).await;
+    }
+    desk.export(&scene);
+    let exported = scene.publish(&["refresh"]).await.version.to_string();
+    desk.verify().await;
+    desk.erase().await;
+    desk.through(async { drop(scene.publish(&["rollback", "--to", "2"]).await) }).await;
+    let is_erased = |answer: &Answer| desk.erased.iter().any(|it| it.as_str() == answer.customer_id);
+    scene.heard(watch).await.assert_all(|it| it.status.is_full() || is_erased(it));
+
+    // Payroll's embedders cannot bring the version up to date, so it is missing until they can.
+    scene.kill("payroll").await;
+    scene.publish(&["rollback", "--to", &exported]).await;
+    assert!(scene.status().await.lagging.contains_key("payroll"));
+    for gateway in &desk.gateways {
+        eventually("the others are there", async || desk.verify_at(gateway, Some("payroll")).await).await;
+    }
+    // It answers pings at once, but stays missing for as long as nobody can ask it for its updates.
+    scene.signal("coordinator", Signal::STOP);
+    scene.start("payroll");
+    scene.in_use("payroll-embedder-0").await;
+    scene.sample(BOTH).await.assert_all(|it| it.missing == ["payroll"] || is_erased(it));
+    scene.signal("coordinator", Signal::CONT);
+    desk.verify().await;
+    desk.change().await;
+    eventually("nobody lags", async || scene.status().await.lagging.is_empty()).await;
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_replays_equivocates_or_floods_is_named_and_harms_only_itself() {
+    let world = synth::Settings { customers: 20_000, ..small_world() };
+    let mut scene = Scene::of(world, |settings| settings.replicas = 1).await;
+    scene.flooder = Some("telecom");
+    let liar = Liar::stand_before(&mut scene.cluster, "telecom-embedder-0").await.unwrap();
+    let mut desk = Desk::new(&scene);
+    desk.change().await;
+    let (honest, bystanders) = (&MEMBERS[..4], desk.donors.split_off(desk.donors.len() - 200));
+    let scores = async |without| -> Vec<_> {
+        let answers = scene.client().score_all(&bystanders, true).await.unwrap();
+        answers.iter().map(|answer| panels(answer, without)).collect()
+    };
+    let before = (scores(None).await, scores(Some("telecom")).await);
+
+    for (forgery, resource, reason) in [
+        (Forgery::Replay, Resource::BadChanges, "replay"),
+        (Forgery::Equivocation, Resource::BadChanges, "second meaning"),
+        (Forgery::Flood, Resource::ChangedRows, "quota"),
+    ] {
+        liar.forge(forgery, Forger::new(&scene.cluster, "telecom-trainer-0").await.unwrap());
+        eventually("it is named", async || {
+            let status = scene.status().await;
+            let named = (Spender::Member("telecom".into()), resource);
+            status.quota_breaches.into_iter().any(|it| (it.breach.spender, it.breach.resource) == named)
+                && status.lagging.get("telecom").is_some_and(|lag| lag.contains(reason))
+        })
+        .await;
+        desk.change_at(honest).await;
+        assert!(desk.verify_at(&desk.gateways[0], Some("telecom")).await);
+        assert_eq!(scores(Some("telecom")).await, before.1);
+        assert_eq!(scores(None).await == before.0, forgery != Forgery::Flood, "only a flood is true changes");
+    }
+
+    // It has raised its floor to where it will bring no other version, and that holds up no rollback.
+    desk.erase().await;
+    success(scene.command(&["rollback", "--to", "1"]).await);
+    eventually("the others are there", async || desk.verify_at(&desk.gateways[0], Some("telecom")).await)
+        .await;
+    assert_eq!(scores(Some("telecom")).await, before.1);
+}
