@@ -1,0 +1,47 @@
+# The overlay: one order for everybody's updates
+
+Members keep their own logs of changed rows. The bank has to turn five logs into something that every gateway applies alike, under two
+versions during a roll-out, while coordinators fail and the ledger may be restored from a backup. `commit::overlay` is the protocol.
+
+## Who says what a revision means
+
+| option | why not, or why |
+|---|---|
+| The ledger's record holds the overlay's digest. | Each write of the record is copied to the store, and a switch counts those writes. Several a second would slow both. A restored ledger would also give out old revisions again. |
+| A key of its own in the ledger, and entries named by digest. | The restored ledger again. |
+| **Entries named by revision, written only if the name is free.** The ledger only announces the newest. | A new leader, a deposed one and one on a restored ledger are then the same case: whatever is in the store stands. |
+
+Two things followed that we had not foreseen.
+
+- Packing old entries frees their names. A leader that was paused for long, and got its seat back from a backup, could take one. So a mark is
+  left before any entry is deleted, and a write at or below it does not count. That costs one small listing for each entry.
+- Alerts have state, and an entry's alerts are worked out before it is written. A leader that loses the race for a name has spoilt that state, and must load the
+  version again, which takes many seconds at full size. So a leader's first entry is empty. After it, no earlier leader can get in its way.
+
+## What a version must have before it is served
+
+A member's **floor** is the furthest position in its log that any version has reached. A member that is below it is missing, and if that is the bank, gateways refuse.
+Our first definition counted the next version too, so a next version that ran ahead would have made the member missing from the active one. Only the active version counts now.
+
+A position does not show everything, since a new roster may list a customer whom the bank erased before the version's start. So the bank also counts as behind until it has once
+had nothing left to say about that version.
+
+## What the simulator found
+
+`tribunal-lab simulate --protocol updates` has ten planted bugs, and it found two that we had not planted.
+
+- A version can become active with updates beyond the floors. Those are acknowledged at once, but the floors rose only with the next entry. If the store lost
+  an entry just then, they never rose. Now they are raised before an overlay is begun again, and no further version is announced until the store has them.
+- A restored ledger gives out its revisions again, so two coordinators can hold the same seat, and neither is fenced. Nothing was lost, but each kept overtaking the
+  other, and a rollback never ended. One that is overtaken now checks whose name the seat bears.
+
+## How many entries
+
+A gateway that starts checks every member's signature in every entry. With one entry for each reply, a busy day would be millions of signatures. So a lone update is written at once, and a
+steady stream shares two entries a second. Entries of over 16,384 rows are not held back, which is what lets a version catch up.
+
+## Lost entries
+
+The leader never reads an old entry, so it would not notice a loss. We thought of scrubbing, but at one object every ten seconds a round takes hours. Instead, the node that misses an entry says so in the ledger.
+The leader reads everything once, and if that fails it asks the members again from each version's start, under new revisions. It announces those only when everyone has caught up, or the bank has and 6 s have passed,
+so running gateways notice nothing. Answers from before the loss can no longer be checked. If the ledger and the store both go back, and every coordinator restarts, revisions are used twice.
