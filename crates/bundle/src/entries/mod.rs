@@ -4,6 +4,8 @@
 //! signature, and every member's signature on its own changes.
 
 mod shelf;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

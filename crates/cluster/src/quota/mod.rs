@@ -117,8 +117,9 @@ const ADDRESS_CHANGES: Rate = Rate::per_second(4).with_burst(8 * MAX_ADDRESSES a
 /// The milliseconds for which training may wait for one member alone, beyond what each step allows it.
 const OVERRUN_MS: Rate = Rate::per_second(100).with_burst(8000);
 
-/// The changed rows that a coordinator takes from one member, other than to catch a version up.
-pub const CHANGED_ROWS: Rate = Rate::per_second(50_000);
+/// The changed rows that a coordinator takes from one member, other than to catch a version up. The burst
+/// takes what a busy member has collected while no coordinator led for some minutes.
+pub const CHANGED_ROWS: Rate = Rate::per_second(50_000).with_burst(2_000_000);
 
 /// One member may change as many rows under one version as there are customers, and at least this many. Gateways
 /// read them all when they start.

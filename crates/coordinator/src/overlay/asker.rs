@@ -80,16 +80,22 @@ impl<'a> Asker<'a> {
     }
 
     pub async fn run(mut self) -> Infallible {
+        let mut failing_since = None;
         loop {
             let (asked, began) = (self.questions_other_than(&[]).await, Instant::now());
             let Err(trouble) = self.ask(asked).await else {
+                failing_since = None;
                 sleep_until(began + SPACING).await;
                 continue;
             };
-            if matches!(trouble, Trouble::Bad(_) | Trouble::Misconduct(_)) {
+            let is_lie = matches!(trouble, Trouble::Bad(_) | Trouble::Misconduct(_));
+            if is_lie {
                 self.breach(Resource::BadChanges);
             }
-            self.report(Some(trouble.to_string()));
+            // One embedder's failure is no lag, if the member's next one answers.
+            if is_lie || failing_since.get_or_insert(began).elapsed() > PATIENCE[0] {
+                self.report(Some(trouble.to_string()));
+            }
             self.embedder = None;
             sleep(RETRY).await;
         }

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     mem,
-    sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard},
+    sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard},
     time::Duration,
 };
 
@@ -22,12 +22,17 @@ use commit::{
 };
 use futures::FutureExt;
 use model::alerts::Watch;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{alert_history, attachments};
 
 const LOAD_RETRY: Duration = Duration::from_secs(2);
+
+/// The alerts' own threads. In the common pool, an update would wait behind whole stages of a run.
+static EXAMINERS: LazyLock<ThreadPool> =
+    LazyLock::new(|| ThreadPoolBuilder::new().num_threads(2).build().expect("two threads can be started"));
 
 pub struct Replica {
     cache: Cache,
@@ -203,7 +208,8 @@ impl Track {
                 watch.add_row();
             }
             if !changes.rows.is_empty() {
-                watch.update(*member, &changes.rows, &changes.embeddings, |at| changes.records[at]);
+                let (watch, has_record) = (&mut *watch, |at: usize| changes.records[at]);
+                EXAMINERS.install(|| watch.update(*member, &changes.rows, &changes.embeddings, has_record));
             }
             touched.extend(&changes.rows);
 

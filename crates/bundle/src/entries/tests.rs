@@ -1,0 +1,89 @@
+use charter::{Contents, CustomerId, Manifest, Member, Publication};
+use cluster::store::StoreConfig;
+use commit::overlay::Summary;
+use data::CustomerList;
+
+use super::*;
+
+const NAMES: [&str; 3] = ["bank", "insurer", "telecom"];
+
+fn secret(name: &str) -> Secret {
+    Secret::of_trial(1, name)
+}
+
+fn base(version: u64) -> Arc<Base> {
+    let member = |name: &str| Member {
+        name: name.into(),
+        public_key: PublicKey::of(&secret(name)),
+        authority: String::new(),
+    };
+    let charter = Charter::new(NAMES.map(member).into(), "bank", 1);
+    let contents = Contents { members: charter.member_names(), ..Contents::default() };
+    let manifest = Manifest { contents, ..Manifest::default() };
+    let publication = Publication { version: Version(version), manifest, ..Publication::default() };
+    let roster = Roster::for_inspection(&CustomerList::sorted((0..9).map(CustomerId::from))).unwrap();
+    Base::new(&publication, charter, roster).into()
+}
+
+fn after(head: &Head, firsts: &[(u64, u64)]) -> Stored {
+    let firsts = firsts.iter().map(|&(version, first)| (Version(version), Revision(first))).collect();
+    let summary = Summary { firsts, ..Summary::default() };
+    Stored::sign((head.revision.next(), head.digest), summary, Vec::new(), &secret("bank"))
+}
+
+async fn extend(shelf: &Shelf, head: &mut Head, through: u64, firsts: &[(u64, u64)]) {
+    while head.revision.0 < through {
+        let entry = after(head, firsts);
+        assert!(shelf.write(&entry).await.unwrap());
+        *head = entry.head;
+    }
+}
+
+async fn read(reader: &mut Reader, head: &Head) -> Result<Vec<u64>, ReadError> {
+    let mut revisions = Vec::new();
+    while let Some(entries) = reader.next(head).await? {
+        revisions.extend(entries.iter().map(|entry| entry.revision.0));
+    }
+    Ok(revisions)
+}
+
+#[tokio::test]
+async fn packing_changes_nothing_that_is_read_and_entries_go_with_their_version() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+    let (shelf, mut head) = (Shelf(store.clone()), Head::default());
+    extend(&shelf, &mut head, 10, &[(1, 1)]).await;
+    let (early, mut slow) = (head.clone(), Reader::new(&store, base(1)));
+    read(&mut slow, &early).await.unwrap();
+    extend(&shelf, &mut head, 99, &[(1, 1)]).await;
+    extend(&shelf, &mut head, 400, &[(1, 1), (2, 100)]).await;
+
+    shelf.tidy(&head).await.unwrap();
+    assert_eq!(shelf.packs().await.unwrap(), [1..=99, 100..=355, 356..=368]);
+    assert_eq!(store.list("overlay/entries").await.unwrap().len(), ALWAYS_LOOSE);
+    // A coordinator that has slept since then finds a free name, and what it writes there does not count.
+    assert!(!shelf.write(&after(&early, &[])).await.unwrap());
+    assert_eq!(shelf.newest().await.unwrap(), head);
+    assert_eq!(read(&mut slow, &head).await.unwrap(), Vec::from_iter(11..=400));
+    assert_eq!(read(&mut Reader::new(&store, base(1)), &early).await.unwrap(), Vec::from_iter(1..=10));
+
+    extend(&shelf, &mut head, 401, &[(2, 100)]).await;
+    shelf.tidy(&head).await.unwrap();
+    assert_eq!(shelf.packs().await.unwrap(), [100..=355, 356..=368]);
+    let mut second = Reader::new(&store, base(2));
+    assert_eq!(read(&mut second, &head).await.unwrap(), Vec::from_iter(100..=401));
+
+    let pack = store.list("overlay/packs").await.unwrap().remove(0);
+    let mut damaged = store.get(&pack).await.unwrap().unwrap().to_vec();
+    let digit = damaged.windows(10).position(|bytes| bytes == br#""record":0"#).unwrap() + 9;
+    damaged[digit] = b'1';
+    store.put(&pack, damaged.into()).await.unwrap();
+    assert!(matches!(read(&mut Reader::new(&store, base(2)), &head).await, Err(ReadError::Lost(_))));
+    extend(&shelf, &mut head, 402, &[(2, 402)]).await;
+    assert!(matches!(read(&mut second, &head).await, Err(ReadError::Restarted(_))));
+
+    extend(&shelf, &mut head, 403, &[]).await;
+    shelf.tidy(&head).await.unwrap();
+    assert!(shelf.packs().await.unwrap().is_empty());
+    assert_eq!(store.list("overlay/entries").await.unwrap().len(), 1);
+}
