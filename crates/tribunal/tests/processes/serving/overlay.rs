@@ -273,7 +273,8 @@ async fn updates_and_erasures_outlive_a_retrain_a_refresh_and_every_rollback() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_that_replays_equivocates_or_floods_is_named_and_harms_only_itself() {
     let world = synth::Settings { customers: 20_000, ..small_world() };
-    let mut scene = Scene::of(world, |settings| settings.replicas = 1).await;
+    let mut scene = Scene::of(world, |_| ()).await;
+    scene.kill("telecom-embedder-1").await;
     scene.flooder = Some("telecom");
     let liar = Liar::stand_before(&mut scene.cluster, "telecom-embedder-0").await.unwrap();
     let mut desk = Desk::new(&scene);
