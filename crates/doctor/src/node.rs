@@ -5,7 +5,7 @@ use std::{net::TcpListener, path::Path};
 use charter::Role;
 use cluster::{
     Node,
-    config::{self, NodeConfig, RoleConfig, WatchedNode},
+    config::{self, EmbedderConfig, NodeConfig, RoleConfig, WatchedNode},
     identity::{Identity, Peer},
     ledger::Ledger,
 };
@@ -51,6 +51,11 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
                     "beyond loopback, a gateway needs `tls`"
                 );
                 config::Tokens::read(&gateway.tokens)?;
+            }
+            RoleConfig::Embedder(EmbedderConfig { intake: Some(intake), .. }) => {
+                let is_private = intake.tls.is_some() || intake.listen.ip().is_loopback();
+                anyhow::ensure!(is_private, "beyond loopback, an embedder's `intake` needs `tls`");
+                config::Tokens::read(&intake.tokens)?;
             }
             RoleConfig::Ledger { file } => stores::can_write(&file.with_file_name("."))?,
             _ => {}

@@ -3,6 +3,7 @@
 
 pub mod attack;
 pub mod campaign;
+pub mod churn;
 pub mod flood;
 pub mod forger;
 mod imposter;

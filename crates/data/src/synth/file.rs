@@ -70,6 +70,14 @@ impl<'a> MemberFile<'a> {
         writer.close().map(drop)
     }
 
+    pub fn changed(&self, indices: &[u64], noise: u64) -> Result<Vec<u8>> {
+        let schema = Arc::new(Schema::new(self.fields()));
+        let (rows, all) = (Vec::from_iter(0..indices.len()), Vec::from_iter(0..schema.fields().len()));
+        let mut writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties(&schema)))?;
+        writer.write(&RecordBatch::try_new(schema, self.rows(noise, indices, &rows, &all))?)?;
+        writer.into_inner()
+    }
+
     pub fn groups(&self) -> u64 {
         self.world.settings.customers.div_ceil(GROUP_ROWS)
     }

@@ -240,6 +240,11 @@ impl World {
             .map_err(DataError::disk(folder))
     }
 
+    /// A Parquet file with one member's rows of these customers on a later day: the same habits, through other noise.
+    pub fn changed_rows(&self, member: usize, indices: &[u64], noise: u64) -> bytes::Bytes {
+        MemberFile::new(self, member).changed(indices, noise).expect("memory takes any write").into()
+    }
+
     /// No two indices have the same ID.
     pub fn customer(&self, index: u64) -> CustomerId {
         CustomerId::from(self.customer_number(index))

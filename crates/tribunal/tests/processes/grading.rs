@@ -81,6 +81,23 @@ async fn a_member_adopts_a_grader_and_then_another_with_no_flood_of_alerts() {
     success(consortium.command(&["refresh", "--refit"]).await);
     assert_no_flood("on the night after").await;
 
+    // Changed raw rows go through the grader on their way to the embedders.
+    let (changed, dir) = (consortium.cluster.dir.join("changed.parquet"), text(&consortium.cluster.dir));
+    let pair = (consortium.customers()[0], local::Records::read(&graded).unwrap().customers().unwrap()[0]);
+    local::Records::read(raw.as_ref())
+        .unwrap()
+        .borrowed([pair].into_iter())
+        .unwrap()
+        .write(&changed)
+        .unwrap();
+    let pipe = format!(
+        "tribunal grade apply --table - --grader {second} --out - < {} | tribunal update --dir {dir} --member telecom --json -",
+        text(&changed)
+    );
+    let piped =
+        tokio::process::Command::new("sh").args(["-c", &pipe]).env("PATH", path_with_program()).output();
+    assert_eq!(json(piped.await.unwrap())["rows"], 1);
+
     let customers: Vec<_> = consortium.customers().iter().take(20).map(ToString::to_string).collect();
     let ask =
         ["reasons", "--grader", &second, "--json"].into_iter().chain(customers.iter().map(String::as_str));

@@ -18,6 +18,7 @@ mod explanations;
 mod fair_lending;
 mod grading;
 mod history;
+mod intake;
 mod interfaces;
 mod kubernetes;
 mod monitor;

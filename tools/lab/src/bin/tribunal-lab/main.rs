@@ -3,6 +3,7 @@
 
 mod attack;
 mod campaign;
+mod churn;
 mod flood;
 mod hijack;
 mod record;
@@ -27,6 +28,8 @@ enum Command {
     Campaign(campaign::Campaign),
     /// Strike a running trial cluster with one fault, or with random ones, and log them for the audit
     Strike(strike::Strike),
+    /// Hand in changed rows for every member at a steady rate, and time them until every gateway serves them
+    Churn(churn::Churn),
     /// Flood one node of a running trial cluster, using another member's keys
     Flood(flood::Flood),
     /// Train a running trial cluster once, and write down every embedding and gradient that crosses the wire
@@ -65,6 +68,7 @@ async fn main() {
         Command::Attack(attack) => attack.run().await,
         Command::Campaign(campaign) => campaign.run().await,
         Command::Strike(strike) => strike.run().await,
+        Command::Churn(churn) => churn.run().await,
         Command::Flood(flood) => flood.run().await,
         Command::Record(record) => record.run().await,
         Command::Hijack(hijack) => hijack.run().await,

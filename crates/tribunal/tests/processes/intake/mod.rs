@@ -1,0 +1,101 @@
+//! A member's side of updates: handing rows in, new customers, erasure, and faults on the way.
+
+mod faults;
+mod stories;
+
+use std::{collections::HashMap, fs, path::PathBuf};
+
+use bytes::Bytes;
+use charter::{CustomerId, CustomerKey};
+use client::{Answer, Intake};
+use data::{Source, synth};
+use local::Records;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+const MEMBERS: [&str; 5] = ["bank", "insurer", "payroll", "retailer", "telecom"];
+
+/// Every member knows every customer, so anyone can lend their rows to anyone else.
+fn world() -> synth::Settings {
+    synth::Settings { customers: 3000, absent: 0.0, ..small_world() }
+}
+
+impl Consortium {
+    fn intake(&self, member: &str) -> Intake {
+        local::intake_in(&self.cluster.dir, member).unwrap()
+    }
+
+    /// A file that gives the first customer of each pair the row that the second has in the member's table.
+    fn lend(&self, member: &str, pairs: &[(CustomerId, CustomerId)]) -> PathBuf {
+        let (_, file) = tempfile::Builder::new()
+            .suffix(".parquet")
+            .tempfile_in(&self.cluster.dir)
+            .unwrap()
+            .keep()
+            .unwrap();
+        Records::read(&self.file(member))
+            .unwrap()
+            .borrowed(pairs.iter().copied())
+            .unwrap()
+            .write(&file)
+            .unwrap();
+        file
+    }
+
+    fn lent(&self, member: &str, pairs: &[(CustomerId, CustomerId)]) -> Bytes {
+        fs::read(self.lend(member, pairs)).unwrap().into()
+    }
+
+    /// Returns the revision.
+    async fn update_with(&self, member: &str, customer: CustomerId, donor: CustomerId) -> u64 {
+        let file = self.lend(member, &[(customer, donor)]);
+        let updated: Value = self.json(&["update", "--member", member, text(&file)]).await;
+        assert_eq!(updated["rows"], 1);
+        updated["revision"].as_u64().unwrap()
+    }
+
+    /// Each gateway's answer.
+    async fn ask_each(&self, customer: CustomerId) -> Vec<Answer> {
+        let (body, mut answers) = (json!({"customer_id": customer, "explain": true}).to_string(), Vec::new());
+        for gateway in 0..self.cluster.gateways.len() {
+            let (_, reply) = self.client().post(gateway, "/v1/score", body.clone().into()).await.unwrap();
+            answers.push(serde_json::from_slice(&reply).unwrap());
+        }
+        answers
+    }
+
+    /// Whether, at every gateway, each panel gives these two the same risk.
+    async fn are_alike(&self, one: CustomerId, other: CustomerId) -> bool {
+        let (one, other) = (self.ask_each(one).await, self.ask_each(other).await);
+        assert!(
+            one.iter().chain(&other).all(|it| it.panels.is_some() && it.missing.is_empty()),
+            "{one:?} {other:?}"
+        );
+        one.iter().zip(other).all(|(one, other)| one.panels == other.panels)
+    }
+
+    /// What the bank holds from a member, for each customer.
+    async fn held_from(&self, member: &str) -> HashMap<CustomerKey, Vec<String>> {
+        let file = self.cluster.dir.join("held.parquet");
+        success(self.command(&["contributions", "--member", member, "--out", text(&file)]).await);
+        let (source, mut held) = (Source::at(&file).unwrap(), HashMap::new());
+        let names = source.features(false);
+        let note =
+            |key, cell: &dyn Fn(usize) -> String| _ = held.insert(key, (0..names.len()).map(cell).collect());
+        source.for_each_row(&names, note).unwrap();
+        held
+    }
+
+    /// Two customers far apart in risk, whom every member also tells apart.
+    async fn opposites(&self) -> [CustomerId; 2] {
+        let mut answers = self.answers().await;
+        answers.sort_by(|a, b| a.risk.partial_cmp(&b.risk).unwrap());
+        let (safe, mut held) = (answers[0].customer_id.parse::<CustomerId>().unwrap(), Vec::new());
+        for member in MEMBERS {
+            held.push(self.held_from(member).await);
+        }
+        let mut risky = answers.iter().rev().map(|answer| answer.customer_id.parse::<CustomerId>().unwrap());
+        [safe, risky.find(|risky| held.iter().all(|it| it[&safe.key()] != it[&risky.key()])).unwrap()]
+    }
+}

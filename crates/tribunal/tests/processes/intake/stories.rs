@@ -1,0 +1,186 @@
+use std::fmt::Write;
+
+use client::{AlertKind, Status};
+use cluster::{
+    config::ServersConfig,
+    store::{Store, StoreConfig},
+};
+use lab::churn::Pace;
+
+use super::*;
+
+#[tokio::test]
+async fn rows_change_customers_come_and_go_and_every_version_follows() {
+    let consortium = Consortium::up_with(world(), |settings| {
+        settings.amendments.extend(["keep_versions = 2".into(), "explain_days = 0".into()]);
+        // The insurer keeps its table in a dialect of its own.
+        let description = "source = 'insurer.parquet'\ncsv = { delimiter = ';', decimal = ',' }";
+        fs::write(settings.data.join("insurer.toml"), description).unwrap();
+    })
+    .await;
+    let early = consortium.lend("payroll", &[(1.into(), consortium.customers()[0])]);
+    assert_fails_naming(
+        consortium.command(&["update", "--member", "payroll", text(&early)]).await,
+        &["train"],
+    );
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let [changed, erased, rewritten, spare] = std::array::from_fn(|_| others.next().unwrap());
+
+    // An update is embedded exactly as a seal is, and every gateway serves it when the command returns.
+    for member in MEMBERS {
+        let revision = consortium.update_with(member, changed, risky).await;
+        assert!(consortium.ask_each(changed).await.iter().all(|it| it.revision >= Some(revision)));
+    }
+    assert!(consortium.are_alike(changed, risky).await && !consortium.are_alike(changed, safe).await);
+    only_sound_rows_from_the_member_itself_are_taken(&consortium, spare).await;
+    a_retry_is_applied_once(&consortium, spare, [safe, risky]).await;
+    let newcomer = a_customer_is_added(&consortium, safe).await;
+
+    consortium.update_with("payroll", erased, safe).await;
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    let all_holds = async |when: &str| {
+        let answers = consortium.ask_each(erased).await;
+        assert!(answers.iter().all(|it| it.status == Status::Refused), "{when}: {answers:?}");
+        assert!(
+            consortium.are_alike(changed, risky).await && consortium.are_alike(newcomer, safe).await,
+            "{when}"
+        );
+    };
+    all_holds("at once").await;
+    for order in [&["refresh"][..], &["train"], &["rollback"]] {
+        success(consortium.command(order).await);
+        all_holds(order[0]).await;
+    }
+
+    // A file that is written after an update takes its place, unless its description says that it lacks it.
+    for member in ["insurer", "telecom"] {
+        consortium.update_with(member, rewritten, risky).await;
+        let pairs =
+            consortium.customers().into_iter().map(|it| (it, if it == rewritten { safe } else { it }));
+        let file = consortium.file(member);
+        Records::read(&file).unwrap().borrowed(pairs).unwrap().write(&file).unwrap();
+    }
+    fs::write(
+        consortium.settings.data.join("insurer.toml"),
+        "source = 'insurer.parquet'\ncontains_updates = 0",
+    )
+    .unwrap();
+    success(consortium.command(&["refresh"]).await);
+    for (member, donor) in [("insurer", risky), ("telecom", safe)] {
+        let held = consortium.held_from(member).await;
+        assert_eq!(held[&rewritten.key()], held[&donor.key()], "{member}");
+    }
+
+    // The erased customer's row leaves the member's store with the versions that had them.
+    let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("payroll"))).unwrap();
+    let holds_row = async |customer: CustomerId| {
+        let row = updates::compact::row_as_of(&store, customer.key(), 0, u64::MAX).await;
+        row.ok().map(|row| row.is_some())
+    };
+    for _ in 0..3 {
+        success(consortium.command(&["refresh"]).await);
+    }
+    eventually("payroll has no row of the erased customer", async || holds_row(erased).await == Some(false))
+        .await;
+    eventually("it still has the other", async || holds_row(changed).await == Some(true)).await;
+
+    // The bank can add them again, and nobody's old embedding comes back with them.
+    consortium.update_with("bank", erased, safe).await;
+    let answers = consortium.ask_each(erased).await;
+    assert!(
+        answers.iter().all(|it| it.alerts.iter().any(|alert| alert.kind == AlertKind::NoRecord)),
+        "{answers:?}"
+    );
+
+    let pace = Pace { rate: 500, seconds: 2, every_ms: 200 };
+    let report =
+        lab::churn::run(&consortium.cluster.dir, synth::World::new(world()).unwrap(), pace).await.unwrap();
+    assert!(report.failed == 0 && report.rows.abs_diff(1000) <= 1, "{report:?}");
+}
+
+async fn only_sound_rows_from_the_member_itself_are_taken(consortium: &Consortium, customer: CustomerId) {
+    let table = Source::at(&consortium.file("insurer")).unwrap();
+    let preprocessing = data::Preprocessing::fit(&table, false).unwrap();
+    // The columns of numbers come first.
+    let columns: Vec<_> = preprocessing.columns().collect();
+    let file = consortium.cluster.dir.join("rows.csv");
+    let submit = async |columns: &[&str], rows: &[(&str, &str)]| {
+        let mut csv = format!("customer_id;{}\n", columns.join(";"));
+        for (customer, first) in rows {
+            writeln!(csv, "{customer};{first}{}", ";".repeat(columns.len() - 1)).unwrap();
+        }
+        fs::write(&file, csv).unwrap();
+        consortium.command(&["update", "--json", "--member", "insurer", text(&file)]).await
+    };
+    let sound = (customer.as_str(), "1,5");
+    assert_fails_naming(submit(&columns, &[sound, ("7", "plenty")]).await, &["row 2", columns[0]]);
+    assert_fails_naming(submit(&columns, &[sound, sound]).await, &["row 2", "duplicate"]);
+    assert_fails_naming(submit(&columns, &[sound, ("", "1")]).await, &["row 2", "customer_id"]);
+    assert_fails_naming(
+        submit(&columns[..columns.len() - 1], &[sound]).await,
+        &["whole rows", columns[columns.len() - 1]],
+    );
+    assert_fails_naming(
+        consortium.command(&["update", "--member", "nobody", text(&file)]).await,
+        &["insurer"],
+    );
+
+    let intakes: HashMap<String, ServersConfig> =
+        cluster::config::read(&consortium.cluster.dir.join("updates.toml")).unwrap();
+    let banks = cluster::config::Tokens::read(&intakes["bank"].tokens).unwrap().remove(0).token;
+    let rows = consortium.lent("insurer", &[(customer, customer)]);
+    for token in [banks, consortium.cluster.token.clone()] {
+        let intruder = Intake::new(intakes["insurer"].urls.clone(), token, None).unwrap();
+        assert!(intruder.update("x", rows.clone()).await.unwrap_err().to_string().contains("own tokens"));
+    }
+    let refusal = consortium.intake("insurer").erase("x", &[customer]).await.unwrap_err();
+    assert!(refusal.to_string().contains("only the bank"));
+
+    let accepted: Value = serde_json::from_str(&success(submit(&columns, &[sound]).await)).unwrap();
+    assert_eq!(accepted["position"], 2, "nothing that was refused is in the log");
+}
+
+async fn a_retry_is_applied_once(consortium: &Consortium, customer: CustomerId, donors: [CustomerId; 2]) {
+    let [a, b] = donors.map(|donor| consortium.lend("retailer", &[(customer, donor)]));
+    let submit = |file, id| consortium.command(&["update", "--member", "retailer", "--id", id, text(file)]);
+    for (file, id, donor) in [(&a, "1", 0), (&b, "2", 1), (&a, "1", 1), (&a, "3", 0)] {
+        success(submit(file, id).await);
+        let held = consortium.held_from("retailer").await;
+        assert_eq!(held[&customer.key()], held[&donors[donor].key()], "after submission {id}");
+    }
+    assert_fails_naming(submit(&b, "3").await, &["another submission"]);
+}
+
+async fn a_customer_is_added(consortium: &Consortium, donor: CustomerId) -> CustomerId {
+    let newcomer: CustomerId = "newcomer".parse().unwrap();
+    let lacks_records = async || {
+        let answers = consortium.ask_each(newcomer).await;
+        assert!(answers.iter().all(|answer| answer.risk.is_some()), "{answers:?}");
+        answers
+            .iter()
+            .map(|it| it.alerts.iter().any(|alert| alert.kind == AlertKind::NoRecord))
+            .collect::<Vec<_>>()
+    };
+    // This row waits in the log, and the bank hears nothing of it.
+    consortium.update_with("telecom", newcomer, donor).await;
+    assert!(consortium.ask_each(newcomer).await.iter().all(|answer| answer.status == Status::Refused));
+    consortium.update_with("bank", newcomer, donor).await;
+    assert_eq!(lacks_records().await, [true, true]);
+
+    let listed =
+        async |member| success(consortium.command(&["export", "new-customers", "--member", member]).await);
+    eventually("payroll hears of the customer", async || listed("payroll").await == "newcomer\n").await;
+    eventually("the telecom's row is sent", async || {
+        let held = consortium.held_from("telecom").await;
+        held[&newcomer.key()] == held[&donor.key()]
+    })
+    .await;
+    assert_eq!((listed("telecom").await.as_str(), lacks_records().await), ("", vec![true, true]));
+    for member in ["payroll", "insurer", "retailer"] {
+        consortium.update_with(member, newcomer, donor).await;
+        assert_eq!((listed(member).await.as_str(), lacks_records().await), ("", vec![false, false]));
+    }
+    newcomer
+}

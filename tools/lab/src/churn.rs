@@ -1,0 +1,116 @@
+//! Hands in changed rows for every member of a synthetic world at a steady rate, and times each submission
+//! until every live gateway serves it. It is open-loop: the time counts from when the submission was due.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use client::Intake;
+use data::synth::World;
+use rand::{Rng, SeedableRng, seq::index};
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep_until, timeout},
+};
+
+/// A submission that is not served by then counts as failed.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Pace {
+    /// Changed rows a second, over all members together
+    #[arg(long)]
+    pub rate: u64,
+    #[arg(long)]
+    pub seconds: u64,
+    /// How often each member submits, in milliseconds
+    #[arg(long, default_value_t = 200)]
+    pub every_ms: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub submissions: usize,
+    pub failed: usize,
+    /// In the submissions that were served.
+    pub rows: u64,
+    pub until_durable: Times,
+    pub until_served: Times,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Times {
+    pub p50_ms: u128,
+    pub p99_ms: u128,
+    pub max_ms: u128,
+}
+
+struct Timed {
+    rows: u64,
+    durable: Duration,
+    served: Duration,
+}
+
+/// `dir` is a trial cluster's folder, whose data must be this world's.
+pub async fn run(dir: &Path, world: World, pace: Pace) -> Result<Report> {
+    let intakes = world.members().map(|member| local::intake_in(dir, member).map(Arc::new));
+    let (intakes, world) = (intakes.collect::<Result<Vec<_>>>()?, Arc::new(world));
+    let gap = Duration::from_millis(pace.every_ms.max(1)) / intakes.len() as u32;
+    let rows_by = |turn: u32| (pace.rate as f64 * (gap * turn).as_secs_f64()) as usize;
+    let (began, mut rng, mut tasks) =
+        (Instant::now(), ChaCha8Rng::from_seed(local::random()?), JoinSet::new());
+
+    for turn in (0..).take_while(|&turn| gap * turn < Duration::from_secs(pace.seconds)) {
+        let (due, member, roster) = (began + gap * turn, turn as usize % intakes.len(), world.roster());
+        let customers = (roster.end - roster.start) as usize;
+        let chosen = index::sample(&mut rng, customers, customers.min(rows_by(turn + 1) - rows_by(turn)));
+        let indices = Vec::from_iter(chosen.into_iter().map(|at| roster.start + at as u64));
+        if !indices.is_empty() {
+            sleep_until(due).await;
+            let submission =
+                submit(intakes[member].clone(), world.clone(), member, indices, rng.next_u64(), due);
+            tasks.spawn(timeout(PATIENCE, submission));
+        }
+    }
+    let outcomes = tasks.join_all().await;
+    let (submissions, mut timed) = (outcomes.len(), Vec::new());
+    for outcome in outcomes {
+        match outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(times) => timed.push(times),
+            Err(error) => eprintln!("a submission failed: {error:#}"),
+        }
+    }
+    Ok(Report {
+        submissions,
+        failed: submissions - timed.len(),
+        rows: timed.iter().map(|it| it.rows).sum(),
+        until_durable: Times::of(timed.iter().map(|it| it.durable).collect()),
+        until_served: Times::of(timed.iter().map(|it| it.served).collect()),
+    })
+}
+
+async fn submit(
+    intake: Arc<Intake>,
+    world: Arc<World>,
+    member: usize,
+    indices: Vec<u64>,
+    noise: u64,
+    due: Instant,
+) -> Result<Timed> {
+    let rows = cluster::blocking(move || world.changed_rows(member, &indices, noise)).await;
+    let accepted = intake.update(&format!("churn {noise}"), rows).await?;
+    let durable = due.elapsed();
+    intake.served(accepted.position).await?;
+    Ok(Timed { rows: accepted.rows, durable, served: due.elapsed() })
+}
+
+impl Times {
+    fn of(mut times: Vec<Duration>) -> Self {
+        times.sort_unstable();
+        let at = |percent: usize| {
+            times.get((times.len() * percent).div_ceil(100).saturating_sub(1)).map_or(0, Duration::as_millis)
+        };
+        Self { p50_ms: at(50), p99_ms: at(99), max_ms: at(100) }
+    }
+}
