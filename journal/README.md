@@ -78,6 +78,7 @@ early model in PyTorch, whose figures are marked as such.
 - [The decision log](decision-log.md): syncing every answer before it leaves, stating gaps, and what that costs.
 - [Explaining a decision](explanations.md): members from the panels, columns from one set of slopes, and one ranked notice.
 - [Metrics, readiness and logs](observability.md): one format, and what timing each request costs.
+- [A member's log of updates](update-log.md): ordering two embedders with no ledger, and what compaction may drop.
 - [Once a night](once-a-night.md), through failovers and jumps of the clock.
 - [Retention](retention.md): what grew with the nights, how reports are found without a listing, and 90 days of tables.
 - [Application fields](application-fields.md): the loan's terms enter at the refit, and how much of their worth that keeps.

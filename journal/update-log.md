@@ -1,0 +1,35 @@
+# A member's log of updates
+
+A member must be able to hand in a changed row at any of its embedders, and never lose it, repeat it or reorder it. Members cannot reach the ledger, and we write no consensus.
+
+## Ordering two embedders
+The order is decided by the member's store: each group commit is the object `updates/log/N`, written with put-if-absent. The loser reads the winner's object and tries the next number.
+A submission's ID is in the same object, so finding a repeat and appending are one atomic step. Hashing the body in place of an ID was rejected, because A, B, A is three submissions.
+
+Packing deletes old objects, which frees their names. An embedder that slept through a packing then wins a name that nobody will read again. So a write counts only if a mark, read *afterwards*,
+says that the packs do not reach it. That costs one listing of a tiny folder for each commit. A test has a sleeper do just this.
+
+A store that is restored from a backup has the opposite fault: it would give out positions that the gateways already report as served, and `update` would return at once for a row that
+is never asked for. Pings say how far the bank has come, so the log skips ahead. One skip is at most 2³², since it is the bank that names the distance.
+
+## Raw rows, in Arrow
+Each version bins with its own preprocessing, so the log holds raw cells. They keep their Arrow types, and CSV stays text, so that an update passes through the same code as a file and gives the same
+bytes as a seal. Parquet was the first plan. It was not measured, but dropped because it has a footer entry and a page for each of 400 columns in every submission, however small.
+Each submission is compressed once as it arrives, and packing only joins them. A pack's index is also stored by itself, so an embedder that starts reads 32 bytes a row.
+
+## Roster changes without a history
+The first design had the bank's embedder derive "the k-th roster change" from its log. Compaction changes the log, and so would have renumbered them. Now the coordinator relays the
+committed changes to the bank's embedder as to any other, and that one proposes only the difference. An erasure travels as the hash of the ID, so its own record does not keep the ID.
+
+One race remained. The bank adds a customer, and a member sends their row a moment later, while a question from before the addition is still waiting at its embedder. The embedder would pass over
+the stranger and move its cursor, and `update` would return before the row was served. So an entry with a stranger in it is held back for one more question.
+
+## What may be dropped
+Keeping only each customer's latest row would make a member unable to explain last week's decision. Keeping everything for `explain_days` would make an embedder read 90 days of keys as it starts.
+So there are two tiers, and a row is in one of them: the log has what some kept version still needs, and the archive has the rest, filed under the version that was served when it was dropped.
+
+Dropping a row because its customer is off the served roster was rejected. A bank whose export was cut short would then destroy members' rows, just when it needed a rollback.
+A row goes early only for an erasure that was relayed, and otherwise when no kept version has its customer and it is 30 days old.
+
+## Not done
+A row whose rounded values have not changed is still sent. Leaving it out needs the member to hold its whole seal, and the overlay, in memory.
