@@ -58,6 +58,31 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tribunal_update_wait_seconds{member="payroll", instance="a"}', values: 0x4 60+60x35}
+      - {series: 'tribunal_update_wait_seconds{member="payroll", instance="b"}', values: 0x40}
+      - {series: 'tribunal_update_wait_seconds{member="bank", instance="a"}', values: 0.3x40}
+      - {series: 'tribunal_ready{instance="a"}', values: 1x40}
+      - {series: 'tribunal_ready{instance="b"}', values: 0x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="UpdatesLate"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="UpdatesLate"})
+        exp_samples: [{labels: '{alertstate="firing", member="payroll"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_revision{instance="a"}', values: 0+100x4 400x35}
+      - {series: 'tribunal_revisions_behind{instance="a"}', values: 0x4 100+100x35}
+      - {series: 'tribunal_revision{instance="b"}', values: 0+100x40}
+      - {series: 'tribunal_revisions_behind{instance="b"}', values: 0 1x39}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="GatewayBehind"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="GatewayBehind"})
+        exp_samples: [{labels: '{alertstate="firing", instance="a"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'tribunal_decision_files_damaged_total', values: 0x4 100x35}
     promql_expr_test:
       - {eval_time: 4m, expr: 'ALERTS{alertname="DecisionLogDamaged"}', exp_samples: []}

@@ -48,6 +48,22 @@ groups:
           summary: "{{ $labels.member }} is missing from more than 1% of answers."
           runbook: docs/observability.md#memberoftenmissing
 
+      - alert: UpdatesLate
+        expr: min by (member) (tribunal_update_wait_seconds and on (instance) tribunal_ready == 1) > 20
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The updates of {{ $labels.member }} reach no gateway. It is missing once they have waited for 60 s."
+          runbook: docs/observability.md#updateslate
+
+      - alert: GatewayBehind
+        expr: tribunal_revisions_behind > 0 and changes(tribunal_revision[1m]) == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not applying the updates that have been announced."
+          runbook: docs/observability.md#gatewaybehind
+
       - alert: DecisionLogDamaged
         expr: increase(tribunal_decision_files_damaged_total[30m]) > 0
         labels: {severity: page}

@@ -56,10 +56,10 @@ impl Attempt<'_> {
             overlay.follow(&head).await.ok();
         }
         let is_contained = |snapshot: &&Arc<Snapshot>| {
-            snapshot.bundle.charter.members.iter().zip(&snapshot.cursors).all(|(member, cursor)| {
+            snapshot.bundle.charter.members.iter().zip(&snapshot.positions).all(|(member, &position)| {
                 contents
                     .place(&member.name)
-                    .is_none_or(|it| cursor.position <= Cursor::at_start(contents, it).position)
+                    .is_none_or(|it| position <= Cursor::at_start(contents, it).position)
             })
         };
         overlay.history().iter().rfind(is_contained).unwrap_or(&overlay.history()[0]).clone()

@@ -1,13 +1,13 @@
 //! The log's columns: when and where a decision was recorded, who asked, and the fields of the answer.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use arrow_array::{
     Array, ArrayRef, BooleanArray, Float64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
     UInt64Array,
     builder::{
         ArrayBuilder, BinaryBuilder, BooleanBuilder, Float64Builder, ListBuilder, MapBuilder, StringBuilder,
-        StructBuilder,
+        StructBuilder, UInt64Builder,
     },
     cast::AsArray,
 };
@@ -77,6 +77,9 @@ pub struct Decision<'a> {
     /// The names of the version's members, if an amendment has made them differ from the stream's [`Origin`].
     #[serde(default, borrow)]
     pub members: Vec<&'a str>,
+    /// How far each member's log of updates had been applied. The entries that say so go when their version does.
+    #[serde(default)]
+    pub positions: Cow<'a, [u64]>,
 }
 
 /// Consecutive decisions of one stream, with the time of each.
@@ -151,6 +154,11 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
     let contributions =
         column(decisions, BinaryBuilder::new(), |bytes, decision| bytes.append_value(decision.contributions));
 
+    let positions = column(decisions, ListBuilder::new(UInt64Builder::new()), |lists, decision| {
+        lists.values().append_slice(&decision.positions);
+        lists.append(true);
+    });
+
     let (required, nullable) = (false, true);
     RecordBatch::try_from_iter_with_nullable([
         ("time", Arc::new(times) as ArrayRef, required),
@@ -174,6 +182,7 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         ("within_grace", graces, required),
         ("alerts", alerts, required),
         ("reason", words(|decision| decision.reason), nullable),
+        ("positions", positions, required),
         (CONTRIBUTIONS, contributions, required),
     ])
 }

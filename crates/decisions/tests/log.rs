@@ -116,6 +116,7 @@ fn decision(customer_id: &str) -> Decision<'_> {
         customer_id,
         version: Version(1),
         revision: Revision(0),
+        positions: Default::default(),
         status: "certified",
         prediction: Some("approve"),
         action: "approve",

@@ -215,6 +215,7 @@ impl Answer {
             out_of_range: self.alerts.out_of_range,
             withdrawn: self.alerts.withdrawn,
             contributions: &self.contributions,
+            positions: self.version.as_ref()?.positions.as_slice().into(),
             members: if members.clone().eq(usual) { Vec::new() } else { members.collect() },
         })
     }

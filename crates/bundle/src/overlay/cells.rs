@@ -1,7 +1,7 @@
 //! A sparse table in which each cell remembers the revision that wrote it.
 //!
 //! The table is cut into a fixed number of small pages, each a sorted array under a lock of its own. So
-//! nothing is ever rehashed, a write moves a few hundred bytes, and a reader meets the writer on a page
+//! nothing is ever rehashed, a write moves about a kilobyte, and a reader meets the writer on a page
 //! almost never. A reader ignores the cells that are newer than its revision, which is how an entry appears
 //! whole although it is written a cell at a time. `journal/the-overlay-in-memory.md` has the alternatives.
 
@@ -9,7 +9,7 @@ use std::sync::{PoisonError, RwLock};
 
 use charter::{Revision, Row};
 
-const ROWS_PER_PAGE: usize = 64;
+const ROWS_PER_PAGE: usize = 256;
 /// With so many pages, what is left of a row's number fits in a [`Key`].
 const MIN_PAGES: usize = 1 << 12;
 const COLUMN_BITS: u32 = 4;

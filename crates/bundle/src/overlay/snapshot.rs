@@ -26,8 +26,8 @@ const ADDED_SHARDS: usize = 256;
 pub struct Snapshot {
     pub bundle: Arc<Bundle>,
     pub revision: Revision,
-    /// How far each member's changes reach.
-    pub cursors: Vec<Cursor>,
+    /// How far each member's log has been applied.
+    pub positions: Vec<u64>,
     /// The members that have acknowledged updates which this lacks.
     pub behind: MemberSet,
     /// The roster's, and one for each addition.
@@ -146,7 +146,12 @@ impl Snapshot {
         };
         Self {
             revision: Revision(0),
-            cursors: bundle.charter.everyone().iter().map(|it| Cursor::at_start(contents, it)).collect(),
+            positions: bundle
+                .charter
+                .everyone()
+                .iter()
+                .map(|it| Cursor::at_start(contents, it).position)
+                .collect(),
             behind: MemberSet::EMPTY,
             rows: rows as u32,
             changes: changes.into(),
@@ -190,7 +195,7 @@ impl Writer {
         let mut next = Snapshot {
             bundle: bundle.clone(),
             revision,
-            cursors,
+            positions: cursors.iter().map(|cursor| cursor.position).collect(),
             behind,
             rows: *rows,
             changes: shared.clone(),

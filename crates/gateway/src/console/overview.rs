@@ -159,7 +159,7 @@ impl Served {
             let (name, start) =
                 (charter.name(member), Cursor::at_start(&publication.manifest.contents, member));
             let freshness = Freshness {
-                updates: snapshot.cursors[member.index()].position - start.position,
+                updates: snapshot.positions[member.index()] - start.position,
                 wait_seconds: metrics.of(node.charter.member(name)?).update_wait_seconds.get(),
                 behind: snapshot.behind.contains(member),
             };

@@ -64,14 +64,20 @@ fn scoring() -> Vec<Operation> {
     let single = Refusal::ALL.into_iter().fold(single, |single, refusal| {
         single.replies(refusal.status(), &format!("Refused: {}.", refusal.reason()), Some(body::<AnswerJson>))
     });
-    let batch =
-        Operation::post("/v1/score/batch", "scoreBatch", "Score many, all from one version", body::<Batch>)
-            .takes_a_batch()
-            .replies(
-                StatusCode::OK,
-                "In order. Each answer has its own status, and may be a refusal.",
-                Some(body::<Answers>),
-            );
+    let single =
+        single.fails(StatusCode::BAD_GATEWAY, "The bank's store cannot give what a receipt must cite.");
+    let batch = Operation::post(
+        "/v1/score/batch",
+        "scoreBatch",
+        "Score many, all from one version and revision",
+        body::<Batch>,
+    )
+    .takes_a_batch()
+    .replies(
+        StatusCode::OK,
+        "In order. Each answer has its own status, and may be a refusal.",
+        Some(body::<Answers>),
+    );
     vec![single, batch]
 }
 

@@ -53,7 +53,7 @@ impl Rejection {
             Self::TooLarge { .. } | Self::TooManyCustomers => StatusCode::PAYLOAD_TOO_LARGE,
             Self::Busy | Self::OverQuota(_) => StatusCode::TOO_MANY_REQUESTS,
             Self::InApplication(_, rejection) => rejection.status(),
-            Self::NoReceipt => StatusCode::SERVICE_UNAVAILABLE,
+            Self::NoReceipt => StatusCode::BAD_GATEWAY,
             Self::Unwritable => StatusCode::INTERNAL_SERVER_ERROR,
             _ => StatusCode::BAD_REQUEST,
         }

@@ -8,7 +8,7 @@ use std::{
     convert::Infallible,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -111,6 +111,8 @@ pub struct Members {
     versions: Mutex<BTreeMap<Version, Arc<Presence>>>,
     /// By member.
     pools: Vec<Pool>,
+    /// While this is set, pings do not name the gateway, so that no member waits for it to serve an update.
+    pub is_refusing: AtomicBool,
 }
 
 /// One member's embedders.
@@ -127,6 +129,7 @@ impl Members {
         Self {
             machine: watch::Sender::new(presence::Presence::new(node.charter.members.len(), timers)),
             versions: Mutex::default(),
+            is_refusing: AtomicBool::new(false),
             pools: node.charter.members.iter().map(pool).collect(),
             node,
             metrics,
@@ -223,7 +226,8 @@ impl Members {
     /// A ping to this member, and the versions that it asks about. Each goes by the member's own signature, and one
     /// that a rollback has carried over names an earlier number.
     fn ping_for(&self, member: MemberId) -> (wire::PresenceRequest, Vec<Version>) {
-        let mut ping = wire::PresenceRequest { gateway: self.node.name.clone(), ..Default::default() };
+        let gateway = if self.is_refusing.load(Relaxed) { String::new() } else { self.node.name.clone() };
+        let mut ping = wire::PresenceRequest { gateway, ..Default::default() };
         let mut asked = Vec::new();
         for presence in lock(&self.versions).values() {
             let place = presence.places.iter().position(|&own| own == Some(member));
@@ -232,7 +236,7 @@ impl Members {
                 ping.revision = snapshot.revision.0;
             }
             ping.versions.push((&presence.signed[place]).into());
-            ping.positions.push(snapshot.cursors[place].position);
+            ping.positions.push(snapshot.positions[place]);
             asked.push(presence.version);
         }
         (ping, asked)

@@ -1,6 +1,10 @@
 //! Loading a version, and following its updates for as long as the ledger names it.
 
-use std::{collections::VecDeque, convert::Infallible, sync::Arc};
+use std::{
+    collections::VecDeque,
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bundle::{Bundle, Overlay, Snapshot, entries::ReadError};
 use charter::{MemberSet, Publication, Version};
@@ -124,11 +128,23 @@ impl Versions {
                 self.known
                     .send_if_modified(|known| std::mem::replace(&mut known.overdue, revision) != revision);
             }
-            let announced = self.announced.borrow().revision;
-            if let Some(served) = self.known.borrow().active() {
-                self.metrics.note_freshness(&served.snapshot, announced);
-            }
+            self.take_stock();
             sleep(limits::HEAD_POLL).await;
         }
+    }
+
+    /// Members do not wait for a gateway that is cut off, so it must have all that is announced before it answers again.
+    fn take_stock(&self) {
+        let announced = self.announced.borrow().revision;
+        self.known.send_if_modified(|known| {
+            let Some(Served { snapshot, .. }) = known.active() else { return false };
+            self.metrics.note_freshness(snapshot, announced);
+            let is_overdue = snapshot.revision < known.overdue;
+            self.members.is_refusing.store(is_overdue || known.has_lapsed(clock::now()), Relaxed);
+            if is_overdue {
+                known.first_revision = known.first_revision.max(announced);
+            }
+            false
+        });
     }
 }

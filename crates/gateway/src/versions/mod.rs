@@ -78,8 +78,8 @@ struct Known {
     read: Option<Moment>,
     /// When the last write of the registration began that succeeded.
     written: Option<Moment>,
-    /// What was announced when the lease began on its version. Requests wait for it, so that no switch of versions
-    /// takes back an update or an erasure that the old one had served.
+    /// What was announced when the gateway last began to serve, or changed versions. Requests wait for it, so that
+    /// neither takes back an update or an erasure that has been acknowledged.
     first_revision: Revision,
     /// What has been announced for so long that the gateway must refuse without it, since it may hold an erasure.
     overdue: Revision,
@@ -122,6 +122,11 @@ impl Known {
 
     fn has_news(&self, now: Moment) -> bool {
         self.read.is_some_and(|read| now.since(read) < limits::LEDGER_READ_FRESH_FOR)
+    }
+
+    /// Whether it refuses for want of the ledger.
+    fn has_lapsed(&self, now: Moment) -> bool {
+        !self.lease.covers(now) && !self.has_news(now)
     }
 
     fn expects_a_switch(&self) -> bool {
@@ -266,8 +271,7 @@ impl Versions {
         };
         let goes_on = {
             let known = self.known.borrow();
-            known.lease.version() == lease.version()
-                && (known.lease.covers(read_at) || known.has_news(read_at))
+            known.lease.version() == lease.version() && !known.has_lapsed(read_at)
         };
         let first_revision = if goes_on { Revision(0) } else { self.read_head().await?.revision };
         self.metrics.version.set(lease.version().map_or(0, |version| version.0 as i64));

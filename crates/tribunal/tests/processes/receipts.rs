@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::{defences::up, support::*};
 
 /// Every value that differs from `value` in one leaf, or by one element or field.
-fn forgeries(value: &Value) -> Vec<Value> {
+pub fn forgeries(value: &Value) -> Vec<Value> {
     let with = |edit: &dyn Fn(&mut Value)| {
         let mut forged = value.clone();
         edit(&mut forged);

@@ -9,6 +9,7 @@ mod overlay;
 mod presence;
 mod replicas;
 mod restores;
+mod revisions;
 mod rollouts;
 pub mod scene;
 mod stale;
