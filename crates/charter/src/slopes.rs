@@ -1,8 +1,8 @@
 use serde::{Deserialize, Serialize};
 
-use crate::Version;
+use crate::{Cursor, Version};
 
-/// What the bank hands a member, once for a version, so that the member can name its reasons against
+/// What the bank hands a member, once for a version and a point in its updates, so that the member can name its reasons against
 /// any customer. It says nothing about one customer in particular.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -11,6 +11,8 @@ pub struct Slopes {
     pub version: Version,
     /// The number under which this member signed it, which is an earlier one if a rollback did without it.
     pub signed_as: Version,
+    /// How far the member's updates had been applied. Reasons are for its rows as they stood then.
+    pub cursor: Cursor,
     /// How the log-odds of default move with each value of the member's embedding.
     pub slopes: Vec<f32>,
     /// The mean of each of those values, among the customers that the heads were fitted to.

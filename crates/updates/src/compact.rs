@@ -203,9 +203,14 @@ impl Judge {
     }
 }
 
-/// The row that stood for a customer at the position `until`, if that came after the position `since`.
+/// The row that stood for a customer at the position `until`, and its own position, if that came after `since`.
 /// It looks in the archive too, and reads all that could hold the row, so it is for a few customers only.
-pub async fn row_as_of(store: &Store, customer: CustomerKey, since: u64, until: u64) -> Result<Option<Rows>> {
+pub async fn row_as_of(
+    store: &Store,
+    customer: CustomerKey,
+    since: u64,
+    until: u64,
+) -> Result<Option<(u64, Rows)>> {
     let place = |entries: &[Entry], after: u64| {
         let is_between = |entry: &&Entry| !entry.erases && after < entry.position && entry.position <= until;
         let mut entries = entries.iter().enumerate().rev().filter(|(_, entry)| is_between(entry));
@@ -232,5 +237,5 @@ pub async fn row_as_of(store: &Store, customer: CustomerKey, since: u64, until: 
             read(segment, &mut newest)?;
         }
     }
-    Ok(row)
+    Ok(row.map(|row| (newest, row)))
 }

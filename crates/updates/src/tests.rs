@@ -148,7 +148,7 @@ async fn sweeping_levels_the_log_off_and_the_archive_explains_the_past_until_it_
     assert_eq!(append(&member.embedder().await, member.rows("doomed", &[(900, 1), (901, 1)])).await, 1);
 
     let debt = async |customer, until| {
-        compact::row_as_of(store, key(customer), 0, until).await.unwrap().map(|row| member.debt(&row))
+        compact::row_as_of(store, key(customer), 0, until).await.unwrap().map(|(_, row)| member.debt(&row))
     };
     assert_eq!(
         [debt(5, returned).await, debt(5, returned + 3).await, debt(900, 1).await],

@@ -166,7 +166,8 @@ impl Operator {
         Ok(models::load(&self.store, self.or_served(version).await?).await?.0.member_names())
     }
 
-    /// What a member needs to name its reasons under any version that was published, or the served one.
+    /// What a member needs to name its reasons under any version that was published, or the served one. It is for
+    /// the newest revision of that and the one before it, and for older versions as they were sealed.
     pub async fn slopes(&self, version: Option<Version>, member: &str) -> anyhow::Result<Slopes> {
         let version = self.or_served(version).await?;
         let (charter, heads) = models::load(&self.store, version).await?;
@@ -174,7 +175,17 @@ impl Operator {
         let heads = Heads::from_bytes(&Layout::of(&charter), &heads)?;
         let (slopes, typical) = (heads.slopes(id).to_vec(), heads.typical(id).to_vec());
         let signed_as = models::signed_as(&self.store, version, id).await?;
-        Ok(Slopes { member: member.into(), version, signed_as, slopes, typical, charter: charter.to_toml() })
+        let cursors = self.head().await?.summary.cursors.remove(&version).unwrap_or_default();
+        let cursor = cursors.get(id.index()).copied().unwrap_or_default();
+        Ok(Slopes {
+            cursor,
+            member: member.into(),
+            version,
+            signed_as,
+            slopes,
+            typical,
+            charter: charter.to_toml(),
+        })
     }
 
     /// The charter that a version was made under.

@@ -21,7 +21,7 @@ use cluster::{
     wire,
 };
 
-pub use self::snapshot::Snapshot;
+pub use self::snapshot::{Snapshot, StandingRow};
 use self::{patch::Patch, whole::TableId};
 use crate::signed;
 

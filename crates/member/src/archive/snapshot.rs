@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use charter::{Charter, Contents, CustomerId, Digest, MemberId, Version};
+use charter::{Charter, Contents, Cursor, CustomerId, Digest, MemberId, Version};
 use cluster::{store::Store, wire};
-use data::Preprocessing;
+use data::{MISSING, Preprocessing, Record, RowBinner};
 use model::{Layout, Towers};
 
 use super::{
@@ -32,6 +32,13 @@ pub struct Sample {
     peers: Vec<u64>,
 }
 
+/// A customer's row as it stood at some position in the member's log.
+pub struct StandingRow {
+    pub cells: Vec<u8>,
+    /// The update that it came in, with its position, unless it is the row that was sealed.
+    pub update: Option<(u64, Record)>,
+}
+
 impl Snapshot {
     pub async fn load(store: Store, member: &str, version: Version) -> Result<Self> {
         let contents = signed::manifest(&store, version).await?.contents;
@@ -50,6 +57,40 @@ impl Snapshot {
         );
         let bytes = table.load(store, "towers", own(*member, &contents.towers)).await?;
         Ok(Towers::from_bytes(&Layout::of(charter), *member, &bytes)?)
+    }
+
+    /// The position that the version had reached at this cursor. It is never before the one that its table contains.
+    pub fn position(&self, cursor: Cursor) -> u64 {
+        cursor.position.max(Cursor::at_start(&self.contents, self.member).position)
+    }
+
+    /// These customers' rows as the version had them at this cursor, and the rows of its peers.
+    pub async fn rows(
+        &self,
+        customers: &[CustomerId],
+        cursor: Cursor,
+    ) -> Result<(Vec<StandingRow>, Vec<Vec<u8>>)> {
+        let sample = self.sample(&customers.iter().map(|it| it.key().prefix()).collect::<Vec<_>>()).await?;
+        let (start, until) = (self.position(Cursor::default()), self.position(cursor));
+        let (binner, mut rows) = (RowBinner::new(self.preprocessing.clone()), Vec::new());
+        for &customer in customers {
+            // The row of a customer whom the bank has added may have been waiting in the log since long before.
+            let sealed = sample.cells_of(customer);
+            let (since, mut update) = (if sealed.is_ok() { start } else { 0 }, None);
+            if since < until {
+                update = updates::compact::row_as_of(&self.store, customer.key(), since, until).await?;
+            }
+            let update = update.map(|(position, row)| (position, Record::of_update(&row, &binner)));
+            let cells = match (&update, sealed) {
+                (Some((_, record)), _) => record.cells.clone(),
+                (None, Err(_)) if cursor.roster_changes > 0 => {
+                    vec![MISSING; self.preprocessing.columns().len()]
+                }
+                (None, sealed) => sealed?.to_vec(),
+            };
+            rows.push(StandingRow { cells, update });
+        }
+        Ok((rows, sample.peers()))
     }
 
     /// The rows of these customers, and of the version's peers.

@@ -203,7 +203,7 @@ impl embedder_server::Embedder for Embedder {
         for (at, version) in versions.iter().enumerate() {
             let (version, position) = (version.try_into()?, positions.get(at).copied().unwrap_or(0));
             let (has_signed, waited_ms) = (home.has_signed(&version), home.log.waited_ms(position));
-            if has_signed && at == 0 {
+            if has_signed && at == 0 && !gateway.is_empty() {
                 home.gateways().hear(std::mem::take(&mut gateway), &version, position, revision);
             }
             let is_fresh = Duration::from_millis(waited_ms) <= home.node.charter.serving.staleness();

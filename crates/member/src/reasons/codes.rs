@@ -37,6 +37,8 @@ pub struct Release {
     pub member: String,
     pub customer_id: CustomerId,
     pub version: Version,
+    /// The codes fit any decision that was made at one of these positions in the member's log of updates.
+    pub stood: std::ops::RangeInclusive<u64>,
     /// Greatest first.
     pub codes: Vec<Code>,
 }

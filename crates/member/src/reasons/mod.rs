@@ -3,6 +3,8 @@
 
 mod codes;
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Result, bail, ensure};
 use charter::{Charter, CustomerId, Slopes, Version};
 use cluster::{
@@ -18,7 +20,7 @@ use model::{Layout, Towers};
 use serde::{Deserialize, Serialize};
 
 pub use self::codes::{Code, Codebook, Release};
-use crate::archive::Snapshot;
+use crate::archive::{Snapshot, StandingRow};
 
 /// What one member holds against one customer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,7 +28,9 @@ pub struct Notice {
     pub customer_id: String,
     pub version: Version,
     pub member: String,
-    /// What the member's sealed values add to the log-odds of default, beside a typical customer's. With `scores`
+    /// The positions in the member's log at which this row is known to have stood. A sealed row's begin at 0.
+    pub stood: RangeInclusive<u64>,
+    /// What the member's values add to the log-odds of default, beside a typical customer's. With `scores`
     /// it has the sign of the member's driver in the answer.
     pub log_odds: f32,
     /// Greatest first. There are fewer than four if fewer count against the customer.
@@ -47,43 +51,46 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
     let towers = snapshot.towers(&signed).await?;
     let values = Layout::of(&signed).embedding_bytes(snapshot.member);
     ensure!([slopes.slopes.len(), slopes.typical.len()] == [values; 2], "the slopes do not fit the towers");
-    let sample = snapshot.sample(&customers.iter().map(|it| it.key().prefix()).collect::<Vec<_>>()).await?;
-    let sealed: Vec<_> =
-        customers.iter().map(|&it| Ok(sample.cells_of(it)?.to_vec())).collect::<Result<_>>()?;
-    let peers = sample.peers();
+    let (rows, peers) = snapshot.rows(&customers, slopes.cursor).await?;
     Ok(blocking(move || {
         let records = cluster::tables::find(&trainer.data, &slopes.member)
             .and_then(|source| Record::find(&source, &snapshot.preprocessing, &customers));
         let scales = Scales { snapshot, unrounded: towers.clone().unrounded(), towers, slopes, peers };
-        let notice = |(&customer, cells): (&CustomerId, Vec<u8>)| match &records {
-            Ok(records) => scales.notice(customer, &cells, records.get(&customer)),
-            Err(error) => Notice {
+        let notice = |(&customer, StandingRow { cells, update }): (&CustomerId, _)| match (update, &records) {
+            (Some((position, record)), _) => {
+                let notice = scales.notice(customer, &cells, Some(&record));
+                Notice { stood: position..=*notice.stood.end(), ..notice }
+            }
+            (None, Ok(records)) => scales.notice(customer, &cells, records.get(&customer)),
+            (None, Err(error)) => Notice {
                 changed: Some(format!("it can no longer be read: {error}")),
                 ..scales.notice(customer, &cells, None)
             },
         };
-        customers.iter().zip(sealed).map(notice).collect()
+        customers.iter().zip(rows).map(notice).collect()
     })
     .await)
 }
 
-/// Fails unless these are the grades that the version sealed. A raw table that gives others would not
-/// explain the decision.
+/// Fails unless these are the grades that the version had. A raw table that gives others would not
+/// explain the decision. For each, it returns what [`Notice::stood`] would be.
 pub async fn confirm_grades(
     config: NodeConfig,
     slopes: &Slopes,
     grades: Vec<(CustomerId, Option<i8>)>,
-) -> Result<()> {
+) -> Result<Vec<RangeInclusive<u64>>> {
     let ((_, snapshot), version) = (open(config, slopes).await?, slopes.version);
-    let sample = snapshot.sample(&grades.iter().map(|(it, _)| it.key().prefix()).collect::<Vec<_>>()).await?;
-    for (customer, grade) in grades {
+    let (rows, _) =
+        snapshot.rows(&grades.iter().map(|&(it, _)| it).collect::<Vec<_>>(), slopes.cursor).await?;
+    let confirm = |((customer, grade), row): ((CustomerId, Option<i8>), StandingRow)| {
         ensure!(
-            snapshot.preprocessing.bin_numbers(&[grade.map_or(f64::NAN, f64::from)])
-                == sample.cells_of(customer)?,
-            "version {version} sealed another grade for customer {customer}; give the grader and the table that it was made from"
+            snapshot.preprocessing.bin_numbers(&[grade.map_or(f64::NAN, f64::from)]) == row.cells,
+            "version {version} sealed another grade for customer {customer}, or was sent one; give the grader and \
+             the table that it was made from"
         );
-    }
-    Ok(())
+        Ok(row.update.map_or(0, |(position, _)| position)..=snapshot.position(slopes.cursor))
+    };
+    grades.into_iter().zip(rows).map(confirm).collect()
 }
 
 async fn open(config: NodeConfig, slopes: &Slopes) -> Result<(TrainerConfig, Snapshot)> {
@@ -122,6 +129,7 @@ impl Scales {
             customer_id: customer.to_string(),
             version: self.slopes.version,
             member: self.slopes.member.clone(),
+            stood: 0..=self.snapshot.position(self.slopes.cursor),
             log_odds: self.push(&self.towers, &[cells.to_vec()]),
             reasons: principal(&effects, |reason| reason.log_odds),
             no_record: effects.is_empty(),

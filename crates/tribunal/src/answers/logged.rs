@@ -1,6 +1,6 @@
 //! Finding one decision in the log, and working it out again from its record.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
 use charter::{CustomerId, Version};
@@ -30,8 +30,9 @@ pub struct Logged {
 }
 
 impl Logged {
-    /// The answer, with its explanation. It needs only the bank's store, and fails unless it is as logged.
-    pub async fn recompute(&self, cluster: &Target) -> anyhow::Result<Answer> {
+    /// The answer, with its explanation, and the position that each member's updates had reached. It needs only the
+    /// bank's store, and fails unless it is as logged.
+    pub async fn recompute(&self, cluster: &Target) -> anyhow::Result<(Answer, BTreeMap<String, u64>)> {
         let Self { application_id, logged: customer, token, day } = self;
         anyhow::ensure!(
             application_id.is_some() || customer.is_some(),
@@ -71,7 +72,9 @@ impl Logged {
 
         let version = Version(record["version"].as_u64().unwrap_or_default());
         let (charter, heads) = control::models::load(&store, version).await?;
+        let positions: Vec<u64> = serde_json::from_value(record["positions"].clone())?;
+        let positions = charter.member_names().into_iter().zip(positions).collect();
         let answer = Auditor::new(charter, &heads)?.recompute_logged(version, &record);
-        Ok(serde_json::from_value(answer.context("the record is not what its version gives")?)?)
+        Ok((serde_json::from_value(answer.context("the record is not what its version gives")?)?, positions))
     }
 }

@@ -82,15 +82,20 @@ impl Releasing {
         let effects: Vec<_> = if let Some((grader, table)) = self.grader.as_ref().zip(self.table.as_ref()) {
             let notices = read_grader(grader)?.notices(&cluster::tables::at(table)?, &self.customers)?;
             let grades = self.customers.iter().copied().zip(notices.iter().map(|notice| notice.grade));
-            reasons::confirm_grades(enter_node(&self.config)?, &slopes, grades.collect()).await?;
-            notices.into_iter().map(|notice| notice.effects).collect()
+            let stood = reasons::confirm_grades(enter_node(&self.config)?, &slopes, grades.collect()).await?;
+            notices.into_iter().map(|notice| notice.effects).zip(stood).collect()
         } else {
             let notices = reasons::notices(enter_node(&self.config)?, slopes, self.customers.clone()).await?;
-            notices.into_iter().map(|notice| notice.effects).collect()
+            notices.into_iter().map(|notice| (notice.effects, notice.stood)).collect()
         };
-        for (customer_id, effects) in self.customers.into_iter().zip(effects) {
-            let release =
-                Release { member: member.clone(), customer_id, version, codes: codebook.rank(&effects)? };
+        for (customer_id, (effects, stood)) in self.customers.into_iter().zip(effects) {
+            let release = Release {
+                member: member.clone(),
+                customer_id,
+                version,
+                stood,
+                codes: codebook.rank(&effects)?,
+            };
             writeln!(io::stdout(), "{}", serde_json::to_string(&release)?)?;
         }
         Ok(())
@@ -116,13 +121,20 @@ struct Reason {
 
 impl Writing {
     async fn run(self) -> anyhow::Result<()> {
-        let answer = self.decision.recompute(&self.target.cluster).await?;
+        let (answer, positions) = self.decision.recompute(&self.target.cluster).await?;
         let mut releases = Vec::<Release>::new();
         for file in &self.releases {
             let release = release_for(&answer, file)?;
             let member = cluster::quote(release.member.clone());
-            let is_member = answer.drivers.iter().flatten().any(|driver| driver.member == release.member);
-            ensure!(is_member, "{} is from {member}, which is no member", file.display());
+            let position = positions.get(&release.member);
+            let position = position
+                .with_context(|| format!("{} is from {member}, which is no member", file.display()))?;
+            ensure!(
+                release.stood.contains(position),
+                "the codes in {} may be for another row than the one that was scored, since {member} has sent updates; \
+                 ask again, with slopes from `tribunal export slopes --position {position}`",
+                file.display()
+            );
             ensure!(
                 releases.iter().all(|it| it.member != release.member),
                 "two files say that they are from {member}"

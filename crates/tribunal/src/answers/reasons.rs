@@ -25,6 +25,9 @@ pub struct Slopes {
     /// Any version that was published [default: the served one]
     #[arg(long)]
     version: Option<Version>,
+    /// For the member's rows at this position in its log, as in a logged decision's `positions` [default: now]
+    #[arg(long)]
+    position: Option<u64>,
     /// The JSON file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -32,7 +35,8 @@ pub struct Slopes {
 
 impl Slopes {
     pub async fn run(self) -> anyhow::Result<()> {
-        let slopes = self.cluster.operator()?.slopes(self.version, &self.member).await?;
+        let mut slopes = self.cluster.operator()?.slopes(self.version, &self.member).await?;
+        slopes.cursor.position = self.position.unwrap_or(slopes.cursor.position);
         fs::write(&self.out, serde_json::to_vec(&slopes)?)
             .with_context(|| format!("cannot write {}", self.out.display()))
     }
@@ -107,7 +111,7 @@ pub fn read_slopes(file: &Path) -> anyhow::Result<charter::Slopes> {
 
 impl fmt::Display for Notices {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for Notice { customer_id, version, member, log_odds, reasons, no_record, changed, .. } in
+        for Notice { customer_id, version, member, log_odds, reasons, no_record, changed, stood, .. } in
             &self.notices
         {
             writeln!(
@@ -116,6 +120,9 @@ impl fmt::Display for Notices {
             )?;
             for Reason { column, value, log_odds } in reasons {
                 writeln!(f, "  {log_odds:+.2}  {column} = {value}")?;
+            }
+            if *stood.start() > 0 {
+                writeln!(f, "  This explains the row in its update at position {}.", stood.start())?;
             }
             if *no_record {
                 writeln!(f, "  It had no record of this customer.")?;
