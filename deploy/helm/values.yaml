@@ -29,8 +29,6 @@ charter: tribunal-charter
 secrets:
   # secret.toml, for the trainers, the embedders and the coordinators.
   member: tribunal-secret
-  # tokens.toml, tls.crt and tls.key. With it, each embedder takes your own updates on port 7006: see docs/updates.md.
-  updates: ""
   # tokens.toml, for the gateways and the operator.
   tokens: tribunal-tokens
   # tls.crt and tls.key, which the gateways show their clients, and ca.crt, which vouches for them.
@@ -59,6 +57,15 @@ etcd:
   urls: []
   # A Secret with ca.crt, tls.crt and tls.key.
   certificate: tribunal-etcd
+
+# Your own systems hand changed rows to your embedders on port 7006, as in docs/updates.md.
+updates:
+  # A Secret with tokens.toml, tls.crt, tls.key and ca.crt. Without one, no updates are taken.
+  secret: ""
+  # The name in that certificate. The default is that of the Service.
+  host: ""
+  # No other organisation should be able to reach it.
+  service: {type: ClusterIP}
 
 serviceAccountName: ""
 clusterDomain: cluster.local

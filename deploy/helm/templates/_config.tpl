@@ -26,7 +26,7 @@ secret = "/etc/tribunal/member/secret.toml"
 {{- with .roles.coordinator }}{{ $coordinators = list }}{{ range .pods }}{{ $coordinators = append $coordinators .address }}{{ end }}{{ end }}
 enlist = { advertise = {{ quote .pod.advertises }}, coordinators = {{ toJson $coordinators }} }
 {{- end }}
-{{- if and (eq .role "embedder") $values.secrets.updates }}
+{{- if and (eq .role "embedder") $values.updates.secret }}
 intake.listen = "0.0.0.0:7006"
 intake.data = "/srv/tribunal/data"
 intake.tokens = "/etc/tribunal/updates/tokens.toml"
@@ -62,6 +62,14 @@ role = "{{ $role }}"
 metrics = "http://{{ .name }}.{{ $it.name }}-pods.{{ $.root.Release.Namespace }}.svc.{{ $.root.Values.clusterDomain }}:9700/metrics"
 {{- end }}
 {{- end }}
+{{- end }}
+
+{{/* What `tribunal update` and `tribunal erase` read. */}}
+{{- define "tribunal.updates" -}}
+[{{ quote .Values.member }}]
+urls = ["https://{{ .Values.updates.host | default (printf "%s-updates.%s.svc.%s" .Release.Name .Release.Namespace .Values.clusterDomain) }}:7006"]
+tokens = "/etc/tribunal/updates/tokens.toml"
+authority = "/etc/tribunal/updates/ca.crt"
 {{- end }}
 
 {{- define "tribunal.identity" -}}

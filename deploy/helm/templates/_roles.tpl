@@ -46,7 +46,7 @@ The roles that this member runs, as YAML. Each has its own values, and also:
 - {name: tmp, path: /tmp, writable: true, volume: {emptyDir: {}}}
 - {name: disk, path: /var/lib/tribunal, writable: true {{- if not .it.disk }}, volume: {emptyDir: {}}{{ end }}}
 {{- if has .role (list "trainer" "embedder" "coordinator") }}{{ $_ := set $secrets "member" .Values.secrets.member }}{{ end }}
-{{- if and (eq .role "embedder") .Values.secrets.updates }}{{ $_ := set $secrets "updates" .Values.secrets.updates }}{{ end }}
+{{- if and (eq .role "embedder") .Values.updates.secret }}{{ $_ := set $secrets "updates" .Values.updates.secret }}{{ end }}
 {{- if or (has .role (list "trainer" "coordinator")) (hasKey $secrets "updates") }}
 - {name: data, path: /srv/tribunal/data, volume: {{ toJson .Values.data }}}
 {{- end }}
@@ -69,6 +69,11 @@ The roles that this member runs, as YAML. Each has its own values, and also:
 - name: https
   path: /etc/tribunal/https
   volume: {secret: {secretName: {{ quote .Values.secrets.https }}, items: [{key: ca.crt, path: ca.crt}]}}
+  {{- with .Values.updates.secret }}
+- name: updates
+  path: /etc/tribunal/updates
+  volume: {secret: {secretName: {{ quote . }}, defaultMode: 0440, items: [{key: ca.crt, path: ca.crt}, {key: tokens.toml, path: tokens.toml}]}}
+  {{- end }}
 {{- end }}
 {{- range $name, $secret := $secrets }}
 - {name: {{ $name }}, path: /etc/tribunal/{{ $name }}, volume: {secret: {secretName: {{ quote $secret }}, defaultMode: 0440}}}
@@ -84,4 +89,16 @@ app.kubernetes.io/component: {{ last . }}
 
 {{- define "tribunal.gatewayHost" -}}
 {{ .Values.gateway.host | default (printf "%s-gateway.%s.svc.%s" .Release.Name .Release.Namespace .Values.clusterDomain) }}
+{{- end }}
+
+{{/* The part of a Service's specification that says who can reach it. */}}
+{{- define "tribunal.exposure" -}}
+type: {{ .type | default "ClusterIP" }}
+{{- if eq (toString .type) "LoadBalancer" }}
+# A node tells floods apart by their source addresses, which this preserves.
+externalTrafficPolicy: Local
+{{- end }}
+{{- with .loadBalancerSourceRanges }}
+loadBalancerSourceRanges: {{ toJson . }}
+{{- end }}
 {{- end }}

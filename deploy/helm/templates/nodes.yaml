@@ -5,6 +5,7 @@
 {{- $files := dict }}
 {{- range .pods }}{{ $_ := set $files (printf "%s.toml" .name) (include "tribunal.node" (set $context "pod" .)) }}{{ end }}
 {{- if eq $role "coordinator" }}{{ $_ := set $files "operator.toml" (include "tribunal.operator" $context) }}{{ end }}
+{{- if and $.Values.updates.secret (has $role (list "embedder" "coordinator")) }}{{ $_ := set $files "updates.toml" (include "tribunal.updates" $) }}{{ end }}
 ---
 apiVersion: v1
 kind: ConfigMap
@@ -55,6 +56,9 @@ spec:
           ports:
             - {name: node, containerPort: {{ .port }}}
             - {name: metrics, containerPort: 9700}
+            {{- if and (eq $role "embedder") $.Values.updates.secret }}
+            - {name: updates, containerPort: 7006}
+            {{- end }}
           startupProbe: {httpGet: {path: /healthz, port: metrics}, periodSeconds: 2, failureThreshold: 60}
           livenessProbe: {httpGet: {path: /healthz, port: metrics}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2, timeoutSeconds: 2, failureThreshold: 2}

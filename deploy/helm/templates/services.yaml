@@ -24,14 +24,7 @@ metadata:
   labels: {{ toJson $labels }}
   annotations: {{ $service.annotations | default dict | toJson }}
 spec:
-  type: {{ $service.type | default "ClusterIP" }}
-  {{- if eq (toString $service.type) "LoadBalancer" }}
-  # A node tells floods apart by their source addresses, which this preserves.
-  externalTrafficPolicy: Local
-  {{- end }}
-  {{- with $service.loadBalancerSourceRanges }}
-  loadBalancerSourceRanges: {{ toJson . }}
-  {{- end }}
+  {{- include "tribunal.exposure" $service | nindent 2 }}
   {{- if $isGateway }}
   selector: {{ toJson $labels }}
   {{- else }}
@@ -41,4 +34,20 @@ spec:
   {{- end }}
   ports: [{name: node, port: {{ $it.port }}, targetPort: node}]
 {{- end }}
+{{- end }}
+
+{{- if .Values.updates.secret }}
+{{- $labels := include "tribunal.labels" (list .Release "embedder") | fromYaml | toJson }}
+---
+# Updates have a Service of their own, because the embedders' others are open to the bank.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-updates
+  labels: {{ $labels }}
+  annotations: {{ .Values.updates.service.annotations | default dict | toJson }}
+spec:
+  {{- include "tribunal.exposure" .Values.updates.service | nindent 2 }}
+  selector: {{ $labels }}
+  ports: [{name: updates, port: 7006, targetPort: updates}]
 {{- end }}

@@ -4,7 +4,7 @@ mod stand_in;
 
 use std::{fs, path::Path, process::Output};
 
-use client::Answer;
+use client::{Answer, Status};
 use data::synth::World;
 use serde_json::{Value, json};
 use servers::{Etcd, Python, S3};
@@ -52,25 +52,26 @@ fn values_of(member: &str) -> Value {
         "coordinators": ["tribunal-coordinator-0.bank.svc.cluster.local:7003", "tribunal-coordinator-1.bank.svc.cluster.local:7003"],
         "data": claim("exports"),
         "store": {"volume": claim("store")},
+        "updates": {"secret": if member == "insurer" { "" } else { "tribunal-updates" }},
         "trainer": {"replicas": 1, "threads": 1},
         "coordinator": {"threads": 1},
         "gateway": {"limits": {"deadline_ms": 2000, "log_timeout_ms": 60_000}},
     })
 }
 
-async fn shell(folder: &Path, script: &str, gateway: &str) {
+async fn shell(folder: &Path, script: &str, hosts: &[(&str, &str)]) {
     let mut shell = Command::new("bash");
     shell.args(["-euc", &format!("{KUBECTL}{script}"), "bash"]).args(MEMBERS).current_dir(folder);
-    success(shell.env("PATH", path_with_program()).env("GATEWAY", gateway).output().await.unwrap());
+    success(shell.env("PATH", path_with_program()).envs(hosts.iter().copied()).output().await.unwrap());
 }
 
-/// Installs the chart for every member, trains, and scores through the loss of the bank's pods.
+/// Installs the chart for every member, trains, updates, and scores through the loss of the bank's pods.
 async fn runs_a_consortium(adjust: impl Fn(&Kubernetes, &str, &mut Value)) {
     let folder = tempfile::tempdir().unwrap();
     let (folder, world) = (folder.path(), World::new(small_world()).unwrap());
     let mut kubernetes = Kubernetes::new(folder);
     world.write(folder, |_| ()).unwrap();
-    shell(folder, SIGN, "").await;
+    shell(folder, SIGN, &[]).await;
     let page = fs::read_to_string(format!("{ROOT}/docs/installing.md")).unwrap();
     for member in MEMBERS {
         let (mut values, file) = (values_of(member), format!("{member}.parquet"));
@@ -82,16 +83,20 @@ async fn runs_a_consortium(adjust: impl Fn(&Kubernetes, &str, &mut Value)) {
             kubernetes.names.insert(host.as_str().unwrap().into(), service.clone());
         }
         let gateway = &kubernetes.names["tribunal-gateway.bank.svc.cluster.local"];
+        let updates = kubernetes.names.get(&format!("tribunal-updates.{member}.svc.cluster.local"));
+        let hosts = [("GATEWAY", &gateway[..]), ("UPDATES", updates.map_or("unused", String::as_str))];
         for block in page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0) {
             if member == "bank" || block.starts_with("# Every member") {
-                shell(&folder.join(member), block, gateway).await;
+                shell(&folder.join(member), block, &hosts).await;
             }
         }
     }
     kubernetes.start().await;
-    let embedder = kubernetes.pod("bank", "tribunal-embedder-0");
-    assert!(!embedder.has("/srv/tribunal/data") && embedder.has("/etc/tribunal/member"));
-    assert!(!kubernetes.pod("bank", "tribunal-coordinator-0").has("/etc/tribunal/https/tls.key"));
+    assert!(!kubernetes.pod("insurer", "tribunal-embedder-0").has("/srv/tribunal/data"));
+    let coordinator = kubernetes.pod("bank", "tribunal-coordinator-0");
+    assert!(
+        !coordinator.has("/etc/tribunal/https/tls.key") && !coordinator.has("/etc/tribunal/updates/tls.key")
+    );
 
     let operator = |kubernetes: &Kubernetes, command: &str| {
         kubernetes
@@ -101,6 +106,9 @@ async fn runs_a_consortium(adjust: impl Fn(&Kubernetes, &str, &mut Value)) {
     success(operator(&kubernetes, "train --epochs 1").await);
     eventually("the doctor is content", async || operator(&kubernetes, "doctor").await.status.success())
         .await;
+    let update = "update --member telecom /srv/tribunal/data/telecom.parquet --dir /etc/tribunal/config";
+    success(kubernetes.pod("telecom", "tribunal-embedder-1").exec(update).await);
+    success(operator(&kubernetes, &format!("erase {}", world.customer(1))).await);
     for part in ["gateway", "ledger", "coordinator"] {
         kubernetes.delete(part).await;
     }
@@ -112,6 +120,8 @@ async fn runs_a_consortium(adjust: impl Fn(&Kubernetes, &str, &mut Value)) {
             .is_ok_and(|it| it.version == Some(1) && it.status.is_full())
     })
     .await;
+    let erased = operator(&kubernetes, &format!("score {}", world.customer(1))).await.stdout;
+    assert_eq!(serde_json::from_slice::<Answer>(&erased).unwrap().status, Status::Refused);
 }
 
 #[tokio::test]
