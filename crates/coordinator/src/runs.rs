@@ -160,8 +160,11 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
     let mut excusal = Excusal::new(leader.record().active_run().expect("the run is active").job);
     loop {
         let (before, began) = (leader.settled().await, Instant::now());
-        if before.serving.next.is_some() {
-            return Ok(());
+        if let Some(next) = &before.serving.next {
+            // A member that has been expelled since it was announced would hold it up for ever.
+            let is_void = !before.is_switching() && !next.publication.has_members_of(charter);
+            let reason = RunError::CharterChanged(before.last_run()).to_string();
+            return if is_void { Err(Outcome::Halted { reason }) } else { Ok(()) };
         }
         if let Some(run) = before.active_run().filter(|run| run.is_held()) {
             pause = None;

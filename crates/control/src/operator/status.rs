@@ -35,6 +35,8 @@ pub struct Status {
     pub version_age_seconds: Option<u64>,
     /// That is so long that it has missed a night.
     pub version_is_old: bool,
+    /// The served version's members that the charter no longer has. They are missing from every answer.
+    pub expelled: Vec<String>,
     /// The versions that a rollback can return to.
     pub past_versions: Vec<Version>,
     /// There is none before the first draw of noisy labels.
@@ -135,7 +137,9 @@ impl Operator {
         let published = serving.version().and(seen.record.published_unix_ms);
         let age =
             published.map(|published| Duration::from_millis(clock::unix_ms().saturating_sub(published)));
+        let members = serving.active.iter().flat_map(|active| &active.manifest.contents.members);
         let status = Status {
+            expelled: members.filter(|name| self.charter.member(name).is_none()).cloned().collect(),
             version_age_seconds: age.map(|age| age.as_secs()),
             version_is_old: age > Some(self.charter.max_version_age()),
             version: serving.version(),

@@ -171,6 +171,9 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
     lines.extend(
         status.lagging.iter().map(|(member, reason)| format!("{member}'s updates lag: it {reason}.")),
     );
+    lines.extend(status.expelled.iter().map(|name| {
+        format!("warning: {name} has been expelled, so answers are degraded until the next `tribunal train`.")
+    }));
     let earlier = status.rejected.as_ref().filter(|rejected| Some(rejected.run) != training.run);
     lines.extend(earlier.map(|it| format!("The candidate of run {} was rejected: {}.", it.run, it.reason)));
     let warnings = training.warning.iter().flat_map(|warning| warning.lines());

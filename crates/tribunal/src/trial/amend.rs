@@ -61,8 +61,7 @@ impl Amend {
 /// The served version's members that are expelled already, or that no gateway can hear. A cluster that is down has none.
 async fn lacking(target: &Target) -> Vec<String> {
     let Ok(operator) = target.operator() else { return Vec::new() };
-    let mut names = operator.members(None).await.unwrap_or_default();
-    names.retain(|name| operator.charter.member(name).is_none());
+    let mut names = operator.status().await.map(|status| status.expelled).unwrap_or_default();
     names.extend(operator.charter.names(operator.lacking_everywhere().await.unwrap_or_default()));
     names
 }

@@ -106,10 +106,21 @@ async fn a_member_is_expelled_and_admitted_again_while_every_application_is_answ
     assert_fails_naming(scene.command(&["rollback", "--to", "1"]).await, &["members", "since version 1"]);
     success(scene.command(&["doctor"]).await);
 
-    assert_eq!(lender.unanswered(), Vec::<String>::new());
     let heard = scene.heard(patrol).await;
     assert_eq!(heard.versions(), [1, 2, 3, 4]);
     assert!(heard.answers().all(|it| it.missing.iter().all(|name| name == HOSTAGE_TAKER)));
+
+    // A version that waits for a member to stand by it is given up when that member is expelled.
+    scene.lose("payroll").await;
+    let held_up = tokio::spawn(scene.command(&["refresh"]));
+    eventually("it is announced", async || scene.operator.record().await.unwrap().serving.next.is_some())
+        .await;
+    amend(&mut scene, Change { expel: Some("payroll".into()), ..Change::default() }).await;
+    assert_fails_naming(held_up.await.unwrap(), &["charter was changed"]);
+    let status = scene.status().await;
+    assert_eq!((status.version, status.expelled), (Some(five.version), vec!["payroll".into()]));
+
+    assert_eq!(lender.unanswered(), Vec::<String>::new());
     success(scene.command(&["decisions", "--out", text(&out)]).await);
     scene.check().await;
 }
