@@ -139,7 +139,7 @@ function summary({ nodes, served, status }, members) {
   const training = status?.training;
   const overQuota = Object.entries(Object.groupBy(status?.quota_breaches ?? [], (breach) => breach.member ?? `Token ${breach.token}`));
   const resources = (breaches) => [...new Set(breaches.map((breach) => breach.resource.replaceAll("_", " ")))];
-  const expelled = served?.members.filter((name) => !overview.members.includes(name)) ?? [];
+  const expelled = served?.members.filter((name) => !members.some((member) => member.name === name)) ?? [];
   const troubles = [
     expelled.length > 0 &&
       notice("bad", `${expelled.join(" and ")} has been expelled.`, [

@@ -195,7 +195,9 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         leader.progress.set_working(MemberSet::EMPTY);
         let (member, reason) = error.blame(charter);
         if !error.is_retryable() && !excusal.covers_refusal(leader, member) {
-            note_veto(leader, member, VetoKind::Halt, Some(&reason)).await;
+            if !matches!(error, RunError::CharterChanged(_) | RunError::Impasse(_)) {
+                note_veto(leader, member, VetoKind::Halt, Some(&reason)).await;
+            }
             return Err(Outcome::Halted { reason });
         }
         tracing::warn!(term = leader.record().term.0, reason, "the term has ended");

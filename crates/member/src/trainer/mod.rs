@@ -200,7 +200,14 @@ impl trainer_server::Trainer for Trainer {
 
     async fn begin(&self, request: Request<wire::BeginRequest>) -> Reply<wire::BeginReply> {
         let request = request.into_inner();
-        if wire::digest(&request.charter)? != self.home.node.charter.digest() {
+        let (banks, own) = (wire::digest(&request.charter)?, &self.home.node.charter);
+        // Members restart before the coordinators do. To halt the run would count as this member's veto.
+        if own.amends.contains(&banks) {
+            return Err(Status::unavailable(
+                "it has an amended charter, on which the coordinators must restart too",
+            ));
+        }
+        if banks != own.digest() {
             let advice =
                 "its charter differs from the bank's; give every node the same charter and restart them";
             return Err(Status::failed_precondition(advice));
