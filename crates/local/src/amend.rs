@@ -9,16 +9,15 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use charter::{Amendment, Charter, PublicKey, Role, Secret};
 use cluster::{
-    config::{self, NodeConfig, RoleConfig, WatchedNode},
-    identity::{CharterFile, Keys, LONGEST_LIFE_DAYS},
+    config::{self, NodeConfig, RoleConfig, TrainerConfig, WatchedNode},
+    identity::{CharterFile, Keys},
     store::StoreConfig,
 };
 
 use crate::{
-    Lifetime, LocalCluster, LocalNode,
-    found::{keep_credentials, new_keys, sign, write_toml},
-    ports::Ports,
-    write,
+    Lifetime, LocalCluster, LocalNode, Settings,
+    found::{Founding, new_keys, sign, write_toml},
+    posts, write,
 };
 
 /// A node is ready once one gateway or coordinator has heard from it. The others get this long.
@@ -96,9 +95,8 @@ impl LocalCluster {
             config.identity.charter.clone_from(&filed);
             write_toml(&node.config, &config)?;
         }
-        let keys = next.members.iter().map(|member| Keys::open(&self.keys_of(&member.name)));
         let draft = self.dir.join("next.toml");
-        sign(&draft, &next, &keys.collect::<Result<Vec<_>, _>>()?)?;
+        sign(&draft, &next, &self.keys_of_all(&next)?)?;
         for kind in ["signatures", "toml"] {
             fs::rename(draft.with_extension(kind), self.dir.join("charter").with_extension(kind))?;
         }
@@ -107,9 +105,7 @@ impl LocalCluster {
 
     /// A member that returns has its old keys, so that it can still read its own store.
     fn keys_of_newcomer(&self, charter: &Charter, name: &str) -> anyhow::Result<Keys> {
-        let model = self.nodes.iter().find(|node| node.role == Role::Trainer);
-        let config: NodeConfig = config::read(&model.context("the cluster has no trainer")?.config)?;
-        let RoleConfig::Trainer(trainer) = config.role else { bail!("{} is not a trainer", config.name) };
+        let (_, trainer) = self.a_trainer()?;
         cluster::tables::find(&trainer.data, name)?;
         if let Some(history) = data::history_in(&trainer.data) {
             cluster::tables::find(&history, name)?;
@@ -123,44 +119,42 @@ impl LocalCluster {
         new_keys(&folder, name, is_seeded.then_some(charter.seed))
     }
 
-    /// Gives each member that has no nodes a set like the label holder's trainers and embedders.
+    /// Gives each member that has no nodes as many as the label holder has, set up as `up` would have.
     fn set_up_newcomers(&self, charter: &Charter) -> anyhow::Result<Vec<LocalNode>> {
-        let is_model = |node: &&LocalNode| {
-            node.member == charter.label_holder && matches!(node.role, Role::Trainer | Role::Embedder)
+        let (model, TrainerConfig { data, store, enlist, .. }) = self.a_trainer()?;
+        // On one machine, the members' stores differ only in the last part of their URLs.
+        let above = store.url.trim_end_matches('/').rsplit_once('/').map_or("", |(above, _)| above);
+        let settings = Settings {
+            program: model.command[0].clone().into(),
+            store: Some(StoreConfig { url: above.into(), ..store.clone() }),
+            tls: self.authority.is_some(),
+            ..Settings::default()
         };
-        let (models, mut nodes) = (Vec::from_iter(self.nodes.iter().filter(is_model)), Vec::new());
-        for member in charter.members.iter().filter(|it| self.nodes.iter().all(|node| node.member != it.name))
-        {
-            let mut ports = Ports::claim(3 * models.len() as u16, None)?;
-            for model in &models {
-                nodes.push(self.set_up_like(model, &member.name, &mut ports)?);
-            }
-        }
-        Ok(nodes)
+        let (dir, keys) = (self.dir.clone(), self.keys_of_all(charter)?);
+        let founding =
+            Founding { settings: &settings, machines: None, dir, data, charter: charter.clone(), keys };
+
+        let mut newcomers = charter.member_names();
+        newcomers.retain(|name| self.nodes.iter().all(|node| node.member != *name));
+        let replicas =
+            self.nodes.iter().filter(|it| (&it.member, it.role) == (&model.member, model.role)).count();
+        let (posts, _ports) = posts::of_newcomers(&newcomers, replicas)?;
+        founding.write_intakes(&posts)?;
+        let ledger = self.operator_config()?.ledger;
+        posts.iter().map(|post| founding.node(post, &ledger, &enlist.coordinators)).collect()
     }
 
-    fn set_up_like(&self, model: &LocalNode, member: &str, ports: &mut Ports) -> anyhow::Result<LocalNode> {
-        let (name, folder) = (model.name.replacen(&model.member, member, 1), self.keys_of(member));
-        let file = model.config.with_file_name(format!("{name}.toml"));
-        let mut config: NodeConfig = config::read(&model.config)?;
-        let credentials = Keys::open(&folder)?.issue(&name, model.role, LONGEST_LIFE_DAYS)?;
-        [config.identity.certificate, config.identity.key] = keep_credentials(&folder, &name, &credentials)?;
-        (config.listen, config.metrics) = (ports.take(), ports.take());
-        config.pid_file = Some(file.with_extension("pid"));
-        config.data_dir.set_file_name(&name);
-        config.name = name;
-        let (store, enlist) = match &mut config.role {
-            RoleConfig::Trainer(trainer) => {
-                trainer.secret = folder.join("secret.toml");
-                (&mut trainer.store, &mut trainer.enlist)
-            }
-            RoleConfig::Embedder(embedder) => (&mut embedder.store, &mut embedder.enlist),
-            _ => bail!("{} is no trainer or embedder", model.name),
-        };
-        *store = beside(store, member);
-        enlist.advertise = config.listen.to_string();
-        write_toml(&file, &config)?;
-        LocalNode::of(&config, file, (member, "127.0.0.1"), Path::new(&model.command[0]))
+    fn a_trainer(&self) -> anyhow::Result<(&LocalNode, TrainerConfig)> {
+        let node =
+            self.nodes.iter().find(|node| node.role == Role::Trainer).context("there is no trainer")?;
+        match config::read::<NodeConfig>(&node.config)?.role {
+            RoleConfig::Trainer(trainer) => Ok((node, trainer)),
+            _ => bail!("{} is not a trainer", node.name),
+        }
+    }
+
+    fn keys_of_all(&self, charter: &Charter) -> anyhow::Result<Vec<Keys>> {
+        charter.members.iter().map(|member| Keys::open(&self.keys_of(&member.name))).collect()
     }
 
     fn list_for_the_operator(&self) -> anyhow::Result<()> {
@@ -180,10 +174,4 @@ pub(crate) fn file_away(dir: &Path, charter: &Charter) -> anyhow::Result<PathBuf
     write(&filed, &charter.to_toml())?;
     fs::copy(dir.join("charter.signatures"), filed.with_extension("signatures"))?;
     Ok(filed)
-}
-
-/// On one machine, the members' stores differ only in the last part of their URLs.
-fn beside(store: &StoreConfig, member: &str) -> StoreConfig {
-    let above = store.url.trim_end_matches('/').rsplit_once('/').map_or("", |(above, _)| above);
-    StoreConfig { url: format!("{above}/{member}"), ..store.clone() }
 }

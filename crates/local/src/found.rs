@@ -1,7 +1,7 @@
 //! Writing all that five organisations would otherwise set up apart: keys, a charter, configurations.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf, absolute},
 };
@@ -84,13 +84,13 @@ impl LocalCluster {
     }
 }
 
-struct Founding<'a> {
-    settings: &'a Settings,
-    machines: Option<&'a Machines>,
-    dir: PathBuf,
-    data: PathBuf,
-    charter: Charter,
-    keys: Vec<Keys>,
+pub(crate) struct Founding<'a> {
+    pub settings: &'a Settings,
+    pub machines: Option<&'a Machines>,
+    pub dir: PathBuf,
+    pub data: PathBuf,
+    pub charter: Charter,
+    pub keys: Vec<Keys>,
 }
 
 impl<'a> Founding<'a> {
@@ -150,8 +150,8 @@ impl<'a> Founding<'a> {
         });
         write_toml(&self.dir.join("tokens.toml"), &Tokens { tokens: tokens.into() })?;
 
-        let scheme = if self.tls() { "https" } else { "http" };
-        self.write_intakes(posts, scheme)?;
+        let scheme = self.scheme();
+        self.write_intakes(posts)?;
         let cluster = LocalCluster {
             dir: self.dir.clone(),
             gateways: addresses(Role::Gateway).map(|at| format!("{scheme}://{at}")).collect(),
@@ -175,9 +175,12 @@ impl<'a> Founding<'a> {
     }
 
     /// Gives each member a token of its own for updates, and tells the commands where its embedders take them.
-    fn write_intakes(&self, posts: &[Post], scheme: &str) -> anyhow::Result<()> {
-        let mut intakes = BTreeMap::new();
-        for Member { name, .. } in &self.charter.members {
+    /// Members that have none of these posts keep their entries.
+    pub fn write_intakes(&self, posts: &[Post]) -> anyhow::Result<()> {
+        let (file, scheme) = (self.dir.join(INTAKES_FILE), self.scheme());
+        let mut intakes: BTreeMap<String, ServersConfig> = cluster::config::read(&file).unwrap_or_default();
+        intakes.retain(|name, _| self.charter.member(name).is_some());
+        for name in BTreeSet::from_iter(posts.iter().map(|post| &post.member)) {
             let (token, tokens) = (hex::encode(random::<24>()?), self.update_tokens(name));
             let token = Token {
                 name: OPERATOR_TOKEN.into(),
@@ -191,16 +194,21 @@ impl<'a> Founding<'a> {
             let url = |post: &Post| Some(format!("{scheme}://{}:{}", post.host, post.intake?.port()));
             let urls = posts.iter().filter(|post| post.member == *name).filter_map(url).collect();
             let authority = self.tls().then(|| self.folder(name).join("authority.crt"));
-            intakes.insert(name, ServersConfig { urls, tokens, authority });
+            intakes.insert(name.clone(), ServersConfig { urls, tokens, authority });
         }
-        write_toml(&self.dir.join(INTAKES_FILE), &intakes)
+        write_toml(&file, &intakes)
     }
 
     fn update_tokens(&self, member: &str) -> PathBuf {
         self.folder(member).join("update-tokens.toml")
     }
 
-    fn node(&self, post: &Post, ledger: &LedgerConfig, coordinators: &[String]) -> anyhow::Result<LocalNode> {
+    pub fn node(
+        &self,
+        post: &Post,
+        ledger: &LedgerConfig,
+        coordinators: &[String],
+    ) -> anyhow::Result<LocalNode> {
         let (data, store, ledger) = (self.data.clone(), self.store(&post.member), ledger.clone());
         let secret = self.folder(&post.member).join("secret.toml");
         let enlist = EnlistConfig { advertise: post.address(), coordinators: coordinators.to_vec() };
@@ -277,6 +285,10 @@ impl<'a> Founding<'a> {
         self.dir.join("keys").join(member)
     }
 
+    fn scheme(&self) -> &'static str {
+        if self.tls() { "https" } else { "http" }
+    }
+
     fn tls(&self) -> bool {
         self.settings.tls || self.machines.is_some()
     }
@@ -300,11 +312,7 @@ pub(crate) fn sign(file: &Path, charter: &Charter, keys: &[Keys]) -> anyhow::Res
 }
 
 /// Writes a certificate and its key, and returns where.
-pub(crate) fn keep_credentials(
-    folder: &Path,
-    name: &str,
-    credentials: &Credentials,
-) -> anyhow::Result<[PathBuf; 2]> {
+fn keep_credentials(folder: &Path, name: &str, credentials: &Credentials) -> anyhow::Result<[PathBuf; 2]> {
     let files = ["crt", "key"].map(|kind| folder.join(format!("{name}.{kind}")));
     write(&files[0], &credentials.certificate_pem)?;
     write(&files[1], &credentials.key_pem)?;

@@ -11,6 +11,7 @@ use serde::Deserialize;
 
 use crate::{LocalCluster, ports::Ports};
 
+const MEMBER_ROLES: [Role; 2] = [Role::Trainer, Role::Embedder];
 const FIRST_PORT_ON_MACHINES: u16 = 7000;
 
 /// Which machine runs what. Each needs a copy of the cluster's folder, at the same path.
@@ -63,19 +64,26 @@ pub fn on_loopback(
     embeds_ledger: bool,
     former: Option<&LocalCluster>,
 ) -> anyhow::Result<(Vec<Post>, Ports)> {
-    let intakes = replicas * charter.members.len();
-    let machine =
-        |member: &String, roles| Machine { host: "127.0.0.1".into(), member: member.clone(), roles };
-    let replicas = |roles: [Role; 2]| roles.iter().flat_map(|&role| vec![role; replicas]).collect();
-    let ledger = Vec::from_iter(embeds_ledger.then_some(Role::Ledger));
-    let hub = [ledger, replicas([Role::Coordinator, Role::Gateway])].concat();
-    let members =
-        charter.members.iter().map(|member| machine(&member.name, replicas([Role::Trainer, Role::Embedder])));
-    let machines: Vec<_> = [machine(&charter.label_holder, hub)].into_iter().chain(members).collect();
-
-    let nodes: usize = machines.iter().map(|machine| machine.roles.len()).sum();
+    let mut hub = this_machine(&charter.label_holder, [Role::Coordinator, Role::Gateway], replicas);
+    hub.roles.splice(..0, embeds_ledger.then_some(Role::Ledger));
+    let members = charter.members.iter().map(|member| this_machine(&member.name, MEMBER_ROLES, replicas));
     let former = former.and_then(|former| former.nodes.first()?.address.parse::<SocketAddr>().ok());
-    let mut ports = Ports::claim((2 * nodes + intakes) as u16, former.map(|address| address.port()))?;
+    on_free_ports([hub].into_iter().chain(members).collect(), former.map(|address| address.port()))
+}
+
+/// The nodes of members that join a cluster on this machine.
+pub fn of_newcomers(members: &[String], replicas: usize) -> anyhow::Result<(Vec<Post>, Ports)> {
+    on_free_ports(members.iter().map(|member| this_machine(member, MEMBER_ROLES, replicas)).collect(), None)
+}
+
+fn this_machine(member: &str, roles: [Role; 2], replicas: usize) -> Machine {
+    let roles = roles.iter().flat_map(|&role| vec![role; replicas]).collect();
+    Machine { host: "127.0.0.1".into(), member: member.into(), roles }
+}
+
+fn on_free_ports(machines: Vec<Machine>, preferred: Option<u16>) -> anyhow::Result<(Vec<Post>, Ports)> {
+    let roles = machines.iter().flat_map(|machine| &machine.roles);
+    let mut ports = Ports::claim(roles.map(|&role| 2 + u16::from(role == Role::Embedder)).sum(), preferred)?;
     Ok((posts(&machines, || ports.take()), ports))
 }
 

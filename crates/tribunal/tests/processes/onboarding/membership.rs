@@ -11,7 +11,7 @@ use charter::Role;
 use client::{Answer, Status};
 use cluster::net;
 use control::operator::Published;
-use local::{Change, Lifetime};
+use local::{Change, Lifetime, Records};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use servers::Browser;
@@ -77,6 +77,7 @@ async fn a_member_is_expelled_and_admitted_again_while_every_application_is_answ
     has_a_receipt(&scene, &customer, text(&founding)).await;
     shows_in_the_console(&scene, &customer).unwrap();
     assert_eq!(reasons(&scene).await, first_reasons);
+    takes_an_update(&scene, "telecom", 1).await;
     assert_fails_naming(scene.command(&["amend", "--expel", "payroll"]).await, &["would stop the scoring"]);
     assert_fails_naming(scene.command(&["refresh"]).await, &["members", "tribunal train"]);
 
@@ -104,6 +105,7 @@ async fn a_member_is_expelled_and_admitted_again_while_every_application_is_answ
     assert_panels(&scene, 4, 10 + 1).await;
     assert_eq!(reasons(&scene).await, first_reasons);
     assert_fails_naming(scene.command(&["rollback", "--to", "1"]).await, &["members", "since version 1"]);
+    takes_an_update(&scene, HOSTAGE_TAKER, 2).await;
     success(scene.command(&["doctor"]).await);
 
     let heard = scene.heard(patrol).await;
@@ -183,6 +185,22 @@ async fn assert_panels(scene: &Scene, version: u64, panels: usize) {
         assert!(answer.status.is_full(), "{answer:?}");
         assert_eq!((answer.version, answer.panels.map(|it| it.len())), (Some(version), Some(panels)));
     }
+}
+
+/// The member gives this customer its riskiest customer's row, which moves only the panels that it sits on.
+async fn takes_an_update(scene: &Scene, member: &str, customer: u64) {
+    let (customer, rows) = (scene.world.customer(customer), scene.cluster.dir.join("rows.parquet"));
+    let push =
+        |answer: &Answer| answer.drivers.iter().flatten().find(|it| it.member == member).unwrap().log_odds;
+    let donor = scene.answers().await.into_iter().max_by(|a, b| push(a).total_cmp(&push(b))).unwrap();
+    let pair = [(customer, donor.customer_id.parse().unwrap())];
+    Records::read(&scene.file(member)).unwrap().borrowed(pair.into_iter()).unwrap().write(&rows).unwrap();
+
+    let panels = async || scene.client().score(customer, true).await.unwrap().panels.unwrap();
+    let before = panels().await;
+    success(scene.command(&["update", "--member", member, text(&rows)]).await);
+    let moved: Vec<_> = panels().await.into_iter().filter(|panel| !before.contains(panel)).collect();
+    assert!(!moved.is_empty() && moved.iter().all(|panel| panel.members.contains(&member.into())));
 }
 
 /// The log names members by the version's charter, and not by the gateway's.
