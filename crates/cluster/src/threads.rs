@@ -28,6 +28,13 @@ pub fn give_way() {
 pub async fn on_own_thread<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static) -> T {
     let (runtime, dropped) = (tokio::runtime::Handle::current(), tokio_util::sync::CancellationToken::new());
     let _guard = dropped.clone().drop_guard();
-    let result = blocking(move || runtime.block_on(dropped.run_until_cancelled(task))).await;
-    result.expect("the guard is still held")
+    // By the time that the thread wakes, the runtime may be gone, and a timer that is polled then panics.
+    let unless_dropped = async move {
+        tokio::select! {
+            biased;
+            () = dropped.cancelled() => None,
+            result = task => Some(result),
+        }
+    };
+    blocking(move || runtime.block_on(unless_dropped)).await.expect("the guard is still held")
 }

@@ -68,7 +68,11 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         node: node.clone(),
     });
     let _following = AbortOnDropHandle::new(tokio::spawn(home.clone().follow_log()));
-    let _tending = AbortOnDropHandle::new(tokio::spawn(on_own_thread(home.clone().tend_log())));
+    let tending = on_own_thread(home.clone().tend_log());
+    let tend = async {
+        node.stopping.run_until_cancelled(tending).await;
+        Ok(())
+    };
 
     net::mark_low_delay(&listener);
     let callers = [Role::Gateway, Role::Coordinator].map(|role| node.bank(role));
@@ -85,7 +89,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         let Some(config) = config.intake else { return Ok(()) };
         intake::serve(home, config).await
     };
-    tokio::try_join!(serve, enlist, take_in).map(drop)
+    tokio::try_join!(serve, enlist, take_in, tend).map(drop)
 }
 
 /// An embedder that had not read the log could not tell whether a gateway lacks an update.
