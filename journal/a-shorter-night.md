@@ -36,6 +36,28 @@ The whole consortium ran on one machine of 32 cores that ran nothing else, with 
 
 On the streamed world, training took about a second longer in every run of the new build. We did not find out why. A trainer now holds 40 bytes for each row while it reads.
 
+## The second round
+
+Those changes brought the night at full size to 490 s, and the aim was 420. So we sampled every machine's processors, network and disk every 3 s, and profiled the bank's trainer at 10 million × 2,000.
+
+- **The generator was 60% of reading**, and half of that was `expf`, which branches on its argument. The generator now has no such branches. Its own `exp` differs from the library's in the last bit for
+  1.5 arguments in a million, and a world of 100,000 × 400 gave the same Parquet files byte for byte. This makes the benchmark cheaper, and does nothing for real files. Rows are also spilled on all threads.
+- **Members waited while the bank stored its roster and its list of IDs**, which are 1.8 GB, and loaded the alerts' history. All that now happens while they seal.
+- **The trainer is idle while it uploads its table.** It now sends 16 shards at once, in any order, where it sent 8 in order. With three store servers of 2 cores, that raised 118 MB/s only to 130.
+
+| seconds, one run each, on the same machines | the bank's reading | its upload | ingest | sealing | the night |
+|---|---|---|---|---|---|
+| 10 million × 2,000 with no delay between sites, before | 35 | 42 | 76 | 19 | 127 |
+| after | 19 | 38 | 59 | 13 | 102 |
+
+At full size the night took 413 s. We then generated a batch at a time, split binning into two passes, and had gateways fetch two parts of a bundle at once. That night took 446 s. The coordinator's work on the labels,
+which had hardly changed, took a third longer too, so the machines hid any gain in reading. The roll-out fell from 60 and 51 s to 44 and 37. [All the nights](../docs/performance.md#training) are listed.
+
+| not built | why |
+|---|---|
+| Train while the table is still on its way to the store | It could hide about 100 s, and is the largest gain left. But a trainer that was lost meanwhile would have to read its file again, and the run would fail if that had changed. |
+| Compress the shards | The bank chooses the roster, so a shard's size would tell it about chosen customers' cells, through the store's quota or the time taken. |
+
 ## Pauses that were not
 
 `status` called a member late once it took three times as long as the others, which any member does beside one with a single column. A trainer now says in each ping whether it is working through its rows.
@@ -48,3 +70,5 @@ After a fault, every member loads and checks its table before the next step. Tha
 ## Wrong guesses
 
 We took the hottest symbol of the trainer's profile that was not a matrix product for the bisection. It was as hot after the bisection had gone.
+
+We expected the upload to grow with the number of store servers. Three took 130 MB/s, five 125 to 160, and seven 160 to 180.

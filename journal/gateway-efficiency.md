@@ -35,6 +35,19 @@ A second profile, of a release build on a busy Xeon, said the same: the kernel 2
 finding the customer 5%, and the allocator 4%. Keeping the columns in memory would avoid reading MessagePack back. But that saves 9% at most, and recovery would no longer take the path
 that runs every two seconds, so we did not build it. Do not profile a development build: it leaves the heads unvectorised, and they seem to take 18%. [The cost is now 3.35 µs](../docs/one-machine.md#what-an-answer-costs).
 
+## The tail on separate machines
+At 30,000 a second the p99 was 16 to 22 ms, where an earlier build had 6 ms over HTTP/1.1 on other machines. We suspected HTTP/2, and the conversion of the log. These runs lasted 12 to 20 s, with two gateways and no fault.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| HTTP/1.1, and HTTP/2 right after it | 4.1 and 3.3 | 14.1 and 11.8 |
+| a bare ping beside each of those | 2.0 and 2.0 | 7.0 and 6.4 |
+| HTTP/2 on the same machines, eight minutes later, with a newer build | 2.5 | 6.1 |
+| three client machines in turn, whose hosts took 0.5, 0.9 and 1.1 of their cores | 4.1, 4.9 and 5.7 | 10.1, 11.6 and 17.1 |
+
+So it is not HTTP/2. Slow requests came at the same moments from both gateways, and not every two seconds as conversions do. The machines explain much, but we cannot say that they explain all:
+by its own clock, one gateway took over 10 ms for 3% of its requests, in minutes during which it sometimes served alone. None took over 75 ms. Nearly all that a request does there is wait for its sync. We changed nothing on this path.
+
 ## The heads
 Scoring one customer first took 2.2 µs, about a tenth of a request. Each lane of a vector register was meant to hold another head. But the loop took eight hidden units at a time, and
 the compiler vectorised across those units instead, with gathers. Without that tiling it takes 55 ns, measured in isolation on a busy machine.
