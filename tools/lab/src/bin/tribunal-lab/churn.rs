@@ -8,6 +8,7 @@ use data::synth::{Settings, World};
 use lab::churn::Pace;
 
 #[derive(Args)]
+#[command(mut_arg("customers", |it| it.required(false).required_unless_present("world")))]
 pub struct Churn {
     /// The folder of a running trial cluster that serves a version
     #[arg(long)]
