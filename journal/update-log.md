@@ -31,5 +31,17 @@ So there are two tiers, and a row is in one of them: the log has what some kept 
 Dropping a row because its customer is off the served roster was rejected. A bank whose export was cut short would then destroy members' rows, just when it needed a rollback.
 A row goes early only for an erasure that was relayed, and otherwise when no kept version has its customer and it is 30 days old.
 
+## What it costs
+On one shared machine, in the tests' build, with 100,000 customers and about 400 columns a member, `tribunal-lab churn` gave:
+
+| | until durable, p99 | until every gateway served it, p50 and p99 | one member's embedders, each |
+|---|---|---|---|
+| single rows | 78 ms | 0.24 s and 0.40 s | |
+| 2,000 rows a second for each member | 164 ms | 0.94 s and 1.34 s | 0.12 of a core |
+| 10,000 rows a second for each member | 109 ms | 1.01 s and 1.40 s | 0.22 of a core |
+| the same, through a refresh and a rollback | 149 ms | 0.94 s and 1.74 s | 0.8 of a core and 640 MB, for the one that did all the work |
+
+In the last run none of 80,000 answers was degraded, at the default `presence_ms`. A row took about 550 bytes of the store. A roster of 40 million was not tried here.
+
 ## Not done
 A row whose rounded values have not changed is still sent. Leaving it out needs the member to hold its whole seal, and the overlay, in memory.

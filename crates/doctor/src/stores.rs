@@ -162,3 +162,12 @@ async fn all_there(store: &Store, folder: &str, objects: Vec<Digest>, began: Ins
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn servers_that_each_let_a_writer_take_the_same_name_are_found_out() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = |name| Store::open(&StoreConfig::folder(&folder.path().join(name))).unwrap();
+    race(&[server("shared"), server("shared")]).await.unwrap();
+    let error = race(&[server("one"), server("other")]).await.unwrap_err();
+    assert!(error.to_string().contains("put-if-absent"));
+}

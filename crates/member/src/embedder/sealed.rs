@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use charter::{Charter, Contents, Cursor, Digest, SignedVersion};
-use cluster::{blocking, cache::Cache, folders, wire};
+use cluster::{blocking, cache::Cache, folders, on_own_thread, wire};
 use data::{Roster, RowBinner};
 use model::{Layout, Towers};
 use tokio::sync::OnceCell;
@@ -66,10 +66,11 @@ impl Versions {
         Ok((sealed, roster))
     }
 
+    /// Filling and freeing that much memory would hold up the pings, so it has a thread of its own.
     pub async fn roster_of(&self, contents: &Contents) -> Result<Roster> {
-        Ok(Roster::from_bytes(
-            self.cache.load(&folders::sealed(contents.run, "roster"), contents.roster).await?,
-        )?)
+        let (cache, folder, digest) =
+            (self.cache.clone(), folders::sealed(contents.run, "roster"), contents.roster);
+        Ok(Roster::from_bytes(on_own_thread(async move { cache.load(&folder, digest).await }).await?)?)
     }
 
     /// Deletes the copies of rosters that are not in use.

@@ -12,6 +12,7 @@ use super::*;
 #[tokio::test]
 async fn rows_change_customers_come_and_go_and_every_version_follows() {
     let consortium = Consortium::up_with(world(), |settings| {
+        settings.tls = true;
         settings.amendments.extend(["keep_versions = 2".into(), "explain_days = 0".into()]);
         // The insurer keeps its table in a dialect of its own.
         let description = "source = 'insurer.parquet'\ncsv = { delimiter = ';', decimal = ',' }";
@@ -132,7 +133,8 @@ async fn only_sound_rows_from_the_member_itself_are_taken(consortium: &Consortiu
     let banks = cluster::config::Tokens::read(&intakes["bank"].tokens).unwrap().remove(0).token;
     let rows = consortium.lent("insurer", &[(customer, customer)]);
     for token in [banks, consortium.cluster.token.clone()] {
-        let intruder = Intake::new(intakes["insurer"].urls.clone(), token, None).unwrap();
+        let authority = intakes["insurer"].authority.as_ref().map(|file| fs::read_to_string(file).unwrap());
+        let intruder = Intake::new(intakes["insurer"].urls.clone(), token, authority).unwrap();
         assert!(intruder.update("x", rows.clone()).await.unwrap_err().to_string().contains("own tokens"));
     }
     let refusal = consortium.intake("insurer").erase("x", &[customer]).await.unwrap_err();
