@@ -127,6 +127,10 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
     success(consortium.command(&["report", "--run", "3", "--out", text(&page)]).await);
     let page = fs::read_to_string(page).unwrap();
     assert!(page.matches("<svg").count() == 7 && page.contains("Not published") && !page.contains("NaN"));
+    let page = stores.with_file_name("members.html");
+    success(consortium.command(&["review", "members", "--out", text(&page)]).await);
+    let page = fs::read_to_string(page).unwrap();
+    assert!(page.contains("run 3 was rejected. The value of <b>bank</b> fell most"), "{page}");
 
     // Neither lost reports nor lost answers hold up the next version.
     bank.write(&consortium.file("bank")).unwrap();

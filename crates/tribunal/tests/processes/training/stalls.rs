@@ -1,17 +1,18 @@
-//! A member that stalls a run cannot choose what the others read, nor keep the run open for ever.
+//! A member that stalls a run cannot choose what the others read.
+
+use std::sync::Arc;
 
 use lab::proxy::{Call, GoBetween, Message};
 use local::Records;
+use tokio::sync::Notify;
 
 use super::damage::empty;
 use crate::support::*;
 
-const OTHERS: [&str; 3] = ["insurer", "payroll", "retailer"];
-
 /// The next day's exports, in which a fifth of the customers have changed.
-fn export_anew(consortium: &Consortium, day: u64) {
+fn export_anew(consortium: &Consortium, members: &[&str], day: u64) {
     let (world, customers) = (&consortium.world, consortium.world.settings().customers);
-    for file in OTHERS.map(|member| consortium.file(member)) {
+    for file in members.iter().map(|member| consortium.file(member)) {
         let donor = |at| if at % 5 == day { (at + 5) % customers } else { at };
         let pairs = (0..customers).map(|at| (world.customer(at), world.customer(donor(at))));
         Records::read(&file).unwrap().borrowed(pairs).unwrap().write(&file).unwrap();
@@ -30,7 +31,7 @@ async fn refresh_during_a_stall(consortium: &mut Consortium, day: u64, relent: i
         record.active_run().is_some_and(|run| run.ingested.iter().flatten().count() == 4)
     })
     .await;
-    export_anew(consortium, day);
+    export_anew(consortium, &["insurer", "payroll", "retailer"], day);
     for part in ["insurer-trainer", "payroll-trainer-0", "coordinator"] {
         consortium.kill(part).await;
         consortium.nodes(part).iter().for_each(|node| empty(&node.data_dir));
@@ -58,4 +59,23 @@ async fn stalling_a_run_does_not_change_what_the_others_read() {
         let earlier = std::mem::replace(&mut unstalled, risks(&consortium).await);
         assert!(earlier != unstalled, "the new files change nothing");
     }
+
+    // A member can also have the leader unseated while another's table is not yet pinned. Here the telecom is that other.
+    let has_read = Arc::new(Notify::new());
+    let tell = has_read.clone();
+    telecom.meddle(move |message| {
+        if message != Message::Reply(Call::Ingest) {
+            return vec![message];
+        }
+        tell.notify_one();
+        Vec::new()
+    });
+    let refresh = tokio::spawn(consortium.command(&["refresh"]));
+    has_read.notified().await;
+    consortium.kill("coordinator").await;
+    export_anew(&consortium, &["telecom"], 0);
+    telecom.stop_meddling();
+    consortium.start("coordinator");
+    success(refresh.await.unwrap());
+    assert!(risks(&consortium).await == unstalled, "a new term read the file again");
 }
