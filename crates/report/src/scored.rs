@@ -70,10 +70,6 @@ impl ScoredBatch {
         Calibration::of(self.known(|scored| scored.risk))
     }
 
-    pub fn mean_bounds_width(&self) -> f64 {
-        self.0.iter().map(|scored| scored.bounds[1] - scored.bounds[0]).sum::<f64>() / self.0.len() as f64
-    }
-
     pub fn at_cutoff(&self, cutoff: f64) -> AtCutoff {
         let (approved, declined) = self.0.split_at(self.0.partition_point(|scored| scored.risk <= cutoff));
         let certified =
@@ -93,22 +89,6 @@ impl ScoredBatch {
     pub fn at_approvals(&self, share: f64) -> AtCutoff {
         let approved = (share * self.0.len() as f64).round() as usize;
         self.at_cutoff(self.0[approved.clamp(1, self.0.len()) - 1].risk)
-    }
-
-    /// At the highest cut-off whose certified approvals default no more often than this, if there is one.
-    pub fn at_default_rate(&self, rate: f64) -> Option<AtCutoff> {
-        let clear = self.0.iter().filter(|scored| !scored.alerted);
-        let mut by_bound: Vec<_> = clear.filter_map(|it| Some((it.bounds[1], it.defaulted?))).collect();
-        by_bound.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let (mut approved, mut defaults, mut cutoff) = (0.0, 0.0, None);
-        for tied in by_bound.chunk_by(|a, b| a.0 == b.0) {
-            approved += tied.len() as f64;
-            defaults += tied.iter().filter(|(_, defaulted)| *defaulted).count() as f64;
-            if defaults <= rate * approved {
-                cutoff = Some(tied[0].0);
-            }
-        }
-        cutoff.map(|cutoff| self.at_cutoff(cutoff))
     }
 
     fn known(&self, score: fn(&Scored) -> f64) -> impl Iterator<Item = (f64, bool)> {
@@ -134,8 +114,8 @@ mod tests {
         assert_eq!((scored.served().unwrap().auc, scored.bench().unwrap().auc), (0.75, 0.25));
 
         assert_eq!(shares(scored.at_approvals(0.5)), [0.5, 0.25, 0.5]);
-        assert_eq!(shares(scored.at_default_rate(0.0).unwrap()), [0.75, 0.5, 0.25]);
-        assert_eq!(scored.at_default_rate(0.4).unwrap().certified_default_rate, Some(1.0 / 3.0));
+        assert_eq!(shares(scored.at_cutoff(0.55)), [0.75, 0.5, 0.25]);
+        assert_eq!(scored.at_cutoff(0.75).certified_default_rate, Some(1.0 / 3.0));
     }
 
     #[test]

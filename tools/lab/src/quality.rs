@@ -3,6 +3,7 @@
 
 use std::fmt;
 
+use model::verdict::Rule;
 use report::{AtCutoff, Ranking, ScoredBatch};
 use serde::Serialize;
 
@@ -33,17 +34,39 @@ impl Report {
         let applicants = scene.applicants.iter().map(|&row| (false, Some(scene.defaults(row))));
         let risks = trained.risks(&trained.truth(&scene.applicants));
         let scored = ScoredBatch::new(charter.everyone(), &risks, applicants);
+        let rule = Rule::new(charter.everyone(), charter.cutoff);
+        let bounds =
+            risks.chunks(charter.everyone().panels().len() + 1).map(|risks| rule.full(risks).risk_bounds);
+        let width = bounds.clone().map(|[least, most]| most - least).sum::<f64>() / bounds.len() as f64;
+        let mut by_bound: Vec<_> =
+            bounds.zip(&scene.applicants).map(|([_, most], &row)| (most, scene.defaults(row))).collect();
+        by_bound.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let at_default_rate = |&rate| Some(scored.at_cutoff(highest_cutoff(&by_bound, rate)?));
         let auc = |ranking: Option<Ranking>| ranking.map_or(f64::NAN, |ranking| ranking.auc);
         Self {
             auc: auc(scored.served()),
             bench_auc: auc(scored.bench()),
             calibration_error: scored.calibration().map_or(f64::NAN, |calibration| calibration.error),
-            mean_bounds_width: scored.mean_bounds_width(),
+            mean_bounds_width: width,
             at_charter_cutoff: scored.at_cutoff(charter.cutoff),
             at_80_percent_approvals: scored.at_approvals(USUAL_APPROVALS),
-            frontier: default_rates.iter().filter_map(|&rate| scored.at_default_rate(rate)).collect(),
+            frontier: default_rates.iter().filter_map(at_default_rate).collect(),
         }
     }
+}
+
+/// The highest cut-off whose certified approvals default no more often than `rate`, if there is one. `by_bound` has
+/// the applicants' upper bounds in rising order, each with whether the applicant defaulted.
+fn highest_cutoff(by_bound: &[(f64, bool)], rate: f64) -> Option<f64> {
+    let (mut approved, mut defaults, mut cutoff) = (0.0, 0.0, None);
+    for tied in by_bound.chunk_by(|a, b| a.0 == b.0) {
+        approved += tied.len() as f64;
+        defaults += tied.iter().filter(|(_, defaulted)| *defaulted).count() as f64;
+        if defaults <= rate * approved {
+            cutoff = Some(tied[0].0);
+        }
+    }
+    cutoff
 }
 
 impl fmt::Display for Report {
