@@ -1,18 +1,20 @@
 //! What many commands share: finding a cluster or a node, and printing.
 
 use std::{
-    fs::{File, Permissions},
+    fs::{self, File, Permissions},
     io::{Read, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf, absolute},
 };
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use clap::Args;
 use client::Gateways;
 use cluster::{
-    config::{self, NodeConfig, OperatorConfig},
+    config::{self, NodeConfig, OperatorConfig, RoleConfig},
     files::Readers,
+    identity::Identity,
+    store::Store,
 };
 use control::operator::Operator;
 
@@ -54,6 +56,19 @@ impl Reporting {
     ) -> anyhow::Result<()> {
         print(self.json, report, in_words)
     }
+
+    /// Prints a report, and writes its page to `out`. Without --json, that defaults to the `usual` file.
+    pub fn print_with_page(
+        &self,
+        report: &impl serde::Serialize,
+        (out, usual): (Option<PathBuf>, &str),
+        page: impl FnOnce() -> anyhow::Result<String>,
+        title: &str,
+    ) -> anyhow::Result<()> {
+        let Some(out) = out.or((!self.json).then(|| usual.into())) else { return self.print(report, "") };
+        write_file(&out, page()?)?;
+        self.print(report, format!("{title} is in {}.", out.display()))
+    }
 }
 
 pub fn print(
@@ -73,6 +88,10 @@ pub fn read_input(file: &Path) -> anyhow::Result<Vec<u8>> {
         false => File::open(file).and_then(|mut file| file.read_to_end(&mut bytes)),
     };
     read.map(|_| bytes).with_context(|| format!("cannot read {}", file.display()))
+}
+
+pub fn write_file(file: &Path, bytes: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    fs::write(file, bytes).with_context(|| format!("cannot write {}", file.display()))
 }
 
 /// Has `write` fill a draft, which replaces `out` only once it is complete. The umask narrows `readers`.
@@ -97,6 +116,15 @@ pub fn enter_node(file: &Path) -> anyhow::Result<NodeConfig> {
     let config = config::read(&file)?;
     std::env::set_current_dir(file.parent().unwrap_or(&file))?;
     Ok(config)
+}
+
+/// Does the same for a trainer's, and returns its member's store and identity.
+pub fn enter_trainer(file: &Path) -> anyhow::Result<(Store, Identity)> {
+    let config = enter_node(file)?;
+    let RoleConfig::Trainer(trainer) = &config.role else {
+        bail!("{} is for the role {}; name a trainer's", file.display(), config.role.role());
+    };
+    Ok((Store::open(&trainer.store)?, config.identity.load()?.1))
 }
 
 /// The terms of the loan that is asked about.

@@ -3,7 +3,6 @@
 
 use std::{
     fmt::Write as _,
-    fs,
     io::{self, Write},
     path::{Path, PathBuf},
 };
@@ -187,8 +186,7 @@ impl Reasons {
 }
 
 pub fn read_grader(file: &Path) -> anyhow::Result<Grader> {
-    let json = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    Grader::from_json(&json)
+    Grader::from_json(&read_input(file)?)
         .with_context(|| format!("{} is not what `tribunal grade fit` writes", file.display()))
 }
 

@@ -1,7 +1,7 @@
 //! `tribunal notice`: each member releases its reason codes, and the bank ranks them in one list.
 
 use std::{
-    fmt, fs,
+    fmt,
     io::{self, Write},
     path::{Path, PathBuf},
 };
@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use super::{logged::Logged, reasons::read_slopes};
 use crate::{
-    common::{Reporting, enter_node},
+    common::{Reporting, enter_node, read_input},
     grading::read_grader,
 };
 
@@ -149,7 +149,7 @@ impl Writing {
 }
 
 fn release_for(answer: &Answer, file: &Path) -> anyhow::Result<Release> {
-    let json = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let json = read_input(file)?;
     let releases: Result<Vec<Release>, _> = serde_json::Deserializer::from_slice(&json).into_iter().collect();
     let releases = releases
         .with_context(|| format!("{} is not what `tribunal notice release` prints", file.display()))?;

@@ -1,7 +1,7 @@
 //! `tribunal export slopes` at the bank, and `tribunal reasons` at a member.
 
 use std::{
-    fmt, fs,
+    fmt,
     path::{Path, PathBuf},
 };
 
@@ -13,7 +13,7 @@ use local::LocalCluster;
 use member::reasons::{Notice, notices};
 use serde::Serialize;
 
-use crate::common::{Target, enter_node};
+use crate::common::{Target, enter_node, read_input, write_file};
 
 #[derive(Args)]
 pub struct Slopes {
@@ -37,8 +37,7 @@ impl Slopes {
     pub async fn run(self) -> anyhow::Result<()> {
         let mut slopes = self.cluster.operator()?.slopes(self.version, &self.member).await?;
         slopes.cursor.position = self.position.unwrap_or(slopes.cursor.position);
-        fs::write(&self.out, serde_json::to_vec(&slopes)?)
-            .with_context(|| format!("cannot write {}", self.out.display()))
+        write_file(&self.out, serde_json::to_vec(&slopes)?)
     }
 }
 
@@ -104,8 +103,7 @@ impl Reasons {
 }
 
 pub fn read_slopes(file: &Path) -> anyhow::Result<charter::Slopes> {
-    let json = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    serde_json::from_slice(&json)
+    serde_json::from_slice(&read_input(file)?)
         .with_context(|| format!("{} is not what `tribunal export slopes` writes", file.display()))
 }
 

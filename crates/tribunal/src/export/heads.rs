@@ -1,12 +1,11 @@
 //! `tribunal heads`.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context;
 use charter::Version;
 use clap::Args;
 
-use crate::common::Target;
+use crate::common::{Target, write_file};
 
 #[derive(Args)]
 pub struct Heads {
@@ -26,6 +25,6 @@ impl Heads {
         eprintln!(
             "These heads were fitted to true labels. Give them to an auditor, and never to another member."
         );
-        fs::write(&self.out, heads).with_context(|| format!("cannot write {}", self.out.display()))
+        write_file(&self.out, heads)
     }
 }

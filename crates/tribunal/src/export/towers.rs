@@ -6,13 +6,12 @@ use std::{
     path::{PathBuf, absolute},
 };
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use charter::Version;
 use clap::Args;
-use cluster::{config::RoleConfig, store::Store};
 use member::Weights;
 
-use crate::common::enter_node;
+use crate::common::enter_trainer;
 
 #[derive(Args)]
 pub struct Towers {
@@ -30,12 +29,8 @@ pub struct Towers {
 impl Towers {
     pub async fn run(self) -> anyhow::Result<()> {
         let out = absolute(&self.out)?;
-        let config = enter_node(&self.config)?;
-        let RoleConfig::Trainer(trainer) = &config.role else {
-            bail!("{} is for the role {}; name a trainer's", self.config.display(), config.role.role());
-        };
-        let (_, identity) = config.identity.load()?;
-        let weights = Weights::load(&Store::open(&trainer.store)?, identity.name(), self.version).await?;
+        let (store, identity) = enter_trainer(&self.config)?;
+        let weights = Weights::load(&store, identity.name(), self.version).await?;
         let write = || {
             // The preprocessing holds quantiles of raw values.
             DirBuilder::new().recursive(true).mode(0o700).create(&out)?;

@@ -2,11 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use clap::Args;
-use cluster::{config::RoleConfig, store::Store};
 
-use crate::common::{enter_node, print};
+use crate::common::{enter_trainer, print};
 
 #[derive(Args)]
 pub struct Disclosure {
@@ -20,17 +19,13 @@ pub struct Disclosure {
 
 impl Disclosure {
     pub async fn run(self) -> anyhow::Result<()> {
-        let config = enter_node(&self.config)?;
-        let RoleConfig::Trainer(trainer) = &config.role else {
-            bail!("{} is for the role {}; name a trainer's", self.config.display(), config.role.role());
-        };
-        let (charter, identity) = config.identity.load()?;
+        let (store, identity) = enter_trainer(&self.config)?;
         let member = identity.name();
         ensure!(
-            member != charter.label_holder,
+            member != identity.charter().label_holder,
             "the label holder's values never leave it; name another member's trainer"
         );
-        let report = member::disclosure::report(Store::open(&trainer.store)?, member).await?;
+        let report = member::disclosure::report(store, member).await?;
         print(self.json, &report, &report)
     }
 }

@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
 use clap::Args;
 use cluster::store::Store;
 use report::Dossier;
@@ -32,11 +31,7 @@ impl Members {
         let reports = if self.shareable { None } else { Some(operator.reports().all().await?) };
         let dossier =
             Dossier::new(&operator.charter.names(operator.charter.everyone()), sheets, reports.as_deref());
-        let Some(out) = self.out.or((!self.target.json).then(|| "members.html".into())) else {
-            return self.target.print(&dossier, "");
-        };
-        std::fs::write(&out, dossier.page()?).with_context(|| format!("cannot write {}", out.display()))?;
-        let readers = if self.shareable { "Every member may see it" } else { "It is for the bank alone" };
-        self.target.print(&dossier, format!("The page on the members is in {}. {readers}.", out.display()))
+        let title = if self.shareable { "The page for the members" } else { "The page for the bank alone" };
+        self.target.print_with_page(&dossier, (self.out, "members.html"), || dossier.page(), title)
     }
 }

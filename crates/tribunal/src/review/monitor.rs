@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{anyhow, ensure};
 use clap::Args;
 use cluster::store::Store;
 use data::{Description, Roster};
@@ -57,16 +57,10 @@ impl Monitor {
         let monitoring = tallies.finish(coverage.gaps.iter().map(ToString::to_string).collect());
         ensure!(!monitoring.months.is_empty(), NO_APPLICATIONS);
         monitoring.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
-        let Some(out) = self.out.or((!self.target.json).then(|| "monitor.html".into())) else {
-            return self.target.print(&monitoring, "");
-        };
-        std::fs::write(&out, monitoring.page()?)
-            .with_context(|| format!("cannot write {}", out.display()))?;
         let answers: u64 = monitoring.months.values().map(|month| month.answers).sum();
         let outcomes = monitoring.outcomes.map_or(0, |outcomes| outcomes.applications);
-        let summary =
-            format!("The page on {answers} answers and {outcomes} outcomes is in {}.", out.display());
-        self.target.print(&monitoring, summary)
+        let title = format!("The page on {answers} answers and {outcomes} outcomes");
+        self.target.print_with_page(&monitoring, (self.out, "monitor.html"), || monitoring.page(), &title)
     }
 }
 

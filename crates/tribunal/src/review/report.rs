@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
 use charter::{RunId, Version};
 use clap::Args;
 use control::reports::{Assumptions, Which};
@@ -52,13 +51,9 @@ impl Report {
                 reports.list().await?.iter().filter_map(|it| Some(it.version?.0)).collect();
             anyhow::bail!("the bank's store has no report on {which}; it has them on versions {versions:?}");
         };
-        let Some(out) = &self.out.or((!self.target.json).then(|| "report.html".into())) else {
-            return self.target.print(&report, "");
-        };
-        let page = report.page(Assumptions { cutoff: self.cutoff, margin: self.margin, loss: self.loss })?;
-        std::fs::write(out, page).with_context(|| format!("cannot write {}", out.display()))?;
+        let page = || report.page(Assumptions { cutoff: self.cutoff, margin: self.margin, loss: self.loss });
         let shortfall = report.figures.as_ref().and_then(|figures| Some(figures.shortfall()? + "\n"));
-        let shortfall = shortfall.unwrap_or_default();
-        self.target.print(&report, format!("{shortfall}The report on {which} is in {}.", out.display()))
+        let title = format!("{}The report on {which}", shortfall.unwrap_or_default());
+        self.target.print_with_page(&report, (self.out, "report.html"), page, &title)
     }
 }
