@@ -58,11 +58,8 @@ pub async fn work(
         _ if run.is_approved() => Task::Sign,
         Job::Train { epochs } => Task::Train(pin_labels(leader, queues, run, None).await?, epochs),
         Job::Refit | Job::Refresh => {
-            let served = earlier(&record, None)?;
-            Task::Refresh(
-                pin_labels(leader, queues, run, Some(&served.manifest.contents)).await?,
-                served.into(),
-            )
+            let served = served(leader, &record).await?;
+            Task::Refresh(pin_labels(leader, queues, run, Some(&served.contents)).await?, served.into())
         }
         // Members that grade need their first labels before they start any node, so none can keep a note of those.
         Job::ExportLabels if record.draw_note.is_none() => {
@@ -138,7 +135,7 @@ async fn pin_labels(
 
 enum Task {
     Train(Pinned, Option<u32>),
-    Refresh(Pinned, Box<Candidate>),
+    Refresh(Pinned, Box<Served>),
     /// The run has its candidate already.
     Sign,
     /// This file of noisy labels is handed out once every member has a note of their draw.
@@ -150,11 +147,25 @@ impl Task {
         match self {
             Self::Train(pinned, epochs) => Some(Reading { pinned, epochs: *epochs, served: None }),
             Self::Refresh(pinned, served) => {
-                Some(Reading { pinned, epochs: None, served: Some(&served.manifest.contents) })
+                Some(Reading { pinned, epochs: None, served: Some(&served.contents) })
             }
             Self::Sign | Self::Export(_) => None,
         }
     }
+}
+
+struct Served {
+    contents: Contents,
+    heads: Heads,
+}
+
+/// Fails if the heads are lost or no longer fit the charter, before any member has read a file for them.
+async fn served(leader: &Leader, record: &Record) -> Result<Served, RunError> {
+    let Candidate { manifest, heads } = earlier(record, None)?;
+    let heads = leader.hub.store().load(&bundle::folder(manifest.contents.run), heads.digest).await;
+    let heads =
+        Heads::from_bytes(&Layout::of(leader.hub.charter()), &heads.map_err(RunError::irreplaceable)?)?;
+    Ok(Served { contents: manifest.contents, heads })
 }
 
 /// What a kept version was made of, or the served one.
@@ -176,7 +187,7 @@ impl Attempt<'_> {
         }
         let (candidate, report) = match task {
             Task::Train(pinned, epochs) => self.train(&pinned, ingested, epochs).await?,
-            Task::Refresh(pinned, served) => self.refresh(&pinned, ingested, &served).await?,
+            Task::Refresh(pinned, served) => self.refresh(&pinned, ingested, *served).await?,
             Task::Sign => return self.announce(excused).await,
             Task::Export(file) => return Ok(Ending::Exported(file)),
         };
@@ -233,21 +244,17 @@ impl Attempt<'_> {
         &self,
         pinned: &Pinned,
         ingested: &[Ingested],
-        served: &Candidate,
+        Served { contents: served, mut heads }: Served,
     ) -> Result<(Candidate, Report), RunError> {
-        let (served, heads) = (&served.manifest.contents, served.heads.digest);
-        let heads = self.leader.hub.store().load(&bundle::folder(served.run), heads).await;
-        let mut heads = heads.map_err(RunError::irreplaceable)?;
-        let served_heads = Heads::from_bytes(&self.layout, &heads)?;
         let earlier = |member: MemberId| wire::Earlier::new(served.run, served.towers[member.index()]);
         let towers = self.freeze(|member| freeze_request::From::Towers(earlier(member))).await?;
         if self.pinned(|run| run.job) == Job::Refit {
             self.reach(Stage::Refit).await;
             let charter = self.leader.hub.charter();
             let plan = Plan::new(charter, pinned.labelled.count(), None);
-            heads = self.refit(served_heads, pinned, &plan).await?.to_bytes().into();
+            heads = self.refit(heads, pinned, &plan).await?;
         }
-        self.seal(pinned, ingested, towers, heads).await
+        self.seal(pinned, ingested, towers, heads.to_bytes().into()).await
     }
 
     async fn freeze(&self, from: impl Fn(MemberId) -> freeze_request::From) -> Result<Vec<Digest>, RunError> {

@@ -12,10 +12,9 @@ use futures::{channel::mpsc, stream};
 
 use super::*;
 
-const RUN: u64 = 9;
-
 struct Bank {
     consortium: Consortium,
+    run: AtomicU64,
     term: AtomicU64,
 }
 
@@ -29,7 +28,7 @@ impl Bank {
     async fn new() -> Self {
         let consortium = serving(|_| ()).await;
         consortium.kill("coordinator").await;
-        let bank = Self { consortium, term: AtomicU64::new(0) };
+        let bank = Self { consortium, run: AtomicU64::new(9), term: AtomicU64::new(0) };
         for member in ["telecom", "insurer"] {
             fs::remove_file(bank.consortium.file(member)).unwrap();
             bank.write(member, "");
@@ -37,7 +36,13 @@ impl Bank {
         bank
     }
 
+    fn run(&self) -> u64 {
+        self.run.load(Ordering::Relaxed)
+    }
+
+    /// A trainer reads its file once in a run, so this also moves on to the next.
     fn write(&self, member: &str, more_rows: &str) {
+        self.run.fetch_add(1, Ordering::Relaxed);
         let rows: String = (0..200).map(|id| format!("{id},{}\n", id % 100)).collect();
         let file = self.consortium.settings.data.join(format!("{member}.csv"));
         fs::write(file, format!("customer_id,pay\n{rows}{more_rows}")).unwrap();
@@ -60,7 +65,7 @@ impl Bank {
             wire::json(&record(&self.consortium).await.chain),
         );
         trainer
-            .begin(wire::BeginRequest { term, run: RUN, charter, chain_json, ..Default::default() })
+            .begin(wire::BeginRequest { term, run: self.run(), charter, chain_json, ..Default::default() })
             .await
             .unwrap();
 
@@ -93,8 +98,9 @@ impl Bank {
         self.ingest("telecom", lists, None).await.unwrap();
         let (mut trainer, term) = (self.trainer("telecom"), self.term.load(Ordering::Relaxed));
         let (outbox, outgoing) = mpsc::unbounded();
-        let send =
-            |body| outbox.unbounded_send(wire::ToTrainer { run: RUN, term, step: 0, body: Some(body) });
+        let send = |body| {
+            outbox.unbounded_send(wire::ToTrainer { run: self.run(), term, step: 0, body: Some(body) })
+        };
         send(to_trainer::Body::Resume(Bytes::new())).unwrap();
         let mut replies = trainer.train(outgoing).await.unwrap().into_inner();
         let digest = loop {
@@ -155,6 +161,8 @@ async fn the_digest_of_a_table_can_be_neither_guessed_nor_watched() {
     // Two other customers swap their values. If the digest stayed, it would show whose rows change.
     bank.write("telecom", "200,1\n201,2\n");
     let before = digests("telecom").await;
+    bank.write("telecom", "200,1\n201,2\n");
+    assert_eq!(digests("telecom").await, before, "it is not the new run that moves the digest");
     bank.write("telecom", "200,2\n201,1\n");
     assert_ne!(digests("telecom").await.table, before.table);
 }
@@ -181,7 +189,7 @@ async fn padded_contents_are_not_sealed() {
     for padding in [0, 1] {
         let list = |digest: &Bytes| vec![wire::digest(digest).unwrap(); charter.members.len() + padding];
         let contents_json = wire::json(&Contents {
-            run: RunId(RUN),
+            run: RunId(bank.run()),
             charter: charter.digest(),
             members: charter.member_names(),
             roster: Digest::of(&roster.to_bytes()),
