@@ -130,7 +130,10 @@ impl Progress {
         let mut state = self.state();
         state.holds_begun += 1;
         let number = state.holds_begun;
-        state.holds.insert(number, Pause { members, reason: reason.into(), since_unix_ms: clock::unix_ms() });
+        // One pause may pass from one hold to another, as from a term's failure to a trainer's.
+        let ongoing = state.holds.values().find(|pause| pause.members == members);
+        let since_unix_ms = ongoing.map_or_else(clock::unix_ms, |pause| pause.since_unix_ms);
+        state.holds.insert(number, Pause { members, reason: reason.into(), since_unix_ms });
         Hold { progress: self.clone(), number }
     }
 

@@ -50,7 +50,11 @@ impl Session {
     /// Returns the warnings, or halts the run on a breaking change that the order does not accept.
     pub async fn check(&self, material: &Material, order: &Order) -> Result<Vec<String>, TrainerError> {
         let now = Profiles::of(material);
-        self.store().put(&run_profile(self.run), wire::json(&now)).await?;
+        let (name, profiles) = (run_profile(self.run), wire::json(&now));
+        // A later term finds it there already, and needs no room for it.
+        if self.store().get(&name).await?.as_ref() != Some(&profiles) {
+            self.store().put(&name, profiles).await?;
+        }
         // A table is only pinned once it has passed.
         if order.pinned.is_some() || signed::highest(self.store()).await?.0 == 0 {
             return Ok(Vec::new());
