@@ -210,8 +210,7 @@ impl trainer_server::Trainer for Trainer {
         if banks != own.digest() {
             let advice =
                 "its charter differs from the bank's; give every node the same charter and restart them";
-            // Honest nodes differ for a while in every amendment, so this pauses the run and is no veto.
-            return Err(Status::unavailable(advice));
+            return Err(Status::failed_precondition(advice));
         }
         self.witness.vouch(&wire::document(&request.chain_json)?).await?;
         let session = self.open(RunId(request.run), Term(request.term))?;
