@@ -40,6 +40,15 @@ had nothing left to say about that version.
 A gateway that starts checks every member's signature in every entry. With one entry for each reply, a busy day would be millions of signatures. So a lone update is written at once, and a
 steady stream shares two entries a second. Entries of over 16,384 rows are not held back, which is what lets a version catch up.
 
+With a million customers and 60 features on one busy machine, five members sent 10,000 changed rows a second in all. These are the times until every gateway served them, from one run each of 20 s to 40 s:
+
+| meanwhile | p50 | p99 |
+|---|---|---|
+| nothing | 0.97 s | 1.3 s |
+| a retrain, and the switch to it | 1.0 s | 1.3 s |
+| the same, and the leader is killed | 0.93 s | 4.2 s |
+| the leader is frozen for 8 s | 0.70 s | 4.5 s |
+
 ## Lost entries
 
 The leader never reads an old entry, so it would not notice a loss. We thought of scrubbing, but at one object every ten seconds a round takes hours. Instead, the node that misses an entry says so in the ledger.
