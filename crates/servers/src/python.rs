@@ -11,6 +11,7 @@ use anyhow::Result;
 use crate::fetch;
 
 const REQUIREMENTS: &str = include_str!("../../../clients/python/tests/requirements.txt");
+const MKDOCS: &str = include_str!("../../../release/site/requirements.txt");
 /// Helm as a library, and Kubernetes' schemas, with all their dependencies.
 const HELM: &str = "helm-python-sdk==0.2.2 kubernetes-validate==1.37.0 attrs==26.2.0 importlib_resources==7.1.0 \
     jsonschema==4.26.0 jsonschema-specifications==2025.9.1 packaging==26.4 PyYAML==6.0.5 referencing==0.37.0 \
@@ -23,11 +24,19 @@ pub struct Python {
 
 impl Python {
     pub fn fetch() -> Result<Self> {
-        Self::with(REQUIREMENTS.lines().filter(|line| !line.starts_with('#')).collect())
+        Self::listed_in(REQUIREMENTS)
+    }
+
+    pub fn with_mkdocs() -> Result<Self> {
+        Self::listed_in(MKDOCS)
     }
 
     pub fn with_helm() -> Result<Self> {
         Self::with(HELM.split(' ').collect())
+    }
+
+    fn listed_in(requirements: &str) -> Result<Self> {
+        Self::with(requirements.lines().filter(|line| !line.starts_with('#')).collect())
     }
 
     fn with(pins: Vec<&str>) -> Result<Self> {

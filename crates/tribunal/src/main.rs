@@ -2,6 +2,8 @@
 
 mod answers;
 mod common;
+#[cfg(test)]
+mod documented;
 mod export;
 mod grading;
 mod help;
