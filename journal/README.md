@@ -29,7 +29,7 @@ early model in PyTorch, whose figures are marked as such.
 - [The disclosure meter](disclosure-meter.md): why it was built, how a bank beat it, and the report that is left.
 - [Retries](retries.md): true labels read from a digest, and the space and time that a member could waste.
 - [Stalling, and the evidence against a member](stalling.md): how a frozen trainer changed certified predictions, and what is kept of each member's conduct.
-- [The attack lab](attacks.md): one catalogue, run in one process and on a cluster.
+- [The attack lab](attacks.md): one catalogue, run in one process and on a cluster. [Its results](attack-results/attacks.md) are generated.
 - [An authority for each member](an-authority-for-each-member.md), so that none can speak as another.
 - [The signed charter](signed-charter.md): what is signed, and who vouches for the signers.
 - [Membership](membership.md): expelling and admitting a member, and whose consent that takes.
@@ -67,6 +67,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Batching](batching.md): how long to gather applications, when they still went to the members.
 - [Hedging](hedging.md): when to ask a second embedder, likewise.
 - [Gateway efficiency](gateway-efficiency.md): what one core serves.
+- [Runs at full scale](full-scale-runs.md), and [ratios on one machine](one-machine.md): every run behind the figures on performance.
 - [Scaling](scaling.md): from one gateway to fourteen, and what one does past its capacity.
 - [Overload](overload.md): serving the newest first, why refusing at once fails, and what no server can cure.
 - [Quotas for tokens](token-quotas.md): sharing the processor, and holding back what brings no decision.

@@ -51,7 +51,7 @@ Those changes brought the night at full size to 490 s, and the aim was 420. So w
 | after | 19 | 38 | 59 | 13 | 102 |
 
 At full size the night took 413 s. We then generated a batch at a time, split binning into two passes, and had gateways fetch two parts of a bundle at once. That night took 446 s. The coordinator's work on the labels,
-which had hardly changed, took a third longer too, so the machines hid any gain in reading. The roll-out fell from 60 and 51 s to 44 and 37. [All the nights](../docs/performance.md#training) are listed.
+which had hardly changed, took a third longer too, so the machines hid any gain in reading. The roll-out fell from 60 and 51 s to 44 and 37. [All the nights](full-scale-runs.md#training) are listed.
 
 | not built | why |
 |---|---|

@@ -133,3 +133,52 @@ Five members of 40 million rows, in release builds, on four threads of a very bu
 We have not timed the own heads, which need one dot product for each row. The last two figures include decoding and encoding the history, but not moving its 400 MB to and from the store. `cargo run --release -p lab --example alerts -- 40000000` times the same steps on trained towers' embeddings.
 
 The example `alerts` has since been deleted. Commit `ef536b1` has it.
+
+## What they catch
+
+The figures come from real clusters on one machine, with one seed, ε = 1, and a cut-off that declines 16% to 19%. The telecom lies: it gives customers who were declined the row of a **donor**.
+Every night, each member renews the rows of one customer in thirty, and the bank learns some new outcomes. "Taiwan" is UCI's *Default of Credit Card Clients*, with 30,000 customers.
+
+    tribunal synth --out data --customers 100000
+    python bench/alerts.py target/release/tribunal data --only replay first_version nights codes graders
+    python bench/alerts.py target/release/tribunal taiwan --cutoff 0.33      # add --set 'privacy.disclosure="rich"', or --distinct-donors
+
+Each cell gives the share of victims with an alert on the liar, for the strongest donor and then for a donor at the 10th percentile. The groups have 100 to 1,000 victims, so a few points are chance.
+
+| | `synth` 100,000 | Taiwan | Taiwan, `rich` |
+|---|---|---|---|
+| **After an honest version, with 1% of customers as victims** | | | |
+| by `refresh` | 100%, 98% | 99%, 94% | 100%, 97% |
+| by `train`, victims unlabelled | 100%, 98% | 99%, 94% | 100%, 97% |
+| by `train`, victims labelled | 97%, 97% | 50%, 60% | 90%, 97% |
+| other customers alerted | 0.5% to 0.9% | 0.5% | 0.5% to 0.6% |
+| **On a first version** | | | |
+| 30 victims | 0%, 0% | 63%, 0% | 90%, 0% |
+| 1% of customers | 0%, 0% | 73%, 0% | 71%, 0% |
+| 5% | 84%, 0% | 74%, 0% | 75%, 75% |
+| **Over thirty nights, each with new towers** | | | |
+| honest customers alerted, at worst of six nights | 1.38% once, and otherwise 0.63% | 0.56% | 0.49% |
+| a replay on night 1, seen on night 5 | 91%, 92% | 99%, 47% | 100%, 89% |
+| seen on night 30 | 99%, 79% | 88%, 14% | 89%, 68% |
+| withdrawn on night 1, replayed and seen on night 2 | 100%, 100% | 99%, 84% | 100%, 86% |
+| a creep over 10 nights, seen halfway | 75%, 39% | 18%, 9% | 21%, 15% |
+| seen at its end | 94%, 96% | 97%, 37% | 95%, 84% |
+| a creep over 30 nights, seen on night 20 | 54%, 36% | 37%, 4% | 24%, 4% |
+| seen at its end | 99%, 90% | 94%, 24% | 91%, 78% |
+| a replay on night 30 | 100%, 90% | 98%, 65% | 97%, 93% |
+
+With 5% of customers as labelled victims, the towers learn that the donor's row is risky. Almost none is then alerted, and few flip.
+
+### Honest members
+
+| | honest customers alerted, at worst |
+|---|---|
+| A year of nightly refits on Taiwan, in which 5% of late payments age out (`--only year --ageing 7300`) | 0.46% |
+| 5% of customers have −9 in every numeric column, at one member or at all, through three retrains | 0.57% on Taiwan, and 1.23% on `synth` |
+| A member starts to grade, and changes its grader three times, on Taiwan | 0.77% |
+| A liar that knows the labels and the member's values frames it in training and in the refit. This counts that member's alerts. | 0.65% with `scores`, and 2.6% with `rich` |
+
+The last row is the worst of seven lies against each of the five members, on Taiwan and on `synth` 30,000 × 50, in one process: `cargo run --release -p lab --example framing -- DATA [rich]`.
+Faster ageing gives more alerts: [ten times the rate](#alerts-that-end) gave 2.9%.
+
+After those changes of grader, a replay of grades by `refresh` was caught 92% and 84% of the time. One that hid in a change of grader was caught 47% and 38% of the time, and drew the warning.

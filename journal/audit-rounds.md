@@ -138,3 +138,59 @@ The audit on one machine found four lesser faults, each fixed then, with a test:
 - A roll-out held up by the telecom was shown as waiting for the bank.
 - A gateway frozen for 6 s answered a good request with 400.
 - `rollback --to` failed while the ledger was down, where other orders wait.
+
+## Later runs, on one machine
+
+Someone who wrote none of the code ran the audit three times, each time with a new seed. These were debug builds on a machine that was busy with other work,
+so they say nothing about speed.
+
+| | `c6b8d9d` | `3c7835f` | `6730ea8` |
+|---|---|---|---|
+| seed; applications a second | 7331; 3,000 | 5150; 8,000 | 90417; 10,000 |
+| replies checked | 1,412,827 | 2,802,384 | 2,947,824 |
+| of those, certified; degraded | 863,587; 71,461 | 1,755,900; 134,699 | 1,846,806; 125,764 |
+| trainings, refreshes, rollbacks | 2, 2, 9 | 3, 2, 11 | 2, 1, 3 |
+| faults, among them a kill of every node, and 45 s with no ledger or coordinator | 49 | 49 | 49 |
+| predictions that the liar flipped, none of them certified | 96,049 | 178,787 | 197,996 |
+| replies while the ledger was down, none refused for want of it | 156,630 | 384,113 | 473,107 |
+| decisions lost, all with a gateway's disk, and stated as a gap | 12,271 | 45,155 | 37,713 |
+| applications with a full answer within 150 ms, faults included | 93.0% | 93.1% | 91.6% |
+| **violations of the 26 checks** | **0** | **0** | **0** |
+
+The audit itself has been corrected twice. In the first of these runs it stopped at the twins, because it compared an offer's risk bit for bit with its own logarithms. The same record was then checked
+to within 10⁻¹². And in an earlier run, on `26c1f98`, it counted 476 applications as delayed by a silent member, in the second in which every node was killed. That check now leaves out a fault that strikes every gateway.
+
+### Faults that the audit does not cause
+
+A separate script, which is not in this repository, recorded clients through the faults below. It used 4,000 customers, a short lease and [application fields](../docs/application-fields.md), and switched between two
+models that differ for every customer. Each answer was compared with the one that the same cluster gave for those contents and terms before any fault, and was matched with the decision log. No version was allowed to go back.
+On `6730ea8`, **1.7 million replies through 154 faults showed no violation.**
+
+| what was done under load | replies | what else was seen |
+|---|---|---|
+| Gateways of one thread were overloaded from 12,000 connections each. Meanwhile each was stopped or killed, a member was paused and the leader was killed. | 45,717 | 1,711 were 429s, and none of those was in the log. No member was wrongly missing, outside a second either side of its pause. |
+| Leaders, gateways and the ledger were killed or frozen during 207 rollbacks in a row, under the `strict` policy. | 400,031 | No gateway answered beyond its lease. |
+| A gateway was frozen or killed among rollbacks, and about 3 s later the ledger was killed, ten times. | 285,365 | The other gateway refused nothing for want of the ledger. |
+| A gateway's bundle was cut short, had one bit changed, or was replaced by another version's files, on its disk and also in the store. Disks were old, empty or full, writes of the log were torn, and the log's store was down. | 270,975 | A bad copy on the disk was replaced. With a bad one in the store too, the gateway stayed unready. Only the old disk and the empty one lost decisions, and both gaps were stated. |
+| The telecom ran each of the eight [floods](../docs/quotas.md), and a node was killed during each. | 285,496 | No answer was degraded, rollbacks went on, and only the telecom was named. |
+| Members were paused under the `offer` policy with a grace of 3 s, while gateways restarted or woke and versions switched. | 354,351 | No degraded answer was acted on after the grace. |
+
+An earlier pass, on `c6b8d9d`, found one lesser thing. `rollback` without `--to` fails while the ledger is down, where other orders wait, because it cannot tell which version is meant. Its error now says what to do.
+
+## What those runs did not check
+
+- **The present serving path on separate machines**, and so under partitions, power loss and jumps of the clock. [The measurements](full-scale-runs.md#faults) there had some of those faults, but only the project's own `tribunal check` read them.
+- **That the log is synced before an answer leaves.** Killing a process loses nothing that it has written, so only a loss of power tests this.
+- **That answers stay on time in an overload.** Only their correctness was checked.
+- **Quotas, other than the eight floods**: the limits' own figures, and floods by the bank.
+- **The policies' rules.** The audit recomputes offers and actions only under the default charter, with no application fields. Under `strict` and `offer`, answers were only shown not to change under faults. `trust_label_holder` was not tried.
+- **Scale.** Not 40 million customers × 2,000 features, nor 4,000 batches in flight. At that size a takeover or an empty disk costs far more time.
+- **That all resume from the same step** is inferred from the final digest. So is durability, and a lost checkpoint that was recomputed would pass.
+- **The very edges of a silence.** After a power loss, the measured time is late by up to a second. A partition is timed to within a few probes, 4 ms apart.
+- **What is on the wire**, which is encrypted, and **label privacy**. The project's own tests and [attacks](attack-results/attacks.md) cover them.
+- **A member that lies in its training messages**, or adapts to the alerts. Also how many lies the alerts catch, and whether the right customers get `no_record`. See [the attacks](attack-results/attacks.md).
+- **Model quality**, and any mistake that the twins share with the cluster, other than in the verdict rule.
+- **Faults, on separate machines:** packet loss, a lost site, outages of more than half a minute, and a store that is wholly lost, or old along with the ledger. No one etcd server was
+  started from an old disk, which [the documents forbid](../docs/etcd-and-s3.md).
+- **The schedule** on separate machines or through clock jumps; gates other than `min_auc`; the checks for broken data; banned columns; and reports.
+- **Receipts, reasons, the console, metrics, gRPC, the clients, tokens' permissions, the signed charter and the rotation of keys.**

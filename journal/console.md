@@ -45,3 +45,14 @@ button posts a form with the token in its body, and the reply has its own policy
 
 It speaks the DevTools protocol over two pipes, which needs no driver, no port and no new library. It passed with Debian's
 Chromium and with the one from npm, in 17 to 23 s on a busy machine. Chromium's own `--screenshot --timeout` does not wait, and took a picture of an empty page.
+
+## Remaking the picture
+
+With the link and the folder that `tribunal demo --stay` prints:
+
+```sh
+tribunal refresh --dir "$DIR" && tribunal train --dir "$DIR"
+(sleep 28; tribunal train --dir "$DIR") &
+cargo run -p servers --example screenshot -- "$LINK" docs/console.png
+pngquant --force --nofs --ext .png docs/console.png
+```

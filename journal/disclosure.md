@@ -89,3 +89,23 @@ the same multiply-adds in the same order. All eleven risks take 206 ns with `sco
 (`cargo run --release -p model --example speed`).
 
 The example `speed` has since been deleted. Commit `ef536b1` has it.
+
+## The modes as built
+
+`rich` pays where risk lies in products, such as "a high balance matters only if income is irregular", when two members hold the two columns. On synthetic worlds with 60% to 70% of their signal in products,
+it gained .007 to .015 of AUC, in an earlier build. Its exact gradients also tell a member more about the labels: the best-placed member ranked true labels with an AUC of .83 to .86, against .80 to .82 under `scores`,
+which is within .004 of what the noisy labels and its own data tell it anyway.
+
+### How the modes work
+
+| | `scores` | `rich` |
+|---|---|---|
+| what each of a member's seven towers sends | one risk score | four values |
+| levels of a value, in training and when sealed | 5 and 15 | 5 and 7 |
+| gradients sent to the member | rounded to halves | exact |
+
+Towers start from weights that are drawn from their member's secret, so the bank cannot work out what they compute. With `scores`, a member's seven
+towers start alike and are trained through a plain sum, so each has reason to send its share of the risk and nothing else. The heads that serve are fitted once the towers are frozen.
+
+In training, a small secret offset, the *dither*, is added to each value before it is rounded. It depends only on the member's secret, the customer and the tower, so the bank cannot average it away over epochs or nights.
+Frozen towers round without one. The bank's own values never leave it, and keep 255 levels.

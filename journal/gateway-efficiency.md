@@ -33,7 +33,7 @@ We took only what was simple: a batch adds to each counter once, a set of member
 
 A second profile, of a release build on a busy Xeon, said the same: the kernel 20%, the model 12%, Arrow and Parquet 10%, JSON 10%, copying memory 10%, reading MessagePack 9% and writing it 3%, zstd 8%,
 finding the customer 5%, and the allocator 4%. Keeping the columns in memory would avoid reading MessagePack back. But that saves 9% at most, and recovery would no longer take the path
-that runs every two seconds, so we did not build it. Do not profile a development build: it leaves the heads unvectorised, and they seem to take 18%. [The cost is now 3.35 µs](../docs/one-machine.md#what-an-answer-costs).
+that runs every two seconds, so we did not build it. Do not profile a development build: it leaves the heads unvectorised, and they seem to take 18%. [The cost is now 3.35 µs](one-machine.md#what-an-answer-costs).
 
 ## The tail on separate machines
 At 30,000 a second the p99 was 16 to 22 ms, where an earlier build had 6 ms over HTTP/1.1 on other machines. We suspected HTTP/2, and the conversion of the log. These runs lasted 12 to 20 s, with two gateways and no fault.

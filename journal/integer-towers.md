@@ -1,6 +1,6 @@
 # Integer towers
 
-This entry was written after the change, from its commits and [the measurements](../docs/one-machine.md#training). The steps were not timed one by one.
+This entry was written after the change, from its commits and [the measurements](one-machine.md#training). The steps were not timed one by one.
 
 ## The problem
 On 8 cores we trained at 59% of the rate of a plain PyTorch split network, where the target is 100%. A member's seven towers have 224 hidden units to its 128,

@@ -33,7 +33,7 @@ Each figure below is one run, and we list every run.
 | degraded answers, of 1,200,000 | 16% and 21% | none |
 | p99, ms | 111 and 146 | 8.4 |
 
-The bundle path also gave no degraded answer in 75 s of the same link [at full size](../docs/performance.md#faults).
+The bundle path also gave no degraded answer in 75 s of the same link [at full size](full-scale-runs.md#faults).
 
 | one gateway, thousands a second | offered | lookup: on time | bundle: on time |
 |---|---|---|---|

@@ -12,7 +12,7 @@ synced, and runs of 3 to 6 s. Its host had other tenants, and the same run varie
 ## Choice
 Each thread works on at most 1,000 applications at a time, and the rest wait. Once the oldest has waited 50 ms, the newest goes first. A request is refused only
 after a second. A waiting request costs nothing, and keeps its connection from bringing another. A busy thread also accepts only 16 connections in each pass over its
-ready sockets. [docs/one-machine.md](../docs/one-machine.md#overload) has the results.
+ready sockets. [docs/one-machine.md](one-machine.md#overload) has the results.
 
 ## Options
 The commit "Try a queue that serves the newest first, beside other ways of admission that the environment selects" holds them all. *Lap timing* is CoDel on the time

@@ -2,7 +2,7 @@
 
 ## Problem
 
-In a plain split network, one member's embedding can carry the whole prediction. Our [attack lab](../docs/attacks.md) flips 69% of
+In a plain split network, one member's embedding can carry the whole prediction. Our [attack lab](attack-results/attacks.md) flips 69% of
 declines by replay and 94% by crafting. Detectors do not close that: an attacker that rehearses against our alerts is caught under 1% of the time.
 So the bound must hold whatever a member sends.
 
@@ -29,4 +29,4 @@ answer, and a member is in `could_flip` exactly when some change of its own flip
 ## What it costs to serve
 
 Little. A member's seven towers are one matrix product, computed before any request. The eleven heads take about 0.4 µs an
-application, and a gateway serves 91% of what it would with one plain head ([one machine](../docs/one-machine.md)).
+application, and a gateway serves 91% of what it would with one plain head ([one machine](one-machine.md)).

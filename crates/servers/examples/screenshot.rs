@@ -1,4 +1,4 @@
-//! Takes the picture of the console that the README shows: `screenshot LINK FILE`.
+//! Takes the picture of the console that `docs/observability.md` shows: `screenshot LINK FILE`.
 
 use std::{env, fs, thread::sleep, time::Duration};
 

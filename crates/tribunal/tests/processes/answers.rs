@@ -10,7 +10,7 @@ use data::synth::{self, World};
 
 use crate::support::*;
 
-/// Works the answer out again from its panels, by the rule as the README gives it.
+/// Works the answer out again from its panels, by the rule in `docs/policies.md`.
 fn assert_follows_from_its_panels(answer: &Answer, members: &[&str]) {
     let (bench, panels) = answer.panels.as_ref().unwrap().split_last().unwrap();
     assert_eq!((bench.members.len(), panels.len()), (members.len(), members.len() * (members.len() - 1) / 2));

@@ -1,7 +1,7 @@
 # The attack lab's results
 
 `tribunal-lab attack --out DIR [--data FOLDER]` writes this page, its plots, and every count as JSON.
-[The threat model](threat-model.md) says what follows from them. The figures come from two levels.
+[The threat model](../../docs/threat-model.md) says what follows from them. The figures come from two levels.
 
 - **One process**: the production towers, heads, verdict rule and alerts, with no network and no seals, at the default ε.
   The rival top layers exist only here. They get the same towers, heads and alerts as Tribunal.

@@ -8,7 +8,7 @@
 | single requests on two cores | nginx with a constant reply | 45% | a median of 45.5%, in nine runs of 37% to 58% | not reliably met |
 | an applicant in a batch | `74d337d`, at 3.1 µs | half | 3.35 µs | missed, and 7% worse |
 | the peak with offers and application fields | without them | 90% | 95%, give or take 3 | met |
-| on time beside one token's 12,000 busy connections | 10,000 a second | all | 85.7%, 97.9% and 98.8% | [missed](../journal/token-quotas.md#one-token-on-12000-connections) |
+| on time beside one token's 12,000 busy connections | 10,000 a second | all | 85.7%, 97.9% and 98.8% | [missed](token-quotas.md#one-token-on-12000-connections) |
 | on time at 1.5 and 3 times capacity | the best rate | 70% | 79% to 101% with our client, and 4% to 9% at 1.5 times with one that sends its oldest request first | met for clients that shed load, and through nginx |
 | on time through a retrain and a roll-out | 30,000 a second | all | all but 1 of 3,000,000 | one run |
 
@@ -28,7 +28,7 @@ measurement had cores of its own unless said, but compilers and other benchmarks
 | PyTorch, two threads | 149, 148, 132 | 148 |
 | **a commit every 32 steps** | **169, 173, 169** | **169** |
 | no commits | 183, 177, 155 | 177 |
-| before the [first layer was in integers](../journal/integer-towers.md), with commits | 130, 119, 122 | 122 |
+| before the [first layer was in integers](integer-towers.md), with commits | 130, 119, 122 | 122 |
 
 On the Xeon, with nothing else on those cores, PyTorch did 212, 226 and 213, and we did **231, 274 and 178**, or 271, 251 and 233 with no commits.
 
@@ -73,7 +73,7 @@ A gateway had two cores of the quiet machine, and synced every decision. The bui
 | batches, µs an applicant, means of four turns | 3.12, 3.20, 3.11 | 3.36, 3.35, 3.34 | |
 
 Over 24 pairs of turns, the peak is 5% lower than it was, give or take 4 (at 95% confidence). Over 36 pairs, offers and fields cost 5%, give or take 3.
-Since `74d337d` each token has quotas, and the log keeps the members' contributions. We have not measured which of these costs what. [The journal](../journal/gateway-efficiency.md) has the profiles.
+Since `74d337d` each token has quotas, and the log keeps the members' contributions. We have not measured which of these costs what. [The journal](gateway-efficiency.md) has the profiles.
 
 ## Overload
 
@@ -92,7 +92,7 @@ one added a surge. `tribunal check` passed every answer. Rates are thousands on 
 | 2, the earliest build | 118 | 112 (95%) | **69 (58%)** | 0.01 and **2.16 s** |
 
 The earliest build had room for fewer connections of HTTP/2. Its best rate was higher, and we do not know how much of that was the machine. Shorter runs, while the machine's host was
-busier, gave as little as 37 over HTTP/1.1 and 51 over HTTP/2, with no best rate measured beside them. They are in [the journal](../journal/overload.md).
+busier, gave as little as 37 over HTTP/1.1 and 51 over HTTP/2, with no best rate measured beside them. They are in [the journal](overload.md).
 
 **A stock tool.** `oha` sends at a fixed rate, and keeps what it cannot send in a queue, oldest first. Each figure is one run on the earliest build. Below capacity nothing was refused.
 
@@ -110,7 +110,7 @@ busier, gave as little as 37 over HTTP/1.1 and 51 over HTTP/2, with no best rate
 At an offered 200 over HTTP/1.1 and 330 over HTTP/2, on 16,384, it had 60 and 92 on time from when they were sent.
 
 So the gateway keeps answering promptly, but **a client that queues its own excess is late with nearly everything**, and no server can prevent that.
-Use [our clients](interfaces.md), give yours a deadline after which it drops a request unsent, or put [nginx](../deploy/nginx.conf) in front.
+Use [our clients](../docs/interfaces.md), give yours a deadline after which it drops a request unsent, or put [nginx](../deploy/nginx.conf) in front.
 
 **Through nginx** (`bench/gateway.sh proxy`), `oha` offered 105 on 2,048 connections to a gateway whose best rate was 52. From when they were due, 46, 47 and 51 were on time in three runs, against 4 with no proxy.
 nginx had ten workers on other cores, and spoke plain HTTP on both sides.
@@ -164,4 +164,4 @@ read from the page cache. Files, tables and stores together peaked at 26,142 MiB
 The AUC at 4.2 million, **.8106** on 210,434 held-out customers, is the model "on a tenth of the rows" for 40 million. Each size holds out
 other customers, and each number of members is another world. At 1M only 50,331 are held out, so its AUC is uncertain by about .004.
 
-The journal has the trade-offs: [the bundle](../journal/the-bundle.md), [presence](../journal/presence.md) and [step size](../journal/step-size.md).
+The journal has the trade-offs: [the bundle](the-bundle.md), [presence](presence.md) and [step size](step-size.md).
