@@ -40,7 +40,8 @@ fn mistakes_are_caught_wherever_a_command_is_written() {
 fn check(page: &str) -> Vec<(String, Result<(), clap::Error>)> {
     let mut found = Vec::new();
     let mut fenced = false;
-    for line in page.replace("\\\n", " ").lines() {
+    // `$role` is the one variable that stands where not every word will do.
+    for line in page.replace("\\\n", " ").replace("$role", "trainer").lines() {
         fenced ^= line.trim_start().starts_with("```");
         let in_block = fenced || line.starts_with("    ");
         let code: Vec<_> = if in_block { vec![line] } else { line.split('`').skip(1).step_by(2).collect() };
