@@ -105,7 +105,8 @@ impl<'a> Founding<'a> {
         let unfit = || format!("cannot make a charter for the files in {}", data.display());
         let folder = |name: &String| dir.join("keys").join(name);
         let (charter, keys) = if file.exists() {
-            let former = CharterFile::read(&file)?.draft;
+            let former = CharterFile::read(&file)?;
+            let (is_draft, former) = (!former.unsigned_by().is_empty(), former.draft);
             let members = former.member_names();
             // An expelled member's table may still lie among the data.
             let is_known = names.iter().all(|name| folder(name).exists());
@@ -113,8 +114,10 @@ impl<'a> Founding<'a> {
             ensure!(is_known && has_data && settings.seed.is_none_or(|seed| seed == former.seed), foreign());
             let keys = members.iter().map(|name| Keys::open(&folder(name)).with_context(foreign));
             let keys = keys.collect::<Result<Vec<_>, _>>()?;
-            if former.amended(&settings.amendments).with_context(unfit)? == former {
-                (former, keys)
+            let amended = former.amended(&settings.amendments).with_context(unfit)?;
+            // A draft was never in force, so it needs no successor.
+            if is_draft || amended == former {
+                (amended, keys)
             } else {
                 let amendment = Amendment { terms: settings.amendments.clone(), ..Amendment::default() };
                 let next = former.successor(&amendment).with_context(unfit)?;
