@@ -231,7 +231,10 @@ async fn updates_and_erasures_outlive_failovers_a_restored_ledger_and_lost_entri
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn updates_and_erasures_outlive_a_retrain_a_refresh_and_every_rollback() {
-    let mut scene = Scene::up().await;
+    // With a short lease, payroll's embedders would soon disown a version that lacks its updates, and so hide
+    // whether the bank's own floors work.
+    let lease = "serving.lease_seconds = 60".to_owned();
+    let mut scene = Scene::up_with(|settings| settings.amendments.push(lease)).await;
     let mut desk = Desk::new(&scene);
     for _ in 0..TARGETS {
         desk.change().await;
