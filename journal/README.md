@@ -57,7 +57,7 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Serving
 - [The bundle](the-bundle.md): scoring from memory, and how a gateway verifies 200 million embeddings.
-- [The overlay in memory](the-overlay-in-memory.md): a day of updates in 400 MB, readable at any revision, and when a gateway may answer.
+- [The overlay in memory](the-overlay-in-memory.md): a day of updates in about 500 MB, readable at any revision, and when a gateway may answer.
 - [Lookup against bundle](lookup-against-bundle.md): the two serving paths side by side, on separate machines.
 - [Presence](presence.md): a ping that names no customer, and a lease that is a term of the charter.
 - [Versions never go back](versions-never-go-back.md): a lease that a gateway yields.

@@ -25,6 +25,22 @@ instead of an eighth made it worse (1,258 and 1,286). Larger pages brought it ju
 
 We did not build writing into the bundle itself. It takes no memory, but a receipt needs the sealed values of a customer's 1,023 neighbours, and nobody could read an earlier revision.
 
+## A day's entries, and what scoring pays
+
+We then loaded 20 million signed changes onto 40 million customers through the real reader, from a store in a folder, on 8 cores of a machine that was also compiling. Each figure is one run, and leaves out the bundle's own load.
+
+| entries | to load, s | core-seconds | memory grew by, MB |
+|---|---|---|---|
+| 8,000 of 2,500 rows | 22 | 35 | 625 |
+| 173,000 of 115 rows, as over a whole day | 24 | 94 | 482 |
+| 8,000 of 2,500 rows, with `rich` | 25 | 41 | 1,016 |
+
+So `rich` misses the 1 GB by a little once the reader's buffers are counted. Small entries cost more in signatures, which are checked on all cores. With a snapshot kept of all 8,000 revisions, as
+`check` keeps them, finding a customer by ID at a random revision took 1.5 µs, the same as at the newest.
+
+With no updates, scoring costs what it did. `bench/gateway.sh efficiency` at 30,000 a second and 300,000 customers took 1.30 cores (1.27 to 1.37 over four runs), against 1.32 (1.30 to 1.33) before.
+The p99 was 3 to 6 ms in seven of eight spells of 5 s, against 3 to 8 ms before. In the eighth it was 41 ms, and we did not find out why.
+
 ## When a gateway may answer
 
 Gateways may lag, but three moments could undo an acknowledged erasure, and each has a rule.
