@@ -55,6 +55,8 @@ pub enum RunError {
     LabelsLost(RunId),
     #[error("{}", control::operator::LABELS_NOT_NOISY)]
     LabelsNotNoisy,
+    #[error("cannot read whom the bank has erased: {0:#}")]
+    Erasures(anyhow::Error),
     #[error("the bank's store lost the labels at once")]
     LabelsNotKept,
     #[error(
@@ -112,6 +114,7 @@ impl RunError {
             Self::Member { error, .. } => error.is_retryable(),
             Self::Data(error) => !error.is_bad_input(),
             Self::Bundle(error) => matches!(error, BundleError::Store(_)),
+            Self::Erasures(error) => error.is::<StoreError>(),
             Self::Call(status) => wire::is_retryable(status),
             Self::Store(_) | Self::Ledger(_) | Self::Task(_) | Self::TrainerGone(_) | Self::LabelsNotKept => {
                 true

@@ -156,15 +156,19 @@ struct BankFile {
 async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, Vec<String>), RunError> {
     let (data, bank, secret) = (hub.data.clone(), hub.charter().label_holder.clone(), hub.secret.clone());
     let fields = hub.charter().application.clone();
+    // The bank's files may still hold a customer whom it has erased. No new version may.
+    let erased = updates::erased(hub.store()).await.map_err(RunError::Erasures)?;
     let read = move || {
         let history = data::history_in(&data);
         let current = history.as_ref().map(|_| {
-            let customers = cluster::tables::find(&data, &bank)?.customers()?;
+            let customers =
+                cluster::tables::find(&data, &bank)?.customers()?.without(&erased, &mut Vec::<()>::new());
             Roster::new(&customers, &secret).map(|roster| (roster, customers))
         });
         let (current, source) =
             (current.transpose()?, cluster::tables::find(&history.unwrap_or(data), &bank)?);
-        let (customers, outcomes) = source.labels()?;
+        let (customers, mut outcomes) = source.labels()?;
+        let customers = customers.without(&erased, &mut outcomes);
         let roster = Roster::new(&customers, &secret)?;
         let loan_terms = LoanTerms::read(&source, &fields, &roster)?;
         source

@@ -1,4 +1,4 @@
-use std::{fmt, ops::Range, sync::Arc};
+use std::{collections::HashSet, fmt, ops::Range, sync::Arc};
 
 use arrow_array::{ArrayRef, Int8Array, RecordBatch, StringArray};
 use bytes::Bytes;
@@ -71,6 +71,21 @@ impl CustomerList {
     fn text(&self, row: Row) -> &str {
         let place = place(self.ends.as_chunks().0, row.0 as usize);
         str::from_utf8(&self.text[place]).expect("a list holds only IDs")
+    }
+
+    /// Takes these customers off the list, and their entries out of `by_row`.
+    #[must_use]
+    pub fn without<T>(self, customers: &HashSet<CustomerKey>, by_row: &mut Vec<T>) -> Self {
+        if customers.is_empty() {
+            return self;
+        }
+        let rows = 0..self.len() as u32;
+        let stays: Vec<_> =
+            rows.clone().into_par_iter().map(|row| !customers.contains(&self.key(Row(row)))).collect();
+        let (mut kept, mut entries) = (CustomerListBuilder::default(), stays.iter());
+        rows.filter(|&row| stays[row as usize]).for_each(|row| kept.push_text(self.text(Row(row))));
+        by_row.retain(|_| entries.next() == Some(&true));
+        kept.finish()
     }
 
     /// A Parquet file with `customer_id` and `default`, for these rows.

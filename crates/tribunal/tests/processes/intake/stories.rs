@@ -83,6 +83,12 @@ async fn rows_change_customers_come_and_go_and_every_version_follows() {
     for _ in 0..3 {
         success(consortium.command(&["refresh"]).await);
     }
+    let served = consortium.operator().record().await.unwrap().serving.active.unwrap();
+    assert_eq!(
+        served.manifest.customers as usize,
+        consortium.customers().len() - 1,
+        "the files still have them"
+    );
     eventually("payroll has no row of the erased customer", async || holds_row(erased).await == Some(false))
         .await;
     eventually("it still has the other", async || holds_row(changed).await == Some(true)).await;
