@@ -11,7 +11,7 @@ use cluster::{
     folders,
     store::{Store, StoreConfig},
 };
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use rustix::fs::{Access, access};
 use tokio::time::timeout;
 
@@ -27,6 +27,8 @@ const PROBES: &str = "doctor";
 const PROBE_ROUNDS: usize = 4;
 const PROBE_OBJECTS: usize = 8;
 const PROBE_BYTES: usize = 1 << 20;
+/// SeaweedFS lets the writers of one name through a second apart.
+const RACERS: u8 = 4;
 
 pub async fn works(member: &str, config: &StoreConfig) -> Finding {
     let subject = Check::Store.of(member);
@@ -50,7 +52,8 @@ pub async fn works(member: &str, config: &StoreConfig) -> Finding {
         let (sound, down) = (all(true).count(), all(false).count());
         let failures: Vec<_> = probed.iter().flatten().filter_map(|probe| probe.as_ref().err()).collect();
         let Some(first) = failures.first() else {
-            if let Err(error) = timeout(PATIENCE, race(&servers)).await? {
+            let races = timeout(PATIENCE, try_join_all((0..PROBE_ROUNDS).map(|_| race(&servers)))).await;
+            if let Err(error) = races.with_context(|| format!("put-if-absent took over {PATIENCE:?}"))? {
                 return Ok(subject
                     .failed(error, "use a store that honours `If-None-Match: *`, or updates can be lost"));
             }
@@ -87,17 +90,15 @@ async fn probe(store: &Store) -> anyhow::Result<()> {
 /// Nodes agree on the order of updates by put-if-absent. So of several writers at once, through any
 /// servers, only one may take a name, and nobody after them.
 async fn race(servers: &[Store]) -> anyhow::Result<()> {
-    for _ in 0..PROBE_ROUNDS {
-        let (name, store) = (format!("{PROBES}/{}", Digest::of(&local::random::<16>()?)), &servers[0]);
-        let writers = (0..PROBE_OBJECTS as u8).zip(servers.iter().cycle());
-        let taken =
-            join_all(writers.map(|(writer, server)| server.put_if_absent(&name, vec![writer].into()))).await;
-        let taken_late = store.put_if_absent(&name, "late".into()).await;
-        store.delete(&name).await?;
-        // S3 may answer a write that overlaps another with an error.
-        let winners = taken.into_iter().flatten().chain([taken_late?]).filter(|&won| won).count();
-        ensure!(winners <= 1, "it does not honour put-if-absent: {winners} writers each took the same name");
-    }
+    let (name, store) = (format!("{PROBES}/{}", Digest::of(&local::random::<16>()?)), &servers[0]);
+    let writers = (0..RACERS).zip(servers.iter().cycle());
+    let taken =
+        join_all(writers.map(|(writer, server)| server.put_if_absent(&name, vec![writer].into()))).await;
+    let taken_late = store.put_if_absent(&name, "late".into()).await;
+    store.delete(&name).await?;
+    // S3 may answer a write that overlaps another with an error.
+    let winners = taken.into_iter().flatten().chain([taken_late?]).filter(|&won| won).count();
+    ensure!(winners <= 1, "it does not honour put-if-absent: {winners} writers each took the same name");
     Ok(())
 }
 
