@@ -98,3 +98,16 @@ fn row(at: &AtCutoff) -> String {
         100.0 * at.certified_default_rate.unwrap_or(f64::NAN),
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cutoff_is_the_highest_that_keeps_to_the_rate_and_splits_no_tie() {
+        let by_bound = [(0.1, false), (0.2, false), (0.2, true), (0.3, false), (0.4, true), (0.5, true)];
+        let cutoffs = [0.0, 0.25, 0.4].map(|rate| highest_cutoff(&by_bound, rate));
+        assert_eq!(cutoffs, [Some(0.1), Some(0.3), Some(0.4)]);
+        assert_eq!(highest_cutoff(&by_bound[4..], 0.5), None);
+    }
+}

@@ -40,9 +40,13 @@ impl Bank {
         self.run.load(Ordering::Relaxed)
     }
 
-    /// A trainer reads its file once in a run, so this also moves on to the next.
-    fn write(&self, member: &str, more_rows: &str) {
+    /// A trainer may keep what it has read until the run ends.
+    fn next_run(&self) {
         self.run.fetch_add(1, Ordering::Relaxed);
+    }
+
+    fn write(&self, member: &str, more_rows: &str) {
+        self.next_run();
         let rows: String = (0..200).map(|id| format!("{id},{}\n", id % 100)).collect();
         let file = self.consortium.settings.data.join(format!("{member}.csv"));
         fs::write(file, format!("customer_id,pay\n{rows}{more_rows}")).unwrap();
@@ -128,9 +132,14 @@ async fn a_roster_steers_no_bin_warning_list_or_error() {
     for more_rows in ["", "200,oops\n", "7,1\n"] {
         bank.write("telecom", more_rows);
         let mut replies = Vec::new();
-        for customers in [&[0, 100][..], &[0, 1], &[7], &[999]] {
-            let reply = bank.ingest("telecom", (customers, &[0]), None).await;
-            replies.push(reply.map(|it| (it.ingested.unwrap().preprocessing, it.warning, it.columns)));
+        for in_a_run_of_its_own in [false, true] {
+            for customers in [&[0, 100][..], &[0, 1], &[7], &[999]] {
+                if in_a_run_of_its_own {
+                    bank.next_run();
+                }
+                let reply = bank.ingest("telecom", (customers, &[0]), None).await;
+                replies.push(reply.map(|it| (it.ingested.unwrap().preprocessing, it.warning, it.columns)));
+            }
         }
         assert!(replies.iter().all(|reply| *reply == replies[0]), "{replies:#?}");
     }
