@@ -93,6 +93,8 @@ async fn runs_a_consortium(adjust: impl Fn(&Kubernetes, &str, &mut Value)) {
     }
     kubernetes.start().await;
     assert!(!kubernetes.pod("insurer", "tribunal-embedder-0").has("/srv/tribunal/data"));
+    let gateway = kubernetes.pod("bank", "tribunal-gateway-0");
+    assert!(!gateway.has("/srv/tribunal/data") && !gateway.has("/etc/tribunal/member"));
     let coordinator = kubernetes.pod("bank", "tribunal-coordinator-0");
     assert!(
         !coordinator.has("/etc/tribunal/https/tls.key") && !coordinator.has("/etc/tribunal/updates/tls.key")
