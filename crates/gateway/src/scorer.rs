@@ -25,6 +25,7 @@ impl Scorer {
     pub async fn pin(versions: &Versions) -> Result<Self, Refusal> {
         let Served { snapshot, presence } = versions.pin().await?;
         let absence = presence.roll_call(versions.patience).await?;
+        let snapshot = presence.stood_by(snapshot)?;
         // A member whose acknowledged updates the version lacks is missing too, and has no grace.
         let missing = MemberSet::from_bits(absence.missing.bits() | snapshot.behind.bits());
         let recently_present =

@@ -61,6 +61,11 @@ impl Inputs {
 }
 
 impl Snapshot {
+    /// Another member that is behind is only missing. But what the bank has yet to say may be an erasure.
+    pub fn may_lack_erasures(&self) -> bool {
+        self.behind.contains(self.bundle.charter.bank())
+    }
+
     /// `None` for a customer who is unknown, which includes one who has been erased.
     pub fn row(&self, customer: CustomerId) -> Option<Row> {
         self.row_of_key(customer.key())

@@ -325,9 +325,12 @@ impl<C> Sequencer<C> {
     /// Whether another version may be announced. A version can become active with updates beyond the floors, from its
     /// files or from running ahead. The store must have those floors before a gateway loads a version that may lack them.
     pub fn allows_another_version(&self) -> bool {
-        let mut raised = self.head.summary.clone();
-        self.raise_floors(&mut raised);
-        raised == self.head.summary
+        // The entry that is being written may have been drafted before the active version was.
+        self.writing.iter().chain([&self.head.summary]).all(|summary| {
+            let mut raised = summary.clone();
+            self.raise_floors(&mut raised);
+            raised == *summary
+        })
     }
 
     /// Allows a switch to this version, or returns the names of the members that have yet to catch up in it.

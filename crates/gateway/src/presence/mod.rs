@@ -8,7 +8,10 @@ use std::{
     convert::Infallible,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     time::Duration,
 };
@@ -18,7 +21,7 @@ use charter::{MAX_MEMBERS, MemberId, MemberSet, Publication, Role, SignedVersion
 use cluster::{Node, wire};
 use commit::{
     Moment, Record,
-    presence::{self, Absence, Reply, Timers},
+    presence::{self, Absence, Reply, Reunion, Timers},
 };
 use control::{clock, ledger::directory::Directory};
 use tokio::{sync::watch, time::timeout};
@@ -44,6 +47,7 @@ pub struct Presence {
     machine: watch::Receiver<presence::Presence>,
     /// What pings report of the version. Nobody is asked about it until the gateway has caught up with its updates.
     pub applied: watch::Sender<Option<Arc<Snapshot>>>,
+    may_lack_erasures: Arc<AtomicBool>,
 }
 
 impl Presence {
@@ -76,6 +80,19 @@ impl Presence {
             }
         };
         timeout(patience, resolved).await.ok().flatten().ok_or(Refusal::Overload)
+    }
+
+    /// The snapshot to answer from after a roll call. Members may stand by a later one than the request had pinned.
+    pub fn stood_by(&self, pinned: Arc<Snapshot>) -> Result<Arc<Snapshot>, Refusal> {
+        if self.may_lack_erasures.load(SeqCst) {
+            return Err(Refusal::CatchingUp);
+        }
+        match &*self.applied.borrow() {
+            Some(newest) if newest.revision > pinned.revision => {
+                Some(newest.clone()).filter(|it| !it.may_lack_erasures()).ok_or(Refusal::CatchingUp)
+            }
+            _ => Ok(pinned),
+        }
     }
 
     fn absence(&self, now: Moment) -> Absence {
@@ -113,6 +130,10 @@ pub struct Members {
     pools: Vec<Pool>,
     /// While this is set, pings do not name the gateway, so that no member waits for it to serve an update.
     pub is_refusing: AtomicBool,
+    /// The gateway serves every update that the ledger had announced by this moment.
+    current_at: Mutex<Moment>,
+    /// The bank may have acknowledged an erasure while it was out of touch with this gateway.
+    may_lack_erasures: Arc<AtomicBool>,
 }
 
 /// One member's embedders.
@@ -120,16 +141,23 @@ struct Pool {
     /// The task that pings each address.
     pinging: Mutex<BTreeMap<String, AbortOnDropHandle<()>>>,
     allowance: Allowance,
+    reunion: Mutex<Reunion>,
 }
 
 impl Members {
     pub fn new(node: Arc<Node>, metrics: Arc<Metrics>) -> Self {
         let timers = Timers::new(&node.charter.serving);
-        let pool = |_| Pool { pinging: Mutex::default(), allowance: Allowance::new(timers) };
+        let pool = |_| Pool {
+            pinging: Mutex::default(),
+            allowance: Allowance::new(timers),
+            reunion: Reunion::new(&node.charter.serving).into(),
+        };
         Self {
             machine: watch::Sender::new(presence::Presence::new(node.charter.members.len(), timers)),
             versions: Mutex::default(),
             is_refusing: AtomicBool::new(false),
+            current_at: Mutex::default(),
+            may_lack_erasures: Arc::default(),
             pools: node.charter.members.iter().map(pool).collect(),
             node,
             metrics,
@@ -150,6 +178,7 @@ impl Members {
                 all_present_until: AtomicU64::default(),
                 machine: self.machine.subscribe(),
                 applied: watch::Sender::new(None),
+                may_lack_erasures: self.may_lack_erasures.clone(),
             }
         };
         let mut versions = lock(&self.versions);
@@ -242,11 +271,31 @@ impl Members {
         (ping, asked)
     }
 
-    fn hear(&self, member: MemberId, address: &str, reply: &Reply) {
+    /// Notes that the gateway serves all that a read of the ledger found, which began then.
+    pub fn note_current(&self, read_at: Moment) {
+        *lock(&self.current_at) = read_at;
+        self.may_lack_updates(self.node.charter.bank(), |_| ());
+    }
+
+    fn may_lack_updates(&self, member: MemberId, note: impl FnOnce(&mut Reunion)) -> bool {
+        let mut reunion = lock(&self.pools[member.index()].reunion);
+        note(&mut reunion);
+        let may_lack = reunion.may_lack_updates(*lock(&self.current_at));
+        if member == self.node.charter.bank() {
+            self.may_lack_erasures.store(may_lack, SeqCst);
+        }
+        may_lack
+    }
+
+    /// `waited` is how long the oldest of the member's updates that the gateway lacks has done so.
+    fn hear(&self, member: MemberId, address: &str, mut reply: Reply, waited: Duration) {
+        if self.may_lack_updates(member, |reunion| reunion.on_reply(reply.sent, waited, clock::now())) {
+            reply.stands_by.clear();
+        }
         let versions = lock(&self.versions);
         self.machine.send_if_modified(|machine| {
             let (now, mut is_whole_again) = (clock::now(), false);
-            machine.on_reply(member, address, reply, now);
+            machine.on_reply(member, address, &reply, now);
             for presence in versions.values() {
                 let until = machine.all_present_until(presence.version, presence.needed);
                 let before = presence.all_present_until.swap(until.0.as_nanos() as u64, Relaxed);

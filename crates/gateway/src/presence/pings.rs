@@ -110,7 +110,7 @@ async fn ping(members: &Members, member: MemberId, address: &str, mut connection
         asked.into_iter().zip(reply.stands_by).filter_map(|(version, yes)| yes.then_some(version));
     let waited = Duration::from_millis(reply.waited_ms.first().copied().unwrap_or(0));
     members.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
-    members.hear(member, address, &Reply { sent, stands_by: stands_by.collect(), head });
+    members.hear(member, address, Reply { sent, stands_by: stands_by.collect(), head }, waited);
     Some(())
 }
 

@@ -120,8 +120,14 @@ impl Versions {
     pub(super) async fn keep_reading_heads(&self) -> Infallible {
         let (staleness, mut seen) = (self.node.charter.serving.staleness(), VecDeque::new());
         loop {
+            let began = clock::now();
             if let Ok(head) = self.read_head().await {
-                seen.push_back((clock::now(), head.revision));
+                seen.push_back((began, head.revision));
+            }
+            let applied = self.known.borrow().active().and_then(|it| it.presence.applied.borrow().clone());
+            if let Some(&(at, _)) = applied.and_then(|it| seen.iter().rfind(|(_, head)| *head <= it.revision))
+            {
+                self.members.note_current(at);
             }
             while let Some((_, revision)) = seen.pop_front_if(|(at, _)| clock::now().since(*at) >= staleness)
             {

@@ -91,10 +91,8 @@ impl Known {
             return Err(Refusal::CatchingUp);
         }
         self.lease.version().ok_or(Refusal::NoVersion)?;
-        // Another member that is behind is only missing. But what the bank has to say may be an erasure.
         let is_fresh = |Served { snapshot, .. }: &&Served| {
-            snapshot.revision >= self.first_revision.max(self.overdue)
-                && !snapshot.behind.contains(snapshot.bundle.charter.bank())
+            snapshot.revision >= self.first_revision.max(self.overdue) && !snapshot.may_lack_erasures()
         };
         self.active().filter(is_fresh).cloned().ok_or(Refusal::CatchingUp)
     }

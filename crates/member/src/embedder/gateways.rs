@@ -3,17 +3,17 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use charter::SignedVersion;
+use charter::{ServingTerms, SignedVersion};
 use tokio::time::Instant;
 
-/// A gateway that has sent no ping for this long is not live. Its members have been missing for far longer.
-const GONE_AFTER: Duration = Duration::from_secs(3);
 /// Every live gateway finds an embedder within this time of its starting, or waking from a pause.
 const FOUND_WITHIN: Duration = Duration::from_secs(1);
 const MAX_GATEWAYS: usize = 256;
 
 #[derive(Default)]
 pub struct Gateways {
+    /// A gateway that has sent no ping for this long is not live. It makes up for that before it answers again.
+    gone_after: Duration,
     by_name: HashMap<String, Progress>,
     /// When the pings began, and the latest, with no long silence between.
     heard: Option<(Instant, Instant)>,
@@ -31,6 +31,10 @@ struct Progress {
 }
 
 impl Gateways {
+    pub fn new(terms: &ServingTerms) -> Self {
+        Self { gone_after: terms.gone_after(), ..Self::default() }
+    }
+
     pub fn hear(&mut self, gateway: String, version: &SignedVersion, position: u64, revision: u64) {
         let now = Instant::now();
         let began =
@@ -41,7 +45,7 @@ impl Gateways {
         }
         self.note_position(position);
         if self.by_name.len() == MAX_GATEWAYS {
-            self.by_name.retain(|_, progress| now - progress.heard < GONE_AFTER);
+            self.by_name.retain(|_, progress| now - progress.heard < self.gone_after);
         }
         if self.by_name.len() < MAX_GATEWAYS || self.by_name.contains_key(&gateway) {
             self.by_name.insert(gateway, Progress { heard: now, position, revision });
@@ -55,7 +59,7 @@ impl Gateways {
     /// If every live gateway serves this position, a revision that all of them have reached.
     pub fn revision_serving(&self, position: u64) -> Option<u64> {
         let (began, latest) = self.heard.filter(|&(_, latest)| latest.elapsed() < FOUND_WITHIN)?;
-        let live = self.by_name.values().filter(|progress| latest - progress.heard < GONE_AFTER);
+        let live = self.by_name.values().filter(|progress| latest - progress.heard < self.gone_after);
         let all_serve = latest - began >= FOUND_WITHIN && live.clone().all(|it| it.position >= position);
         live.map(|progress| progress.revision).min().filter(|_| all_serve)
     }
@@ -71,7 +75,7 @@ mod tests {
     async fn a_position_is_served_once_no_live_gateway_lacks_it() {
         let version =
             SignedVersion { version: Version(1), manifest: Digest::default(), signature: Signature([0; 64]) };
-        let mut gateways = Gateways::default();
+        let mut gateways = Gateways::new(&ServingTerms::default());
         let mut after = async |tenths: u32, pings: &[(&str, u64)]| {
             for _ in 0..tenths {
                 tokio::time::advance(Duration::from_millis(100)).await;

@@ -62,7 +62,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         verified: Mutex::default(),
         log,
         versions: Versions::new(cache, node.identity.name()),
-        gateways: Mutex::default(),
+        gateways: Gateways::new(&node.charter.serving).into(),
         told: Arc::default(),
         metrics: Metrics::of(&node),
         node: node.clone(),

@@ -2,6 +2,7 @@
 
 mod faults;
 mod stories;
+mod waking;
 
 use std::{collections::HashMap, fs, path::PathBuf};
 
