@@ -54,3 +54,17 @@ With a million customers and 60 features on one busy machine, five members sent 
 The leader never reads an old entry, so it would not notice a loss. We thought of scrubbing, but at one object every ten seconds a round takes hours. Instead, the node that misses an entry says so in the ledger.
 The leader reads everything once, and if that fails it asks the members again from each version's start, under new revisions. It announces those only when everyone has caught up, or the bank has and 6 s have passed,
 so running gateways notice nothing. Answers from before the loss can no longer be checked. If the ledger and the store both go back, and every coordinator restarts, revisions are used twice.
+
+## What an attack from the code found
+
+Someone who had not written it read the code as a dishonest member, a dishonest bank and bad luck in turn. The simulator had missed all of these, because it has one embedder for each member, no rows, and no updates after its storm.
+
+| what happened | why | now |
+|---|---|---|
+| A new customer was certified on zeros from a member that had not answered for them. | We had reasoned that the certificate covers one such member. But that one is not the liar, so there were two. | The member is missing for that customer. Keeping `no_record` on would have named nobody. |
+| A dead member held up a rollback for as long as the others kept updating. | The 6 s wait began again whenever the set of late members changed, and a busy member is late during each entry. | The wait begins once. |
+| A row that waited for its customer was replaced by nulls. | The embedder that answered had not read the log as far as the cursor. At the bank, the same could pass a version that lacked an old erasure. | It refuses to answer. |
+| `erase` never returned. | The coordinator stayed with an embedder that was cut from its store, since that always had nothing new. | After 5 s without its store it says so, and another is asked. |
+| A customer who had been erased and added again lost their rows. | Embedders took a rollback's replay of the erasure for a new one. | Rows are dropped only if the served version lacks the customer. |
+| A member whose store was restored after a rollback stayed missing for good. | It was below its floor, and nothing told it so. | The question carries the floor. |
+| One reply of 16 MB could make the leader allocate over 2 GB. | Two bytes stand for an empty item of a list. | Fields are counted before a message is decoded. |

@@ -10,5 +10,6 @@ fn main() -> Result<(), Box<dyn Error>> {
     files.retain(|file| file.extension().is_some_and(|extension| extension == "proto"));
     files.sort();
     let descriptors = protox::compile(files, [PROTO])?;
-    Ok(tonic_prost_build::configure().bytes(".").build_transport(false).compile_fds(descriptors)?)
+    let builder = tonic_prost_build::configure().bytes(".").codec_path("crate::codec::Codec");
+    Ok(builder.build_transport(false).compile_fds(descriptors)?)
 }

@@ -255,7 +255,7 @@ impl From<&SignedChanges> for wire::Changes {
             version: changes.version.0,
             since: Some(changes.since.into()),
             until: Some(changes.until.into()),
-            roster_changes: changes.roster_changes.iter().map(Into::into).collect(),
+            roster_changes: wire::RosterChange::list(&changes.roster_changes),
             rows: changes.rows.iter().map(|row| row.0).collect(),
             embeddings: changes.embeddings.clone(),
             records: changes.records.chunks(8).map(byte).collect(),
@@ -270,7 +270,7 @@ impl TryFrom<wire::Changes> for SignedChanges {
 
     fn try_from(sent: wire::Changes) -> Result<Self, BadChanges> {
         let rows = sent.rows.len();
-        if rows.max(sent.roster_changes.len()) > MAX_ROWS || sent.records.len() != rows.div_ceil(8) {
+        if rows > MAX_ROWS || sent.records.len() != rows.div_ceil(8) {
             return Err(BadChanges::Malformed(format!(
                 "at most {MAX_ROWS} rows, with a record bit for each"
             )));
@@ -280,11 +280,7 @@ impl TryFrom<wire::Changes> for SignedChanges {
                 version: Version(sent.version),
                 since: sent.since.unwrap_or_default().into(),
                 until: sent.until.unwrap_or_default().into(),
-                roster_changes: sent
-                    .roster_changes
-                    .iter()
-                    .map(TryInto::try_into)
-                    .collect::<Result<_, _>>()?,
+                roster_changes: wire::RosterChange::parse_list(sent.roster_changes, MAX_ROWS)?,
                 rows: sent.rows.into_iter().map(Row).collect(),
                 embeddings: sent.embeddings,
                 records: (0..rows).map(|at| sent.records[at / 8] >> (at % 8) & 1 == 1).collect(),
@@ -345,7 +341,11 @@ mod tests {
             |it| it.version += 1,
             |it| it.since.as_mut().unwrap().position += 1,
             |it| it.until.as_mut().unwrap().position += 1,
-            |it| it.roster_changes.swap(0, 1),
+            |it| {
+                let mut changes = wire::RosterChange::parse_list(it.roster_changes.clone(), 2).unwrap();
+                changes.swap(0, 1);
+                it.roster_changes = wire::RosterChange::list(&changes);
+            },
             |it| it.rows[0] -= 1,
             |it| it.rows[49] += 1,
             |it| it.embeddings = (1..101).collect(),

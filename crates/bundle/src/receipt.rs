@@ -148,7 +148,11 @@ impl Receipt {
         let embeddings = embeddings.collect::<Result<_, _>>()?;
         let alerts = claim.check(Subject::Alerts, &self.alerts).and_then(|it| it[..].try_into().ok());
         let alerts = Alerts::from_bytes(alerts.ok_or(Unproven::Alerts)?);
-        Ok(Proven { revision: head.revision, behind: head.summary.behind(&claim.origin), embeddings, alerts })
+        let proofs = charter.everyone().iter().zip(&self.contributions);
+        let awaited = proofs.filter(|(_, proof)| matches!(proof, Proof::Awaited) && !alerts.no_record);
+        let behind =
+            awaited.map(|(member, _)| member).chain(head.summary.behind(&claim.origin).iter()).collect();
+        Ok(Proven { revision: head.revision, behind, embeddings, alerts })
     }
 }
 

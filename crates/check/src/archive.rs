@@ -86,6 +86,11 @@ impl<'a> Reference<'a> {
         Some(self.snapshot.bundle.heads.drivers(&inputs.embeddings(), application.of(self.charter()), risk))
     }
 
+    /// The members that must be missing for this customer alone, because they had yet to answer for them.
+    pub fn awaited(&self, customer: CustomerId) -> MemberSet {
+        self.inputs(customer).map(|inputs| inputs.awaited).unwrap_or_default()
+    }
+
     fn inputs(&self, customer: CustomerId) -> Option<Inputs> {
         Some(self.snapshot.inputs(self.snapshot.row(customer)?))
     }

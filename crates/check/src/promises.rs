@@ -103,7 +103,7 @@ pub fn recomputed(line: &Line, answer: &Answer, customer: CustomerId, reference:
     require!(reference.charter().names(missing) == answer.missing, "it names a missing member twice")?;
     let may_answer = |member| missing.contains(member) && member != reference.charter().bank();
     require!(
-        reference.behind.iter().all(may_answer),
+        reference.behind.iter().chain(reference.awaited(customer).iter()).all(may_answer),
         "it was given from data that was out of date: {answer:?}"
     )?;
     let Some(scored) = Scored::of(line, customer, reference).filter(|_| missing.len() < 2) else {

@@ -2,6 +2,7 @@
 
 pub mod cache;
 pub mod clock;
+mod codec;
 pub mod config;
 mod failover;
 pub mod files;

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, RunId, Signature, Step, Term, Version};
 use commit::training::{self, Message};
+use prost::Message as _;
 use serde::{Serialize, de::DeserializeOwned};
 use tonic::{Code, Status};
 
@@ -96,27 +97,40 @@ impl From<Cursor> for charter::Cursor {
     }
 }
 
-impl From<&charter::RosterChange> for RosterChange {
-    fn from(change: &charter::RosterChange) -> Self {
-        let change = match change {
-            charter::RosterChange::Added(customer) => roster_change::Change::Added(customer.to_string()),
-            charter::RosterChange::Erased(key) => roster_change::Change::Erased(bytes(Digest(key.0))),
+impl RosterChange {
+    pub fn list(changes: &[charter::RosterChange]) -> Bytes {
+        let encode = |change: &charter::RosterChange| {
+            let change = Some(match change {
+                charter::RosterChange::Added(customer) => roster_change::Change::Added(customer.to_string()),
+                charter::RosterChange::Erased(key) => roster_change::Change::Erased(bytes(Digest(key.0))),
+            });
+            Self { change }.encode_length_delimited_to_vec()
         };
-        Self { change: Some(change) }
+        changes.iter().flat_map(encode).collect()
     }
-}
 
-impl TryFrom<&RosterChange> for charter::RosterChange {
-    type Error = Status;
-
-    fn try_from(change: &RosterChange) -> Result<Self, Status> {
-        match &change.change {
-            Some(roster_change::Change::Added(customer)) => {
-                customer.parse().map(Self::Added).map_err(|error| Status::invalid_argument(error.to_string()))
+    pub fn parse_list(mut list: Bytes, most: usize) -> Result<Vec<charter::RosterChange>, Status> {
+        let mut changes = Vec::new();
+        while !list.is_empty() {
+            if changes.len() == most {
+                return Err(Status::invalid_argument(format!(
+                    "at most {most} roster changes fit one message"
+                )));
             }
-            Some(roster_change::Change::Erased(key)) => Ok(Self::Erased(CustomerKey(digest(key)?.0))),
-            None => Err(Status::invalid_argument("a roster change must add or erase a customer")),
+            changes.push(match Self::decode_length_delimited(&mut list).ok().and_then(|it| it.change) {
+                Some(roster_change::Change::Added(customer)) => {
+                    let customer = customer.parse::<charter::CustomerId>();
+                    charter::RosterChange::Added(
+                        customer.map_err(|it| Status::invalid_argument(it.to_string()))?,
+                    )
+                }
+                Some(roster_change::Change::Erased(key)) => {
+                    charter::RosterChange::Erased(CustomerKey(digest(&key)?.0))
+                }
+                None => return Err(Status::invalid_argument("a roster change must add or erase a customer")),
+            });
         }
+        Ok(changes)
     }
 }
 

@@ -44,6 +44,8 @@ impl Scorer {
             return Answer { version, application, ..Answer::refused(customer, Refusal::UnknownCustomer) };
         };
         let (inputs, fields) = (snapshot.inputs(row), application.of(&bundle.charter));
+        let missing = MemberSet::from_bits(missing.bits() | inputs.awaited.bits());
+        let recently_present = recently_present && inputs.awaited.is_empty();
         let ruling = {
             let (embeddings, alerts) = (&inputs.embeddings(), inputs.alerts);
             let case = Case { embeddings, alerts, fields, missing, recently_present };

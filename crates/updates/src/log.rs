@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering::Relaxed},
+    },
 };
 
 use anyhow::Result;
@@ -26,6 +29,8 @@ const CACHED_BYTES: usize = 128 << 20;
 const LONGEST_SKIP: u64 = 1 << 32;
 /// Entries that arrive within a second of each other share one note of when, so this covers over an hour.
 const ARRIVALS: usize = 4096;
+/// A log that has had no word from its store for this long may lack what other embedders have appended.
+const FOLLOWED_WITHIN_MS: i64 = 5000;
 
 /// Rows or erasures that are ready to be appended.
 pub struct Submission {
@@ -49,6 +54,8 @@ pub struct Log {
     customers: Arc<RwLock<Customers>>,
     objects: Mutex<Objects>,
     tip: watch::Sender<Tip>,
+    /// When the store last showed where the log ends.
+    followed_ms: AtomicI64,
 }
 
 /// Where each customer's latest row and latest erasure are.
@@ -132,8 +139,8 @@ fn steady_ms() -> i64 {
 impl Log {
     /// Reads every index. Only here does the wall clock say how long entries have waited.
     pub async fn open(store: Store) -> Result<Self> {
-        let (submissions, customers, objects, tip) = Default::default();
-        let log = Self { store, submissions, customers, objects, tip };
+        let (submissions, customers, objects, tip, followed_ms) = Default::default();
+        let log = Self { store, submissions, customers, objects, tip, followed_ms };
         let offset = steady_ms() - clock::unix_ms() as i64;
         let arrived = |entry: &Entry| (entry.accepted_ms as i64 + offset).min(steady_ms());
         log.walk(&mut *log.submissions.lock().await, arrived).await?;
@@ -146,6 +153,11 @@ impl Log {
 
     pub fn head(&self) -> u64 {
         self.tip.borrow().head
+    }
+
+    /// Whether [`Self::catch_up`] has lately succeeded.
+    pub fn is_followed(&self) -> bool {
+        steady_ms() - self.followed_ms.load(Relaxed) < FOLLOWED_WITHIN_MS
     }
 
     pub async fn wait_beyond(&self, position: u64) {
@@ -271,6 +283,7 @@ impl Log {
             self.absorb(known, object, index, &arrived).await;
         }
         self.tip.send_if_modified(|tip| std::mem::replace(&mut tip.head, walk.position) != walk.position);
+        self.followed_ms.store(steady_ms(), Relaxed);
         Ok(())
     }
 

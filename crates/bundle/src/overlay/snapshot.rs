@@ -50,6 +50,9 @@ pub struct Inputs {
     /// Every member's embedding, side by side in the charter's order.
     pub contributions: Vec<u8>,
     pub alerts: Alerts,
+    /// The members that must count as missing, because they have yet to answer for this added customer. While the
+    /// customer has `no_record` there are none, since that alert already demotes the answer.
+    pub awaited: MemberSet,
     width: usize,
 }
 
@@ -84,16 +87,23 @@ impl Snapshot {
         let (members, width) = (&self.bundle.members, self.bundle.embedding_bytes());
         let mut contributions = vec![0; members.len() * width];
         let mut alerts = self.sealed_alerts(row).unwrap_or(Alerts { no_record: true, ..Alerts::default() });
+        let mut unanswered = 0;
         if (row.0 as usize) < self.bundle.roster.len() {
             let embeddings = contributions.chunks_mut(width).zip(members);
             embeddings.for_each(|(embedding, sealed)| embedding.copy_from_slice(sealed.value(row)));
+        } else {
+            unanswered = MemberSet::all(members.len()).bits();
         }
         self.changes.cells.read(row, self.revision, |column, _, value| match column {
             ERASED => {}
             ALERTS => alerts = alerts_in(value),
-            member => contributions[usize::from(member) * width..][..width].copy_from_slice(&value[..width]),
+            member => {
+                contributions[usize::from(member) * width..][..width].copy_from_slice(&value[..width]);
+                unanswered &= !(1 << member);
+            }
         });
-        Inputs { contributions, alerts, width }
+        let awaited = MemberSet::from_bits(if alerts.no_record { 0 } else { unanswered });
+        Inputs { contributions, alerts, awaited, width }
     }
 
     /// The revision whose entry has this row's embedding or alerts, unless they are still the sealed ones.

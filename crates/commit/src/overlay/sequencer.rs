@@ -111,7 +111,7 @@ pub struct Sequencer<C> {
     roster_target: Option<(Version, u64)>,
     /// The next version, once a switch to it has been allowed.
     in_step: Option<Version>,
-    awaited_for_switch: UnchangedTimer<(Version, MemberSet)>,
+    awaited_for_switch: UnchangedTimer<Version>,
     awaited_for_announcement: UnchangedTimer<(Revision, bool)>,
 }
 
@@ -351,12 +351,44 @@ impl<C> Sequencer<C> {
             late = unanswered.map(|(member, _)| member).chain(late.iter()).collect();
         }
 
-        let waited = self.awaited_for_switch.observe((version, late), now);
+        // A busy member is late for a moment with each entry, so the wait must not begin again when another is.
         let can_do_without = self.wanted.is_rollback && late.len() == 1 && !late.contains(next.bank);
-        if late.is_empty() || can_do_without && waited >= PATIENCE {
+        if late.is_empty() || can_do_without && self.awaited_for_switch.observe(version, now) >= PATIENCE {
             self.in_step = Some(version);
             return Ok(());
         }
         Err(late.iter().map(|member| next.members[member.index()].clone()).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn origin(version: u64) -> Origin {
+        let members = ["bank", "busy", "dead"].map(String::from).into();
+        Origin { version: Version(version), members, bank: MemberId(0), cursors: vec![Cursor::default(); 3] }
+    }
+
+    #[test]
+    fn a_rollback_does_without_a_dead_member_while_another_keeps_updating() {
+        let summary = Summary { floors: [("dead".into(), 1)].into(), ..Summary::default() };
+        let head = Head { summary, ..Head::default() };
+        let mut sequencer = Sequencer::new(head.clone(), head, false);
+        let (active, next, kept) = (Some(origin(1)), Some(origin(2)), vec![Version(1), Version(2)]);
+        sequencer.on_record(Wanted { active, next, kept, is_rollback: true, ..Wanted::default() });
+        let offer = |question: Question| {
+            let (since, position) = (question.since, question.since.position + 1);
+            Offer { question, since, until: Cursor { position, ..since }, changes: Some(()), is_all: true }
+        };
+        let allowed = (0..60).map(Duration::from_secs).find(|&now| {
+            sequencer.on_reply("busy", sequencer.questions("busy").into_iter().map(offer).collect()).unwrap();
+            sequencer.draft().unwrap();
+            assert_eq!(sequencer.allow_switch(Version(2), Moment(now)).unwrap_err(), ["busy", "dead"]);
+            sequencer.on_written(Digest::default());
+            sequencer.on_announced(sequencer.head().clone());
+            sequencer.allow_switch(Version(2), Moment(now)).is_ok()
+        });
+        assert_eq!(allowed, Some(PATIENCE));
     }
 }

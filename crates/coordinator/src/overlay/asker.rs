@@ -27,6 +27,8 @@ const RETRY: Duration = Duration::from_millis(250);
 const BACKLOG: Duration = Duration::from_secs(5);
 /// A reply with fewer cannot have been cut short for lack of room.
 const FEW_ERASURES: usize = 256;
+/// So many roster changes for each of two versions fit one message, however long the IDs are.
+const RELAYED_AT_ONCE: usize = MAX_ROWS / 2;
 
 type Asked = Vec<(Question, Arc<Track>)>;
 
@@ -135,6 +137,9 @@ impl<'a> Asker<'a> {
         embedder.held = found().map(|(version, found)| (version, found.roster_changes_held)).collect();
         let problem = found().find(|(_, found)| !found.problem.is_empty());
         let problem = problem.map(|(_, found)| Trouble::Failed(cluster::quote(found.problem.clone())));
+        let is_relaying = asked.iter().zip(&reply.versions).any(|((question, _), found)| {
+            found.problem.is_empty() && found.roster_changes_held < question.roster_changes
+        });
         let tracks: Vec<_> = asked.iter().map(|(_, track)| track.clone()).collect();
         let offers = blocking(move || verify(asked, reply)).await?;
 
@@ -147,8 +152,8 @@ impl<'a> Asker<'a> {
         self.stint.state.send_modify(|state| taken = state.sequencer.on_reply(self.name, offers));
         taken?;
         let lag = match problem {
-            // Another embedder may do better.
-            Some(problem) if !has_changes => return Err(problem),
+            // Another embedder may do better, but must be sent every roster change from the first.
+            Some(problem) if !has_changes && !is_relaying => return Err(problem),
             Some(problem) => Some(problem.to_string()),
             None if !rest.is_zero() || !self.resting.is_empty() => {
                 Some("is over its quota of changed rows".into())
@@ -244,7 +249,8 @@ impl Embedder {
                 signed: track.signed[question.member.index()].as_ref().map(Into::into),
                 since: Some(question.since.into()),
                 first_roster_change: first,
-                roster_changes: lacking.iter().take(MAX_ROWS).map(Into::into).collect(),
+                roster_changes: wire::RosterChange::list(&lacking[..lacking.len().min(RELAYED_AT_ONCE)]),
+                floor: question.floor,
             }
         };
         let request = wire::ChangesRequest { versions: asked.iter().map(wanted).collect() };

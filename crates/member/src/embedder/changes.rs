@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bundle::changes::Changes;
+use bundle::changes::{Changes, MAX_ROWS};
 use charter::{Cursor, CustomerKey, RosterChange, Row, SignedVersion, Version};
 use cluster::{on_own_thread, wire};
 use data::{MISSING, Roster};
@@ -16,6 +16,7 @@ use tokio::{
     sync::OwnedMutexGuard,
     time::{Instant, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use updates::Segment;
 
@@ -43,6 +44,8 @@ pub struct Told {
     pub erased: HashMap<CustomerKey, u64>,
 }
 
+type Loading = AbortOnDropHandle<Result<(Arc<Sealed>, Roster)>>;
+
 pub struct Followed {
     pub version: Version,
     pub signed: SignedVersion,
@@ -54,6 +57,8 @@ pub struct Followed {
     offered: u64,
     /// Whether everyone whom the bank erased before the cursor is known to be off this roster.
     has_no_erased: bool,
+    /// It carries on between questions, but only while they are about this version, so that loads cannot pile up.
+    loading: Option<Loading>,
 }
 
 impl Home {
@@ -67,6 +72,7 @@ impl Home {
             if !self.has_signed(&signed) {
                 return Err(Status::invalid_argument("this member has not signed that version"));
             }
+            self.gateways().note_position(version.floor.max(version.since.unwrap_or_default().position));
             wanted.push((signed, version));
         }
         let cursors: Vec<_> = wanted.iter().map(|(_, wanted)| wanted.since.unwrap_or_default()).collect();
@@ -98,10 +104,11 @@ impl Home {
         let head = self.log.head();
         let mut versions = Vec::new();
         for followed in &mut told.versions {
-            self.gateways().note_position(followed.since.position);
             let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
             followed.offered = head;
             let (changes, problem) = match found {
+                // Its silence may hide what another embedder has accepted, and that one should be asked.
+                Ok(None) if !self.log.is_followed() => (None, "it cannot read the member's log".into()),
                 Ok(changes) => (changes, String::new()),
                 Err(error) => (None, cluster::quote(format!("{error:#}"))),
             };
@@ -112,15 +119,20 @@ impl Home {
 
     async fn find(self: &Arc<Self>, followed: &mut Followed, head: u64) -> Result<Option<wire::Changes>> {
         let (since, held) = (followed.since, followed.roster_changes.len());
+        // It would miss a row that waits for an added customer, or an erasure that the roster has not heeded.
+        ensure!(since.position <= head, "it has not read the member's log as far as the cursor");
+        ensure!(held < MAX_ROSTER_CHANGES, "the version can take no more roster changes; run `refresh`");
         let Some(unanswered) = held.checked_sub(since.roster_changes as usize) else { return Ok(None) };
         let may_have_erased = self.is_bank && head > 0 && !followed.has_no_erased;
         if since.position >= head && unanswered == 0 && !may_have_erased {
             return Ok(None);
         }
-        // The loading carries on if this question gives up on it.
         let (home, signed) = (self.clone(), followed.signed.clone());
-        let loading = tokio::spawn(async move { home.versions.with_roster(&signed).await });
-        let (sealed, roster) = timeout(PATIENCE, loading).await.ok().context("it is still loading")???;
+        let load = async move { home.versions.with_roster(&signed).await };
+        let loading = followed.loading.get_or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(load)));
+        let loaded = timeout(PATIENCE, loading).await.ok().context("it is still loading")?;
+        followed.loading = None;
+        let (sealed, roster) = loaded??;
         ensure!(since.position >= sealed.start, "the cursor is before the version's start");
 
         let mut draft = Draft::new(self, &sealed, &roster, followed);
@@ -161,15 +173,13 @@ impl Told {
                 is_settled: false,
                 offered: head,
                 has_no_erased: false,
+                loading: None,
             });
             let (first, held) = (wanted.first_roster_change as usize, &mut followed.roster_changes);
             if first <= held.len() {
-                if first + wanted.roster_changes.len() > MAX_ROSTER_CHANGES {
-                    return Err(Status::resource_exhausted("a version cannot take so many roster changes"));
-                }
                 held.truncate(first);
-                for change in &wanted.roster_changes {
-                    let change = change.try_into()?;
+                let changes = wire::RosterChange::parse_list(wanted.roster_changes.clone(), MAX_ROWS)?;
+                for change in changes.into_iter().take(MAX_ROSTER_CHANGES - first) {
                     held.push(&change);
                     match change {
                         RosterChange::Erased(_) if self.erased.len() == MAX_ROSTER_CHANGES => {}

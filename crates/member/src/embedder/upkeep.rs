@@ -99,29 +99,28 @@ impl Home {
 
     /// Sweeps the log if that is due, and returns under which version.
     async fn sweep(&self, last: Option<(Version, Instant)>) -> Result<Option<Version>> {
+        let Some(signed) = self.served_version().filter(|_| self.log.head() > 0) else { return Ok(None) };
+        let (_, roster) = self.versions.with_roster(&signed).await?;
         let (mut told, customers) = (self.told.lock().await, self.log.customers().await);
         told.erased.retain(|key, head| customers.row(key).is_some_and(|position| position <= *head));
         drop(customers);
-        let Some(active) = told.active().filter(|it| {
-            it.is_settled && self.log.head() > 0 && self.served_version().as_ref() == Some(&it.signed)
-        }) else {
+        let Some(active) = told.active().filter(|it| it.is_settled && it.signed == signed) else {
             return Ok(None);
         };
-        let (version, signed, served) = (active.version, active.signed.clone(), active.since.position);
+        let (version, served, changes) = (active.version, active.since.position, &active.roster_changes);
         let is_due = last.is_none_or(|(under, when)| under != version || when.elapsed() > SWEEP_EVERY);
         let mut erased = told.erased.clone();
         erased.retain(|_, head| *head <= served);
         if !is_due && erased.is_empty() {
             return Ok(None);
         }
-        let added = active.roster_changes.additions(0..active.roster_changes.len());
-        let added: HashSet<_> = added.map(|addition| addition.key).collect();
+        let added: HashSet<_> = changes.additions(0..changes.len()).map(|addition| addition.key).collect();
         let heard: Vec<_> = erased.keys().copied().collect();
-        erased.retain(|key, _| !added.contains(key));
+        // A version that is catching up replays old erasures, and may have yet to add the customer again.
+        erased.retain(|key, _| changes.row(&roster, key, changes.len()).is_none());
         drop(told);
 
-        let (store, mut rosters, mut contained) =
-            (self.log.store(), vec![self.versions.with_roster(&signed).await?.1], served);
+        let (store, mut rosters, mut contained) = (self.log.store(), vec![roster], served);
         for manifest in signed::manifests(store).await? {
             let contents = &manifest.contents;
             // A version's charter goes when the bank no longer keeps the version.

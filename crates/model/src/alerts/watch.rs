@@ -141,7 +141,7 @@ impl Watch {
         });
 
         let holders = those(&|at| self.members[at].records.holds(row));
-        // A member that has not answered for a new customer has no true embedding. The certificate covers one such.
+        // A member that has not answered for a new customer has no true embedding. One such counts as missing.
         let is_unheard_of = sealed.is_none() && changed.len() + 1 < count;
         alerts.no_record = 2 * holders.len() <= count || is_unheard_of;
         alerts.withdrawn = those(&|at| {

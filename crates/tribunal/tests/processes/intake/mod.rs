@@ -3,6 +3,7 @@
 mod faults;
 mod stories;
 mod waking;
+mod worst_moments;
 
 use std::{collections::HashMap, fs, path::PathBuf};
 

@@ -1,0 +1,178 @@
+//! Faults that strike updates at the worst moment. Each of these once lost an update, or held one up for good.
+
+use std::{os::unix::fs::symlink, time::Duration};
+
+use charter::{Cursor, RosterChange};
+use client::Status;
+use cluster::{
+    config::RoleConfig,
+    net,
+    store::{Store, StoreConfig},
+    wire::{self, embedder_client::EmbedderClient},
+};
+use lab::{
+    forger::{Forger, Forgery},
+    liar::Liar,
+};
+use rustix::process::Signal;
+use tokio::time::sleep;
+use updates::Log;
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_fault_at_the_worst_moment_loses_an_update_or_holds_one_up() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let donors = consortium.opposites().await;
+    an_embedder_that_lags_the_log_loses_no_waiting_row(&mut consortium, donors).await;
+    an_embedder_that_is_cut_from_its_store_holds_up_no_erasure(&mut consortium, donors).await;
+    a_member_misses_a_busy_rollback_and_returns_from_an_old_store(&mut consortium, donors).await;
+    a_member_that_has_not_answered_for_a_new_customer_is_missing(&mut consortium, donors).await;
+    a_replayed_erasure_drops_no_row(&mut consortium, donors).await;
+}
+
+/// Has the coordinator ask this member's first embedder, and then cuts that one off from the store. Returns
+/// the link to the store, which now leads nowhere.
+async fn cut_off_the_one_in_use(consortium: &mut Consortium, member: &str, donor: CustomerId) -> PathBuf {
+    let [first, second] = [0, 1].map(|at| format!("{member}-embedder-{at}"));
+    let link = consortium.cluster.dir.join(format!("{member}-link"));
+    symlink(consortium.cluster.store(member), &link).unwrap();
+    consortium.kill(&format!("{member}-embedder")).await;
+    edit_config(&consortium.nodes(&first)[0], |config| match &mut config.role {
+        RoleConfig::Embedder(own) => own.store = StoreConfig::folder(&link),
+        _ => unreachable!(),
+    });
+    consortium.start(&first);
+    consortium.update_with(member, donor, donor).await;
+    consortium.start(&second);
+    consortium.ready(&second).await;
+    fs::remove_file(&link).unwrap();
+    symlink(&link, &link).unwrap();
+    link
+}
+
+fn mend(consortium: &Consortium, member: &str, link: PathBuf) {
+    fs::remove_file(&link).unwrap();
+    symlink(consortium.cluster.store(member), link).unwrap();
+}
+
+async fn an_embedder_that_is_cut_from_its_store_holds_up_no_erasure(
+    consortium: &mut Consortium,
+    donors: [CustomerId; 2],
+) {
+    let link = cut_off_the_one_in_use(consortium, "bank", donors[0]).await;
+    let erased = consortium.customers().into_iter().rfind(|it| !donors.contains(it)).unwrap();
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    assert!(consortium.ask_each(erased).await.iter().all(|answer| answer.status == Status::Refused));
+    mend(consortium, "bank", link);
+}
+
+async fn an_embedder_that_lags_the_log_loses_no_waiting_row(
+    consortium: &mut Consortium,
+    [_, donor]: [CustomerId; 2],
+) {
+    let (link, newcomer) =
+        (cut_off_the_one_in_use(consortium, "insurer", donor).await, "early".parse().unwrap());
+    consortium.signal("insurer-embedder-0", Signal::STOP);
+    consortium.update_with("insurer", newcomer, donor).await;
+    consortium.kill("insurer-embedder-1").await;
+    consortium.signal("insurer-embedder-0", Signal::CONT);
+
+    let stale = consortium.nodes("insurer-embedder-0").remove(0);
+    let sent = stale.metric("tribunal_embedder_rows_sent_total").await;
+    consortium.update_with("bank", newcomer, donor).await;
+    eventually("it has been asked about the new customer", async || {
+        stale.metric("tribunal_embedder_rows_sent_total").await > sent
+            || consortium.status().await.lagging.get("insurer").is_some_and(|lag| lag.contains("log"))
+    })
+    .await;
+    mend(consortium, "insurer", link);
+    consortium.start("insurer-embedder-1");
+    consortium.update_with("insurer", donor, donor).await;
+    let held = consortium.held_from("insurer").await;
+    assert_eq!(held[&newcomer.key()], held[&donor.key()], "the row that was waiting is lost");
+}
+
+async fn a_member_misses_a_busy_rollback_and_returns_from_an_old_store(
+    consortium: &mut Consortium,
+    [donor, _]: [CustomerId; 2],
+) {
+    consortium.update_with("payroll", donor, donor).await;
+    consortium.kill("payroll").await;
+    let (intake, rows) = (consortium.intake("retailer"), consortium.lent("retailer", &[(donor, donor)]));
+    let keep_updating = async {
+        for number in 0.. {
+            intake.update(&format!("steady {number}"), rows.clone()).await.unwrap();
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        output = consortium.command(&["rollback", "--to", "1"]) => drop(success(output)),
+        () = keep_updating => unreachable!(),
+    }
+    // No gateway now serves a position that the old copy lacks, so no ping tells the member of its loss.
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.start("payroll");
+    let is_whole = async || consortium.ask_each(donor).await.iter().all(|it| it.status.is_full());
+    eventually("payroll is back", is_whole).await;
+}
+
+async fn a_member_that_has_not_answered_for_a_new_customer_is_missing(
+    consortium: &mut Consortium,
+    [donor, _]: [CustomerId; 2],
+) {
+    consortium.kill("telecom-embedder-1").await;
+    consortium.flooder = Some("telecom");
+    // It answers every ping, and nothing that it sends the coordinator counts.
+    let liar = Liar::stand_before(&mut consortium.cluster, "telecom-embedder-0").await.unwrap();
+    consortium.update_with("telecom", donor, donor).await;
+    liar.forge(Forgery::Equivocation, Forger::new(&consortium.cluster, "telecom-trainer-0").await.unwrap());
+    eventually("it is named", async || consortium.status().await.lagging.contains_key("telecom")).await;
+    let newcomer = "unanswered".parse().unwrap();
+    for member in &MEMBERS[..4] {
+        consortium.update_with(member, newcomer, donor).await;
+    }
+    for (new, old) in consortium.ask_each(newcomer).await.iter().zip(consortium.ask_each(donor).await) {
+        assert!(new.status == Status::Degraded && new.missing == ["telecom"], "{new:?}");
+        assert!(old.status.is_full(), "{old:?}");
+    }
+}
+
+/// A version that is catching up replays the bank's log, so it erases a customer some time before it adds them again.
+async fn a_replayed_erasure_drops_no_row(consortium: &mut Consortium, [returned, erased]: [CustomerId; 2]) {
+    let rows = consortium.lent("retailer", &[(returned, erased), (erased, returned)]);
+    let position = consortium.intake("retailer").update("both", rows).await.unwrap().position;
+    let served = consortium.operator().record().await.unwrap().serving.active.unwrap();
+    consortium.kill("coordinator").await;
+    let signed = served.signed_versions().nth(served.manifest.contents.place("retailer").unwrap().index());
+    let (coordinator, embedder) =
+        (&consortium.nodes("coordinator")[0], &consortium.nodes("retailer-embedder")[0]);
+    let peer = embedder.identity().unwrap().peer();
+    let mut client =
+        EmbedderClient::new(net::channel(&coordinator.identity().unwrap(), &embedder.address, peer).unwrap());
+    let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("retailer"))).unwrap();
+    let has_row = async |it: CustomerId| {
+        Log::open(store.clone()).await.unwrap().customers().await.row(&it.key()).is_some()
+    };
+
+    let mut first = 0;
+    eventually("the row of the customer who is really erased goes", async || {
+        let wanted = |(later, customer): (u64, CustomerId)| wire::ChangesWanted {
+            version: served.version.0 + later,
+            signed: signed.as_ref().map(Into::into),
+            since: Some(Cursor { position, roster_changes: 1 }.into()),
+            first_roster_change: first,
+            roster_changes: wire::RosterChange::list(
+                &[RosterChange::Erased(customer.key())][first as usize..],
+            ),
+            floor: 0,
+        };
+        let versions = [(0, erased), (1, returned)].map(wanted).into();
+        client.changes(wire::ChangesRequest { versions }).await.unwrap();
+        first = 1;
+        !has_row(erased).await
+    })
+    .await;
+    assert!(has_row(returned).await, "the served version still has this customer");
+}
