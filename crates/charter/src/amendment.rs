@@ -45,10 +45,14 @@ impl Charter {
         if self.label_holder != former.label_holder || self.member(&former.label_holder).is_none() {
             return Err(CharterError::LabelHolder(former.label_holder.clone()));
         }
-        let is_kept = |it: &&Member| {
-            self.members.iter().any(|own| (&own.name, &own.public_key) == (&it.name, &it.public_key))
+        let place = |it: &Member| {
+            self.members.iter().position(|own| (&own.name, &own.public_key) == (&it.name, &it.public_key))
         };
-        let unseated = former.members.iter().filter(|it| !is_kept(it)).map(|it| it.name.as_str());
+        // It would change no term, and yet no earlier version could be published again.
+        if !former.members.iter().filter_map(place).is_sorted() {
+            return Err(CharterError::Reordered);
+        }
+        let unseated = former.members.iter().filter(|it| place(it).is_none()).map(|it| it.name.as_str());
         self.may_unseat(unseated.collect(), former.members.len())
     }
 

@@ -18,6 +18,8 @@ pub enum CharterError {
     TooFew(String),
     #[error("it would unseat {0}; only one member can be expelled or given a new key between two trainings")]
     TooMany(String),
+    #[error("it lists the members in another order, which would rule out every rollback; restore the order")]
+    Reordered,
     #[error("it does not amend the charter {0:.32}; draft it with `tribunal charter amend`")]
     Unrelated(crate::Digest),
 }

@@ -106,6 +106,17 @@ fn it_takes_everyone_to_admit_a_member_and_all_the_others_to_expel_one() {
     assert_eq!(desk.refusal("next.toml"), None);
 }
 
+/// A version cannot be published again with its members in other places, so this would block every rollback.
+#[test]
+fn a_draft_cannot_move_the_members_unseen() {
+    let desk = Desk::new();
+    desk.ok("charter amend charter.toml --set cutoff=0.1 --out next.toml");
+    let mut draft = charter::Charter::from_toml(&desk.read("next.toml")).unwrap();
+    draft.members.swap(1, 2);
+    fs::write(desk.0.path().join("next.toml"), draft.to_toml()).unwrap();
+    assert_fails_naming(desk.run("charter review next.toml --against charter.toml"), &["order"]);
+}
+
 #[test]
 fn private_files_are_for_their_owner_and_never_overwritten() {
     let desk = Desk::new();
