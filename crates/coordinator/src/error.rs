@@ -108,6 +108,18 @@ impl RunError {
         }
     }
 
+    /// Whose veto it is, if this halts a run and is one member's doing.
+    pub fn vetoer(&self, charter: &Charter) -> Option<MemberId> {
+        match self {
+            Self::CharterChanged(_) | Self::Impasse(_) => None,
+            Self::Diverged { suspects, .. } => match &suspects[..] {
+                [only] => charter.member(only),
+                _ => None,
+            },
+            _ => Some(self.member().unwrap_or(charter.bank())),
+        }
+    }
+
     /// Whether another term may do better. Otherwise the run halts.
     pub fn is_retryable(&self) -> bool {
         match self {

@@ -70,7 +70,7 @@ impl Progress {
     /// A new run needs no member until it has read the labels.
     pub fn begin_run(&self) {
         let mut state = self.state();
-        (state.step, state.resuming) = (Step(0), false);
+        (state.step, state.working, state.resuming) = (Step(0), MemberSet::EMPTY, false);
         state.lapses.clear();
     }
 

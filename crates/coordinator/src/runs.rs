@@ -1,6 +1,6 @@
 //! From an order to its outcome, through as many terms as it takes.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use charter::{Digest, MemberId, MemberSet, Night, Publication, RunId};
 use cluster::{folders::Retirement, wire};
@@ -124,11 +124,12 @@ async fn miss_a_deadline(leader: &Arc<Leader>) -> Outcome {
     };
     loop {
         let before = timed_stage();
-        sleep(tick).await;
+        let waits = watch_waits(leader, tick).await;
         let Some((run, stage)) = timed_stage().filter(|&now| Some(now) == before) else { continue };
-        let late = Some(leader.progress.held_for()).filter(|late| !late.is_empty());
-        let late = late.unwrap_or_else(|| leader.progress.working());
-        let record = leader.update(move |record| record.count_time(run, stage, tick, late)).await;
+        let count = move |record: &mut Record| {
+            waits.into_iter().for_each(|(late, time)| record.count_time(run, stage, time, late));
+        };
+        let record = leader.update(count).await;
         if let Some(clock) = record.stage_clock.as_ref().filter(|clock| clock.taken >= deadline) {
             let member = clock.slowest().unwrap_or(charter.bank());
             let reason = format!(
@@ -140,6 +141,18 @@ async fn miss_a_deadline(leader: &Arc<Leader>) -> Outcome {
             return Outcome::Halted { reason };
         }
     }
+}
+
+/// Divides this much time among the sets of members that the run waits for meanwhile. It looks often, since a
+/// member that knew when it would look could relent for just those moments.
+async fn watch_waits(leader: &Leader, time: Duration) -> BTreeMap<MemberSet, Duration> {
+    let (mut waits, looks) = (BTreeMap::new(), time.div_duration_f32(POLL).ceil() as u32);
+    for _ in 0..looks {
+        sleep(time / looks).await;
+        let held_for = Some(leader.progress.held_for()).filter(|late| !late.is_empty());
+        *waits.entry(held_for.unwrap_or_else(|| leader.progress.working())).or_default() += time / looks;
+    }
+    waits
 }
 
 async fn note_veto(leader: &Leader, member: MemberId, kind: VetoKind, reason: Option<&str>) {
@@ -195,7 +208,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         leader.progress.set_working(MemberSet::EMPTY);
         let (member, reason) = error.blame(charter);
         if !error.is_retryable() && !excusal.covers_refusal(leader, member) {
-            if !matches!(error, RunError::CharterChanged(_) | RunError::Impasse(_)) {
+            if let Some(member) = error.vetoer(charter) {
                 note_veto(leader, member, VetoKind::Halt, Some(&reason)).await;
             }
             return Err(Outcome::Halted { reason });

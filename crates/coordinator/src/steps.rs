@@ -209,6 +209,7 @@ impl Driver {
         let (mut waits, mut step_began) = (StepWaits::new(self.outboxes.len()), Instant::now());
         while !machine.is_finished() {
             let (step, waiting_for, idle_since) = (machine.step(), machine.waiting_for(), Instant::now());
+            leader.progress.set_working(waiting_for);
             let mut stop_waiting = || waits.add(waiting_for, idle_since.elapsed());
             let actions = tokio::select! {
                 Some((member, message)) = inbox.next() => {

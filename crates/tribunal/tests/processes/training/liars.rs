@@ -12,6 +12,8 @@ use std::{
 use client::Answer;
 use cluster::wire::{Batch, FromTrainer, from_trainer::Body};
 use lab::proxy::{Call, GoBetween, Message};
+use local::Settings;
+use serde_json::{Value, json};
 
 use super::{damage::empty, trap::Trap, trial::*};
 use crate::support::*;
@@ -47,6 +49,19 @@ fn reversed(batch: &Batch) -> Batch {
 async fn halts_under_its_name(trial: &Trial, train: Train, offence: &str) {
     let reason = trial.halts(train, &[offence]).await;
     assert!(reason.starts_with("telecom: "), "{reason}");
+    let evidence: Value = trial.json(&["review", "members"]).await;
+    for (member, its) in evidence["members"].as_object().unwrap() {
+        assert_eq!(its["vetoes"] != json!([]), member == "telecom", "{member}: {its}");
+    }
+}
+
+/// Each step's embeddings get through only when the trainer repeats them, half a second later.
+fn dawdle(trial: &Trial) {
+    let withheld = Arc::new(AtomicU64::new(0));
+    lie(trial, move |step, body| match body {
+        Body::Embeddings(_) if withheld.fetch_max(step, Relaxed) < step => Vec::new(),
+        body => vec![(step, body)],
+    });
 }
 
 #[tokio::test]
@@ -106,12 +121,7 @@ async fn embeddings_cannot_be_changed_in_a_later_term_even_if_they_were_never_co
 async fn a_trainer_that_dawdles_over_every_step_is_named() {
     let mut trial = Trial::up().await;
     trial.flooder = Some("telecom");
-    // Each step's embeddings get through only when the trainer repeats them, half a second later.
-    let withheld = Arc::new(AtomicU64::new(0));
-    lie(&trial, move |step, body| match body {
-        Body::Embeddings(_) if withheld.fetch_max(step, Relaxed) < step => Vec::new(),
-        body => vec![(step, body)],
-    });
+    dawdle(&trial);
     let train = trial.order();
     let is_named = async || {
         let breaches = trial.status().await.quota_breaches;
@@ -123,6 +133,16 @@ async fn a_trainer_that_dawdles_over_every_step_is_named() {
     let counter = r#"tribunal_quota_breaches_total{member="telecom",resource="time"}"#;
     assert!(trial.leader().await.metric(counter).await > Some(0.0));
     trial.finish(train).await;
+}
+
+/// No step is so slow that the run counts as paused.
+#[tokio::test]
+async fn a_trainer_that_dawdles_past_the_deadline_cannot_leave_the_blame_to_another() {
+    let deadline = |settings: &mut Settings| settings.amendments.push("stage_deadline_seconds = 16".into());
+    let mut trial = Trial::up_with(Shape::default(), 10, deadline).await;
+    trial.flooder = Some("telecom");
+    dawdle(&trial);
+    halts_under_its_name(&trial, trial.order(), "`training` has missed its deadline").await;
 }
 
 /// The others repeat their first step meanwhile, and the coordinator then reads all of that at once.
