@@ -3,7 +3,7 @@
 use charter::Version;
 use cluster::{explain, quote, store::StoreError, wire};
 use commit::{ChainError, training::Breach};
-use data::DataError;
+use data::{DataError, Problem};
 use model::WeightsError;
 use tokio::task::JoinError;
 use tonic::Status;
@@ -14,7 +14,7 @@ pub enum TrainerError {
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]
-    Data(#[from] DataError),
+    Data(DataError),
     #[error(transparent)]
     Weights(#[from] WeightsError),
     #[error(transparent)]
@@ -72,6 +72,19 @@ impl TrainerError {
             Self::NotIngested | Self::NotFrozen => true,
             _ => false,
         }
+    }
+}
+
+impl From<DataError> for TrainerError {
+    /// A server's words stay in the member's log, since they may quote credentials, or a partition's values.
+    fn from(mut error: DataError) -> Self {
+        if let DataError::File { problem: Problem::Unreachable(words) | Problem::Refused(words), .. } =
+            &mut error
+        {
+            tracing::warn!("cannot read the table: {words}");
+            *words = "its trainer has logged why".into();
+        }
+        Self::Data(error)
     }
 }
 

@@ -1,6 +1,12 @@
 //! A consortium whose members keep their tables in their own ways, one of them in S3.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    path::Path,
+    thread,
+};
 
 use cluster::store::{Store, StoreConfig};
 use data::synth::World;
@@ -9,6 +15,22 @@ use servers::S3;
 use crate::support::*;
 
 const CUSTOMERS: u64 = 3000;
+const TOKEN: &str = "a-session-token";
+
+/// Starts a server that refuses as Amazon's does, by quoting the request with its credentials. Returns its URL.
+fn deny() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let body = format!("<Error><CanonicalRequest>x-amz-security-token:{TOKEN}</CanonicalRequest></Error>");
+    let head = format!("HTTP/1.1 403 Forbidden\r\nconnection: close\r\ncontent-length: {}", body.len());
+    thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
+            write!(socket, "{head}\r\n\r\n{body}").ok();
+        }
+    });
+    url
+}
 
 fn write(path: &Path, header: &str, row: impl Fn(u64) -> String) {
     fs::create_dir_all(path.parent().unwrap()).unwrap();
@@ -59,6 +81,13 @@ async fn described_tables_train_the_same_model_as_plain_ones_and_outlast_an_outa
     assert_fails_naming(consortium.command(&["train"]).await, &["telecom", "no Parquet"]);
     describe("elsewhere/nightly", "");
     assert_fails_naming(consortium.command(&["train"]).await, &["telecom", "bucket's name"]);
+    let denying =
+        format!("source = 's3://exports'\ns3 = {{ endpoints = ['{}'], credentials = {key:?} }}", deny());
+    fs::write(data.join("telecom.toml"), denying).unwrap();
+    assert_fails_naming(consortium.command(&["train"]).await, &["telecom", "credentials"]);
+    let told = consortium.status().await.training.reason.unwrap();
+    assert!(!told.contains(TOKEN), "{told}");
+    assert!(consortium.nodes("telecom-trainer-0")[0].log().contains(TOKEN));
     describe("exports/nightly/day=1/part-0.parquet", "");
     assert_eq!(consortium.train().await.model_digest, expected);
     describe("exports/nightly/", "ignore = ['day']");
