@@ -14,7 +14,7 @@ mod receipt;
 mod seal;
 mod watch;
 
-use charter::{Candidate, Charter, CharterError, Publication, RunId, Unsigned, Version};
+use charter::{Candidate, Charter, CharterError, PublicKey, Publication, RunId, Unsigned, Version};
 use cluster::{cache::Cache, folders, store::StoreError};
 use data::{DataError, Roster};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -36,6 +36,8 @@ pub struct Bundle {
     pub publication: Publication,
     /// The charter that the version was made under, which may have been amended since.
     pub charter: Charter,
+    /// See [`entries::bank_keys`].
+    bank_keys: Vec<PublicKey>,
     pub layout: Layout,
     pub roster: Roster,
     pub heads: Heads,
@@ -77,7 +79,7 @@ impl Bundle {
         let text = cache.load_resident(&folder(contents.run), contents.charter).await?;
         let charter = Charter::from_toml(&String::from_utf8_lossy(&text))?;
         publication.verify(&charter)?;
-        Self::load_parts(cache, charter, publication).await
+        Self::load_parts(cache, charter, trusted, publication).await
     }
 
     /// For the coordinator to try out what it has just made. Nobody has signed it, and it has no number.
@@ -87,13 +89,19 @@ impl Bundle {
         candidate: Candidate,
     ) -> Result<Self, BundleError> {
         let Candidate { manifest, heads } = candidate;
-        Self::load_parts(cache, charter.clone(), Publication { manifest, heads, ..Publication::default() })
-            .await
+        Self::load_parts(
+            cache,
+            charter.clone(),
+            charter,
+            Publication { manifest, heads, ..Publication::default() },
+        )
+        .await
     }
 
     async fn load_parts(
         cache: &Cache,
         charter: Charter,
+        trusted: &Charter,
         publication: Publication,
     ) -> Result<Self, BundleError> {
         let (manifest, contents) = (&publication.manifest, &publication.manifest.contents);
@@ -125,8 +133,8 @@ impl Bundle {
             members.push(sealed);
         }
 
-        let recipe = Recipe::of(&charter);
-        Ok(Self { publication, charter, layout, roster, heads, recipe, members, alerts })
+        let (recipe, bank_keys) = (Recipe::of(&charter), entries::bank_keys(&charter, trusted));
+        Ok(Self { publication, charter, bank_keys, layout, roster, heads, recipe, members, alerts })
     }
 
     pub fn version(&self) -> Version {

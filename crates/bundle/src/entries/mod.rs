@@ -63,6 +63,8 @@ pub enum ReadError {
 /// All that it takes to check changes to one version.
 pub struct Base {
     pub origin: Origin,
+    /// See [`bank_keys`].
+    pub bank_keys: Vec<PublicKey>,
     manifest: Digest,
     charter: Charter,
     layout: Layout,
@@ -71,17 +73,19 @@ pub struct Base {
 
 impl Base {
     pub fn of(bundle: &Bundle) -> Self {
-        Self::new(&bundle.publication, bundle.charter.clone(), bundle.roster.clone())
+        let Bundle { publication, charter, bank_keys, roster, .. } = bundle;
+        Self::new(publication, charter.clone(), bank_keys.clone(), roster.clone())
     }
 
     /// `charter` is the one that the version was made under.
-    pub fn new(publication: &Publication, charter: Charter, roster: Roster) -> Self {
+    pub fn new(
+        publication: &Publication,
+        charter: Charter,
+        bank_keys: Vec<PublicKey>,
+        roster: Roster,
+    ) -> Self {
         let (origin, layout) = (Origin::of(publication, &charter.label_holder), Layout::of(&charter));
-        Self { origin, manifest: publication.manifest.digest(), charter, layout, roster }
-    }
-
-    pub fn bank_key(&self) -> &PublicKey {
-        &self.charter.members[self.origin.bank.index()].public_key
+        Self { origin, bank_keys, manifest: publication.manifest.digest(), charter, layout, roster }
     }
 
     /// The customers whom these roster changes add.
@@ -110,8 +114,14 @@ impl Base {
         added: &[Fingerprint],
     ) -> Result<VerifiedChanges, BadChanges> {
         let own: Vec<_> = self.additions(&signed.changes.roster_changes).collect();
-        let author = author(&self.charter, &self.layout, (self.origin.version, self.manifest), member);
-        signed.verify(author, self.customers([added, &own]))
+        let author = || author(&self.charter, &self.layout, (self.origin.version, self.manifest), member);
+        let customers = || self.customers([added, &own]);
+        if let (None, [_, replacement]) = (member, &self.bank_keys[..])
+            && let Ok(alerts) = signed.clone().verify(Author { key: replacement, ..author() }, customers())
+        {
+            return Ok(alerts);
+        }
+        signed.verify(author(), customers())
     }
 
     /// The parts of an entry that hold these rows' alerts. The rows must rise.
@@ -140,6 +150,15 @@ impl Base {
         };
         alerts.chunks(MAX_ROWS).enumerate().map(part).collect()
     }
+}
+
+/// The keys that may sign a version's entries and alerts: the bank's when the version was made, and then its
+/// present one, if it has replaced that since.
+pub fn bank_keys(made_under: &Charter, present: &Charter) -> Vec<PublicKey> {
+    let mut keys =
+        Vec::from([made_under, present].map(|it| it.members[it.bank().index()].public_key.clone()));
+    keys.dedup();
+    keys
 }
 
 /// Who signs a member's changes under the version with this manifest, or with no member, the alerts.
@@ -258,7 +277,7 @@ fn check(
 ) -> Option<Vec<Entry>> {
     let origin = &base.origin;
     // The last entry's digest covers all those before it.
-    stored.last().filter(|last| last.is_by(base.bank_key()))?;
+    stored.last().filter(|last| last.is_by(&base.bank_keys))?;
     let mut unchecked = Vec::new();
     for Stored { head, mut parts, .. } in stored {
         parts.retain(|part| part.changes.as_ref().is_some_and(|it| it.version == origin.version.0));

@@ -70,8 +70,8 @@ impl Stored {
         Some(Self { head, previous: wire::digest(&body.previous).ok()?, parts: body.parts, signed })
     }
 
-    pub(super) fn is_by(&self, key: &PublicKey) -> bool {
-        self.signed_head().is_some_and(|head| head.is_by(key))
+    pub(super) fn is_by(&self, keys: &[PublicKey]) -> bool {
+        self.signed_head().is_some_and(|head| keys.iter().any(|key| head.is_by(key)))
     }
 
     pub(crate) fn signed_head(&self) -> Option<SignedHead> {
@@ -145,7 +145,7 @@ impl Shelf {
     }
 
     /// The announced head, or the store's newest if that is later. Only the bank's signature vouches for that one.
-    pub async fn later_than(&self, announced: Head, bank: &PublicKey) -> Result<Head, ReadError> {
+    pub async fn later_than(&self, announced: Head, bank: &[PublicKey]) -> Result<Head, ReadError> {
         let stored = self.newest().await?;
         let revision = stored.revision;
         if revision > announced.revision && !self.find(revision).await?.is_by(bank) {

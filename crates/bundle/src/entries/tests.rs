@@ -22,7 +22,8 @@ fn base(version: u64) -> Arc<Base> {
     let manifest = Manifest { contents, ..Manifest::default() };
     let publication = Publication { version: Version(version), manifest, ..Publication::default() };
     let roster = Roster::for_inspection(&CustomerList::sorted((0..9).map(CustomerId::from))).unwrap();
-    Base::new(&publication, charter, roster).into()
+    let keys = bank_keys(&charter, &charter);
+    Base::new(&publication, charter, keys, roster).into()
 }
 
 fn after(head: &Head, firsts: &[(u64, u64)]) -> Stored {

@@ -50,7 +50,7 @@ impl Overlay {
     /// Goes on to the head that the ledger has announced, or to the store's newest entry if that is later. A ledger
     /// that was restored from a backup has forgotten some entries, and one of them may have erased a customer.
     pub async fn load(&mut self, announced: Head) -> Result<Arc<Snapshot>, ReadError> {
-        let head = Shelf(self.store.clone()).later_than(announced, self.base.bank_key()).await?;
+        let head = Shelf(self.store.clone()).later_than(announced, &self.base.bank_keys).await?;
         self.follow(&head).await
     }
 

@@ -6,7 +6,7 @@ use anyhow::Context;
 use bundle::{
     SealedRows,
     changes::Changes,
-    entries::{Base, Reader, Shelf},
+    entries::{Base, Reader, Shelf, bank_keys},
 };
 use charter::{
     Charter, Contents, CustomerId, CustomerKey, MemberId, Publication, Revision, RosterChange, Row, Slopes,
@@ -129,8 +129,10 @@ impl Operator {
         mut show: impl FnMut(MemberId, &Changes),
     ) -> anyhow::Result<Customers> {
         let roster = self.roster_of(&publication.manifest.contents).await?;
-        let base = Base::new(publication, self.charter_of(publication).await?, roster.clone());
-        let head = Shelf(self.store.clone()).later_than(self.head().await?, base.bank_key()).await?;
+        let charter = self.charter_of(publication).await?;
+        let keys = bank_keys(&charter, &self.charter);
+        let base = Base::new(publication, charter, keys, roster.clone());
+        let head = Shelf(self.store.clone()).later_than(self.head().await?, &base.bank_keys).await?;
         let (added, added_rows, erased) = Default::default();
         let mut customers = Customers { roster, revision: head.revision, added, added_rows, erased };
         let mut reader = Reader::new(&self.store, base.into());

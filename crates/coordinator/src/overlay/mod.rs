@@ -15,15 +15,15 @@ use std::{
 
 use bundle::{
     changes::{MAX_ROWS, VerifiedChanges},
-    entries::{ReadError, Reader, Shelf},
+    entries::{ReadError, Reader, Shelf, bank_keys},
 };
-use charter::Version;
+use charter::{Charter, Contents, PublicKey, Version};
 use cluster::{
     Node,
     cache::Cache,
     ledger::Revision,
     quota::{Rate, TokenBucket},
-    store::Store,
+    store::{Store, unless_lost},
     wire,
 };
 use commit::overlay::{Head, Sequencer, Wanted};
@@ -141,8 +141,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             continue;
         };
         known = known.or_later(announced.clone());
-        let bank = &hub.charter().members[hub.charter().bank().index()].public_key;
-        let head = match shelf(hub).later_than(known.clone(), bank).await {
+        let head = match shelf(hub).later_than(known.clone(), &signers(&leader).await).await {
             Ok(head) => head,
             // It is damaged or forged, so all that it shows is that its revision is taken.
             Err(ReadError::Lost(revision)) => {
@@ -182,6 +181,19 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         let State { sequencer, .. } = &*stint.state.borrow();
         (is_lost, known) = (setback == Setback::Lost, sequencer.head().clone());
     }
+}
+
+/// The newest entry may still be under the bank's former key, if the served version is.
+async fn signers(leader: &Leader) -> Vec<PublicKey> {
+    let (record, present) = (leader.record(), leader.hub.charter());
+    let mut former = None;
+    if let Some(served) = record.serving.active.as_ref().filter(|it| !it.has_members_of(present)) {
+        let Contents { run, charter, .. } = served.manifest.contents;
+        let load = async || unless_lost(leader.hub.store().load(&bundle::folder(run), charter).await);
+        let text = leader.with_store(load).await;
+        former = text.and_then(|text| Charter::from_toml(&String::from_utf8_lossy(&text)).ok());
+    }
+    bank_keys(former.as_ref().unwrap_or(present), present)
 }
 
 fn shelf(hub: &Hub) -> Shelf {

@@ -7,16 +7,18 @@ use std::{
     time::Duration,
 };
 
-use charter::Role;
+use charter::{Role, Secret};
 use client::{Answer, Status};
-use cluster::net;
+use cluster::{identity::Keys, net};
 use control::operator::Published;
 use local::{Change, Lifetime, Records};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use servers::Browser;
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::rotation::{self, install};
 use crate::{
     serving::scene::{BOTH, Scene},
     support::*,
@@ -125,6 +127,44 @@ async fn a_member_is_expelled_and_admitted_again_while_every_application_is_answ
     assert_eq!(lender.unanswered(), Vec::<String>::new());
     success(scene.command(&["decisions", "--out", text(&out)]).await);
     scene.check().await;
+}
+
+/// The bank's key signs the entries of updates, also those to a version that was made under its old key.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn scoring_and_updates_go_on_when_the_bank_or_another_member_replaces_its_secret() {
+    let mut scene = Scene::up().await;
+    takes_an_update(&scene, "payroll", 1).await;
+    for (version, member) in [(2, "bank"), (3, "telecom")] {
+        replace_secret(&mut scene, member).await;
+        let (client, customer) = (scene.client(), scene.world.customer(0));
+        let lacks_it = async || client.score(customer, false).await.is_ok_and(|it| it.missing == [member]);
+        eventually("answers lack only that member", lacks_it).await;
+        let updated = timeout(Duration::from_secs(60), takes_an_update(&scene, "payroll", version)).await;
+        updated.expect("the update is served");
+        scene.publish(&["train", "--epochs", "2"]).await;
+        assert_panels(&scene, version, 10 + 1).await;
+        takes_an_update(&scene, member, version + 2).await;
+    }
+}
+
+async fn replace_secret(scene: &mut Scene, member: &str) {
+    scene.stop("").await;
+    let folder = scene.cluster.dir.join("keys").join(member);
+    for file in ["secret.toml", "authority.key", "authority.crt", "card.toml"] {
+        fs::remove_file(folder.join(file)).unwrap();
+    }
+    let keys = Keys::create(&folder, member, Secret::of_trial(99, member)).unwrap();
+    rotation::amend(scene, &["--card", text(&keys.card_file())]).await;
+    for node in scene.cluster.nodes.iter().filter(|node| node.member == member) {
+        install(&config_of(node).identity.certificate, &keys.issue(&node.name, node.role, 100).unwrap());
+    }
+    if member == "bank" {
+        let operator = scene.cluster.operator_config().unwrap().identity;
+        install(&operator.certificate, &keys.issue("operator", Role::Operator, 100).unwrap());
+    }
+    scene.start("");
+    scene.ready("").await;
+    scene.reconnect();
 }
 
 /// A client that fails over between the gateways, as a lender's does.
