@@ -34,3 +34,10 @@ The digest used to cover the parsed terms, which a new release could change. It 
 - **The expelled member is missing, and not left out.** Its panels cannot be dropped from a trained model, and a certificate that rested on its data would vouch for what the others had just disowned.
 - **The gates that compare with the served version are waived once.** Those figures are partly the expelled member's work. One that had copied the labels would set an AUC that no honest successor could reach.
 - **A rollback brings back the old version's terms.** The member that it does without has signed that manifest, which names that charter, and nothing else. `refresh` then puts today's terms on the old weights.
+
+## Found by attacking it
+
+- **A draft could reorder the members.** A review showed no difference, and afterwards every rollback was refused, since the places had moved. An amendment must now keep the order.
+- **A new key for the bank stopped the updates for good.** The coordinator signed entries with the new key, and gateways checked them against the served version's. Either key now does, while that version is served.
+  Freezing that version's updates instead would have made the members stale, and so stopped the scoring.
+- **A second member can hold the training after an expulsion hostage**, and cannot be expelled in turn. Allowing that would let three of five members expel the other two, so it stays, and the threat model says so.

@@ -28,6 +28,9 @@ And a member can still choose between this run's version and the older one, by h
 The times in the ledger are by wall clocks, which our tests move by years. A timer in the leader would start again at each failover, which a member can provoke. So the leader adds
 to a sum in the ledger, once a minute. The blame goes to the member that was waited for longest, since a staller could otherwise relent at the last moment and leave an honest member to miss the deadline.
 
+At first the leader asked whom it was waiting for only at that moment, and knew nothing of the waits within a step. A member that delayed each step by half a second
+then missed the deadline under the bank's name. The leader now looks ten times a second, and steps count. A halt for changed embeddings was also listed as the bank's veto, and is now the liar's.
+
 ## The evidence
 `review tally` read the gateways' counters, which a restart set to zero. We first meant to count in the decision log, as `monitor` does. But an hour at peak is 108 million rows,
 the log has no dissents, and it knows nothing of runs or quotas, so a second mechanism was needed in any case. Instead each coordinator and gateway stores its own counters for the day, as one small object.
