@@ -156,6 +156,10 @@ async fn a_replayed_erasure_drops_no_row(consortium: &mut Consortium, [returned,
         Log::open(store.clone()).await.unwrap().customers().await.row(&it.key()).is_some()
     };
 
+    // While we have a coordinator's keys: a list that would swell in memory is not even decoded.
+    let bloated = wire::ChangesRequest { versions: vec![Default::default(); 100_000] };
+    assert!(client.changes(bloated).await.unwrap_err().message().contains("fields"));
+
     let mut first = 0;
     eventually("the row of the customer who is really erased goes", async || {
         let wanted = |(later, customer): (u64, CustomerId)| wire::ChangesWanted {
