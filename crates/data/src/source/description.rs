@@ -144,6 +144,12 @@ impl Description {
         let in_use = [Some(description.id()), description.label.as_ref().map(Label::column)];
         let fault = if source.contains("://") && description.bucket().is_none() {
             "`source` must be a path, or begin with s3://"
+        } else if description
+            .bucket()
+            .and_then(|it| it.split('/').next())
+            .is_some_and(|it| it.contains([':', '@']))
+        {
+            "`source` must begin with a bucket's name; give a server in `s3.endpoints`, and a key in `s3.credentials`"
         } else if source.is_empty() || source.contains('*') {
             "`source` must name one file or one folder, with no wildcards"
         } else if description.csv.delimiter.is_some_and(|it| !it.is_ascii() || "\"\r\n".contains(it)) {

@@ -169,3 +169,13 @@ fn a_folder_that_changes_after_it_was_opened_is_refused() {
         assert_refused(shards_of(&source, &roster(ROWS), &fitted), &["changed while it was being read"]);
     }
 }
+
+/// Every later error would quote the source, and errors reach the bank.
+#[test]
+fn a_source_may_not_hold_credentials() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("telecom.toml"), "source = 's3://key:hush/hush@exports/nightly'").unwrap();
+    let error = Description::find(folder.path(), "telecom").and_then(Description::open).err().unwrap();
+    let error = error.to_string();
+    assert!(error.contains("`s3.credentials`") && !error.contains("hush"), "{error}");
+}
