@@ -255,10 +255,15 @@ impl Members {
     /// A ping to this member, and the versions that it asks about. Each goes by the member's own signature, and one
     /// that a rollback has carried over names an earlier number.
     fn ping_for(&self, member: MemberId) -> (wire::PresenceRequest, Vec<Version>) {
-        let gateway = if self.is_refusing.load(Relaxed) { String::new() } else { self.node.name.clone() };
+        let versions = lock(&self.versions);
+        // A name says that the first version in the ping is the one served. A member with a new key is asked only
+        // about the next, and must not confirm an update on that account.
+        let is_unseated = versions.values().next().is_some_and(|it| !it.places.contains(&Some(member)));
+        let is_nameless = is_unseated || self.is_refusing.load(Relaxed);
+        let gateway = if is_nameless { String::new() } else { self.node.name.clone() };
         let mut ping = wire::PresenceRequest { gateway, ..Default::default() };
         let mut asked = Vec::new();
-        for presence in lock(&self.versions).values() {
+        for presence in versions.values() {
             let place = presence.places.iter().position(|&own| own == Some(member));
             let Some((place, snapshot)) = place.zip(presence.applied.borrow().clone()) else { continue };
             if asked.is_empty() {

@@ -1,13 +1,16 @@
 use std::fmt::Write;
 
+use charter::Role;
 use client::{AlertKind, Status};
 use cluster::{
     config::ServersConfig,
+    identity::Keys,
     store::{Store, StoreConfig},
 };
 use lab::churn::Pace;
 
 use super::*;
+use crate::onboarding::rotation;
 
 #[tokio::test]
 async fn rows_change_customers_come_and_go_and_every_version_follows() {
@@ -191,4 +194,53 @@ async fn a_customer_is_added(consortium: &Consortium, donor: CustomerId) -> Cust
         assert_eq!((listed(member).await.as_str(), lacks_records().await), ("", vec![false, false]));
     }
     newcomer
+}
+
+/// The served version's entries can be checked only with the bank's old key, and the next one's only with the new.
+#[tokio::test]
+async fn updates_and_erasures_outlast_the_banks_signing_key() {
+    let mut consortium = Consortium::up_with(world(), |settings| {
+        settings.replicas = 1;
+        settings.amendments.push("serving.lease_seconds = 5".into());
+    })
+    .await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let [changed, erased, late] = std::array::from_fn(|_| others.next().unwrap());
+    for member in MEMBERS {
+        consortium.update_with(member, changed, risky).await;
+    }
+    success(consortium.command(&["erase", erased.as_str()]).await);
+
+    consortium.kill("").await;
+    let [folder, former] = ["keys/bank", "former"].map(|name| consortium.cluster.dir.join(name));
+    fs::rename(&folder, &former).unwrap();
+    success(tribunal(&["keys", "new", "--member", "bank", "--keys", text(&folder)]).await);
+    fs::copy(former.join("update-tokens.toml"), folder.join("update-tokens.toml")).unwrap();
+    rotation::amend(&consortium, &[]).await;
+    let (keys, operator) = (Keys::open(&folder).unwrap(), consortium.cluster.operator_config().unwrap());
+    rotation::install(&operator.identity.certificate, &keys.issue("operator", Role::Operator, 9).unwrap());
+    for node in consortium.nodes("bank-") {
+        let credentials = keys.issue(&node.name, node.role, 9).unwrap();
+        rotation::install(&config_of(&node).identity.certificate, &credentials);
+    }
+    consortium.start("");
+    consortium.ready("").await;
+    let answers = consortium.ask_each(changed).await;
+    assert!(answers.iter().all(|it| it.status == Status::Degraded && it.missing == ["bank"]), "{answers:?}");
+
+    // The gateway holds the next version for a lease before it serves it, and no erasure is confirmed meanwhile.
+    let erase = async {
+        success(consortium.command(&["erase", late.as_str()]).await);
+        consortium.ask_each(late).await
+    };
+    let (_, answers) = tokio::join!(consortium.train(), erase);
+    let answers = [answers, consortium.ask_each(erased).await].concat();
+    assert!(answers.iter().all(|it| it.status == Status::Refused && it.version.is_some()), "{answers:?}");
+    assert!(consortium.are_alike(changed, risky).await);
+    for member in MEMBERS {
+        consortium.update_with(member, changed, safe).await;
+    }
+    assert!(consortium.are_alike(changed, safe).await);
 }
