@@ -16,8 +16,8 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 /// A pause that outlasts this is more than a standby taking over.
 const ADVISE_AFTER: Duration = Duration::from_secs(5);
-const ADVICE: &str = "This waits until the fault is mended. `tribunal doctor`, with the same --dir, says what is \
-    down and how to fix it. Ctrl-C stops the waiting, but not a run that has been ordered.";
+const ADVICE: &str = "This waits for as long as that lasts. If something is down, `tribunal doctor`, with the same \
+    --dir, says what and how to fix it. Ctrl-C stops the waiting, but not a run that has been ordered.";
 
 /// Carries `job` through, and shows its progress.
 pub async fn follow(operator: &Operator, job: Job, waivers: Waivers) -> anyhow::Result<Published> {
@@ -57,7 +57,9 @@ impl Progress {
             bar.set_position(training.step.0);
         }
         let message = training.map_or_else(|error| format!("waiting for the ledger: {error}"), describe);
-        if bar.is_hidden() && said.replace(message.clone()) != message {
+        // A countdown is said once, and not every second.
+        let words = message.replace(|it: char| it.is_ascii_digit(), "");
+        if bar.is_hidden() && said.replace(words.clone()) != words {
             eprintln!("{message}");
         }
         bar.set_message(message);
