@@ -57,6 +57,10 @@ fn rollout_keeps_its_promises_while_the_ledger_is_restored() -> Result<(), Failu
 #[test]
 fn updates_keep_their_promises() -> Result<(), Failure> {
     let tally = run(simulation(Protocol::Updates, None), 0..SCHEDULES)?;
+    // Each of these once lost an update, when the next version had run ahead of the active one.
+    for seed in [60_815, 187_278] {
+        run(simulation(Protocol::Updates, None), seed..seed + 1)?;
+    }
     let situations = [
         "entries adopted",
         "entries overtaken",

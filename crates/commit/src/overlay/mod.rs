@@ -116,6 +116,14 @@ impl Summary {
         below.map(|(member, _)| member).chain(self.awaits_erasures(origin).then_some(origin.bank)).collect()
     }
 
+    fn raise_floors_to(&mut self, origin: &Origin) {
+        for (member, cursor) in origin.members.iter().zip(self.cursors(origin).to_vec()) {
+            if cursor.position > self.floor(member) {
+                self.floors.insert(member.clone(), cursor.position);
+            }
+        }
+    }
+
     fn awaits_erasures(&self, origin: &Origin) -> bool {
         origin.cursors[origin.bank.index()].position > 0 && !self.vetted.contains(&origin.version)
     }

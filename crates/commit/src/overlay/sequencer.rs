@@ -208,8 +208,9 @@ impl<C> Sequencer<C> {
         }
         let (revision, mut summary) = (self.head.revision.next(), self.tidied());
         if self.restarting {
-            self.raise_floors(&mut summary);
             for origin in self.wanted.origins() {
+                // A gateway may switch with what it has from the lost entries, so the next version counts too.
+                summary.raise_floors_to(origin);
                 summary.firsts.insert(origin.version, revision);
                 summary.cursors.insert(origin.version, origin.cursors.clone());
                 summary.vetted.remove(&origin.version);
@@ -286,12 +287,7 @@ impl<C> Sequencer<C> {
     }
 
     fn raise_floors(&self, summary: &mut Summary) {
-        let Some(active) = &self.wanted.active else { return };
-        for (member, cursor) in active.members.iter().zip(summary.cursors(active).to_vec()) {
-            if cursor.position > summary.floor(member) {
-                summary.floors.insert(member.clone(), cursor.position);
-            }
-        }
+        self.wanted.active.iter().for_each(|active| summary.raise_floors_to(active));
     }
 
     /// The entry that was last drafted is in the store, with this digest.
