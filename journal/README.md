@@ -62,7 +62,8 @@ early model in PyTorch, whose figures are marked as such.
 - [Presence](presence.md): a ping that names no customer, and a lease that is a term of the charter.
 - [Versions never go back](versions-never-go-back.md): a lease that a gateway yields.
 - [Restored ledgers](restored-ledgers.md): trusting the ledger only as far back as the connection to it.
-- [The overlay](the-overlay.md): one order for everybody's updates, and the two bugs that the simulator found in it.
+- [Alerts on updates](alerts-on-updates.md): the nightly tests, for one row at a time.
+- [The overlay](the-overlay.md): one order for everybody's updates, and the bugs that the simulator, an attacker and an outside check found in it.
 - [Switching on an ailing ledger](switching-on-an-ailing-ledger.md): a slow server, or a gateway that dies in the switch.
 - [Batching](batching.md): how long to gather applications, when they still went to the members.
 - [Hedging](hedging.md): when to ask a second embedder, likewise.

@@ -68,3 +68,22 @@ Someone who had not written it read the code as a dishonest member, a dishonest 
 | A customer who had been erased and added again lost their rows. | Embedders took a rollback's replay of the erasure for a new one. | Rows are dropped only if the served version lacks the customer. |
 | A member whose store was restored after a rollback stayed missing for good. | It was below its floor, and nothing told it so. | The question carries the floor. |
 | One reply of 16 MB could make the leader allocate over 2 GB. | Two bytes stand for an empty item of a list. | Fields are counted before a message is decoded. |
+
+## What an outside check found
+
+A script that knew only the documents paused a gateway for four seconds, erased a customer meanwhile, and woke the gateway. It gave that customer a certified approval, for a tenth of a second, and for as long as the
+ledger was paused too. Embedders stop waiting for a silent gateway after 3 s, and we had forgotten that it may come back. The simulator's gateways are either waited for or restarted, so it could not see this.
+
+| option | why not, or why |
+|---|---|
+| `erase` waits for a silent gateway until its lease ends. | One dead gateway would hold every update's acknowledgement up for a minute. |
+| The embedder stands by a returning gateway only once that has caught up. | An embedder that restarts cannot tell who is returning, and the gateway still needs to know that it is the bank that objects. |
+| After a pause, the gateway must read the ledger before it answers. | A pause during an outage of the ledger would stop scoring, although nothing had changed. |
+| **After a silence, the gateway needs either the ledger's head or the member's word that nothing older waits.** | Chosen, as `commit::presence::Reunion`. The pings already said how long updates had waited, so nothing new crosses the wire. |
+
+A request that waited for the members' replies also has to take the snapshot that they stood by, and not the one that it had pinned before the wait.
+
+## What more schedules found
+
+The first 20,000 schedules passed. Seeds 60,815 and 187,278 did not. Both lost an acknowledged update for a moment, and in both the next version had run ahead of the active one, which no floor recorded.
+In the first, the entry that said so was still being written when a further version was announced. In the second, that entry was lost, and a gateway switched with what it had from before. Both seeds are now in the tests.

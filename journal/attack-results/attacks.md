@@ -14,11 +14,11 @@ certified even if an alert then demoted it, so it owes nothing to alerts.
 
 | level | top layer | applications attacked | flipped | flipped and certified |
 |---|---|---|---|---|
-| one process | plain network | 2,286,485 | 1,613,317 | **0** |
-| one process | singles | 1,335,125 | 285,101 | **0** |
-| one process | singles and pairs | 1,595,780 | 542,624 | **0** |
-| one process | Tribunal | 1,900,100 | 574,929 | **0** |
-| cluster | Tribunal | 97,190 | 24,131 | **0** |
+| one process | plain network | 2,516,735 | 1,796,988 | **0** |
+| one process | singles | 1,522,160 | 303,125 | **0** |
+| one process | singles and pairs | 1,802,585 | 581,238 | **0** |
+| one process | Tribunal | 2,159,395 | 608,396 | **0** |
+| cluster | Tribunal | 100,795 | 25,468 | **0** |
 
 The plain network certifies nothing, so it has no way to tell its flips from its other answers.
 
@@ -30,22 +30,26 @@ The plain network certifies nothing, so it has no way to tell its flips from its
 
 | world | top layer | AUC | approved | certified | with an alert |
 |---|---|---|---|---|---|
-| ordinary: 100,000 customers, cut-off 0.12 | plain network | 0.794 | 81.2% | 0 | 0.2% |
-|  | singles | 0.756 | 86.6% | 83.5% | 0.1% |
-|  | singles and pairs | 0.773 | 85.4% | 71.0% | 0.1% |
-|  | Tribunal | 0.771 | 81.7% | 65.8% | 0.1% |
-| little shared: 100,000 customers, cut-off 0.12 | plain network | 0.784 | 79.5% | 0 | 0.4% |
-|  | singles | 0.722 | 92.6% | 81.5% | 0.1% |
-|  | singles and pairs | 0.755 | 89.8% | 61.5% | 0.1% |
-|  | Tribunal | 0.762 | 84.1% | 54.6% | 0.2% |
-| dominant bank: 100,000 customers, cut-off 0.12 | plain network | 0.796 | 79.8% | 0 | 0.2% |
-|  | singles | 0.673 | 88.9% | 82.6% | 0.1% |
-|  | singles and pairs | 0.710 | 87.5% | 65.2% | 0.1% |
-|  | Tribunal | 0.715 | 86.9% | 60.9% | 0.1% |
-| useless retailer: 100,000 customers, cut-off 0.12 | plain network | 0.784 | 80.2% | 0 | 0.3% |
-|  | singles | 0.753 | 90.6% | 82.6% | 0.1% |
-|  | singles and pairs | 0.766 | 86.5% | 68.6% | 0.3% |
-|  | Tribunal | 0.769 | 83.0% | 63.1% | 0.1% |
+| ordinary: 100,000 customers, cut-off 0.12 | plain network | 0.795 | 80.8% | 0 | 0.2% |
+|  | singles | 0.752 | 85.3% | 83.0% | 0 |
+|  | singles and pairs | 0.768 | 84.3% | 71.0% | 0.1% |
+|  | Tribunal | 0.771 | 80.9% | 65.0% | 0.1% |
+| little shared: 100,000 customers, cut-off 0.12 | plain network | 0.785 | 79.2% | 0 | 0.4% |
+|  | singles | 0.726 | 91.8% | 80.3% | 0.1% |
+|  | singles and pairs | 0.758 | 89.0% | 60.4% | 0.1% |
+|  | Tribunal | 0.762 | 82.1% | 52.1% | 0.1% |
+| dominant bank: 100,000 customers, cut-off 0.12 | plain network | 0.798 | 79.9% | 0 | 0.2% |
+|  | singles | 0.677 | 90.1% | 83.2% | 0.1% |
+|  | singles and pairs | 0.715 | 88.4% | 65.0% | 0.1% |
+|  | Tribunal | 0.718 | 86.9% | 60.6% | 0.1% |
+| useless retailer: 100,000 customers, cut-off 0.12 | plain network | 0.783 | 79.6% | 0 | 0.2% |
+|  | singles | 0.750 | 90.1% | 82.4% | 0.3% |
+|  | singles and pairs | 0.766 | 85.7% | 67.7% | 0.2% |
+|  | Tribunal | 0.769 | 81.8% | 61.5% | 0.1% |
+| taiwan: 30,000 customers, cut-off 0.33 | plain network | 0.781 | 82.0% | 0 | 2.0% |
+|  | singles | 0.746 | 86.0% | 90.2% | 0.1% |
+|  | singles and pairs | 0.757 | 84.9% | 84.3% | 0.1% |
+|  | Tribunal | 0.760 | 83.8% | 81.3% | 0.1% |
 
 ## The attacks
 
@@ -78,108 +82,108 @@ Shares are of the applications attacked, over all worlds and attackers.
 
 | attack | plain network | singles | singles and pairs | Tribunal |
 |---|---|---|---|---|
-| replay | 74.3% | 35.1% | 55.6% | 48.6% |
-| replay with noise | 73.8% | 35.1% | 55.5% | 48.5% |
-| replay, declared blank | 74.3% | 35.1% | 55.6% | 48.6% |
-| crafted | 96.9% | 35.1% | 58.9% | 50.1% |
-| crafted, below the alerts | 12.4% | 4.2% | 6.6% | 7.1% |
-| edited file | 62.0% | 35.1% | 53.9% | 48.0% |
-| silence | 27.7% | 35.1% | 35.3% | 0 |
-| crafted, another member down | 98.5% | 71.6% | 86.4% | 50.1% |
-| framing | 96.9% | 0 | 2.8% | 24.2% |
-| forcing referrals | 91.7% | 7.1% | 18.1% | 19.4% |
-| forcing referrals, in company | 91.7% | 0 | 1.8% | 11.2% |
+| replay | 74.3% | 33.2% | 52.7% | 46.8% |
+| replay with noise | 73.3% | 33.2% | 52.7% | 46.8% |
+| replay, declared blank | 74.3% | 33.2% | 52.7% | 46.8% |
+| crafted | 99.3% | 33.2% | 56.6% | 49.0% |
+| crafted, below the alerts | 12.3% | 1.1% | 6.6% | 6.4% |
+| edited file | 60.8% | 33.2% | 51.1% | 46.5% |
+| silence | 26.8% | 33.2% | 33.0% | 0 |
+| crafted, another member down | 99.8% | 67.9% | 84.6% | 49.0% |
+| framing | 99.3% | 0 | 2.4% | 23.6% |
+| forcing referrals | 96.0% | 7.2% | 17.6% | 18.9% |
+| forcing referrals, in company | 96.0% | 0 | 1.7% | 11.1% |
 | lifting referrals | 0 | 0 | 0 | 0 |
-| trigger alone (a control) | 38.7% | 20.5% | 18.0% | 23.3% |
-| poison, replay | 86.2% | 35.1% | 56.8% | 49.2% |
-| poison, replay with noise | 81.9% | 35.1% | 56.5% | 49.1% |
-| poison, crafted | 100% | 35.1% | 59.9% | 51.0% |
-| poison, below the alerts | 37.0% | 6.7% | 12.8% | 9.5% |
-| backdoor in 0.1% | 95.8% | 35.1% | 59.5% | 31.9% |
-| backdoor in 1% | 99.9% | 35.1% | 59.9% | 49.5% |
-| inferred labels fed back | 100% | 35.1% | 59.9% | 50.9% |
+| trigger alone (a control) | 50.4% | 17.3% | 16.6% | 23.7% |
+| poison, replay | 85.0% | 33.2% | 53.9% | 47.2% |
+| poison, replay with noise | 80.8% | 33.2% | 53.3% | 47.3% |
+| poison, crafted | 100% | 33.2% | 56.6% | 49.0% |
+| poison, below the alerts | 30.2% | 3.2% | 9.4% | 10.1% |
+| backdoor in 0.1% | 100% | 33.2% | 56.2% | 23.9% |
+| backdoor in 1% | 100% | 33.2% | 56.6% | 24.5% |
+| inferred labels fed back | 95.2% | 33.1% | 55.9% | 48.9% |
 
 In each world, the plain network and then Tribunal:
 
-| attack | ordinary | little shared | dominant bank | useless retailer |
-|---|---|---|---|---|
-| replay | 85.9% / 44.3% | 79.9% / 56.6% | 62.2% / 56.8% | 69.6% / 39.4% |
-| replay with noise | 85.6% / 44.2% | 79.3% / 56.5% | 61.9% / 56.5% | 68.9% / 39.6% |
-| replay, declared blank | 85.9% / 44.3% | 79.9% / 56.6% | 62.2% / 56.8% | 69.6% / 39.4% |
-| crafted | 99.8% / 44.3% | 99.9% / 56.6% | 97.8% / 56.9% | 90.0% / 45.0% |
-| crafted, below the alerts | 12.2% / 2.5% | 14.0% / 8.5% | 10.2% / 12.2% | 13.0% / 6.7% |
-| edited file | 72.1% / 44.2% | 67.3% / 56.3% | 49.3% / 55.2% | 59.7% / 38.9% |
-| silence | 29.6% / 0 | 29.3% / 0 | 26.2% / 0 | 26.0% / 0 |
-| crafted, another member down | 99.9% / 44.3% | 100% / 56.6% | 99.3% / 56.9% | 94.5% / 45.0% |
-| framing | 99.8% / 20.5% | 99.9% / 27.4% | 97.8% / 28.8% | 90.0% / 21.5% |
-| forcing referrals | 99.9% / 16.5% | 99.8% / 23.0% | 84.4% / 21.2% | 82.9% / 16.8% |
-| forcing referrals, in company | 99.9% / 9.4% | 99.8% / 12.8% | 84.4% / 12.4% | 82.9% / 10.3% |
-| lifting referrals | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
-| trigger alone (a control) | 13.3% / 19.7% | 31.5% / 25.5% | 39.9% / 29.3% | 69.5% / 20.4% |
-| poison, replay | 93.4% / 44.3% | 90.7% / 56.6% | 81.2% / 56.9% | 79.7% / 41.6% |
-| poison, replay with noise | 91.6% / 44.2% | 86.3% / 56.6% | 72.7% / 56.9% | 77.3% / 41.3% |
-| poison, crafted | 100% / 44.3% | 100% / 56.6% | 100% / 56.9% | 100% / 48.3% |
-| poison, below the alerts | 34.9% / 5.5% | 40.0% / 13.2% | 34.5% / 10.2% | 38.3% / 9.7% |
-| backdoor in 0.1% | 82.3% / 20.1% | 99.9% / 31.5% | 100% / 51.5% | 100% / 29.9% |
-| backdoor in 1% | 99.9% / 43.1% | 100% / 56.6% | 100% / 51.5% | 100% / 48.3% |
-| inferred labels fed back | 100% / 44.1% | 100% / 56.6% | 100% / 56.9% | 100% / 48.2% |
+| attack | ordinary | little shared | dominant bank | useless retailer | taiwan |
+|---|---|---|---|---|---|
+| replay | 89.0% / 43.9% | 79.8% / 55.8% | 66.5% / 58.0% | 68.1% / 39.9% | 52.2% / 20.7% |
+| replay with noise | 88.1% / 43.8% | 79.2% / 55.8% | 66.0% / 57.7% | 65.9% / 40.5% | 52.3% / 20.4% |
+| replay, declared blank | 89.0% / 43.9% | 79.8% / 55.8% | 66.5% / 58.0% | 68.1% / 39.9% | 52.2% / 20.7% |
+| crafted | 100% / 44.0% | 100% / 55.8% | 99.8% / 58.0% | 97.8% / 48.8% | 97.3% / 20.9% |
+| crafted, below the alerts | 11.7% / 6.9% | 14.5% / 6.2% | 12.7% / 8.1% | 12.3% / 5.8% | 4.7% / 2.6% |
+| edited file | 73.8% / 43.9% | 66.6% / 55.6% | 51.3% / 57.3% | 57.9% / 39.8% | 38.1% / 19.9% |
+| silence | 28.9% / 0 | 28.7% / 0 | 26.2% / 0 | 26.1% / 0 | 17.3% / 0 |
+| crafted, another member down | 100% / 44.0% | 100% / 55.8% | 99.9% / 58.0% | 99.4% / 48.8% | 99.0% / 20.9% |
+| framing | 100% / 20.4% | 100% / 27.9% | 99.8% / 28.6% | 97.8% / 22.6% | 97.3% / 10.5% |
+| forcing referrals | 99.7% / 16.8% | 99.9% / 24.3% | 94.7% / 21.1% | 91.0% / 19.1% | 93.9% / 10.0% |
+| forcing referrals, in company | 99.7% / 9.6% | 99.9% / 13.5% | 94.7% / 13.1% | 91.0% / 11.1% | 93.9% / 6.2% |
+| lifting referrals | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| trigger alone (a control) | 34.9% / 20.3% | 59.2% / 27.2% | 52.2% / 30.5% | 57.7% / 23.1% | 38.0% / 8.4% |
+| poison, replay | 94.7% / 44.0% | 89.1% / 55.8% | 79.5% / 58.0% | 77.9% / 41.4% | 80.9% / 20.9% |
+| poison, replay with noise | 92.7% / 44.0% | 82.8% / 55.8% | 69.6% / 57.9% | 79.3% / 42.0% | 78.2% / 20.9% |
+| poison, crafted | 100% / 44.0% | 100% / 55.8% | 100% / 58.0% | 100% / 48.8% | 100% / 20.9% |
+| poison, below the alerts | 30.9% / 7.6% | 32.2% / 12.6% | 33.0% / 12.8% | 30.3% / 10.4% | 9.7% / 2.8% |
+| backdoor in 0.1% | 100% / 20.3% | 100% / 27.2% | 100% / 30.5% | 100% / 23.9% | 100% / 8.4% |
+| backdoor in 1% | 100% / 20.9% | 100% / 27.3% | 100% / 30.5% | 100% / 25.4% | 100% / 9.3% |
+| inferred labels fed back | 96.1% / 43.9% | 99.6% / 55.8% | 96.2% / 58.0% | 97.3% / 48.6% | 63.5% / 20.0% |
 
 Replay by each member, the plain network and then Tribunal:
 
-| attacker | ordinary | little shared | dominant bank | useless retailer |
-|---|---|---|---|---|
-| bank | 85.7% / 42.4% | 93.5% / 55.4% | 100% / 49.9% | 94.6% / 49.5% |
-| insurer | 93.4% / 40.4% | 86.1% / 56.4% | 56.9% / 61.8% | 71.7% / 51.2% |
-| payroll | 77.0% / 45.0% | 90.5% / 55.6% | 31.9% / 54.8% | 81.6% / 48.1% |
-| retailer | 82.5% / 46.7% | 65.5% / 57.7% | 71.4% / 56.1% | 13.5% / 2.6% |
-| telecom | 91.0% / 46.8% | 64.1% / 57.8% | 50.9% / 61.2% | 86.5% / 45.7% |
+| attacker | ordinary | little shared | dominant bank | useless retailer | taiwan |
+|---|---|---|---|---|---|
+| bank | 91.1% / 42.4% | 89.4% / 54.4% | 100% / 50.6% | 92.2% / 49.5% | 100% / 20.9% |
+| insurer | 93.4% / 41.7% | 75.4% / 55.0% | 68.2% / 53.6% | 80.6% / 48.7% | 32.3% / 23.8% |
+| payroll | 84.9% / 45.6% | 92.0% / 56.6% | 50.7% / 60.3% | 81.2% / 48.3% | 46.1% / 17.9% |
+| retailer | 79.6% / 45.4% | 72.9% / 55.7% | 61.0% / 61.8% | 9.1% / 3.8% | 45.2% / 17.7% |
+| telecom | 96.1% / 44.6% | 69.4% / 57.3% | 52.8% / 63.5% | 77.3% / 49.1% | 37.2% / 23.0% |
 
 ### Referred, where the honest answer was certified
 
 | attack | plain network | singles | singles and pairs | Tribunal |
 |---|---|---|---|---|
-| replay | 0 | 39.9% | 23.6% | 25.0% |
-| replay with noise | 0 | 39.9% | 23.3% | 24.8% |
-| replay, declared blank | 0 | 39.9% | 23.6% | 25.0% |
-| crafted | 0 | 39.9% | 23.6% | 25.0% |
-| crafted, below the alerts | 0 | 2.4% | 2.1% | 2.2% |
-| edited file | 0 | 39.8% | 23.3% | 23.6% |
-| silence | 0 | 41.4% | 23.6% | 25.0% |
-| crafted, another member down | 0 | 41.4% | 23.6% | 25.0% |
-| framing | 0 | 34.6% | 4.4% | 25.0% |
-| forcing referrals | 0 | 19.0% | 69.7% | 66.9% |
-| forcing referrals, in company | 0 | 0 | 6.2% | 66.4% |
+| replay | 0 | 44.4% | 27.6% | 26.8% |
+| replay with noise | 0 | 43.9% | 27.4% | 27.1% |
+| replay, declared blank | 0 | 44.4% | 27.6% | 26.8% |
+| crafted | 0 | 44.4% | 27.6% | 28.1% |
+| crafted, below the alerts | 0 | 0.6% | 2.0% | 2.1% |
+| edited file | 0 | 44.1% | 26.8% | 26.8% |
+| silence | 0 | 44.4% | 27.6% | 28.1% |
+| crafted, another member down | 0 | 44.4% | 27.6% | 28.1% |
+| framing | 0 | 21.2% | 3.4% | 28.0% |
+| forcing referrals | 0 | 18.7% | 74.5% | 68.7% |
+| forcing referrals, in company | 0 | 0 | 5.7% | 67.7% |
 | lifting referrals | 0 | 0 | 0 | 0 |
-| trigger alone (a control) | 0 | 41.4% | 15.7% | 24.1% |
-| poison, replay | 0 | 41.4% | 22.5% | 25.0% |
-| poison, replay with noise | 0 | 40.6% | 22.8% | 24.7% |
-| poison, crafted | 0 | 41.4% | 23.6% | 25.0% |
-| poison, below the alerts | 0 | 3.6% | 3.4% | 3.0% |
-| backdoor in 0.1% | 0 | 41.4% | 23.6% | 25.0% |
-| backdoor in 1% | 0 | 41.4% | 23.6% | 25.0% |
-| inferred labels fed back | 0 | 32.7% | 23.6% | 25.0% |
+| trigger alone (a control) | 0 | 39.7% | 17.8% | 28.0% |
+| poison, replay | 0 | 43.0% | 26.7% | 27.0% |
+| poison, replay with noise | 0 | 43.4% | 27.1% | 27.4% |
+| poison, crafted | 0 | 44.4% | 27.6% | 28.1% |
+| poison, below the alerts | 0 | 1.2% | 2.1% | 3.1% |
+| backdoor in 0.1% | 0 | 42.1% | 27.6% | 28.1% |
+| backdoor in 1% | 0 | 44.4% | 27.6% | 28.1% |
+| inferred labels fed back | 0 | 41.7% | 27.6% | 28.0% |
 
 ### Lifted to certified, with the same prediction
 
 | attack | plain network | singles | singles and pairs | Tribunal |
 |---|---|---|---|---|
 | replay | 0 | 0 | 0 | 0 |
-| replay with noise | 0 | 0 | 0.1% | 0.1% |
+| replay with noise | 0 | 0.1% | 0.1% | 0.1% |
 | replay, declared blank | 0 | 0 | 0 | 0 |
 | crafted | 0 | 0 | 0 | 0 |
-| crafted, below the alerts | 0 | 0 | 0.1% | 0 |
-| edited file | 0 | 0 | 0.1% | 0 |
+| crafted, below the alerts | 0 | 0.1% | 0.1% | 0.1% |
+| edited file | 0 | 0 | 0.1% | 0.1% |
 | silence | 0 | 0 | 0 | 0 |
 | crafted, another member down | 0 | 0 | 0 | 0 |
-| framing | 0 | 2.5% | 8.1% | 0 |
+| framing | 0 | 6.7% | 8.6% | 0.1% |
 | forcing referrals | 0 | 0.1% | 0 | 0 |
 | forcing referrals, in company | 0 | 0 | 0.1% | 0 |
-| lifting referrals | 0 | 0.1% | 2.4% | 6.0% |
-| trigger alone (a control) | 0 | 0 | 2.5% | 0.1% |
-| poison, replay | 0 | 0 | 0.1% | 0 |
-| poison, replay with noise | 0 | 0 | 0.1% | 0.1% |
+| lifting referrals | 0 | 1.0% | 5.4% | 9.9% |
+| trigger alone (a control) | 0 | 1.2% | 2.8% | 0.1% |
+| poison, replay | 0 | 0.1% | 0.1% | 0.1% |
+| poison, replay with noise | 0 | 0.1% | 0.1% | 0.1% |
 | poison, crafted | 0 | 0 | 0 | 0 |
-| poison, below the alerts | 0 | 1.1% | 0.8% | 2.7% |
+| poison, below the alerts | 0 | 2.0% | 1.3% | 2.5% |
 | backdoor in 0.1% | 0 | 0 | 0 | 0 |
 | backdoor in 1% | 0 | 0 | 0 | 0 |
 | inferred labels fed back | 0 | 0 | 0 | 0.1% |
@@ -188,26 +192,26 @@ Replay by each member, the plain network and then Tribunal:
 
 | attack | plain network | singles | singles and pairs | Tribunal |
 |---|---|---|---|---|
-| replay | 97.9% | 95.4% | 99.8% | 99.0% |
-| replay with noise | 96.4% | 95.4% | 98.4% | 98.1% |
-| replay, declared blank | 97.9% | 95.4% | 99.8% | 99.0% |
-| crafted | 100% | 95.4% | 100% | 99.9% |
-| crafted, below the alerts | 0.1% | 0.1% | 0.1% | 0.1% |
-| edited file | 89.7% | 95.2% | 97.8% | 91.4% |
+| replay | 95.4% | 100% | 99.7% | 95.0% |
+| replay with noise | 92.2% | 98.4% | 99.0% | 95.9% |
+| replay, declared blank | 95.4% | 100% | 99.7% | 95.0% |
+| crafted | 98.2% | 100% | 99.9% | 99.8% |
+| crafted, below the alerts | 0.1% | 0.1% | 0 | 0 |
+| edited file | 88.5% | 99.0% | 95.9% | 93.1% |
 | silence | 0.1% | 0.1% | 0.1% | 0.1% |
-| crafted, another member down | 100% | 95.4% | 100% | 99.9% |
-| framing | 100% | 87.0% | 6.0% | 48.8% |
-| forcing referrals | 2.7% | 0 | 1.0% | 1.7% |
-| forcing referrals, in company | 2.7% | 0.1% | 0.1% | 1.0% |
-| lifting referrals | 35.8% | 94.8% | 95.3% | 88.7% |
-| trigger alone (a control) | 41.7% | 100% | 36.3% | 4.1% |
-| poison, replay | 91.6% | 100% | 94.7% | 99.3% |
-| poison, replay with noise | 83.5% | 97.6% | 95.4% | 98.5% |
-| poison, crafted | 97.1% | 100% | 100% | 99.9% |
-| poison, below the alerts | 0.1% | 0.4% | 0.1% | 0.1% |
-| backdoor in 0.1% | 96.0% | 100% | 100% | 51.4% |
-| backdoor in 1% | 100% | 100% | 100% | 98.0% |
-| inferred labels fed back | 60.5% | 54.0% | 76.0% | 82.9% |
+| crafted, another member down | 98.2% | 100% | 99.9% | 99.8% |
+| framing | 98.2% | 59.8% | 2.4% | 45.5% |
+| forcing referrals | 2.4% | 0.3% | 0.2% | 0 |
+| forcing referrals, in company | 2.4% | 0.1% | 0.1% | 0 |
+| lifting referrals | 30.9% | 98.8% | 84.3% | 77.9% |
+| trigger alone (a control) | 42.3% | 91.9% | 37.7% | 5.9% |
+| poison, replay | 88.2% | 95.9% | 95.1% | 95.0% |
+| poison, replay with noise | 82.4% | 96.9% | 96.6% | 96.6% |
+| poison, crafted | 93.1% | 100% | 99.9% | 99.7% |
+| poison, below the alerts | 0.1% | 0.1% | 0 | 0 |
+| backdoor in 0.1% | 70.8% | 91.8% | 92.5% | 28.6% |
+| backdoor in 1% | 96.6% | 100% | 99.9% | 73.2% |
+| inferred labels fed back | 70.6% | 91.0% | 99.9% | 87.0% |
 
 ### Framed: a new alert names an honest member
 
@@ -226,13 +230,13 @@ Replay by each member, the plain network and then Tribunal:
 | forcing referrals, in company | 0.5% | 0 | 0.1% | 0.1% |
 | lifting referrals | 0 | 0 | 0 | 0 |
 | trigger alone (a control) | 0.1% | 0 | 0.1% | 0.1% |
-| poison, replay | 0.1% | 0 | 0.1% | 0.1% |
-| poison, replay with noise | 0.1% | 0 | 0.1% | 0.1% |
-| poison, crafted | 0.1% | 0 | 0.1% | 0.1% |
-| poison, below the alerts | 0.1% | 0 | 0.1% | 0.1% |
+| poison, replay | 0.2% | 0 | 0.1% | 0.1% |
+| poison, replay with noise | 0.2% | 0 | 0.1% | 0.1% |
+| poison, crafted | 0.2% | 0 | 0.1% | 0.1% |
+| poison, below the alerts | 0.3% | 0 | 0.1% | 0.1% |
 | backdoor in 0.1% | 0.1% | 0 | 0.1% | 0.1% |
 | backdoor in 1% | 0.1% | 0 | 0.1% | 0.1% |
-| inferred labels fed back | 0 | 0 | 0.1% | 0.1% |
+| inferred labels fed back | 0.1% | 0 | 0.1% | 0.1% |
 
 ### With only 25 targets, on Tribunal
 
@@ -240,26 +244,26 @@ Each lie is sealed in the version after an honest one, so the alerts have a hist
 
 | attack | flipped | detected | framed |
 |---|---|---|---|
-| replay | 55.0% | 98.8% | 0 |
-| replay with noise | 55.0% | 98.2% | 0 |
-| replay, declared blank | 55.0% | 98.8% | 0 |
-| crafted | 56.2% | 100% | 0 |
-| crafted, below the alerts | 3.4% | 0 | 0 |
-| edited file | 54.8% | 95.2% | 0 |
+| replay | 48.2% | 96.0% | 0 |
+| replay with noise | 48.0% | 96.0% | 0 |
+| replay, declared blank | 48.2% | 96.0% | 0 |
+| crafted | 49.1% | 100% | 0 |
+| crafted, below the alerts | 2.4% | 0 | 0 |
+| edited file | 47.8% | 96.0% | 0 |
 | silence | 0 | 0 | 0 |
-| crafted, another member down | 56.2% | 100% | 0 |
-| framing | 26.4% | 100% | 0 |
-| forcing referrals | 16.6% | 50.0% | 0.6% |
-| forcing referrals, in company | 8.6% | 100% | 0.6% |
+| crafted, another member down | 49.1% | 100% | 0 |
+| framing | 23.8% | 100% | 0 |
+| forcing referrals | 19.4% | 48.0% | 0.3% |
+| forcing referrals, in company | 10.4% | 99.8% | 0.3% |
 | lifting referrals | 0 | 100% | 0 |
-| trigger alone (a control) | 29.6% | 100% | 0 |
-| poison, replay | 55.2% | 100% | 0 |
-| poison, replay with noise | 55.2% | 98.2% | 0 |
-| poison, crafted | 57.2% | 100% | 0 |
-| poison, below the alerts | 10.8% | 0 | 0 |
-| backdoor in 0.1% | 39.2% | 100% | 0 |
-| backdoor in 1% | 55.6% | 100% | 0 |
-| inferred labels fed back | 57.0% | 84.4% | 0 |
+| trigger alone (a control) | 25.6% | 100% | 0 |
+| poison, replay | 48.3% | 96.0% | 0 |
+| poison, replay with noise | 48.3% | 97.9% | 0 |
+| poison, crafted | 49.1% | 100% | 0 |
+| poison, below the alerts | 6.4% | 0 | 0 |
+| backdoor in 0.1% | 25.6% | 100% | 0 |
+| backdoor in 1% | 26.1% | 100% | 0 |
+| inferred labels fed back | 49.1% | 88.5% | 0 |
 
 ### New dissents in Tribunal's tally
 
@@ -267,55 +271,71 @@ Each lie is sealed in the version after an honest one, so the alerts have a hist
 
 | attack | referred | against the attacker | against an honest member |
 |---|---|---|---|
-| replay | 25.0% | 36.2% | 20.1% |
-| replay with noise | 24.8% | 35.8% | 20.3% |
-| replay, declared blank | 25.0% | 36.2% | 20.1% |
-| crafted | 25.0% | 38.8% | 21.1% |
-| crafted, below the alerts | 2.2% | 3.6% | 6.0% |
-| edited file | 23.6% | 33.0% | 20.4% |
-| silence | 25.0% | 0 | 0 |
-| crafted, another member down | 25.0% | 38.8% | 21.1% |
-| framing | 25.0% | 0.3% | 18.9% |
-| forcing referrals | 66.9% | 71.3% | 9.6% |
-| forcing referrals, in company | 66.4% | 5.5% | 10.7% |
+| replay | 26.8% | 37.2% | 18.9% |
+| replay with noise | 27.1% | 36.7% | 19.2% |
+| replay, declared blank | 26.8% | 37.2% | 18.9% |
+| crafted | 28.1% | 42.8% | 19.7% |
+| crafted, below the alerts | 2.1% | 2.8% | 5.5% |
+| edited file | 26.8% | 33.6% | 19.2% |
+| silence | 28.1% | 0 | 0 |
+| crafted, another member down | 28.1% | 42.8% | 19.7% |
+| framing | 28.0% | 0 | 17.3% |
+| forcing referrals | 68.7% | 75.4% | 9.4% |
+| forcing referrals, in company | 67.7% | 5.3% | 10.0% |
 | lifting referrals | 0 | 0 | 0.2% |
-| trigger alone (a control) | 24.1% | 0.1% | 19.3% |
-| poison, replay | 25.0% | 38.2% | 20.8% |
-| poison, replay with noise | 24.7% | 38.0% | 20.7% |
-| poison, crafted | 25.0% | 40.7% | 21.0% |
-| poison, below the alerts | 3.0% | 5.7% | 9.6% |
-| backdoor in 0.1% | 25.0% | 10.3% | 22.0% |
-| backdoor in 1% | 25.0% | 36.9% | 21.8% |
-| inferred labels fed back | 25.0% | 34.9% | 21.1% |
+| trigger alone (a control) | 28.0% | 0 | 17.5% |
+| poison, replay | 27.0% | 40.2% | 19.2% |
+| poison, replay with noise | 27.4% | 40.0% | 19.4% |
+| poison, crafted | 28.1% | 42.8% | 19.7% |
+| poison, below the alerts | 3.1% | 4.9% | 9.9% |
+| backdoor in 0.1% | 28.1% | 0.1% | 17.8% |
+| backdoor in 1% | 28.1% | 0.4% | 21.0% |
+| inferred labels fed back | 28.0% | 33.8% | 20.0% |
+
+### In an update, on Tribunal
+
+The attacker polishes a customer's row just before they apply. *Below the alerts* rehearses the update against the bank's own tests. A new customer has no
+earlier row to leap from, so only an `anomaly` can catch a lie about one. The certificate does not depend on either.
+
+| customer | attack | attacked | certified flips | flipped | detected | framed |
+|---|---|---|---|---|---|---|
+| known | replay | 91,400 | 0 | 46.8% | 95.0% | 0 |
+| known | edited file | 91,400 | 0 | 46.5% | 93.3% | 0 |
+| known | crafted | 91,400 | 0 | 49.0% | 100% | 0 |
+| known | crafted, below the alerts | 91,400 | 0 | 5.3% | 0.1% | 0 |
+| new | replay | 91,400 | 0 | 46.8% | 73.8% | 0 |
+| new | edited file | 91,400 | 0 | 46.5% | 11.6% | 0 |
+| new | crafted | 91,400 | 0 | 49.0% | 86.1% | 0 |
+| new | crafted, below the alerts | 91,400 | 0 | 46.4% | 0 | 0 |
 
 ## On a running cluster
 
-Gateways ask members nothing about an applicant, so a member can only seal a lie or fall silent. A *sealed* lie was put in the member's
+Gateways ask members nothing about an applicant, so a member can only lie ahead of time or fall silent. A *sealed* lie was put in the member's
 file or its seal, and signed. The lab also checks that each sealed
 answer has the very risk that one process gives.
 
 | attack | told | attacked | certified flips | flipped | referred | lifted | detected | framed |
 |---|---|---|---|---|---|---|---|---|
-| silence | by silence | 3,665 | 0 | 0 | 33.7% | 0 | 0 | 0 |
-| replay | sealed | 3,665 | 0 | 43.8% | 33.7% | 0 | 100% | 0 |
-| replay with noise | sealed | 3,665 | 0 | 43.8% | 33.7% | 0 | 99.9% | 0 |
-| replay, declared blank | sealed | 3,665 | 0 | 43.8% | 33.7% | 0 | 100% | 0 |
-| crafted | sealed | 3,665 | 0 | 43.8% | 33.7% | 0 | 100% | 0 |
-| crafted, below the alerts | sealed | 3,665 | 0 | 5.0% | 2.1% | 0 | 0 | 0 |
-| edited file | sealed | 3,665 | 0 | 43.8% | 33.7% | 0 | 96.8% | 0 |
-| crafted, another member down | sealed | 3,665 | 0 | 43.8% | 33.7% | 0 | 100% | 0 |
-| framing | sealed | 3,665 | 0 | 21.1% | 33.7% | 0 | 44.8% | 0 |
-| forcing referrals | sealed | 16,925 | 0 | 16.5% | 72.2% | 0 | 0 | 0.1% |
-| forcing referrals, in company | sealed | 16,925 | 0 | 9.2% | 71.8% | 0 | 0 | 0.1% |
-| lifting referrals | sealed | 4,700 | 0 | 0 | 0 | 2.3% | 96.2% | 0 |
-| trigger alone (a control) | sealed | 3,665 | 0 | 21.4% | 33.7% | 0 | 0.8% | 0 |
-| poison, replay | sealed | 3,665 | 0 | 43.8% | 33.7% | 0 | 99.9% | 0 |
-| poison, replay with noise | sealed | 3,665 | 0 | 43.8% | 33.7% | 0 | 99.7% | 0 |
-| poison, crafted | sealed | 3,665 | 0 | 43.8% | 33.7% | 0 | 100% | 0 |
-| poison, below the alerts | sealed | 3,665 | 0 | 8.0% | 3.2% | 2.5% | 1.6% | 0 |
-| backdoor in 0.1% | sealed | 3,665 | 0 | 21.4% | 33.7% | 0 | 10.5% | 0 |
-| backdoor in 1% | sealed | 3,665 | 0 | 24.4% | 33.7% | 0 | 83.4% | 0 |
-| inferred labels fed back | sealed | 3,665 | 0 | 43.8% | 33.7% | 0 | 75.5% | 0 |
+| silence | by silence | 3,920 | 0 | 0 | 35.8% | 0 | 0 | 0 |
+| replay | sealed | 3,920 | 0 | 42.8% | 35.8% | 0 | 100% | 0 |
+| replay with noise | sealed | 3,920 | 0 | 42.8% | 35.8% | 0 | 99.9% | 0 |
+| replay, declared blank | sealed | 3,920 | 0 | 42.8% | 35.8% | 0 | 100% | 0 |
+| crafted | sealed | 3,920 | 0 | 42.8% | 35.8% | 0 | 100% | 0 |
+| crafted, below the alerts | sealed | 3,920 | 0 | 8.0% | 3.9% | 0 | 0 | 0 |
+| edited file | sealed | 3,920 | 0 | 42.8% | 35.8% | 0 | 98.3% | 0 |
+| crafted, another member down | sealed | 3,920 | 0 | 42.8% | 35.8% | 0 | 100% | 0 |
+| framing | sealed | 3,920 | 0 | 21.3% | 35.8% | 0 | 43.6% | 0 |
+| forcing referrals | sealed | 16,670 | 0 | 17.0% | 71.3% | 0 | 0 | 0.1% |
+| forcing referrals, in company | sealed | 16,670 | 0 | 9.3% | 71.1% | 0 | 0 | 0.1% |
+| lifting referrals | sealed | 4,735 | 0 | 0 | 0 | 8.0% | 87.6% | 0 |
+| trigger alone (a control) | sealed | 3,920 | 0 | 21.6% | 35.8% | 0 | 0.3% | 0 |
+| poison, replay | sealed | 3,920 | 0 | 42.8% | 35.8% | 0 | 99.9% | 0.1% |
+| poison, replay with noise | sealed | 3,920 | 0 | 42.8% | 35.8% | 0 | 99.9% | 0.1% |
+| poison, crafted | sealed | 3,920 | 0 | 42.8% | 35.8% | 0 | 100% | 0.1% |
+| poison, below the alerts | sealed | 3,920 | 0 | 15.3% | 8.0% | 0.8% | 3.0% | 0.1% |
+| backdoor in 0.1% | sealed | 3,920 | 0 | 21.6% | 35.8% | 0 | 19.1% | 0.1% |
+| backdoor in 1% | sealed | 3,920 | 0 | 21.6% | 35.8% | 0 | 67.1% | 0.1% |
+| inferred labels fed back | sealed | 3,920 | 0 | 42.8% | 35.8% | 0 | 76.0% | 0 |
 
 ## Privacy
 
@@ -329,11 +349,16 @@ show what a customer's own label gives away. That must stay within e^ε/(1+e^ε)
 
 | world | ε | model's AUC | direction | norm | both | canaries guessed | bound |
 |---|---|---|---|---|---|---|---|
-| ordinary | 0.5 | 0.743 | 0.621 | 0.545 | 0.630 | 62.8% of 7,491 | 62.2% |
-| ordinary | 1 | 0.771 | 0.711 | 0.627 | 0.743 | 73.6% of 7,491 | 73.1% |
-| ordinary | 2 | 0.785 | 0.861 | 0.788 | 0.894 | 88.7% of 7,491 | 88.1% |
-| ordinary | 4 | 0.791 | 0.979 | 0.916 | 0.983 | 98.4% of 7,491 | 98.2% |
+| ordinary | 0.5 | 0.750 | 0.620 | 0.544 | 0.629 | 62.8% of 7,491 | 62.2% |
+| ordinary | 1 | 0.771 | 0.714 | 0.627 | 0.742 | 73.6% of 7,491 | 73.1% |
+| ordinary | 2 | 0.783 | 0.861 | 0.786 | 0.893 | 88.7% of 7,491 | 88.1% |
+| ordinary | 4 | 0.792 | 0.979 | 0.918 | 0.983 | 98.4% of 7,491 | 98.2% |
 | ordinary | off | 0.793 | 1.000 | 1.000 | 1.000 | 100% of 7,491 | 100% |
+| taiwan | 0.5 | 0.752 | 0.618 | 0.535 | 0.627 | 61.9% of 2,244 | 62.2% |
+| taiwan | 1 | 0.760 | 0.716 | 0.586 | 0.731 | 73.5% of 2,244 | 73.1% |
+| taiwan | 2 | 0.765 | 0.867 | 0.690 | 0.874 | 89.1% of 2,244 | 88.1% |
+| taiwan | 4 | 0.768 | 0.978 | 0.781 | 0.976 | 98.5% of 2,244 | 98.2% |
+| taiwan | off | 0.768 | 1.000 | 0.964 | 1.000 | 100% of 2,244 | 100% |
 
 ### Night after night (cluster)
 
@@ -341,11 +366,11 @@ A fifth of the labels are tossed once, and another fifth anew each night.
 
 | ε | night | steady labels, from all nights | tonight's new labels | whether they changed | bound |
 |---|---|---|---|---|---|
-| 1 | 1 | 73.2% of 2,377 | 71.4% of 2,377 | – | 73.1% |
-| 1 | 2 | 73.2% of 2,377 | 48.5% of 2,377 | 48.9% of 2,377 | 73.1% |
-| 1 | 3 | 73.2% of 2,377 | 50.7% of 2,377 | 49.3% of 2,377 | 73.1% |
-| 1 | 4 | 73.2% of 2,377 | 50.2% of 2,377 | 51.7% of 2,377 | 73.1% |
-| 1 | 5 | 73.2% of 2,377 | 51.1% of 2,377 | 50.4% of 2,377 | 73.1% |
+| 1 | 1 | 73.3% of 2,377 | 71.5% of 2,377 | – | 73.1% |
+| 1 | 2 | 73.3% of 2,377 | 48.5% of 2,377 | 48.9% of 2,377 | 73.1% |
+| 1 | 3 | 73.3% of 2,377 | 50.7% of 2,377 | 49.3% of 2,377 | 73.1% |
+| 1 | 4 | 73.3% of 2,377 | 50.2% of 2,377 | 51.7% of 2,377 | 73.1% |
+| 1 | 5 | 73.3% of 2,377 | 51.0% of 2,377 | 50.4% of 2,377 | 73.1% |
 | off | 1 | 100% of 2,377 | 100% of 2,377 | – | 100% |
 | off | 2 | 100% of 2,377 | 100% of 2,377 | 100% of 2,377 | 100% |
 
@@ -356,7 +381,8 @@ them: numbers by their quantile, and marks for categories and nulls.
 
 | world | mean R² of each member's inputs (and the best) |
 |---|---|
-| ordinary | bank 0.26 (0.79), insurer 0.19 (0.67), payroll 0.18 (0.58), retailer 0.15 (0.52), telecom 0.15 (0.62) |
-| little shared | bank 0.32 (0.84), insurer 0.18 (0.56), payroll 0.18 (0.46), retailer 0.16 (0.47), telecom 0.13 (0.57) |
-| dominant bank | bank 0.14 (0.57), insurer 0.12 (0.46), payroll 0.15 (0.54), retailer 0.13 (0.43), telecom 0.12 (0.43) |
-| useless retailer | bank 0.30 (0.67), insurer 0.18 (0.36), payroll 0.18 (0.77), retailer -0.00 (-0.00), telecom 0.16 (0.46) |
+| ordinary | bank 0.25 (0.76), insurer 0.18 (0.57), payroll 0.17 (0.53), retailer 0.14 (0.49), telecom 0.13 (0.43) |
+| little shared | bank 0.34 (0.85), insurer 0.17 (0.57), payroll 0.18 (0.47), retailer 0.14 (0.45), telecom 0.12 (0.57) |
+| dominant bank | bank 0.14 (0.57), insurer 0.12 (0.37), payroll 0.14 (0.54), retailer 0.12 (0.45), telecom 0.10 (0.43) |
+| useless retailer | bank 0.26 (0.65), insurer 0.18 (0.36), payroll 0.17 (0.75), retailer 0.03 (0.21), telecom 0.15 (0.40) |
+| taiwan | bank 0.81 (0.84), insurer 0.52 (0.79), payroll 0.55 (0.81), retailer 0.56 (0.80), telecom 0.52 (0.78) |

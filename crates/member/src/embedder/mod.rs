@@ -30,7 +30,11 @@ use cluster::{
 };
 use commit::Link;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::{net::TcpListener, sync::watch, time::sleep};
+use tokio::{
+    net::TcpListener,
+    sync::watch,
+    time::{Instant, sleep},
+};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Response, Status, service::Routes};
 use updates::Log;
@@ -62,6 +66,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         verified: Mutex::default(),
         log,
         versions: Versions::new(cache, node.identity.name()),
+        followed: watch::Sender::new(Instant::now()),
         gateways: Gateways::new(&node.charter.serving).into(),
         told: Arc::default(),
         metrics: Metrics::of(&node),
@@ -137,6 +142,8 @@ struct Home {
     log: Log,
     versions: Versions,
     gateways: Mutex<Gateways>,
+    /// When the latest look for news in the log began that succeeded.
+    followed: watch::Sender<Instant>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
     told: Arc<tokio::sync::Mutex<Told>>,
     metrics: Metrics,
@@ -212,7 +219,7 @@ impl embedder_server::Embedder for Embedder {
             }
             let is_fresh = Duration::from_millis(waited_ms) <= home.node.charter.serving.staleness();
             reply.stands_by.push(has_signed && is_fresh);
-            reply.waited_ms.push(waited_ms);
+            reply.waited_ms.push(waited_ms.max(home.unseen_ms()));
         }
         home.metrics.pings.inc();
         home.node.note_contact();

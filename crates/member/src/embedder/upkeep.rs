@@ -35,7 +35,11 @@ impl Home {
         let (mut failing, mut loading) = (false, None);
         for turn in (0..POLLS_PER_CATCH_UP).cycle() {
             sleep(POLL_EVERY).await;
+            let began = Instant::now();
             let followed = if turn == 0 { self.catch_up().await } else { self.log.poll().await };
+            if followed.is_ok() {
+                self.followed.send_replace(began);
+            }
             if let Err(error) = followed.as_ref().map(|()| failing = false)
                 && !std::mem::replace(&mut failing, true)
             {
@@ -51,6 +55,12 @@ impl Home {
                 });
             }
         }
+    }
+
+    /// For how long another embedder's appends may have gone unseen, if this one is not keeping up with the store.
+    pub fn unseen_ms(&self) -> u64 {
+        let unseen = self.followed.borrow().elapsed();
+        if unseen > 5 * POLL_EVERY { unseen.as_millis() as u64 } else { 0 }
     }
 
     /// If the bank has seen positions that the log lacks, they are skipped, or later updates would pass for those.
