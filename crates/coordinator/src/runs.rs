@@ -126,12 +126,14 @@ async fn miss_a_deadline(leader: &Arc<Leader>) -> Outcome {
         let before = timed_stage();
         let waits = watch_waits(leader, tick).await;
         let Some((run, stage)) = timed_stage().filter(|&now| Some(now) == before) else { continue };
+        let names = |late: MemberSet| late.iter().map(|member| charter.name(member).to_owned()).collect();
+        let waits: Vec<(Vec<_>, _)> = waits.into_iter().map(|(late, time)| (names(late), time)).collect();
         let count = move |record: &mut Record| {
-            waits.into_iter().for_each(|(late, time)| record.count_time(run, stage, time, late));
+            waits.into_iter().for_each(|(late, time)| record.count_time(run, stage, time, &late));
         };
         let record = leader.update(count).await;
         if let Some(clock) = record.stage_clock.as_ref().filter(|clock| clock.taken >= deadline) {
-            let member = clock.slowest().unwrap_or(charter.bank());
+            let member = clock.slowest().and_then(|name| charter.member(name)).unwrap_or(charter.bank());
             let reason = format!(
                 "{}: the stage `{stage}` has missed its deadline of {} s, and waited longest for this member",
                 charter.name(member),

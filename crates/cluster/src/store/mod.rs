@@ -262,8 +262,15 @@ impl Store {
     fn unreachable(&self, verb: &'static str, name: &str, reason: &Failure) -> StoreError {
         ERRORS.store.inc();
         let (store, name) = (self.url.to_string(), name.to_owned());
-        StoreError::Unreachable { store, verb, name, reason: reason.to_string() }
+        StoreError::Unreachable { store, verb, name, reason: without_body(&reason.to_string()) }
     }
+}
+
+/// Keeps only the code of an S3 server's error. The rest may quote credentials, and a member's errors reach the bank.
+fn without_body(failure: &str) -> String {
+    let Some((context, body)) = failure.split_once("<Error") else { return failure.into() };
+    let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
+    format!("{}{}", context.split("<?xml").next().unwrap_or_default(), code.unwrap_or_default())
 }
 
 impl Place {
@@ -305,4 +312,14 @@ fn lacks_room(failure: &Failure) -> bool {
 
 async fn digest(bytes: Bytes) -> Digest {
     blocking(move || Digest::of(&bytes)).await
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_error_keeps_its_code_and_none_of_the_credentials_that_the_server_quotes() {
+        let body = "<Error><Code>ExpiredToken</Code><Token-0>secret</Token-0></Error>";
+        let failure = format!("400 Bad Request: <?xml version=\"1.0\"?>\n{body}");
+        assert_eq!(super::without_body(&failure), "400 Bad Request: ExpiredToken");
+    }
 }

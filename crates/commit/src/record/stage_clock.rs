@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use charter::{MemberId, MemberSet, RunId};
+use charter::RunId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Record, Stage};
@@ -13,23 +13,26 @@ pub struct StageClock {
     run: RunId,
     stage: Stage,
     pub taken: Duration,
-    waited_for: BTreeMap<MemberId, Duration>,
+    /// By name, since an amendment may move the members in the middle of a roll-out.
+    waited_for: BTreeMap<String, Duration>,
 }
 
 impl StageClock {
     /// Whom the stage has waited for longest. The one that it waits for last may only have been left no time.
-    pub fn slowest(&self) -> Option<MemberId> {
-        self.waited_for.iter().max_by_key(|&(_, waited)| waited).map(|(&member, _)| member)
+    pub fn slowest(&self) -> Option<&str> {
+        self.waited_for.iter().max_by_key(|&(_, waited)| waited).map(|(member, _)| member.as_str())
     }
 }
 
 impl Record {
-    pub fn count_time(&mut self, run: RunId, stage: Stage, time: Duration, waiting_for: MemberSet) {
+    pub fn count_time(&mut self, run: RunId, stage: Stage, time: Duration, waiting_for: &[impl AsRef<str>]) {
         self.stage_clock.take_if(|clock| (clock.run, clock.stage) != (run, stage));
         let new = StageClock { run, stage, taken: Duration::ZERO, waited_for: BTreeMap::new() };
         let clock = self.stage_clock.get_or_insert(new);
         clock.taken += time;
-        waiting_for.iter().for_each(|member| *clock.waited_for.entry(member).or_default() += time);
+        waiting_for
+            .iter()
+            .for_each(|member| *clock.waited_for.entry(member.as_ref().into()).or_default() += time);
     }
 }
 
@@ -40,10 +43,10 @@ mod tests {
     #[test]
     fn a_member_that_relents_at_the_last_moment_is_still_the_slowest() {
         let (mut record, hours) = (Record::default(), Duration::from_hours);
-        let [staller, honest] = [1, 2].map(MemberId);
-        record.count_time(RunId(1), Stage::Ingest, hours(5), MemberSet::only(honest));
-        record.count_time(RunId(1), Stage::Sealing, hours(5), MemberSet::only(staller));
-        record.count_time(RunId(1), Stage::Sealing, hours(1), MemberSet::only(honest));
+        let [staller, honest] = ["staller", "honest"];
+        record.count_time(RunId(1), Stage::Ingest, hours(5), &[honest]);
+        record.count_time(RunId(1), Stage::Sealing, hours(5), &[staller]);
+        record.count_time(RunId(1), Stage::Sealing, hours(1), &[honest]);
         let clock = record.stage_clock.unwrap();
         assert_eq!((clock.taken, clock.slowest()), (hours(6), Some(staller)));
     }
