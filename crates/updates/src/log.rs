@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicI64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -13,7 +14,10 @@ use bytes::Bytes;
 use charter::{CustomerKey, Digest};
 use cluster::{blocking, clock, store::Store};
 use data::Rows;
-use tokio::sync::{Mutex, OwnedRwLockReadGuard, RwLock, watch};
+use tokio::{
+    sync::{Mutex, OwnedRwLockReadGuard, RwLock, watch},
+    time::Instant,
+};
 
 use crate::{
     segment::{self, ENTRY_ROWS, Entry, Index, Segment},
@@ -25,12 +29,16 @@ const REMEMBERED_SUBMISSIONS: usize = 1 << 20;
 /// The newest segments stay in memory, since the coordinator is about to ask for them.
 const CACHED_SEGMENTS: usize = 256;
 const CACHED_BYTES: usize = 128 << 20;
+/// Packs are kept apart, or a version that is catching up would push out the segments that it needs last.
+const CACHED_PACKS: usize = 2;
 /// How far one append may skip ahead. It is the bank that says how far, and it must not use up every position.
 const LONGEST_SKIP: u64 = 1 << 32;
 /// Entries that arrive within a second of each other share one note of when, so this covers over an hour.
 const ARRIVALS: usize = 4096;
 /// A log that has had no word from its store for this long may lack what other embedders have appended.
-const FOLLOWED_WITHIN_MS: i64 = 5000;
+const FOLLOWED_WITHIN: Duration = Duration::from_secs(5);
+/// For this long after an append, another is expected.
+const STREAM_GAP: Duration = Duration::from_millis(500);
 
 /// Rows or erasures that are ready to be appended.
 pub struct Submission {
@@ -54,7 +62,7 @@ pub struct Log {
     customers: Arc<RwLock<Customers>>,
     objects: Mutex<Objects>,
     tip: watch::Sender<Tip>,
-    /// When the store last showed where the log ends.
+    /// When the store was last asked where the log ends, and showed it.
     followed_ms: AtomicI64,
 }
 
@@ -72,13 +80,16 @@ struct Submissions {
     known: HashMap<Digest, (Digest, u64)>,
     order: VecDeque<Digest>,
     accepted_ms: u64,
+    /// When this embedder last wrote the head itself.
+    appended: Option<Instant>,
 }
 
 #[derive(Default)]
 struct Objects {
     /// By last position.
     places: BTreeMap<u64, Object>,
-    cached: VecDeque<(Object, Arc<Segment>)>,
+    loose: VecDeque<(Object, Arc<Segment>)>,
+    packs: VecDeque<(Object, Arc<Segment>)>,
 }
 
 /// All that a ping needs, so that it waits for no lock that is held for long.
@@ -155,9 +166,14 @@ impl Log {
         self.tip.borrow().head
     }
 
-    /// Whether [`Self::catch_up`] has lately succeeded.
+    /// Whether an append or [`Self::catch_up`] has lately succeeded.
     pub fn is_followed(&self) -> bool {
-        steady_ms() - self.followed_ms.load(Relaxed) < FOLLOWED_WITHIN_MS
+        self.unfollowed_for() < FOLLOWED_WITHIN
+    }
+
+    /// The time since the latest of them began.
+    pub fn unfollowed_for(&self) -> Duration {
+        Duration::from_millis((steady_ms() - self.followed_ms.load(Relaxed)).max(0) as u64)
     }
 
     pub async fn wait_beyond(&self, position: u64) {
@@ -174,6 +190,14 @@ impl Log {
     /// It covers at least the head as it was before this call. Appending waits while it is held.
     pub async fn customers(&self) -> OwnedRwLockReadGuard<Customers> {
         self.customers.clone().read_owned().await
+    }
+
+    /// Whether the head is being moved, or was just moved by an append here. An append finds what other embedders
+    /// have written, so looking for that meanwhile would only make it wait for more calls to the store.
+    pub fn is_moving(&self) -> bool {
+        let has_just_appended =
+            |known: &Submissions| known.appended.is_some_and(|at| at.elapsed() < STREAM_GAP);
+        self.submissions.try_lock().map_or(true, |known| has_just_appended(&known))
     }
 
     /// Reads what other embedders have appended.
@@ -207,7 +231,8 @@ impl Log {
     pub async fn append(&self, group: &[Submission], served: u64) -> Result<Vec<Appended>> {
         let mut known = self.submissions.lock().await;
         loop {
-            let (head, accepted_ms) = (self.head(), clock::unix_ms().max(known.accepted_ms));
+            let (began, head, accepted_ms) =
+                (steady_ms(), self.head(), clock::unix_ms().max(known.accepted_ms));
             let (mut segment, mut fresh) = (Segment::default(), HashMap::new());
             let mut position = served.clamp(head, head + LONGEST_SKIP);
             let mut place = |Submission { id, body, entries }: &Submission| {
@@ -238,6 +263,8 @@ impl Log {
             {
                 self.objects.lock().await.cache(object, segment.clone());
                 self.absorb(&mut known, object, segment.index.clone(), |_| steady_ms()).await;
+                known.appended = Some(Instant::now());
+                self.followed_ms.store(began, Relaxed);
                 return Ok(appended);
             }
             // If these are in the log after all, the next round finds them there.
@@ -251,7 +278,7 @@ impl Log {
         loop {
             let objects = self.objects.lock().await;
             let Some((&last, &object)) = objects.places.range(position..).next() else { return Ok(None) };
-            if let Some((_, segment)) = objects.cached.iter().find(|(cached, _)| *cached == object) {
+            if let Some((_, segment)) = objects.loose.iter().chain(&objects.packs).find(|it| it.0 == object) {
                 return Ok(Some(segment.clone()));
             }
             drop(objects);
@@ -278,12 +305,12 @@ impl Log {
     }
 
     async fn walk(&self, known: &mut Submissions, arrived: impl Fn(&Entry) -> i64) -> Result<()> {
-        let mut walk = Walk::after(&self.store, self.head());
+        let (began, mut walk) = (steady_ms(), Walk::after(&self.store, self.head()));
         while let Some((object, index)) = walk.next().await? {
             self.absorb(known, object, index, &arrived).await;
         }
         self.tip.send_if_modified(|tip| std::mem::replace(&mut tip.head, walk.position) != walk.position);
-        self.followed_ms.store(steady_ms(), Relaxed);
+        self.followed_ms.store(began, Relaxed);
         Ok(())
     }
 
@@ -325,14 +352,18 @@ impl Submissions {
 
 impl Objects {
     fn cache(&mut self, object: Object, segment: Arc<Segment>) {
-        self.cached.push_front((object, segment));
+        let (cached, most) = match object {
+            Object::Loose { .. } => (&mut self.loose, CACHED_SEGMENTS),
+            Object::Pack(_) => (&mut self.packs, CACHED_PACKS),
+        };
+        cached.push_front((object, segment));
         let mut bytes = 0;
         let fits = |(_, segment): &&(_, Arc<Segment>)| {
             bytes += segment.bytes();
             bytes <= CACHED_BYTES
         };
-        let fitting = self.cached.iter().take(CACHED_SEGMENTS).take_while(fits).count();
-        self.cached.truncate(fitting.max(1));
+        let fitting = cached.iter().take(most).take_while(fits).count();
+        cached.truncate(fitting.max(1));
     }
 }
 

@@ -26,8 +26,11 @@ use super::{
     sealed::Sealed,
 };
 
-/// How long a question waits for news, or for a version to load.
+/// How long a question waits for news.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How long it waits for a version to load, or goes on taking that version's entries. A version that is far behind
+/// shares each reply with the one that is served, whose news must not wait for it.
+const TURN: Duration = Duration::from_millis(300);
 const ASKED_WITHIN: Duration = Duration::from_secs(3);
 /// A reply takes no further entry once it has this many rows, this many bytes of embeddings, or this many entries.
 const REPLY_ROWS: usize = 32_768;
@@ -130,7 +133,7 @@ impl Home {
         let (home, signed) = (self.clone(), followed.signed.clone());
         let load = async move { home.versions.with_roster(&signed).await };
         let loading = followed.loading.get_or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(load)));
-        let loaded = timeout(PATIENCE, loading).await.ok().context("it is still loading")?;
+        let loaded = timeout(TURN, loading).await.ok().context("it is still loading")?;
         followed.loading = None;
         let (sealed, roster) = loaded??;
         ensure!(since.position >= sealed.start, "the cursor is before the version's start");
@@ -254,7 +257,7 @@ impl<'a> Draft<'a> {
 
     /// Takes the entries after the cursor, in order, each whole or not at all.
     async fn take_entries(&mut self, head: u64) -> Result<()> {
-        let (mut rows, mut entries) = (0, 0);
+        let (began, mut rows, mut entries) = (Instant::now(), 0, 0);
         while self.until.position < head {
             let Some(segment) = self.home.log.segment(self.until.position + 1).await? else {
                 self.until.position = head;
@@ -272,7 +275,8 @@ impl<'a> Draft<'a> {
                 let must_wait = !self.home.is_bank
                     && entry.position > self.followed.offered
                     && entry.keys().any(|key| self.row(&key).is_none());
-                if entry.position > head || must_wait || rows >= self.limit || entries == REPLY_ENTRIES {
+                let is_full = rows >= self.limit || entries == REPLY_ENTRIES;
+                if entry.position > head || must_wait || is_full || (entries > 0 && began.elapsed() > TURN) {
                     return Ok(());
                 }
                 self.take_entry(&segment, at).await?;
