@@ -30,8 +30,8 @@ use crate::{
     listing::{Listing, Part},
 };
 
-/// How many shards are on their way to or from the store at once.
-const PARALLEL_SHARDS: usize = 16;
+/// How many shards are on their way to or from the store at once. More only queue there, in front of the updates.
+const PARALLEL_SHARDS: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Order {
