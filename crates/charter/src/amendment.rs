@@ -31,7 +31,7 @@ impl Charter {
             }
             next.members.push(card.clone());
         }
-        // The first check gives the better error, and the second covers the terms.
+        // Check before the terms are applied, for a clearer error, and again after, to cover the terms.
         next.may_succeed(self)?;
         let next = next.amended(&amendment.terms)?;
         next.may_succeed(self).map(|()| next)
@@ -48,7 +48,7 @@ impl Charter {
         let place = |it: &Member| {
             self.members.iter().position(|own| (&own.name, &own.public_key) == (&it.name, &it.public_key))
         };
-        // It would change no term, and yet no earlier version could be published again.
+        // Reordering the members would change no term, but would make every earlier version unfit for a rollback.
         if !former.members.iter().filter_map(place).is_sorted() {
             return Err(CharterError::Reordered);
         }

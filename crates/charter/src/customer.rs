@@ -200,7 +200,7 @@ impl Fingerprint {
     }
 }
 
-/// Makes a roster's fingerprints its own. It is public once the roster is.
+/// Makes one roster's fingerprints differ from every other's. It becomes public with the roster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RosterSalt(#[serde(with = "hex")] pub [u8; 16]);
 

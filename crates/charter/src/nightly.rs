@@ -58,14 +58,14 @@ impl Schedule {
 #[serde(default, deny_unknown_fields)]
 pub struct Gates {
     pub min_auc: Option<f64>,
-    /// Of the share of answers that are certified.
+    /// The least share of answers that must be certified.
     pub min_certified: Option<f64>,
-    /// From the served version's.
+    /// The most that the AUC may fall below the served version's.
     pub max_auc_drop: Option<f64>,
     pub max_certified_drop: Option<f64>,
-    /// Of the population stability index, from the served version's risks to the candidate's.
+    /// The highest population stability index, from the served version's risks to the candidate's.
     pub max_drift: Option<f64>,
-    /// Of the share of recent applications that would get another action than the served version gives.
+    /// The highest share of recent applications that may get another action than the served version gives.
     pub max_changed_actions: Option<f64>,
     /// Hold back a candidate that has passed, until someone at the bank approves it.
     pub approval: bool,

@@ -17,6 +17,6 @@ pub struct Slopes {
     pub slopes: Vec<f32>,
     /// The mean of each of those values, among the customers that the heads were fitted to.
     pub typical: Vec<f32>,
-    /// The one that the version was made under, as TOML.
+    /// The charter that the version was made under, as TOML.
     pub charter: String,
 }

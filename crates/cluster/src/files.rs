@@ -11,7 +11,6 @@ use anyhow::{Context, anyhow};
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
-/// Who may read a file.
 #[derive(Clone, Copy)]
 pub enum Readers {
     Owner = 0o600,

@@ -116,7 +116,7 @@ impl Node {
         self.ready_while(move || ready);
     }
 
-    /// For a node that is of use only while another answers it: that one just has.
+    /// Keeps the node ready for another [`CONTACT`]. Call it whenever what the node depends on has answered.
     pub fn note_contact(&self) {
         let at = Instant::now();
         self.ready_while(move || at.elapsed() < CONTACT);

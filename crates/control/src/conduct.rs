@@ -51,7 +51,7 @@ pub async fn keep(node: &Node, store: &Store, counted: impl Fn() -> Sheet) -> In
     }
 }
 
-/// A leader that repeats its predecessor's veto replaces it.
+/// Records a veto under its run, so that a new leader that meets the same veto does not count it twice.
 pub async fn note(store: &Store, member: &str, veto: &Veto) -> Result<(), StoreError> {
     let mut sheet = Sheet::default();
     sheet.of(member).vetoes.push(veto.clone());

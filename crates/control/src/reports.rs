@@ -25,7 +25,7 @@ const PARALLEL_READS: usize = 8;
 #[derive(Clone, Copy, Debug)]
 pub enum Which {
     Version(Version),
-    /// A candidate that waits for approval, or was rejected, has no other name.
+    /// A candidate that waits for approval, or was rejected, has no version number, so it goes by its run.
     Run(RunId),
 }
 
@@ -84,7 +84,7 @@ impl Reports {
             let baseline = self.store.get(&name).await?.and_then(|json| wire::document(&json).ok());
             baselines.extend(number_at(&name, 1).map(Version).zip(baseline));
         }
-        // The latest may not have been copied yet.
+        // The newest baselines may still be only in their reports.
         for entry in keys::record(&self.ledger).await?.0.reports {
             if entry.version.is_some_and(|version| !baselines.contains_key(&version)) {
                 baselines.extend(entry.version.zip(baseline(&self.store, entry.stored).await?));
@@ -123,7 +123,7 @@ pub async fn prune(store: &Store, record: &Record) -> Result<(), StoreError> {
         && let Some(entry) = record.report_on(version)
         && let Some(baseline) = baseline(store, entry.stored).await?
     {
-        // A store that is too full for this needs the rest all the more.
+        // Ignore a failure: if the store is full, the deletions below matter all the more.
         store.put(&format!("{BASELINES}/{version}"), wire::json(&baseline)).await.ok();
     }
     let name = |entry: &ReportEntry| format!("{}/{}", folder(entry.stored.run), entry.stored.digest);

@@ -69,7 +69,7 @@ impl Assessment {
 }
 
 impl Attempt<'_> {
-    /// Its samples are rows of today's roster, to be picked from what the members seal.
+    /// Chooses whom the candidate is measured on. The samples are rows of today's roster, to be picked from the seals.
     pub async fn assessment(&self, pinned: &Pinned) -> Result<Assessment, RunError> {
         let (hub, (_, customers)) = (&self.leader.hub, pinned.training());
         let (today, past) =
@@ -109,7 +109,7 @@ impl Attempt<'_> {
             applications: vec![f64::NAN; watched.rows.len() * hub.charter().application.len()],
             bank_alone: Vec::new(),
             held_out: watched,
-            // A model that learned from today's rows is no standard for the first one that has not.
+            // Skip the comparison if the served version learned from today's rows, and this one from a history.
             served: today.filter(|_| labelled.served.is_some()),
             history: Some(Box::new((labelled, embeddings))),
         })
@@ -132,7 +132,7 @@ impl Attempt<'_> {
         Ok(SampledEmbeddings { held_out, alerts })
     }
 
-    /// Their loss must not stop every later version, so it is no error.
+    /// The served version's held-out answers. If they are lost this is `None`, so that later versions can go on.
     async fn served_answers(&self, kind: &str) -> Result<Option<(Version, Vec<Answer>)>, RunError> {
         let Some(active) = &self.leader.record().serving.active else { return Ok(None) };
         let file = attachments::load(self.leader.hub.store(), kind, &active.manifest).await?;
@@ -170,7 +170,7 @@ impl Attempt<'_> {
         }
         let swap_set = self.swap_set(candidate).await?;
         let gates = hub.charter().gates.clone().unwrap_or_default();
-        // The served version's figures are partly the expelled member's work, which must not keep it served.
+        // If a member of the served version was expelled, skip the gates that compare, or they could keep it served.
         let is_kept = |name: &String| hub.charter().member(name).is_some();
         let served = self.leader.record().serving.active.clone();
         let is_standard = served.is_some_and(|it| it.manifest.contents.members.iter().all(is_kept));

@@ -23,7 +23,7 @@ pub async fn load(store: &Store, kind: &str, manifest: &Manifest) -> Result<Opti
     Ok(None)
 }
 
-/// A bank that loses its alert history during a run makes another candidate in the next term.
+/// Named after the manifest, since one run can make two candidates if the alert history is lost between terms.
 fn folder(kind: &str, manifest: &Manifest) -> String {
     format!("{}/{}", folders::sealed(manifest.contents.run, kind), Digest::of_json(manifest))
 }

@@ -17,13 +17,13 @@ use tokio::sync::Mutex;
 
 use super::{Hub, held_out::Sample, labels::Pinned};
 
-/// At the towers' own pace a small table is not learned in full, which would flatter the consortium.
+/// Multiplies the learning rate. At the usual rate a small table is underfitted, which flatters the consortium.
 const PACE: f32 = 4.0;
 
 /// Each held-out customer's risk. It is empty if they could not be worked out.
 pub type Risks = Arc<BTreeMap<Row, f32>>;
 
-/// The latest run's, finished or not. Terms share it, so a member that ends many cannot multiply the work.
+/// The latest run's computation. Its terms share it, so a member cannot multiply the work by making terms fail.
 #[derive(Default)]
 pub struct BankAlone(Mutex<Option<(RunId, Shared<BoxFuture<'static, Risks>>)>>);
 

@@ -22,8 +22,8 @@ use super::{
 };
 
 const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
-/// A member can seem cut off from whoever leads, and a new leader has forgotten the terms that it wasted. So a
-/// standby waits twice as long each time that it unseats a live leader, up to this, until it has long been calm.
+/// The longest that a standby waits before it unseats a live leader. The wait doubles each time, and resets after a
+/// calm spell, since a member could otherwise keep the lead changing by seeming cut off from whoever has it.
 const LONGEST_WAIT: Duration = Duration::from_mins(5);
 
 pub async fn stand(hub: Arc<Hub>) -> Infallible {
@@ -84,8 +84,8 @@ impl Watch {
     ) -> Result<Option<Revision>, LedgerError> {
         let (leader, pulse) = tokio::try_join!(hub.ledger.get(LEADER), hub.ledger.get(PULSE))?;
         hub.node.note_contact();
-        // A coordinator that finds its own name there has restarted, and need not wait for itself.
-        // Once it has led, it knows its own seat: two of one name would otherwise depose each other for ever.
+        // A coordinator that finds its own name as leader has restarted, and takes over at once. Once it has led, the
+        // revision must match too, or two coordinators with one name would depose each other for ever.
         let vacant = leader.as_ref().is_none_or(|leader| {
             leader.value == hub.node.name.as_bytes() && last_seat.is_none_or(|seat| seat == leader.revision)
         });

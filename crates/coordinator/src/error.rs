@@ -108,7 +108,7 @@ impl RunError {
         }
     }
 
-    /// Whose veto it is, if this halts a run and is one member's doing.
+    /// The member to blame, if this error halts the run and is that member's doing alone.
     pub fn vetoer(&self, charter: &Charter) -> Option<MemberId> {
         match self {
             Self::CharterChanged(_) | Self::Impasse(_) => None,

@@ -58,7 +58,7 @@ impl Attempt<'_> {
             let examined = blocking(move || {
                 let sealed =
                     SealedRows::new(&contents, Subject::Embeddings(member), &roster, &salt_key, &embeddings);
-                // The member has committed itself, and cannot work this out in any case.
+                // This seeds the sample that outliers are measured against. It is secret, and follows from the seal.
                 let sample = secret.derive(&format!("alerts on {}", Digest::of(&embeddings)));
                 let seed = u64::from_le_bytes(std::array::from_fn(|at| sample.expose()[at]));
                 let held_out = held_out.pick(&embeddings, embeddings.len() / roster.len());

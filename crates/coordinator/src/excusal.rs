@@ -18,7 +18,7 @@ const POLL: Duration = Duration::from_millis(100);
 
 pub struct Excusal {
     pub member: Option<MemberId>,
-    /// When a member may next be excused. Nobody is in any other job, or after one has refused outright.
+    /// When a member may next be excused. It is `None` outside rollbacks, and once a member has refused outright.
     from: Option<Instant>,
 }
 

@@ -72,8 +72,8 @@ impl HoldOutHash {
 }
 
 impl Sample {
-    /// Some of today's customers, on whom to watch for drift when the held-out ones are a history's. Members are
-    /// told who those are, so these are chosen under another key. They need no labels.
+    /// A sample of today's customers on which to watch for drift, when the held-out customers come from a history.
+    /// Members are told who is held out there, so this sample uses another key. It needs no labels.
     pub fn for_drift(bank_secret: &Secret, customers: &CustomerList) -> Self {
         let hash = HoldOutHash(bank_secret.derive("watched for drift"));
         let limit = (MAX_SAMPLE_ROWS as f64 / customers.len() as f64 * u64::MAX as f64) as u64;

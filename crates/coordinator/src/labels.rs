@@ -44,7 +44,7 @@ pub struct Pinned {
     pub roster: Roster,
     pub customers: CustomerList,
     pub history: Option<(Roster, CustomerList)>,
-    /// The rows of this, and of all that follows, are those of [`Self::training`].
+    /// Row numbers in this field and those below refer to the roster that [`Self::training`] returns.
     pub labelled: Labelled,
     pub labels: Labels,
     pub held_out: Sample,

@@ -38,7 +38,7 @@ pub struct Leader {
     /// The record as the ledger has it. The lock is held across each write.
     written: Arc<Mutex<(Record, Revision)>>,
     mirrored: watch::Sender<Arc<Record>>,
-    /// When the bank's store was last asked for a copy that the record turned out not to be behind.
+    /// When the record was last checked against the copy in the bank's store, and found to be up to date.
     compared: Mutex<Moment>,
     pub deposed: CancellationToken,
 }
@@ -119,7 +119,7 @@ impl Leader {
         change(&mut changed);
         let fence = [(LEADER, self.seat), (RECORD, written.1)];
         *written = loop {
-            // An earlier try may still be on its way, and only another write can shut it out.
+            // An unwanted change may still land from an earlier try. Rewriting the old record prevents that.
             let record = if wanted() { &changed } else { &unchanged };
             match self.hub.ledger.put(RECORD, wire::json(record), &fence).await {
                 Ok(Some(revision)) => break (record.clone(), revision),

@@ -138,11 +138,11 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// A bank that has lost its history learns here which draws of noisy labels, and which numbers, are spent.
+    /// Learns from the members which label draws and version numbers are spent, in case the bank has lost its record.
     async fn recall(&self, memories: Vec<Memory>) {
         let (mut signed, notes): (Vec<_>, Vec<_>) =
             memories.into_iter().map(|it| (it.signed, it.draw_note)).unzip();
-        // It takes two members' word, since one could use up every number.
+        // Take the second highest number, since one lying member could otherwise use up every number.
         signed.sort_unstable();
         let (spent, notes) = (signed[signed.len() - 2], Vec::from_iter(notes.into_iter().flatten()));
         let recall = move |record: &mut Record| {

@@ -137,8 +137,8 @@ async fn blame(hub: &Hub, delay: Delay) -> (MemberSet, String) {
     (MemberSet::only(hub.charter().bank()), cause)
 }
 
-/// Spares a new consortium the wait for forgotten leases. An empty record might be a lost one, but then the
-/// members would not sign a version 1 after it.
+/// Records that no version had ever been served, so that a new consortium need not wait for old leases to expire. An
+/// empty record might only be a lost one, but the members would then refuse to sign another version 1.
 pub async fn witness_founding(hub: &Hub) -> Infallible {
     // A spare server that is connected now can take over later without a break.
     hub.ledger.survey().await;

@@ -304,9 +304,9 @@ impl Driver {
     }
 }
 
-/// A silent member pauses commits too, even one that a stalled leader or ledger has had in hand since before.
+/// Commits once every member has been heard from lately, so that nothing is committed while one is silent.
 async fn write_commit(leader: Arc<Leader>, course: Course, commit: Commit) -> Result<Written, StoreError> {
-    // This term's thread can outlive it by a step.
+    // This thread can outlive its term by a step, so check that the term is still the current one.
     let is_current = move |record: &Record| {
         record.term == course.term && record.active_run().is_some_and(|run| run.id == course.run)
     };

@@ -61,12 +61,12 @@ pub async fn work(
             let served = served(leader, &record).await?;
             Task::Refresh(pin_labels(leader, queues, run, Some(&served.contents)).await?, served.into())
         }
-        // Members that grade need their first labels before they start any node, so none can keep a note of those.
+        // The first export does without the members, since one that grades needs labels before it starts a node.
         Job::ExportLabels if record.draw_note.is_none() => {
             return labels::export(leader, run).await.map(Ending::Exported);
         }
         Job::ExportLabels => Task::Export(labels::export(leader, run).await?),
-        // It is the operator's way out of trouble, so it meets no gate and needs no approval.
+        // A rollback is the operator's way out of trouble, so it meets no gate and needs no approval.
         Job::Rollback { to } => {
             let (candidate, report) = (earlier(&record, Some(to))?, record.report_on(to).map(|it| it.stored));
             let (made_under, bank) =

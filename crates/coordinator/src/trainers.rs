@@ -240,8 +240,8 @@ impl<'a> Trainers<'a> {
         tracing::info_span!("call", to = self.leader.hub.charter().name(member))
     }
 
-    /// Names the members that are late with their part of `answers`. Only in `long_work` does it help one to say
-    /// that it is busy. That began so long ago, which is when their times are compared from.
+    /// Waits for `answers`, and names the members that are late. For work that grows with a table, `long_work` says how
+    /// long ago it began. Only then does a member get more time by saying that it is busy.
     async fn timed<T>(&self, long_work: Option<Duration>, answers: impl Future<Output = T>) -> T {
         let began = Instant::now() - long_work.unwrap_or_default();
         self.working.send_replace(self.members);

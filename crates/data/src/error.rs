@@ -158,7 +158,7 @@ impl Problem {
         DataError::File { path: path.into(), problem: self }
     }
 
-    /// Says where in a folder it lies. An outage lies in no file.
+    /// Adds which file of a folder has the problem. An outage is left as it is, since no file is to blame.
     pub(crate) fn within(self, place: Option<String>) -> Self {
         match place {
             Some(place) if !matches!(self, Self::Unreachable(_)) => {

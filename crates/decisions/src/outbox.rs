@@ -38,7 +38,7 @@ pub struct Outbox {
     store: Store,
     counts: Counts,
     posted: Notify,
-    /// Done with, but still on a disk that has turned read-only, say.
+    /// Files that need no sending but could not be deleted, as on a disk that has turned read-only.
     undeleted: Mutex<BTreeSet<String>>,
     /// For each stream, the sequence number after the last decision that this process has stored.
     pub stored: Mutex<BTreeMap<Stream, u64>>,

@@ -323,7 +323,7 @@ fn keep_credentials(folder: &Path, name: &str, credentials: &Credentials) -> any
 }
 
 pub(crate) fn new_keys(folder: &Path, member: &str, seed: Option<u64>) -> anyhow::Result<Keys> {
-    // With no charter beside them, any keys here are only what a failed `up` left.
+    // There is no charter yet, so any keys here are only what a failed `up` left.
     fs::remove_dir_all(folder).ok();
     let secret = seed.map_or_else(|| random().map(Secret::new), |seed| Ok(Secret::of_trial(seed, member)))?;
     Keys::create(folder, member, secret)

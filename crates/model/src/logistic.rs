@@ -8,7 +8,7 @@ use crate::privacy::sigmoid;
 const MAX_STEPS: usize = 25;
 const SWEEPS: usize = 200;
 
-/// The sum of a step's changes to the weights. A longer step could overshoot, and a shorter one is the last.
+/// Bounds on a step's total change to the weights. It is cut to the first, and the fit ends below the second.
 const LONGEST_STEP: f64 = 2.0;
 const LAST_STEP: f64 = 0.01;
 

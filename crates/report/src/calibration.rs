@@ -24,7 +24,7 @@ pub struct Calibration {
 }
 
 impl Calibration {
-    /// Takes each customer's risk, and whether they defaulted. There is none of nobody.
+    /// Takes each customer's risk, and whether they defaulted. It is `None` if there are no customers.
     pub fn of(known: impl IntoIterator<Item = (f64, bool)>) -> Option<Self> {
         let mut known: Vec<_> = known.into_iter().collect();
         known.sort_by(|a, b| a.0.total_cmp(&b.0));

@@ -43,7 +43,7 @@ impl Evidence<'_> {
         self.customers.iter().zip(self.alerts).zip(&verdicts).map(answer).collect()
     }
 
-    /// There are none without customers.
+    /// `None` if there are no customers.
     pub fn figures(&self) -> Option<Figures> {
         let risks = self.risks(None);
         (!self.customers.is_empty()).then(|| self.measure(&risks, &self.verdicts(&risks)))

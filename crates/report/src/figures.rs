@@ -19,10 +19,10 @@ pub struct Figures {
     pub offer_calibration: Option<Calibration>,
     /// The served risks, for real applicants to be compared with.
     pub baseline: Option<Baseline>,
-    /// At the charter's.
+    /// The figures at the charter's cut-off.
     pub at_cutoff: AtCutoff,
     pub cutoffs: Vec<AtCutoff>,
-    /// The charter's.
+    /// The charter's policy.
     pub policy: FlaggedPolicy,
     /// In rising order of cut-off.
     pub lending: Vec<Lending>,
@@ -34,7 +34,7 @@ pub struct MemberFigures {
     pub name: String,
     /// Of the served risk, had this member given every customer its average embedding.
     pub auc_without: Option<f64>,
-    /// The served AUC, less that.
+    /// The served AUC, less `auc_without`.
     pub value: Option<f64>,
     pub could_flip: f64,
     pub alerted: f64,

@@ -114,7 +114,7 @@ impl Report {
     }
 }
 
-/// The share of these that are true. There is none of nothing.
+/// The share of these that are true, or `None` if there are none at all.
 fn share(among: impl IntoIterator<Item = bool>) -> Option<f64> {
     let (chosen, all) = among.into_iter().fold((0, 0), |(chosen, all), is| (chosen + u32::from(is), all + 1));
     (all > 0).then(|| f64::from(chosen) / f64::from(all))

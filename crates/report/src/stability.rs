@@ -22,7 +22,7 @@ pub struct Baseline {
 }
 
 impl Baseline {
-    /// There is none of nobody.
+    /// `None` if there are no risks.
     pub fn of(risks: impl Iterator<Item = f64>) -> Option<Self> {
         let mut risks: Vec<_> = risks.collect();
         risks.sort_unstable_by(f64::total_cmp);

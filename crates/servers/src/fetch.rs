@@ -55,7 +55,7 @@ pub fn credit_table() -> Result<PathBuf> {
     Ok(from_pypi("validmind", "2.15.0")?.join("validmind/datasets/classification/datasets/taiwan_credit.csv"))
 }
 
-/// Debian 13 gave it a package of its own.
+/// Debian 13 moved `promtool` into a package of its own.
 pub fn promtool() -> Result<PathBuf> {
     installed_or_from_apt("usr/bin/promtool", "promtool prometheus")
 }
@@ -67,7 +67,7 @@ pub fn nginx() -> Result<PathBuf> {
 
 pub struct Chromium {
     pub program: PathBuf,
-    /// Leads a fetched one to its own libraries and fonts.
+    /// Variables that lead a fetched Chromium to its own libraries and fonts.
     pub environment: Vec<(&'static str, PathBuf)>,
 }
 

@@ -5,7 +5,6 @@ use tempfile::TempDir;
 
 use crate::{fetch, port::Port, process::Process, wait_for};
 
-/// One nginx process.
 pub struct Nginx {
     pub address: String,
     _process: Process,

@@ -120,7 +120,7 @@ pub struct Limits {
     /// In an overload it waits up to 100 times as long for its turn, while newer requests go first.
     pub deadline_ms: u64,
 
-    /// Beyond this, strangers' are closed, and then those of whichever token has most. One of HTTP/2 counts as 32.
+    /// Beyond this, connections with no token close first, then the biggest token's. One of HTTP/2 counts as 32.
     pub max_connections: usize,
     /// How often the decision log is sent to the store. A destroyed disk loses what was not sent yet.
     pub log_every_ms: u64,

@@ -43,7 +43,6 @@ pub struct ServersConfig {
 }
 
 impl OperatorConfig {
-    /// Reads `operator.toml` in `dir`.
     pub fn in_folder(dir: &Path) -> anyhow::Result<Self> {
         let file = dir.join("operator.toml");
         anyhow::ensure!(

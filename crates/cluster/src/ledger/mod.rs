@@ -208,7 +208,7 @@ impl Ledger {
         Ok(reply.succeeded.then_some(Revision(reply.header.unwrap_or_default().revision)))
     }
 
-    /// Tries up to `most` servers, each once, and takes the first answer. One that is outrun loses its turn.
+    /// Tries up to `most` servers, each once, and takes the first answer. Later calls begin at the one that gave it.
     async fn ask<T, F>(&self, most: usize, call: impl Fn(KvClient<Channel>) -> F) -> Result<T, LedgerError>
     where
         T: Send + 'static,

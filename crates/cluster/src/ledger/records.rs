@@ -37,7 +37,7 @@ impl Records {
         transaction.open_table(ENTRIES)?;
         transaction.commit()?;
         draft.persist_noclobber(file).map_err(|failed| failed.error)?;
-        // A folder that we may not read is not one that we made.
+        // Sync each folder above the file. One that we cannot open existed before, and needs no sync.
         let mut folders = folder.ancestors().map_while(|folder| fs::File::open(folder).ok());
         Ok(folders.try_for_each(|folder| folder.sync_all())?)
     }

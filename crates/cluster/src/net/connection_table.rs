@@ -23,7 +23,7 @@ use crate::quota::{Rate, Resource, TokenBucket};
 
 /// An HTTP/2 connection can hold about as much memory as this many of HTTP/1.1.
 const MULTIPLEXED_WEIGHT: usize = 32;
-/// Every client begins as a stranger, so one part in this many is kept for strangers.
+/// One part in this many is kept for strangers: clients that have yet to show a token, as all have at first.
 const STRANGERS_PART: usize = 4;
 /// One part in this many is cleared at a time, or a flood would pay for a sort with each connection.
 const CLEARED_PART: usize = 32;

@@ -11,11 +11,11 @@ use std::{
 
 use crate::quota::{Breaches, Rate, Resource, TokenBucket};
 
-/// What may have been read before its requests are looked at. It is more than HTTP/2's window and its heads.
+/// How much may be read ahead of the requests that account for it. It exceeds HTTP/2's window plus headers.
 const BYTES_IN_FLIGHT: usize = 320 << 10;
 /// Bytes that no request accounts for, over all of one token's connections.
 const STRAY_BYTES: Rate = Rate::per_second(2 << 20);
-/// A stranger is read at full speed for this many bytes, and then four times more slowly after each as many.
+/// A connection with no token yet is read at full speed for this many bytes. Each as many again is 4 times slower.
 const STRANGERS_BYTES: usize = 32 << 10;
 /// The time that each of a stranger's bytes takes, at first and at last. The first pauses are short, because
 /// its token may have come already and be waiting to be looked at.
@@ -42,7 +42,7 @@ impl Owner {
 }
 
 impl Pace {
-    /// A stranger's requests account for nothing.
+    /// Credits these bytes to a request. A connection that has shown no token gets no credit.
     pub fn account_for(&self, bytes: usize) {
         if self.owner.get().is_some() {
             self.unaccounted_bytes.update(Relaxed, Relaxed, |unaccounted| unaccounted.saturating_sub(bytes));

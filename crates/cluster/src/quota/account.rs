@@ -151,7 +151,7 @@ impl Account {
         lock(bucket).charge(bytes).inspect(|_| drop(self.breach(resource)))
     }
 
-    /// Asking costs nothing, so that a member is not blamed for retrying while the ledger takes no writes.
+    /// Checks the quota without spending it, so that retries during an outage of the ledger are not blamed.
     pub fn may_change_addresses(&self) -> Result<(), Exceeded> {
         self.require(lock(&self.address_changes).has_token(), Resource::AddressChanges)
     }

@@ -98,7 +98,7 @@ impl Quota {
     /// What a node of this role allows the bank, or any other member.
     fn at(role: Role, for_the_bank: bool) -> Self {
         match role {
-            // Its replies are embeddings, which should arrive as fast as the line can carry them.
+            // A coordinator reads embeddings in its replies, which should come as fast as the line allows.
             Role::Coordinator => Self { reply_bytes: Rate::UNLIMITED, ..Self::ENLISTING },
             Role::Trainer if for_the_bank => Self::TRAINING,
             Role::Embedder if for_the_bank => Self::SERVING,

@@ -82,7 +82,7 @@ impl Bucket {
         })
     }
 
-    /// With no time at all, each call tries every server once.
+    /// Sets how long a failing call is retried. With zero, each call tries every server once.
     pub fn persisting_for(self, persistence: Duration) -> Self {
         Self { persistence, ..self }
     }

@@ -90,7 +90,7 @@ pub struct GatewayStatus {
 }
 
 impl GatewayStatus {
-    /// An entry that cannot be read promises nothing.
+    /// An entry that cannot be read counts as a gateway that has reported nothing.
     pub fn of(entry: &Entry) -> Self {
         serde_json::from_slice(&entry.value).unwrap_or_default()
     }

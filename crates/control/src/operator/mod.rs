@@ -69,7 +69,7 @@ impl Operator {
     }
 }
 
-/// For whoever has a node's way to the ledger, and not an operator's.
+/// Reads the record through a node's own client of the ledger, for callers that have no `operator.toml`.
 pub async fn record(ledger: &Ledger) -> Result<Record, ReadError> {
     Ok(keys::record(ledger).await?.0)
 }

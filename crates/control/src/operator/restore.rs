@@ -36,7 +36,7 @@ impl Operator {
         restored.sequence = restored.sequence.max(record.sequence + 1);
         let written = self.ledger.put(RECORD, wire::json(&restored), &[(RECORD, revision)]).await?;
         written.context("the ledger changed meanwhile; try again")?;
-        // It holds the refusal of a leader that the write above has deposed.
+        // The pulse still says that the leader refuses to work, but the write above has deposed that leader.
         self.ledger.delete(PULSE, &[]).await?;
         Ok(restored.serving.version())
     }

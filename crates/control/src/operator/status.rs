@@ -18,7 +18,7 @@ use crate::{
     },
 };
 
-/// A pulse that looks older than this by our clock is watched for as long again, by ours alone.
+/// A pulse that looks older than this may only show skewed clocks, so we watch this long for a newer one.
 const SUSPECT_PULSE: Duration = Duration::from_millis(700);
 const RESUMING: &str = "resuming after a fault, once every member has loaded and checked its table";
 const WATCH_EVERY: Duration = Duration::from_millis(100);
@@ -33,7 +33,7 @@ pub struct Status {
     pub model_digest: Option<Digest>,
     /// How long it has been served, by this machine's clock.
     pub version_age_seconds: Option<u64>,
-    /// That is so long that it has missed a night.
+    /// Whether it has been served for so long that a nightly run must have been missed.
     pub version_is_old: bool,
     /// The served version's members that the charter no longer has. They are missing from every answer.
     pub expelled: Vec<String>,

@@ -168,8 +168,8 @@ impl Operator {
         Ok(models::load(&self.store, self.or_served(version).await?).await?.0.member_names())
     }
 
-    /// What a member needs to name its reasons under any version that was published, or the served one. It is for
-    /// the newest revision of that and the one before it, and for older versions as they were sealed.
+    /// What a member needs to give its reasons under a published version, by default the served one. For that version
+    /// and the one before, it covers the updates so far. For older ones, it covers the rows as they were sealed.
     pub async fn slopes(&self, version: Option<Version>, member: &str) -> anyhow::Result<Slopes> {
         let version = self.or_served(version).await?;
         let (charter, heads) = models::load(&self.store, version).await?;

@@ -18,14 +18,14 @@ use tonic::transport::Channel;
 
 use super::{State, Stint, replica::Track};
 
-/// An embedder waits up to a second for news. One that is far slower gets twice as long each time, up to the second.
+/// The first and the longest timeout of a call. It doubles for a slow embedder, and covers its 1 s wait for news.
 const PATIENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(48)];
-/// Between two calls, however promptly the embedder says that it has nothing.
+/// The least time between two calls, however promptly the embedder says that it has nothing.
 const SPACING: Duration = Duration::from_millis(25);
 const RETRY: Duration = Duration::from_millis(250);
 /// A member that has had more to send for this long is lagging.
 const BACKLOG: Duration = Duration::from_secs(5);
-/// A reply with fewer cannot have been cut short for lack of room.
+/// A reply with fewer erasures than this cannot have been cut short for lack of room.
 const FEW_ERASURES: usize = 256;
 /// So many roster changes for each of two versions fit one message, however long the IDs are.
 const RELAYED_AT_ONCE: usize = MAX_ROWS / 2;
@@ -53,7 +53,7 @@ struct Embedder {
     held: BTreeMap<Version, u64>,
 }
 
-/// Each reads on from the member's name.
+/// Why a member's updates are not coming. Each message is printed after the member's name.
 #[derive(Debug, thiserror::Error)]
 enum Trouble {
     #[error("has no embedder that answers")]
@@ -205,7 +205,7 @@ impl<'a> Asker<'a> {
         for (Offer { question, until, changes, .. }, track) in offers.iter().zip(tracks) {
             let rows = changes.as_ref().map_or(0, |changes| changes.rows.len());
             let spent = track.tally().rows.get(&question.member).copied().unwrap_or(0);
-            // The bank's erasures are never held back for long.
+            // The bank is exempt from the per-version quota, so that its erasures are never held back for long.
             let is_bank = question.member == track.base.origin.bank;
             if rows > 0 && spent > track.customers.max(CHANGED_ROWS_PER_VERSION) && !is_bank {
                 let rest = Duration::from_secs(rows as u64) / CHANGED_ROWS_TRICKLE;

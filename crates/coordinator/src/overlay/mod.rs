@@ -120,7 +120,7 @@ pub async fn follow(hub: &Hub) -> Infallible {
         else {
             continue;
         };
-        // What was read is out of date by the time that a leader lets go.
+        // Do not wait for the lock. The leader holds it, and the head just read would be stale by its release.
         let Ok(mut replica) = hub.overlay.replica.try_lock() else { continue };
         match replica.follow(&record, &head).await {
             Ok(()) => _ = hub.metrics.revision.set(head.revision.0 as i64),
@@ -133,7 +133,7 @@ pub async fn follow(hub: &Hub) -> Infallible {
 pub async fn lead(leader: Arc<Leader>) -> Infallible {
     let hub = &leader.hub;
     let (mut replica, mut is_lost) = (hub.overlay.replica.lock().await, false);
-    // A loss may take the newest entries from both the store and the ledger, and no revision may be used twice.
+    // Remember the latest head, so that no revision is reused even if the store and the ledger both lose it.
     let mut known = Head::default();
     loop {
         let Ok((announced, _)) = keys::overlay(&hub.ledger).await else {
@@ -169,7 +169,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             never = stint.tidy() => match never {},
             () = stint.find_a_loss() => Setback::Lost,
         };
-        // A ledger that was restored can give two coordinators the same seat, and then fences neither.
+        // After a restore of the ledger, two coordinators can hold the same revision. So check the name too.
         if hub
             .ledger
             .get(LEADER)
@@ -223,7 +223,7 @@ impl Stint {
             let turn = async {
                 if self.follow(replica).await?
                     && let Some(rows) = self.write_entry(replica).await?
-                    // The members' quotas bound the large entries, and a version that is catching up needs them.
+                    // Only small entries are paced. The members' quotas bound the large ones, which catching up needs.
                     && rows < MAX_ROWS / 4
                 {
                     rest = pace.charge(1).unwrap_or_default();
@@ -284,7 +284,8 @@ impl Stint {
         Ok(Some(rows))
     }
 
-    /// `looked` is when the ledger was last read, and the revision of the head's key, unless a write is in doubt.
+    /// Writes the head to the ledger. `looked` holds the time of the last read and the revision of the head's key, or
+    /// `None` while a write is in doubt.
     async fn announce(&self, looked: &mut Option<(Instant, Revision)>) -> Result<(), Setback> {
         let ledger = &self.leader.hub.ledger;
         if looked.is_none_or(|(at, _)| at.elapsed() > LOOK_EVERY) {

@@ -44,9 +44,9 @@ pub struct Replica {
 struct Following {
     track: Arc<Track>,
     reader: Reader,
-    /// The track holds the changes up to this revision. A leader's are there before the reader meets them.
+    /// The track holds the changes up to this revision. A leader applies its own before it reads them back.
     applied: Revision,
-    /// It also holds some that may never be in any entry, or only a part of some, and nothing can take those out.
+    /// Whether the track may hold changes that are in no entry, or half applied. They cannot be taken out again.
     in_doubt: bool,
 }
 
@@ -54,7 +54,7 @@ struct Following {
 pub struct Track {
     pub base: Arc<Base>,
     pub customers: u64,
-    /// By each member's place in the version. One whose key the charter has since replaced has none.
+    /// Each member's signature on the version. It is `None` if the charter has since replaced that member's key.
     pub signed: Vec<Option<SignedVersion>>,
     tally: RwLock<Tally>,
     watch: Mutex<Watch>,

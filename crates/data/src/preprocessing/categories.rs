@@ -14,7 +14,7 @@ const FIRST_FREQUENT: u8 = 2;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CategoryBins {
     frequent: Vec<Category>,
-    /// If it is not, an input for it would never be trained, and "other" decodes to all zeros instead.
+    /// Whether "other" is common enough to train an input. If not, it decodes to all zeros.
     other_is_common: bool,
 }
 

@@ -100,7 +100,7 @@ impl Pairs {
     fn shift(&self) -> Option<Fall> {
         let [before, now] = self.counts();
         let values = |counts: &[usize; 256]| counts.iter().filter(|&&count| count > 0).count();
-        // Zero is zero in any unit, so a measurement is judged on the others, if they are a tenth or more.
+        // A change of unit leaves zeros alone. So skip those who keep the commonest value, if a tenth or more remain.
         let stays = (0..=u8::MAX).max_by_key(|&cell| before[usize::from(cell)]).map(|cell| [cell; 2]);
         let mut judged: Vec<_> = self.pairs.iter().filter(|&&pair| Some(pair) != stays).collect();
         if values(&before).max(values(&now)) < MANY_VALUES || 10 * judged.len() < self.pairs.len() {

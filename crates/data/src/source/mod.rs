@@ -117,7 +117,7 @@ impl Source {
             let ours = match name.as_str() {
                 name if name == table.id() => ID_COLUMN,
                 name if name == table.label_column() && !table.ignores(name) => LABEL_COLUMN,
-                // The description has given these two roles to other columns.
+                // Also drop a column with the default name of the ID or the label, if another has that role.
                 name if table.ignores(name) || [ID_COLUMN, LABEL_COLUMN].contains(&name) => {
                     source.ignored.insert(name.into());
                     continue;
@@ -159,7 +159,7 @@ impl Source {
         self.description.ignore.iter().find(|&column| !self.ignored.contains(column)).cloned()
     }
 
-    /// Unless its description says, they are those that were accepted before the oldest of its files was written.
+    /// Which updates the table already contains. By default, those accepted before its oldest file was written.
     pub fn contains_updates(&self) -> ContainsUpdates {
         let written = self.files.iter().map(|file| file.written).min().unwrap_or(SystemTime::UNIX_EPOCH);
         self.description.contains_updates.unwrap_or(ContainsUpdates::Before(written))

@@ -40,7 +40,7 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
     if has("_temporary") {
         return Err(Problem::Unfinished);
     }
-    // Their folders also hold the files of earlier versions, which only their logs can tell apart.
+    // Delta and Iceberg keep old versions' files in the same folder, and only their logs tell them apart.
     if has("_delta_log") || files.iter().any(|it| it.name.ends_with(".metadata.json")) {
         return Err(Problem::Foreign("a Delta or Iceberg table", "export it as plain Parquet"));
     }

@@ -49,7 +49,7 @@ pub struct Entry {
 pub(super) fn at(path: &Path) -> Result<Arc<dyn Storage>, Problem> {
     let found = fs::metadata(path)?;
     if found.is_dir() {
-        // A link that is moved on to tomorrow's export then leaves this one in place.
+        // Resolve links now, so that moving one to tomorrow's export does not change what we read.
         Ok(Arc::new(Folder(path.canonicalize()?)))
     } else if found.is_file() {
         let file = File::open(path)?;
@@ -79,7 +79,7 @@ impl Storage for OpenFile {
     }
 }
 
-/// It may have more files than a process can keep open, so a change to any of them is an error.
+/// A folder of partitions. They may be too many to keep open, so a change to one while it is read is an error.
 struct Folder(PathBuf);
 
 impl Folder {

@@ -32,13 +32,13 @@ const CEILING: Distance = Distance { deviations: 1.5, log_odds: 0.5 };
 const CEILING_OVER_OTHERS: f32 = 1.5;
 /// At each version, peaks fade by this share of the threshold's height above the floor.
 const FADE: f32 = 0.03;
-/// A crowd has more than this share of the roster.
+/// Leaps count as a crowd once they cover more than this share of the roster.
 const CROWD_SHARE: f64 = 0.002;
 const RISKY_IN_A_CROWD: Steps = deviations(0.6);
 /// The share of the roster whose new leaps are kept in an overhaul.
 const OVERHAUL_SHARE: f64 = 0.004;
 
-/// Whichever of the two is further for a member.
+/// A distance given in two units. For each member, whichever is larger applies.
 struct Distance {
     deviations: f32,
     log_odds: f32,
@@ -138,7 +138,7 @@ fn remember(views: &[Steps], past: &mut MemberHistory) {
 
 /// How far one member's views have moved towards decline.
 struct Rises {
-    /// Only the member's part of [`HONEST_SHARE`] rose further.
+    /// The rise that only this member's part of [`HONEST_SHARE`] of the customers exceed.
     rare: Steps,
     /// Five times their root mean square. A few faked rises can lift `rare`, but it takes many to lift this.
     broad: Steps,

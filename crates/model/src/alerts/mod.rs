@@ -57,7 +57,7 @@ pub struct Alerts {
 
 impl Alerts {
     pub const BYTES: usize = 3;
-    /// The third byte of a `no_record` that names nobody. To name all of eight members would say no more.
+    /// The third byte of a `no_record` that names nobody. It would also mean all of eight members, which says no more.
     const NAMELESS: u8 = u8::MAX;
 
     pub fn to_bytes(self) -> [u8; Self::BYTES] {

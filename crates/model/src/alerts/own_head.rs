@@ -29,8 +29,8 @@ pub const fn deviations(count: f32) -> Steps {
     (count * STEPS_PER_DEVIATION) as Steps
 }
 
-/// All of it is measured on the refit's rows, and kept with the heads. If it were measured on the seal, a
-/// member could hide a lie by telling it about many customers at once.
+/// A linear head over one member's values. It is measured on the refit's rows, and kept with the heads. If it were
+/// measured on the seal, a member could hide a lie by telling it about many customers at once.
 #[derive(Clone, Debug)]
 pub struct OwnHead {
     /// What each value adds to the log-odds of default.

@@ -35,8 +35,8 @@ struct Past {
 }
 
 impl Watch {
-    /// `members` are the version's seals, examined with any records, and `sealed` its alerts. Should its history
-    /// be lost, leaps are measured from the seals, and everyone is taken to know whom a majority knew.
+    /// `members` are the examined seals, whose records are replaced here, and `sealed` is the version's alerts. With
+    /// no history, leaps are measured from the seals, and everyone is taken to know each customer whom a majority knew.
     pub fn new(heads: Heads, mut members: Vec<Examined>, sealed: Vec<u8>, history: Option<History>) -> Self {
         let (count, rows) = (members.len(), sealed.len() / Alerts::BYTES);
         let history = history.unwrap_or_else(|| {
@@ -82,7 +82,7 @@ impl Watch {
         }
     }
 
-    /// Takes in one member's new embeddings of these rows, which lie end to end. `has_record` goes by place among them.
+    /// Takes in one member's new embeddings of these rows, laid end to end. `has_record` takes an index into `rows`.
     pub fn update(
         &mut self,
         id: MemberId,
@@ -141,7 +141,7 @@ impl Watch {
         });
 
         let holders = those(&|at| self.members[at].records.holds(row));
-        // A member that has not answered for a new customer has no true embedding. One such counts as missing.
+        // A new customer needs an answer from all members but one. That one counts as missing instead.
         let is_unheard_of = sealed.is_none() && changed.len() + 1 < count;
         alerts.no_record = 2 * holders.len() <= count || is_unheard_of;
         alerts.withdrawn = those(&|at| {

@@ -43,7 +43,7 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
         self.portably();
     }
 
-    /// Nothing saturates. But the compiler would split the plain instruction into two slower ones.
+    /// This uses the saturating instruction, though nothing saturates, since the compiler splits the plain one in two.
     #[cfg(target_arch = "x86_64")]
     #[target_feature(enable = "avx512vnni")]
     fn with_vnni(self) {

@@ -97,7 +97,7 @@ async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Result<()
     let to = match to {
         Some(to) => to,
         None => {
-            // After an outage, another version might be the previous one, so this does not wait.
+            // Do not wait out an outage: "the previous version" might be another one by the time it ends.
             let status = target.cluster.operator()?.status().await;
             let mut status = status.context(
                 "cannot tell which version came before; name it with --to, which waits for the ledger",
