@@ -11,7 +11,7 @@ use crate::common::{Target, write_file};
 pub struct Heads {
     #[command(flatten)]
     cluster: Target,
-    /// A version that is still kept [default: the served one]
+    /// Any version that has been published [default: the served one]
     #[arg(long)]
     version: Option<Version>,
     /// The safetensors file to write
