@@ -190,7 +190,10 @@ impl Intake {
         let submission = blocking(move || {
             let (_parser, digest, node) = (parser, Digest::of(&body), &home.node);
             if erases {
-                return parse_erasures(&body).map(|keys| Submission::of_erasures(id, digest, &keys));
+                // Two clients may write the same list as different JSON.
+                let keys = parse_erasures(&body)?;
+                let digest = Digest::of(&Vec::from_iter(keys.iter().flat_map(|key| key.0)));
+                return Ok(Submission::of_erasures(id, digest, &keys));
             }
             let source = description(&data, node.identity.name())?.open_rows(Path::new("the update"), body);
             let source =
