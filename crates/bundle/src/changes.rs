@@ -21,7 +21,7 @@ use crate::{
 /// The most rows in one member's changes, and the most roster changes.
 pub const MAX_ROWS: usize = 65_536;
 
-/// What takes one member, under one version, from one cursor to another.
+/// The rows and roster changes that take one member from the cursor `since` to `until`, under one version.
 #[derive(Clone, Debug)]
 pub struct Changes {
     pub version: Version,
@@ -31,14 +31,13 @@ pub struct Changes {
     pub roster_changes: Vec<RosterChange>,
     /// In rising order.
     pub rows: Vec<Row>,
-    /// Row by row.
+    /// One embedding for each of `rows`, end to end.
     pub embeddings: Bytes,
     /// For each row, whether the member holds a record of the customer.
     pub records: Vec<bool>,
     pub salt_key: Secret,
 }
 
-/// One of the rows in some [`Changes`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Change<'a> {
     pub row: Row,
@@ -60,7 +59,7 @@ pub struct VerifiedChanges {
     statement: ChangesStatement,
 }
 
-/// Whose changes are expected, and under what.
+/// Who must have signed some changes, and for which version.
 #[derive(Clone, Copy)]
 pub struct Author<'a> {
     pub version: Version,
@@ -71,7 +70,7 @@ pub struct Author<'a> {
     pub embedding_bytes: usize,
 }
 
-/// Each reads on from the member's name.
+/// Why changes were refused. Each message is printed after the member's name.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadChanges {
     #[error("sent malformed changes: {0}")]
@@ -88,7 +87,7 @@ pub enum BadChanges {
     Unsigned,
 }
 
-/// The customer at each row of a version, added rows included. An erased customer's row still has theirs.
+/// Gives the fingerprint of the customer at any row of a version, even one that was added or erased.
 pub trait Customers: Fn(Row) -> Option<Fingerprint> {}
 
 impl<F: Fn(Row) -> Option<Fingerprint>> Customers for F {}

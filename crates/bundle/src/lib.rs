@@ -141,7 +141,7 @@ impl Bundle {
         self.publication.version
     }
 
-    /// Of one member for one customer. Every member sits on as many panels as any other.
+    /// The size of one member's embedding of one customer. It is the same for all, as all sit on equally many panels.
     fn embedding_bytes(&self) -> usize {
         self.members[0].shape()[1]
     }

@@ -81,8 +81,8 @@ pub enum NoReceipt {
 }
 
 impl Snapshot {
-    /// It hashes a page of every seal, so keep this off the threads that serve. Once there have been updates, it also
-    /// reads the entries that it cites from the bank's store, since their signatures are not kept in memory.
+    /// Making a receipt hashes a page of every seal, so keep it off the threads that serve. After updates it also reads
+    /// the entries that it cites from the bank's store, since their signatures are not kept in memory.
     pub async fn receipt(&self, row: Row, store: &Store) -> Result<Receipt, NoReceipt> {
         let (shelf, charter) = (Shelf(store.clone()), &self.bundle.charter);
         let mut revision = None;

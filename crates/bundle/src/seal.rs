@@ -88,7 +88,7 @@ pub(crate) struct Opening {
 }
 
 impl SealedRows {
-    /// A member and the bank each seal the member's embeddings, and it signs only if they got the same seal.
+    /// A member and the bank each seal the member's embeddings, and the member signs only if both got the same seal.
     ///
     /// # Panics
     /// If `values` is not a whole number of bytes for each row of the roster.

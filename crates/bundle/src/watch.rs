@@ -1,4 +1,4 @@
-//! Getting ready to examine the updates to a version.
+//! Builds the [`Watch`] that works out the alerts of rows that are updated after a version was sealed.
 
 use model::alerts::{History, Records, Watch};
 

@@ -44,7 +44,7 @@ impl Chain {
         }
     }
 
-    /// A link older than every kept event passes: it comes from an old store, and proves nothing.
+    /// Checks that this chain contains `known`. A link older than every kept event cannot be checked, and passes.
     pub fn extends(&self, known: Link) -> Result<(), ChainError> {
         let Some(distance) = known.height.checked_sub(self.base.height) else { return Ok(()) };
         let Some(events) = self.events.get(..distance as usize) else {

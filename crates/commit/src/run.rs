@@ -18,7 +18,7 @@ pub struct Order {
     /// The members whose data may differ from the served version's in any way, for this run alone.
     pub accepted_changes: MemberSet,
     pub cleared: Option<Clearance>,
-    /// The charter by whose places those two name members, if they name any. The run halts under another.
+    /// The charter whose places `accepted_changes` and `cleared` use, if they name anyone. The run halts under another.
     pub charter: Option<Digest>,
     pub cancelled: bool,
     /// Someone at the bank has approved the candidate that this run holds.
@@ -30,7 +30,7 @@ pub struct Order {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Clearance {
     pub member: MemberId,
-    /// If there are none, it covers everyone.
+    /// The customers whose alerts are cleared. An empty list means everyone.
     pub customers: Vec<CustomerId>,
     /// Whether it covers the member's withdrawn records, in place of its replays and anomalies.
     pub withdrawals: bool,
@@ -93,11 +93,10 @@ pub struct Run {
     /// By member: the digest of each reply, as it was first received.
     #[serde(default)]
     pub replies: Vec<BTreeMap<Reply, Digest>>,
-    /// It is here once it has passed the gates.
+    /// The candidate, once it has passed the gates.
     pub candidate: Option<Candidate>,
     /// The number under which the members are asked to sign it.
     pub version: Option<Version>,
-    /// The report on its candidate.
     pub report: Option<StoredReport>,
     pub outcome: Option<Outcome>,
     /// What is doubtful about the members' data: a few lines on each, at most.
@@ -144,8 +143,8 @@ pub struct Ingested {
     pub position: u64,
 }
 
-/// What a member sends after training. The bank then works with true labels, so a member that could send
-/// something else in a later term could put any number of questions to them.
+/// The replies that a member sends after training. Each is pinned, because the bank then works with true labels, and a
+/// member that could vary a reply from term to term could probe those labels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reply {
@@ -228,7 +227,7 @@ impl Run {
         self.reached_unix_ms.entry(stage).or_insert(now_unix_ms);
     }
 
-    /// Only the bank's own losses can make a later term's candidate differ. That one needs a new number.
+    /// Records the candidate. A later term's differs only if the bank has lost data, and then it needs a new number.
     pub fn nominate(&mut self, candidate: Candidate, report: Option<StoredReport>) {
         if self.candidate.as_ref() != Some(&candidate) {
             (self.candidate, self.report, self.version) = (Some(candidate), report, None);

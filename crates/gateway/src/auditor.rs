@@ -121,10 +121,10 @@ impl Auditor {
     ) -> Result<Map<String, Value>, Forgery> {
         let missing = self.missing(stated);
         let recently_present = stated.get("within_grace") == Some(&Value::Bool(true));
-        // No member signs the terms. The answer must be the one that is due for those that it states.
+        // No member signs the application's fields, so the answer is checked against the ones that it states.
         let application =
             FieldValues::new(&self.charter, |name| stated.get("application")?.get(name)?.as_f64());
-        // The client chose it, and no member signed it.
+        // The client chose the application's ID, and no member signed that either.
         let application_id = stated.get("application_id").and_then(Value::as_str).map(str::to_owned);
 
         let case =

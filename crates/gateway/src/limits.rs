@@ -26,7 +26,7 @@ pub const MAX_APPLICATION_ID_CHARS: usize = 128;
 /// How much of a body that is too large is read and thrown away.
 pub const MAX_DISCARDED_BYTES: usize = 128 << 20;
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
-/// A gateway that was itself frozen wakes to a timer that has run out, and a body that it has yet to read.
+/// Extra time after the timeout, since a gateway that was itself paused may wake to a body that it has yet to read.
 pub const BODY_EXTRA_TIME: Duration = Duration::from_millis(500);
 /// What one token's batch calls may hold: their bodies as they come, and their answers until they are sent.
 pub const BUFFER_BYTES_PER_TOKEN: usize = 256 << 20;
@@ -58,7 +58,7 @@ pub const MAX_WAIT_DEADLINES: u32 = 100;
 /// An honest lender may send the consortium's peak of 30,000 a second all day, and score 40 million customers
 /// again each night, as fast as the gateway can. A token that adds more to the log is named, but still answered.
 pub const DECISIONS: Rate = Rate::per_second(40_000).with_burst(50_000_000);
-/// Refusal comes much later. It holds the log's lasting growth to twice an honest lender's.
+/// Beyond this rate a token is refused, which holds the log's lasting growth to twice an honest lender's.
 pub const APPLICATIONS: Rate = Rate::per_second(60_000).with_burst(400_000_000);
 /// The text that a client chooses and the decision log keeps: application IDs, and the IDs of unknown
 /// customers. It is enough for 230,000 UUIDs a second.
@@ -89,7 +89,7 @@ pub const HEALTH_CHECKS: Rate = Rate::per_second(2).with_burst(4);
 
 // The rest runs in the background. First the lease, which `commit::rollout` says how often to renew.
 
-/// A leader with a slow disk takes seconds over every call, and a renewal that slow still leaves most of a lease.
+/// An etcd leader with a slow disk takes seconds over a call, and a renewal that slow still leaves most of a lease.
 pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 pub const LEDGER_RETRY: Duration = Duration::from_millis(100);
 /// Between reads of the ledger, once a switch may come. A switch lasts until the last gateway has heard of it.
@@ -115,7 +115,7 @@ pub const HEAD_POLL: Duration = Duration::from_millis(100);
 // Pings. How often they are sent follows from the charter, in `commit::presence`.
 
 pub const DIRECTORY_REFRESH: Duration = Duration::from_millis(250);
-/// An embedder that has left the directory may come back while there is no coordinator to tell.
+/// An embedder that has left the directory is still pinged, since it may return while no coordinator can enlist it.
 pub const EMBEDDER_REMEMBERED_FOR: Duration = Duration::from_hours(2);
 /// If more of a member's embedders than this have answered, those that have left the directory are
 /// forgotten at once.

@@ -44,8 +44,7 @@ struct Buckets {
 }
 
 impl Account {
-    /// An account lasts as long as the process, so that requests count no references to it. Only the
-    /// operator's file of tokens can add one.
+    /// An account is leaked, so that requests need no reference count. Only the operator's file of tokens can add one.
     pub fn open(number: usize, name: &str, breaches: Arc<Breaches>, workers: usize) -> &'static Self {
         Box::leak(Box::new(Self {
             number,
@@ -88,7 +87,7 @@ impl Account {
         }
         let worker = self.workers.acquire().await;
         cluster::blocking(move || {
-            // It stays taken until the job ends, even if the client hangs up.
+            // The worker stays taken until the job ends, even if the client hangs up.
             let _worker = worker;
             job()
         })

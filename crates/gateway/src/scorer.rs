@@ -16,12 +16,12 @@ use crate::{
 pub struct Scorer {
     snapshot: Arc<Snapshot>,
     missing: MemberSet,
-    /// Whether whoever is missing was present within the charter's grace.
+    /// Whether every missing member was present within the charter's grace.
     recently_present: bool,
 }
 
 impl Scorer {
-    /// For a request that has already arrived.
+    /// Call this only after the request has arrived, or its answer could come from a version that is out of date.
     pub async fn pin(versions: &Versions) -> Result<Self, Refusal> {
         let Served { snapshot, presence } = versions.pin().await?;
         let absence = presence.roll_call(versions.patience).await?;

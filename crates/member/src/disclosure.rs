@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{archive::Snapshot, signed};
 
-/// It counts against the store's quota, but belongs to no run: the bank does not forget a retired version.
+/// The folder of [`View`]s. It counts against the store's quota, but outlives every run, as the bank's knowledge does.
 const VIEWS: &str = "sealed/views";
 /// Exposures on this many customers are right to about a hundredth.
 const SAMPLE_ROWS: usize = 16_384;
@@ -60,7 +60,7 @@ impl View {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
-    /// The newest that the member has signed. The columns are as it holds them.
+    /// The newest version that the member has signed. The columns' values are taken from its table.
     pub version: Version,
     /// How many different sets of towers the member has sealed values from.
     pub trainings: usize,

@@ -9,18 +9,18 @@ use serde::{Deserialize, Serialize};
 pub struct Listing {
     pub preprocessing: Digest,
     pub current: Part,
-    /// Its shards go when the run ends.
+    /// The table as it stood in the past, for training. Its shards are deleted when the run ends.
     pub history: Option<Part>,
     /// The last position in the log of updates that `current` contains.
     pub position: u64,
-    /// From the member's secret. Without it, the bank could find a small table's cells by trying them all.
+    /// A salt from the member's secret. Without it, the bank could find a small table's cells by trying them all.
     pub salt: Digest,
 }
 
 /// One file, in the order of one roster.
 #[derive(Serialize, Deserialize)]
 pub struct Part {
-    /// Under any other roster the rows would pass for other customers', and get those customers' dithers.
+    /// The roster is recorded because, under any other, the rows would pass for other customers'.
     pub roster: Digest,
     pub shards: Vec<Digest>,
     /// Its checksum covers the whole file. So the digest shows that some row has changed, but not whose.

@@ -11,17 +11,17 @@ use cluster::{
 /// A series of manifests, numbered by version.
 const SIGNED: &str = "signed";
 
-/// 0 if there is none.
+/// The highest version that the member has signed, or 0.
 pub async fn highest(store: &Store) -> Result<Version, StoreError> {
     Ok(Version(store.series(SIGNED).list().await?.last().map_or(0, |&(version, _)| version)))
 }
 
-/// In rising order.
+/// The versions that the member has signed, in rising order.
 pub async fn versions(store: &Store) -> Result<Vec<Version>, StoreError> {
     Ok(store.series(SIGNED).list().await?.into_iter().map(|(version, _)| Version(version)).collect())
 }
 
-/// All that are intact.
+/// The signed manifests, less any that the store has lost or damaged.
 pub async fn manifests(store: &Store) -> anyhow::Result<Vec<Manifest>> {
     let (series, mut manifests) = (store.series(SIGNED), Vec::new());
     for (number, digest) in series.list().await? {
@@ -49,8 +49,8 @@ pub async fn exactly(store: &Store, signed: &SignedVersion) -> anyhow::Result<Ma
     Ok(wire::document(&store.series(SIGNED).load(signed.version.0, signed.manifest).await?)?)
 }
 
-/// Records that this member signs `manifest` as `version`, unless it has a rival. The bank could ask
-/// two of the member's trainers at once, so each writes before it looks, and one at least sees the other.
+/// Records that this member signs `manifest` as `version`, unless it has signed a later version or another such
+/// manifest. The bank could ask two trainers at once, so each writes before it looks, and at least one sees the other.
 pub async fn claim(store: &Store, version: Version, manifest: &Manifest) -> Result<bool, StoreError> {
     let (series, statement) = (store.series(SIGNED), wire::json(manifest));
     let own = (version.0, Digest::of(&statement));
@@ -63,7 +63,7 @@ pub async fn claim(store: &Store, version: Version, manifest: &Manifest) -> Resu
     unrivalled().await
 }
 
-/// The highest is never forgotten.
+/// Deletes the manifests of these versions, but never that of the highest.
 pub async fn forget(store: &Store, versions: &[Version]) -> Result<(), StoreError> {
     let (series, highest) = (store.series(SIGNED), highest(store).await?);
     for (number, digest) in series.list().await? {

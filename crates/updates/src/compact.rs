@@ -33,7 +33,7 @@ const SUBMISSIONS_KEPT_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// What the kept versions still need of the log.
 pub struct Needs {
-    /// The version that is served. What is dropped now can have counted under no later one.
+    /// The version that is served. Dropped rows are archived under it, since no later version can have used them.
     pub version: Version,
     /// The position that it has reached. Nothing later is dropped, or supersedes anything.
     pub served: u64,
@@ -48,7 +48,7 @@ pub type IsNeedless = dyn Fn(&CustomerKey, &Entry) -> bool + Send + Sync;
 #[derive(Clone, Copy, PartialEq)]
 enum Fate {
     Kept,
-    /// It does no harm, and may wait until its pack is worth writing again.
+    /// A later row has replaced this one. It does no harm, and may stay until its pack is worth writing again.
     Superseded,
     Needless,
 }
@@ -85,7 +85,7 @@ pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
     }
     let judge = Arc::new(Judge { needs, customers });
 
-    // Oldest first, so that a crash leaves no row without the one that superseded it.
+    // Oldest first, so that a crash cannot leave an old row behind after the one that superseded it has gone.
     let mut packs = shelf::packs(store).await?.into_iter().peekable();
     while let Some(first) = packs.next() {
         let (mut group, mut rows) = (vec![first], first.rows);
@@ -178,7 +178,7 @@ impl Judge {
         fates.contains(&Fate::Needless) || superseded * SUPERSEDED_PART > fates.len()
     }
 
-    /// Into what is kept, and the rows that are dropped.
+    /// Splits a pack into what is kept and the rows that are dropped.
     fn divide(&self, whole: &Segment) -> Result<(Segment, Segment)> {
         let mut parts = [Segment::default(), Segment::default()];
         parts.iter_mut().for_each(|it| (it.index.first, it.index.last) = (whole.index.first, whole.last()));

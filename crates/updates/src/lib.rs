@@ -39,7 +39,7 @@ pub async fn erased(store: &Store) -> Result<HashSet<CustomerKey>> {
     Ok(erased)
 }
 
-/// The last position that a member's files contain. It is never beyond the head.
+/// The last position in the log that a member's files already contain. It is never beyond the log's end.
 pub async fn position(store: &Store, contains: ContainsUpdates) -> Result<u64> {
     let is_later = |entry: &&Entry| match contains {
         ContainsUpdates::Through(position) => entry.position > position,

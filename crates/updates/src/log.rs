@@ -1,4 +1,4 @@
-//! An embedder's hold on the log: appending to it, following what other embedders append, and reading it back.
+//! Appending to the log, following what other embedders append, and reading it back. The *head* is its last position.
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
@@ -29,11 +29,11 @@ const REMEMBERED_SUBMISSIONS: usize = 1 << 20;
 /// The newest segments stay in memory, since the coordinator is about to ask for them.
 const CACHED_SEGMENTS: usize = 256;
 const CACHED_BYTES: usize = 128 << 20;
-/// Packs are kept apart, or a version that is catching up would push out the segments that it needs last.
+/// Packs have their own cache, or a version that is catching up would push out the newest segments.
 const CACHED_PACKS: usize = 2;
-/// How far one append may skip ahead. It is the bank that says how far, and it must not use up every position.
+/// The most positions that one append may skip. The bank's word decides the skip, and must not use them all up.
 const LONGEST_SKIP: u64 = 1 << 32;
-/// Entries that arrive within a second of each other share one note of when, so this covers over an hour.
+/// How many arrival times are kept. Entries within a second of each other share one, so this covers over an hour.
 const ARRIVALS: usize = 4096;
 /// A log that has had no word from its store for this long may lack what other embedders have appended.
 const FOLLOWED_WITHIN: Duration = Duration::from_secs(5);
@@ -49,9 +49,9 @@ pub struct Submission {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Appended {
-    /// It is durable, and ends at this position. It may have been there already.
+    /// The submission is durable, and ends at this position. It may have been there already.
     At(u64),
-    /// Another submission has its ID.
+    /// A submission with a different body has already used this ID.
     IdTaken,
 }
 
@@ -69,7 +69,7 @@ pub struct Log {
 /// Where each customer's latest row and latest erasure are.
 #[derive(Default)]
 pub struct Customers {
-    /// By half of the key, to save memory. Whoever reads the row compares the whole.
+    /// Only half of each key is kept, to save memory. Whoever reads the row compares the whole key.
     rows: HashMap<[u8; 16], u64>,
     pub erasures: HashMap<CustomerKey, u64>,
 }
@@ -86,7 +86,7 @@ struct Submissions {
 
 #[derive(Default)]
 struct Objects {
-    /// By last position.
+    /// The object that holds each stretch of the log, by the stretch's last position.
     places: BTreeMap<u64, Object>,
     loose: VecDeque<(Object, Arc<Segment>)>,
     packs: VecDeque<(Object, Arc<Segment>)>,
@@ -96,7 +96,7 @@ struct Objects {
 #[derive(Default)]
 struct Tip {
     head: u64,
-    /// Positions, each with the time at which the entries since the one before began to wait.
+    /// For each group of entries that arrived together, its last position and the time when its first one arrived.
     arrivals: VecDeque<(u64, i64)>,
 }
 
@@ -120,12 +120,10 @@ impl Submission {
 }
 
 impl Customers {
-    /// The position of this customer's latest row.
     pub fn row(&self, customer: &CustomerKey) -> Option<u64> {
         self.rows.get(&half(customer)).copied()
     }
 
-    /// Whether the customer was erased after this position.
     pub fn is_erased_after(&self, customer: &CustomerKey, position: u64) -> bool {
         self.erasures.get(customer).is_some_and(|&erased| erased > position)
     }
@@ -148,7 +146,7 @@ fn steady_ms() -> i64 {
 }
 
 impl Log {
-    /// Reads every index. Only here does the wall clock say how long entries have waited.
+    /// Reads every index. The ages of the entries found here come from the wall clock, which no later call relies on.
     pub async fn open(store: Store) -> Result<Self> {
         let (submissions, customers, objects, tip, followed_ms) = Default::default();
         let log = Self { store, submissions, customers, objects, tip, followed_ms };
@@ -171,7 +169,7 @@ impl Log {
         self.unfollowed_for() < FOLLOWED_WITHIN
     }
 
-    /// The time since the latest of them began.
+    /// The time since the last successful append or [`Self::catch_up`] began.
     pub fn unfollowed_for(&self) -> Duration {
         Duration::from_millis((steady_ms() - self.followed_ms.load(Relaxed)).max(0) as u64)
     }
@@ -187,7 +185,7 @@ impl Log {
         first.map_or(0, |&(_, arrived)| (steady_ms() - arrived).max(0) as u64)
     }
 
-    /// It covers at least the head as it was before this call. Appending waits while it is held.
+    /// The result is at least as new as the head was before this call. Appends wait while the guard is held.
     pub async fn customers(&self) -> OwnedRwLockReadGuard<Customers> {
         self.customers.clone().read_owned().await
     }
@@ -205,7 +203,7 @@ impl Log {
         self.walk(&mut *self.submissions.lock().await, |_| steady_ms()).await
     }
 
-    /// The same for one call to the store if there is nothing new, but it misses news that was packed at once.
+    /// A cheaper [`Self::catch_up`]: one call to the store if nothing is new. It misses news that is already packed.
     pub async fn poll(&self) -> Result<()> {
         match self.store.get(&Object::Loose { first: self.head() + 1 }.name()).await? {
             Some(_) => self.catch_up().await,
@@ -226,8 +224,8 @@ impl Log {
         Ok(())
     }
 
-    /// Makes these durable as one object, each at most once. New entries come after `served`, the highest position
-    /// that the bank has seen. That is beyond the head only if the store was put back to an older copy.
+    /// Stores these submissions as one object, leaving out repeats. New entries come after `served`, the highest
+    /// position that the bank has seen. That is beyond the head only if the store was restored from an older copy.
     pub async fn append(&self, group: &[Submission], served: u64) -> Result<Vec<Appended>> {
         let mut known = self.submissions.lock().await;
         loop {
@@ -267,7 +265,7 @@ impl Log {
                 self.followed_ms.store(began, Relaxed);
                 return Ok(appended);
             }
-            // If these are in the log after all, the next round finds them there.
+            // Another embedder wrote or packed first. If this write did count, the next round finds its submissions.
             self.walk(&mut known, |_| steady_ms()).await?;
         }
     }
@@ -314,7 +312,7 @@ impl Log {
         Ok(())
     }
 
-    /// The head moves last, so this is simply done again if it is cut short.
+    /// Takes in one object's index. The head moves last, so a call that is cut short can simply be repeated.
     async fn absorb(
         &self,
         known: &mut Submissions,

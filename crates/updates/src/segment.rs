@@ -14,11 +14,11 @@ pub const ENTRY_ROWS: usize = 8192;
 const CELLS_LEVEL: i32 = 1;
 const FRAME_LEVEL: i32 = -5;
 
-/// All about one position in the log but its cells.
+/// One position in the log: whose rows or erasures it holds. The rows' cells are kept apart, in the [`Segment`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Entry {
     pub position: u64,
-    /// By the wall clock of the embedder that accepted it. It never falls from one entry to the next.
+    /// When it was accepted, by that embedder's wall clock. The time never falls from one entry to the next.
     pub accepted_ms: u64,
     /// Whether these customers are erased. Otherwise the entry has a row for each.
     pub erases: bool,
@@ -48,7 +48,7 @@ impl Entry {
         self.keys.as_chunks().0.iter().map(|&key| CustomerKey(key))
     }
 
-    /// An erasure has none, and compaction may have dropped them all.
+    /// An erasure has no rows, and compaction may have dropped all of another entry's.
     pub fn has_rows(&self) -> bool {
         !self.erases && !self.keys.is_empty()
     }

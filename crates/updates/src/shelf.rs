@@ -100,7 +100,7 @@ pub async fn packed_through(store: &Store) -> Result<u64> {
     Ok(numbers(store, PACKED).await?.pop().unwrap_or(0))
 }
 
-/// Those that no other replaces, in rising order. Neighbours may overlap.
+/// The packs that no other pack replaces, in rising order. Neighbours may overlap.
 pub async fn packs(store: &Store) -> Result<Vec<Pack>> {
     let mut packs: Vec<_> = store.list(PACKS).await?.iter().filter_map(|name| Pack::parse(name)).collect();
     packs.sort_unstable_by_key(|pack| (pack.first, Reverse(pack.last), pack.rows));

@@ -44,7 +44,7 @@ pub struct Entry {
     pub behind: MemberSet,
     /// The bank's come first, since the others' rows may be among those that it adds.
     pub changes: Vec<(MemberId, VerifiedChanges)>,
-    /// For every row that is added or changed, its alerts in the place of an embedding.
+    /// The alerts of every added or changed row. The bank signs them as changes, with alerts in place of embeddings.
     pub alerts: Vec<VerifiedChanges>,
 }
 
@@ -52,7 +52,7 @@ pub struct Entry {
 pub enum ReadError {
     #[error(transparent)]
     Store(#[from] StoreError),
-    /// Waiting will not help, until a coordinator is told and asks the members again.
+    /// Trying again will not help until a coordinator has been told, and has asked the members for their changes anew.
     #[error("the bank's store has lost or damaged an entry of updates, at revision {0} or after it")]
     Lost(Revision),
     /// What has been read so far must be set aside, and read afresh.
@@ -106,7 +106,7 @@ impl Base {
         }
     }
 
-    /// Checks a member's changes, or with no member the bank's alerts. `added` is everyone added before them.
+    /// Checks a member's changes, or the bank's alerts if `member` is `None`. `added` lists the earlier additions.
     pub fn verify(
         &self,
         member: Option<MemberId>,
@@ -161,7 +161,7 @@ pub fn bank_keys(made_under: &Charter, present: &Charter) -> Vec<PublicKey> {
     keys
 }
 
-/// Who signs a member's changes under the version with this manifest, or with no member, the alerts.
+/// Who must sign this member's changes under this version and manifest, or the alerts if `member` is `None`.
 pub fn author<'a>(
     charter: &'a Charter,
     layout: &Layout,
@@ -177,7 +177,7 @@ pub fn author<'a>(
     }
 }
 
-/// It stands in for the manifest, so that the bank's alerts cannot pass for its embeddings.
+/// Alerts are signed under this digest and not the manifest's, so that they cannot pass for the bank's embeddings.
 fn alerts_of(manifest: Digest) -> Digest {
     manifest.then(Digest::of(b"alerts"))
 }
@@ -186,9 +186,8 @@ fn alerts_of(manifest: Digest) -> Digest {
 pub struct Reader {
     shelf: Shelf,
     base: Arc<Base>,
-    /// The last revision that was read.
     revision: Revision,
-    /// From the overlay's first entry on: that entry's revision, and the digest of the last one read.
+    /// The revision of the overlay's first entry, and the digest of the last one read. It is `None` before the first.
     chain: Option<(Revision, Digest)>,
     cursors: Vec<Cursor>,
     added: Vec<Fingerprint>,

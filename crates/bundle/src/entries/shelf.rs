@@ -1,7 +1,7 @@
 //! How entries lie in the bank's store.
 //!
-//! Each is first an object of its own, written only if its name is free. Older ones are then gathered in *packs*,
-//! so that a day of them takes hundreds of reads and not a hundred thousand.
+//! Each entry starts as a *loose* object of its own, written only if its name is free. Older ones are then gathered in
+//! *packs*, so that a day of them takes hundreds of reads and not a hundred thousand.
 //!
 //! Deleting an entry frees its name, which a coordinator that has long been paused could then take. So a *mark*
 //! is left before any is deleted, and a write at or below the mark does not count. Nor does a reader believe a
@@ -31,7 +31,7 @@ const MARKS: &str = "overlay/marks";
 
 const PACK_ENTRIES: usize = 256;
 const PACK_BYTES: usize = 8 << 20;
-/// So many of the newest entries are never packed, so that a gateway that keeps up reads no pack.
+/// This many of the newest entries are never packed, so that a gateway that keeps up reads no pack.
 pub(super) const ALWAYS_LOOSE: usize = 32;
 const READS_AT_ONCE: usize = 16;
 
@@ -78,7 +78,7 @@ impl Stored {
         Some(SignedHead { head: self.head.clone(), signature: wire::signature(&self.signed.signature).ok()? })
     }
 
-    /// Its changes under this version from one member, or with no member, its alerts.
+    /// The entry's changes from one member under this version, or its alerts if `member` is `None`.
     pub(crate) fn changes(
         &self,
         version: Version,
@@ -113,7 +113,7 @@ pub(super) type Span = RangeInclusive<u64>;
 pub struct Shelf(pub Store);
 
 impl Shelf {
-    /// Returns `false` if the revision already has another meaning. It may be repeated after an error.
+    /// Returns `false` if another entry has taken this revision. The call may be repeated after an error.
     pub async fn write(&self, entry: &Stored) -> Result<bool, StoreError> {
         let (revision, bytes) = (entry.head.revision.0, entry.signed.encode_to_vec().into());
         Ok(self.0.put_if_absent(&loose_name(revision), bytes).await? && self.mark().await? < revision)
@@ -144,7 +144,7 @@ impl Shelf {
         })
     }
 
-    /// The announced head, or the store's newest if that is later. Only the bank's signature vouches for that one.
+    /// The announced head, or the store's newest if that is later, in which case the bank must have signed it.
     pub async fn later_than(&self, announced: Head, bank: &[PublicKey]) -> Result<Head, ReadError> {
         let stored = self.newest().await?;
         let revision = stored.revision;
@@ -184,7 +184,7 @@ impl Shelf {
         Ok(entry.filter(|entry| entry.head.revision.0 == number))
     }
 
-    /// It is empty if the pack is lost or damaged.
+    /// The entries in a pack, or none if it is lost or damaged.
     pub(super) async fn pack(&self, span: &Span) -> Result<Vec<Stored>, StoreError> {
         let bytes = self.0.get(&pack_name(span)).await?.unwrap_or_default();
         let parse = || wire::Pack::decode(bytes).ok()?.entries.into_iter().map(Stored::parse).collect();
@@ -244,7 +244,7 @@ impl Shelf {
         if spare > mark {
             let marks = self.0.series(MARKS);
             marks.note(spare, Digest::default()).await?;
-            // The one before stays, because a listing can miss both an object and the one that replaces it.
+            // The previous mark stays, because a listing can miss both an object and the one that replaces it.
             marks.delete_below(mark).await?;
         }
         let loose = loose.into_iter().filter(|&number| number <= spare).map(loose_name);

@@ -10,7 +10,7 @@ use std::sync::{PoisonError, RwLock};
 use charter::{Revision, Row};
 
 const ROWS_PER_PAGE: usize = 256;
-/// With so many pages, what is left of a row's number fits in a [`Key`].
+/// With at least this many pages, any row's place within its page fits in a [`Key`].
 const MIN_PAGES: usize = 1 << 12;
 const COLUMN_BITS: u32 = 4;
 const REVISION_BITS: u32 = 40;
@@ -19,9 +19,9 @@ const MAX_REVISION: Revision = Revision((1 << REVISION_BITS) - 1);
 pub type Column = u8;
 
 pub struct Cells {
-    /// Of each value, in bytes.
+    /// The size of each value, in bytes.
     width: usize,
-    /// Each is cells end to end, in the order of their keys. A cell is its key and then its value.
+    /// A page holds its cells end to end, in the order of their keys. A cell is its key and then its value.
     pages: Box<[RwLock<Vec<u8>>]>,
 }
 

@@ -24,7 +24,7 @@ pub struct Overlay {
     store: Store,
     base: Arc<Base>,
     reader: Reader,
-    /// It is lent to another thread while entries are applied.
+    /// The writer is behind a lock because it moves to another thread while entries are applied.
     writer: Arc<Mutex<Writer>>,
     /// Every snapshot so far, oldest first, if they are being kept.
     history: Option<Vec<Arc<Snapshot>>>,
@@ -37,12 +37,12 @@ impl Overlay {
         Self { store: store.clone(), base, reader, writer, history: None }
     }
 
-    /// One that keeps a snapshot of every revision, and so every value that a row has ever had.
+    /// An overlay that keeps a snapshot of every revision, and so every value that a row has ever had.
     pub fn with_history(bundle: Arc<Bundle>, store: &Store) -> Self {
         Self { history: Some(vec![Snapshot::sealed(bundle.clone()).into()]), ..Self::new(bundle, store) }
     }
 
-    /// It skips the revisions before the version's first change.
+    /// The snapshots kept by [`Self::with_history`]. They skip the revisions before the version's first change.
     pub fn history(&self) -> &[Arc<Snapshot>] {
         self.history.as_deref().unwrap_or_default()
     }

@@ -17,9 +17,9 @@ use crate::{Bundle, Subject, changes::Change, entries::Entry};
 
 /// The columns before these hold the members' embeddings.
 const ALERTS: Column = MAX_MEMBERS as Column;
-/// It has no value. An erased row is never used again.
+/// A cell in this column marks its row as erased. An erased row is never used again.
 const ERASED: Column = ALERTS + 1;
-/// The customers who were added are in so many sets, so that a look-up seldom waits for the writer.
+/// The added customers are spread over this many sets, so that a look-up seldom waits for the writer.
 const ADDED_SHARDS: usize = 256;
 
 /// One version at one revision. It never changes, and stays readable for as long as it is held.
@@ -30,7 +30,7 @@ pub struct Snapshot {
     pub positions: Vec<u64>,
     /// The members that have acknowledged updates which this lacks.
     pub behind: MemberSet,
-    /// The roster's, and one for each addition.
+    /// The number of rows: those of the roster, and one for each addition.
     rows: u32,
     changes: Arc<Changed>,
 }
@@ -38,10 +38,10 @@ pub struct Snapshot {
 /// What all the snapshots of a version share.
 struct Changed {
     cells: Cells,
-    /// These go by the whole key. The roster's salt is public by the time that they are added, so two IDs
-    /// could have been prepared to share a fingerprint.
+    /// Added customers are found by their whole key. The roster's salt is public by then, so an attacker could have
+    /// prepared two IDs that share a fingerprint.
     added: Vec<RwLock<BTreeSet<(CustomerKey, Row)>>>,
-    /// Of each added row, in order.
+    /// The fingerprint of each added row, in order.
     fingerprints: RwLock<Vec<Fingerprint>>,
 }
 
@@ -57,14 +57,13 @@ pub struct Inputs {
 }
 
 impl Inputs {
-    /// One for each member.
     pub fn embeddings(&self) -> ArrayVec<&[u8], MAX_MEMBERS> {
         self.contributions.chunks(self.width).collect()
     }
 }
 
 impl Snapshot {
-    /// Another member that is behind is only missing. But what the bank has yet to say may be an erasure.
+    /// Whether the bank is behind. Any other member would just count as missing, but the bank's news may be an erasure.
     pub fn may_lack_erasures(&self) -> bool {
         self.behind.contains(self.bundle.charter.bank())
     }
@@ -174,7 +173,7 @@ impl Snapshot {
         }
     }
 
-    /// It is always a new row, so nothing that was known of an erased customer returns.
+    /// Adds a customer, always at a new row, so that nothing that was known of an erased customer returns.
     fn add(&mut self, customer: CustomerKey) {
         let Self { bundle, rows, changes, .. } = self;
         let fingerprint = customer.fingerprint(&bundle.roster.salt());

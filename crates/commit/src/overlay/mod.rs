@@ -24,7 +24,7 @@ pub use self::sequencer::{Draft, Misconduct, Offer, Question, Sequencer, Wanted}
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Origin {
     pub version: Version,
-    /// In the order of the version's own charter, as are the cursors.
+    /// The members' names, in the order of the version's own charter. The cursors are in the same order.
     pub members: Vec<String>,
     pub bank: MemberId,
     pub cursors: Vec<Cursor>,
@@ -48,19 +48,19 @@ impl Origin {
     }
 }
 
-/// An entry, as far as it can be told without its rows. The default is the head before any entry.
+/// An entry's revision, digest and summary, without its rows. The default stands for the time before any entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Head {
     pub revision: Revision,
-    /// Of the entry, which holds its predecessor's digest in turn.
+    /// The entry's digest. Each entry holds the digest of the one before, so this covers them all.
     pub digest: Digest,
     pub summary: Summary,
 }
 
 impl Head {
-    /// What to go on from, if this is announced and `stored` is the newest that the store shows. Either may have
-    /// lost something, and no floor may fall on that account.
+    /// Returns the later of this head, from the ledger, and the store's newest. Either may have lost entries, so each
+    /// floor is the higher of the two.
     #[must_use]
     pub fn or_later(self, stored: Self) -> Self {
         let (mut later, earlier) =
@@ -72,21 +72,21 @@ impl Head {
     }
 }
 
-/// What all the entries up to one have come to.
+/// The state of the overlays after one entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Summary {
     /// The sequence number of the ledger's record that it was made under.
     pub record: u64,
-    /// By each member's name, the furthest position in its log that any version has reached while it was active.
-    /// An update is acknowledged only once it is served, so every acknowledged one is at or below its floor.
+    /// A member's *floor* is the furthest position in its log that any version has reached while it was active. An
+    /// update is acknowledged only once it is served, so every acknowledged one is at or below the floor.
     pub floors: BTreeMap<String, u64>,
     /// For each kept version that has had changes, the entry that its overlay begins with.
     pub firsts: BTreeMap<Version, Revision>,
-    /// Only for the versions that a gateway may still be serving.
+    /// How far each member's changes have come, in each version that a gateway may still be serving.
     pub cursors: BTreeMap<Version, Vec<Cursor>>,
-    /// Those of them in which the bank has once had nothing left to say. Until then no position shows that its
-    /// erasures are all there, since a roster may list a customer whom it erased before the version's start.
+    /// The versions for which the bank has once answered that it has no more changes. Until then a version may lack
+    /// erasures, whatever the bank's position, since its roster may list a customer who was erased before it began.
     pub vetted: BTreeSet<Version>,
 }
 

@@ -46,12 +46,12 @@ impl Wanted {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Question {
     pub version: Version,
-    /// Its place in that version.
+    /// The member's place in that version's charter.
     pub member: MemberId,
     pub since: Cursor,
-    /// How many the bank has made.
+    /// How many additions and erasures the bank has made under this version.
     pub roster_changes: u64,
-    /// The member's log is known to go up to here, so getting this far is catching up.
+    /// The member's floor. It has caught up once its cursor reaches this position.
     pub floor: u64,
 }
 
@@ -61,7 +61,7 @@ pub struct Offer<C> {
     pub question: Question,
     pub since: Cursor,
     pub until: Cursor,
-    /// With none, both cursors are the question's.
+    /// If there are no changes, `since` and `until` both equal the question's `since`.
     pub changes: Option<C>,
     /// The member has nothing more to say for now.
     pub is_all: bool,
@@ -73,7 +73,7 @@ impl<C> Offer<C> {
     }
 }
 
-/// What no honest member does. Each reads on from the member's name.
+/// What no honest member does. Each message is printed after the member's name.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Misconduct {
     #[error("sent changes from another cursor than it was asked for, as a replay of old ones would")]
@@ -107,7 +107,7 @@ pub struct Sequencer<C> {
     has_written: bool,
     /// The store has lost entries, so the overlays of the wanted versions must begin again.
     restarting: bool,
-    /// The next version, with the roster changes that it had when the bank first caught up in it.
+    /// The next version, and its count of roster changes when the bank caught up in it. All must answer that many.
     roster_target: Option<(Version, u64)>,
     /// The next version, once a switch to it has been allowed.
     in_step: Option<Version>,
@@ -116,8 +116,8 @@ pub struct Sequencer<C> {
 }
 
 impl<C> Sequencer<C> {
-    /// `head` is the later of the ledger's and the store's. If the overlays cannot be read up to it, they are
-    /// `lost`, and every member is asked for everything again.
+    /// `head` is the later of the ledger's and the store's. Pass `lost` if the entries up to it cannot be read, and
+    /// every member will be asked for all of its changes again.
     pub fn new(head: Head, announced: Head, lost: bool) -> Self {
         Self {
             head,
@@ -138,7 +138,7 @@ impl<C> Sequencer<C> {
         &self.head
     }
 
-    /// Until the next entry is written, there is no overlay to read.
+    /// Whether entries were lost, in which case there is no overlay to read until the next one is written.
     pub fn is_restarting(&self) -> bool {
         self.restarting
     }
@@ -216,8 +216,8 @@ impl<C> Sequencer<C> {
                 summary.vetted.remove(&origin.version);
             }
         }
-        // A leader's first entry is empty. Once that is written, no earlier leader's can take a name from under one
-        // with rows in it, which would cost this leader the state of its alerts.
+        // A new leader's first entry has no rows. It claims the sequence, so that no earlier leader can take the
+        // revision of an entry with rows. That would cost this leader the state of its alerts.
         let is_claim = !self.has_written && self.head.revision > Revision(0) && !self.replies.is_empty();
         let mut offers = Vec::new();
         while !is_claim && let Some((member, reply)) = self.replies.pop_first() {
@@ -302,8 +302,8 @@ impl<C> Sequencer<C> {
         self.announced = head;
     }
 
-    /// The head to write to the ledger, if it should have another. While lost entries are being made again,
-    /// gateways do better to go on with what they have than to lose members.
+    /// The head to write to the ledger, if any. One that would put a member behind, as when lost entries are being made
+    /// again, is held back: for [`PATIENCE`], or if that member is the bank, until it has caught up.
     pub fn announcement(&mut self, now: Moment) -> Option<Head> {
         if self.restarting || self.head.revision <= self.announced.revision {
             return None;
@@ -318,8 +318,8 @@ impl<C> Sequencer<C> {
         (!loses_one || !loses_the_bank && waited >= PATIENCE).then(|| self.head.clone())
     }
 
-    /// Whether another version may be announced. A version can become active with updates beyond the floors, from its
-    /// files or from running ahead. The store must have those floors before a gateway loads a version that may lack them.
+    /// Whether another version may be announced. The active one may hold updates beyond the floors, from its files or
+    /// its roll-out. The raised floors must be stored before a gateway loads a version that may lack those updates.
     pub fn allows_another_version(&self) -> bool {
         // The entry that is being written may have been drafted before the active version was.
         self.writing.iter().chain([&self.head.summary]).all(|summary| {
@@ -347,7 +347,7 @@ impl<C> Sequencer<C> {
             late = unanswered.map(|(member, _)| member).chain(late.iter()).collect();
         }
 
-        // A busy member is late for a moment with each entry, so the wait must not begin again when another is.
+        // One timer serves all members. Busy ones are briefly late with each entry, and must not restart it.
         let can_do_without = self.wanted.is_rollback && late.len() == 1 && !late.contains(next.bank);
         if late.is_empty() || can_do_without && self.awaited_for_switch.observe(version, now) >= PATIENCE {
             self.in_step = Some(version);

@@ -17,7 +17,6 @@ use crate::Moment;
 
 pub struct Doubt {
     timers: Timers,
-    /// By member.
     lines: Vec<Line>,
     last_tick: Moment,
     /// When the gateway last woke from a pause.
@@ -30,7 +29,7 @@ struct Line {
     last_reply: Option<Moment>,
     /// When a reply last came that was much slower than usual.
     last_slow_reply: Option<Moment>,
-    /// Until when its replies would keep it present.
+    /// The moment until which its replies would keep it present, if they stood by the version.
     prompt_until: Moment,
     /// It was absent while the gateway was well. Later trouble does not excuse that.
     at_fault: bool,

@@ -17,7 +17,7 @@ pub struct Memory {
     asked: Moment,
     /// When the first such answer came. Any read of the ledger that begins later must find this head.
     first_heard: Option<Moment>,
-    /// When it was last asked and remembered nothing that the gateway's ledger lacks.
+    /// When the last ping was sent whose reply remembered nothing that the gateway's ledger lacks.
     last_agreed: Option<Moment>,
 }
 

@@ -93,7 +93,7 @@ struct LedgerRead {
 /// An embedder that has replied at least once.
 struct Embedder {
     last_reply: Moment,
-    /// About its fastest reply of late.
+    /// An estimate of its round trip with no queue in the way: roughly its fastest recent reply.
     round_trip: Duration,
     memory: Memory,
 }
@@ -110,7 +110,7 @@ impl Presence {
         }
     }
 
-    /// A read of the ledger, which `began` then, has found this chain and these versions to serve.
+    /// Takes in a read of the ledger that started at `began`, and found this chain and these versions to serve.
     pub fn on_ledger(&mut self, versions: &[Version], chain: Chain, began: Moment) {
         let dropped: BTreeMap<_, _> = self.versions.extract_if(.., |it, _| !versions.contains(it)).collect();
         if !dropped.is_empty() {
@@ -129,7 +129,7 @@ impl Presence {
         let (took, until) = (now.since(reply.sent), reply.sent + self.timers.limit);
         let first = || Embedder { last_reply: now, round_trip: took, memory: Memory::default() };
         let embedder = self.embedders[member.index()].entry(address.to_owned()).or_insert_with(first);
-        // It rises far more slowly than a queue grows, but in time it follows a route that has become longer.
+        // The estimate rises by at most 10 ms a second, so it follows a longer route but not a growing queue.
         embedder.round_trip = took.min(embedder.round_trip + now.since(embedder.last_reply) / 100);
         embedder.last_reply = now;
         embedder.memory.hear(reply, now);
@@ -172,7 +172,7 @@ impl Presence {
         absence
     }
 
-    /// None of these is missing for this version before this moment.
+    /// The moment until which all the `needed` members are sure to be present for this version.
     pub fn all_present_until(&self, version: Version, needed: MemberSet) -> Moment {
         needed.iter().map(|member| self.present_until(member, version)).min().flatten().unwrap_or_default()
     }

@@ -10,7 +10,7 @@ use charter::ServingTerms;
 
 use crate::Moment;
 
-/// One gateway's dealings with one member.
+/// Tracks whether a gateway may have missed some of one member's updates while the two were out of touch.
 pub struct Reunion {
     silence: Duration,
     /// When the newest ping that has been answered was sent.
@@ -25,9 +25,9 @@ impl Reunion {
         Self { silence: terms.gone_after().mul_f32(0.9), asked: None, since: None }
     }
 
-    /// The member's reply to a ping says for how long the oldest update that the gateway lacks has `waited`, if any has.
+    /// Takes in a reply. `waited` is the age of the oldest update that the gateway lacks, or zero if it lacks none.
     pub fn on_reply(&mut self, sent: Moment, waited: Duration, now: Moment) {
-        // So late a reply makes nobody present.
+        // A reply this late makes nobody present, so it does not end a silence either.
         if now.since(sent) >= self.silence {
             return;
         }
@@ -38,7 +38,7 @@ impl Reunion {
         self.since.take_if(|since| waited.is_zero() || waited < sent.since(*since));
     }
 
-    /// `current_at` is when the gateway began a read of the ledger, all of whose updates it serves.
+    /// The gateway must already serve every update that the ledger had announced by `current_at`.
     pub fn may_lack_updates(&self, current_at: Moment) -> bool {
         self.since.is_some_and(|since| current_at < since)
     }

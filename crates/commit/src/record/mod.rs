@@ -16,9 +16,9 @@ pub use self::{
 };
 use crate::{Chain, Commit, Job, Order, Outcome, Run};
 
-/// Enough that a store restored from a recent copy rarely sends training back to step 0.
+/// How many commits are kept, so that a store restored from a recent copy rarely sends training back to step 0.
 const KEPT_COMMITS: usize = 4;
-/// Enough that a slow `train` still finds how its run ended.
+/// How many runs are kept, so that a slow `tribunal train` still finds how its run ended.
 const KEPT_RUNS: usize = 3;
 
 /// All that the cluster has decided. The leading coordinator replaces it whole, by

@@ -13,12 +13,12 @@ pub struct StageClock {
     run: RunId,
     stage: Stage,
     pub taken: Duration,
-    /// By name, since an amendment may move the members in the middle of a roll-out.
+    /// The time spent waiting for each member. It goes by name, since an amendment may move the members' places.
     waited_for: BTreeMap<String, Duration>,
 }
 
 impl StageClock {
-    /// Whom the stage has waited for longest. The one that it waits for last may only have been left no time.
+    /// The member that the stage has waited for longest. The last one awaited may just have been left no time.
     pub fn slowest(&self) -> Option<&str> {
         self.waited_for.iter().max_by_key(|&(_, waited)| waited).map(|(member, _)| member.as_str())
     }

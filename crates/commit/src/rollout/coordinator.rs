@@ -5,7 +5,7 @@ use charter::Version;
 use super::Registration;
 use crate::{Moment, Phase, Record, UnchangedTimer};
 
-/// A lease is waited out for one part in this many longer, which covers clocks that tick at different rates.
+/// The coordinator waits a fifteenth longer than a lease lasts, in case the clocks tick at different rates.
 const LEASE_SLACK_PART: u32 = 15;
 /// A gateway this quiet may not yield in time, so a switch waits for it to speak or expire. If the switch has
 /// begun it is postponed, so that the others never go a whole second without a lease on its account.
@@ -34,14 +34,14 @@ pub enum Delay {
     Gateways(Vec<String>),
     /// For this long, until any lease that the ledger may have forgotten has run out.
     ForgottenLeases(Duration),
-    /// For these members to catch up in the next version. [`crate::overlay::Sequencer::allow_switch`] tells that.
+    /// For these members to catch up in the next version, as [`crate::overlay::Sequencer::allow_switch`] reports.
     Updates(Vec<String>),
 }
 
 /// The coordinator's watch on the gateways.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Rollout {
-    /// The charter's. It is what must be assumed if the ledger has forgotten every version.
+    /// The length of a lease in the charter, which is assumed if the ledger has forgotten every version.
     lease: Duration,
     gateways: BTreeMap<String, Watched>,
     /// The ledger was not restored from a backup between this moment and the last listing.

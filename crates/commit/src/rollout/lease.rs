@@ -48,7 +48,7 @@ pub enum Disbelief {
 }
 
 impl Lease {
-    /// It covers nothing until the ledger has been read.
+    /// A new lease lets no request be answered until the ledger has been read.
     pub fn new(term: Duration) -> Self {
         Self { term, sequence: 0, active: None, until: None, yielded_at: None }
     }
@@ -96,8 +96,8 @@ impl Lease {
         Ok(())
     }
 
-    /// A restored ledger may have forgotten a version that clients have seen. It cannot have, if it has
-    /// been unbroken since a moment when this lease, or the bank's store, showed that there was none.
+    /// A ledger restored from a backup may have forgotten a version that clients have seen. That is ruled out if there
+    /// has been no restore since a moment when this lease, or the bank's store, showed no later version.
     fn rule_out_a_restore(
         &self,
         record: &Record,

@@ -29,7 +29,7 @@ pub enum CoordinatorAction {
     },
     /// Write this to the ledger, fenced by the term, and only then call [`Coordinator::committed`].
     Commit(Commit),
-    /// Checkpoints only: blame needs every [`Transcript`] until the run ends.
+    /// Delete the checkpoints below this step. Keep every [`Transcript`] until the run ends, to tell who diverged.
     Discard {
         below: Step,
     },

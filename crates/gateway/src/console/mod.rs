@@ -24,7 +24,7 @@ use crate::limits;
 pub struct Console {
     /// Locked for a whole rendering, so that readers take at most one core from scoring.
     reports: Mutex<Reports>,
-    /// In JSON, with when it was made.
+    /// The newest overview as JSON, and when it was made.
     latest: watch::Sender<Option<(Bytes, Instant)>>,
     wanted: Notify,
 }

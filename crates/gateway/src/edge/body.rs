@@ -50,7 +50,7 @@ pub async fn read_batch<T: Send + 'static, E: From<Rejection> + Send + 'static>(
     let body = read(visit, body, MAX_BATCH_BYTES, |bytes| share.grow(bytes)).await?;
     let is_large = body.len() > MAX_SINGLE_BYTES;
     let parsed = account.work(is_large, move || {
-        // Holding replies back does not stop a client that hangs up on them, so this must be refused.
+        // Holding replies back does not slow a client that hangs up, so a token in debt is refused before parsing.
         account.spend(Resource::Overhead, 0).map_err(Rejection::from)?;
         parse(&body)
     });

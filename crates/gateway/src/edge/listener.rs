@@ -29,7 +29,7 @@ pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> an
 /// Clients get threads of their own, for as long as the process lives. However many queue there, the
 /// members' replies and the lease's renewals do not queue behind them.
 fn client_thread(name: &str) -> io::Result<Handle> {
-    // News of a sync comes from the log's thread, through the global queue. It goes before requests not yet read.
+    // The log's thread wakes synced answers through the global queue. Checking it first sends them before new work.
     let runtime = Builder::new_current_thread().global_queue_interval(1).enable_all().build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;

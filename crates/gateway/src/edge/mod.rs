@@ -64,7 +64,7 @@ pub struct Edge {
     pub admission: Admission,
     pub versions: Arc<Versions>,
     pub log: Arc<Log>,
-    /// The bank's.
+    /// The bank's store.
     pub store: Store,
     pub metrics: Arc<Metrics>,
     pub console: Arc<Console>,

@@ -38,7 +38,7 @@ impl Visit {
         Self { caller, holder, strangers: tokens.strangers, body_bytes, applications }
     }
 
-    /// Makes the request and its connection the token's, if the token is valid.
+    /// If the token is valid, charges this request and its connection to the token's account.
     pub fn identify(&self, tokens: &Tokens, token: Option<&[u8]>) {
         if let Some(holder) = token.and_then(|token| tokens.holder(token)) {
             self.caller.vouch_for(&holder.account.owner);
@@ -46,7 +46,7 @@ impl Visit {
         }
     }
 
-    /// Call it before any of the body is read.
+    /// Checks the token's permission. Call this before any of the body is read.
     pub fn authorize(&self, needed: Permission) -> Result<Holder, Rejection> {
         let holder = *self.holder.get().ok_or(Rejection::BadToken)?;
         holder.permissions.require(needed).map(|()| holder)
@@ -60,8 +60,8 @@ impl Visit {
         self.body_bytes.fetch_add(bytes, Relaxed);
     }
 
-    /// Says how many applications the request has brought. They account for its cost, whether they are
-    /// answered or not, unless the client is to blame.
+    /// Notes how many applications the request has brought. A request with none is charged as overhead, so pass 0 if
+    /// they are turned away through the client's own fault.
     pub fn note_applications(&self, count: usize) {
         self.applications.store(count, Relaxed);
     }

@@ -38,14 +38,14 @@ pub struct Presence {
     signed: Vec<SignedVersion>,
     /// For each place in the version, the same member's in the gateway's charter, unless it has been expelled.
     places: Vec<Option<MemberId>>,
-    /// Those same places.
+    /// The set of those places in the gateway's charter.
     needed: MemberSet,
-    /// By place in the version. Nobody asks them, so they are always missing, and have no grace.
+    /// The expelled members, by place in the version. Nobody pings them, so they are always missing, with no grace.
     expelled: MemberSet,
-    /// In nanoseconds of this machine's monotonic clock. While nobody is missing, a request reads only this.
+    /// Until when everyone is present, in nanoseconds of the monotonic clock. Before then, a roll call reads only this.
     all_present_until: AtomicU64,
     machine: watch::Receiver<presence::Presence>,
-    /// What pings report of the version. Nobody is asked about it until the gateway has caught up with its updates.
+    /// The newest snapshot, whose positions the pings report. Pings leave the version out until there is one.
     pub applied: watch::Sender<Option<Arc<Snapshot>>>,
     may_lack_erasures: Arc<AtomicBool>,
 }
@@ -126,7 +126,6 @@ pub struct Members {
     machine: watch::Sender<presence::Presence>,
     /// The versions that pings ask about.
     versions: Mutex<BTreeMap<Version, Arc<Presence>>>,
-    /// By member.
     pools: Vec<Pool>,
     /// While this is set, pings do not name the gateway, so that no member waits for it to serve an update.
     pub is_refusing: AtomicBool,
@@ -252,12 +251,12 @@ impl Members {
         }
     }
 
-    /// A ping to this member, and the versions that it asks about. Each goes by the member's own signature, and one
-    /// that a rollback has carried over names an earlier number.
+    /// A ping to this member, and the versions that it asks about. The ping names each by the member's own signature,
+    /// which is for an earlier number if a rollback did without this member.
     fn ping_for(&self, member: MemberId) -> (wire::PresenceRequest, Vec<Version>) {
         let versions = lock(&self.versions);
-        // A name says that the first version in the ping is the one served. A member with a new key is asked only
-        // about the next, and must not confirm an update on that account.
+        // By giving its name, the gateway says that it serves the first version in the ping. A member with a new key is
+        // asked only about the next version, so it gets no name, or it would acknowledge updates too soon.
         let is_unseated = versions.values().next().is_some_and(|it| !it.places.contains(&Some(member)));
         let is_nameless = is_unseated || self.is_refusing.load(Relaxed);
         let gateway = if is_nameless { String::new() } else { self.node.name.clone() };
@@ -276,7 +275,7 @@ impl Members {
         (ping, asked)
     }
 
-    /// Notes that the gateway serves all that a read of the ledger found, which began then.
+    /// Notes that the gateway serves every update found by the read of the ledger that began at `read_at`.
     pub fn note_current(&self, read_at: Moment) {
         *lock(&self.current_at) = read_at;
         self.may_lack_updates(self.node.charter.bank(), |_| ());
@@ -292,7 +291,7 @@ impl Members {
         may_lack
     }
 
-    /// `waited` is how long the oldest of the member's updates that the gateway lacks has done so.
+    /// Takes in a reply. `waited` is the age of the oldest of the member's updates that the gateway lacks.
     fn hear(&self, member: MemberId, address: &str, mut reply: Reply, waited: Duration) {
         if self.may_lack_updates(member, |reunion| reunion.on_reply(reply.sent, waited, clock::now())) {
             reply.stands_by.clear();

@@ -27,7 +27,7 @@ use crate::limits;
 
 type Connection = EmbedderClient<Channel>;
 
-/// The turns that one member's embedders share.
+/// Limits the rate of pings and dials to all of one member's embedders together.
 pub struct Allowance {
     pings: Mutex<Interval>,
     dials: Mutex<Interval>,

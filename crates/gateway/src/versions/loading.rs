@@ -57,7 +57,7 @@ impl Versions {
         }
     }
 
-    /// Answers come from it before pings report it, since a member acknowledges an update on the word of the pings.
+    /// Requests get the snapshot before pings report it, since a member acknowledges an update on the pings' word.
     fn publish(&self, snapshot: Arc<Snapshot>, presence: &Presence) {
         self.known.send_modify(|known| {
             known.loading.remove(&snapshot.bundle.version());
@@ -90,7 +90,7 @@ impl Versions {
         let served = applied.borrow().clone().map(|snapshot| Served { snapshot, presence: presence.clone() });
         self.known.send_modify(|known| known.loaded.extend(served.map(|served| (version, served))));
 
-        // A member that has poisoned the served version must not keep it served by staying away.
+        // A rollback can do without one member, or one that poisoned the served version could block it by staying away.
         let bank = self.node.charter.bank();
         let spared = usize::from(is_rollback && presence.expelled().is_empty());
         wait_until(&|missing| missing.len() <= spared && !missing.contains(bank)).await;
@@ -116,7 +116,7 @@ impl Versions {
         Ok(head)
     }
 
-    /// Also notes which revision is overdue. A ledger that fails is reported by the reads of the lease.
+    /// Polls the head of updates, and notes which revision is overdue. The lease's reads report any failing ledger.
     pub(super) async fn keep_reading_heads(&self) -> Infallible {
         let (staleness, mut seen) = (self.node.charter.serving.staleness(), VecDeque::new());
         loop {

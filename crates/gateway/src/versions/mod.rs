@@ -42,13 +42,13 @@ use crate::limits;
 
 pub struct Versions {
     node: Arc<Node>,
-    /// This process's key in the ledger. A restart takes another, as its forerunner may only be paused.
+    /// This process's key in the ledger. A restart takes a new one, since the old process may only be paused.
     key: String,
     ledger: Ledger,
     cache: Cache,
     members: Arc<Members>,
     metrics: Arc<Metrics>,
-    /// How long a request waits for a read of the ledger, if the lease does not cover it, or for replies.
+    /// How long a request waits for a read of the ledger when the lease does not cover it, or for replies to pings.
     pub patience: Duration,
     known: watch::Sender<Known>,
     /// The head of updates, as the ledger last gave it.
@@ -74,14 +74,14 @@ struct Known {
     /// The versions whose first try at loading is under way.
     loading: BTreeSet<Version>,
     ready: Option<Version>,
-    /// When the last read of the ledger began that was found to continue what was known.
+    /// When the last read of the ledger that the lease accepted began.
     read: Option<Moment>,
-    /// When the last write of the registration began that succeeded.
+    /// When the last successful write of the registration began.
     written: Option<Moment>,
     /// What was announced when the gateway last began to serve, or changed versions. Requests wait for it, so that
     /// neither takes back an update or an erasure that has been acknowledged.
     first_revision: Revision,
-    /// What has been announced for so long that the gateway must refuse without it, since it may hold an erasure.
+    /// The newest revision announced longer ago than the staleness limit. It may hold an erasure, so answers need it.
     overdue: Revision,
 }
 
@@ -108,7 +108,7 @@ impl Known {
         self.loaded.get(&self.lease.version()?)
     }
 
-    /// During a switch the lease covers nothing ahead, and it is enough that the ledger is answering.
+    /// In a switch the gateway has yielded its lease, so it counts as ready if it has lately read the ledger.
     fn is_ready(&self, now: Moment) -> bool {
         let moment = if self.has_news(now) {
             Moment(now.0.saturating_sub(limits::LEDGER_READ_FRESH_FOR))
@@ -122,7 +122,7 @@ impl Known {
         self.read.is_some_and(|read| now.since(read) < limits::LEDGER_READ_FRESH_FOR)
     }
 
-    /// Whether it refuses for want of the ledger.
+    /// Whether the gateway must refuse because its lease has run out and the ledger is not answering.
     fn has_lapsed(&self, now: Moment) -> bool {
         !self.lease.covers(now) && !self.has_news(now)
     }
@@ -184,8 +184,8 @@ impl Versions {
         })
     }
 
-    /// The version for requests that have already arrived. It is never below one that any client
-    /// had seen, at any gateway, before they did.
+    /// The version to answer a request from. It is never below one that any client had seen, at any gateway, before
+    /// this call.
     pub async fn pin(&self) -> Result<Served, Refusal> {
         let arrived = clock::now();
         let patience = match &*self.known.borrow() {
@@ -252,7 +252,7 @@ impl Versions {
         }
     }
 
-    /// Returns the members that will not serve under what was read.
+    /// Reads the ledger's record into the lease, and returns the members that remember a later one.
     async fn read(self: &Arc<Self>, loading: &mut Loading) -> anyhow::Result<MemberSet> {
         let mut copy = None;
         let (record, read_at, lease) = loop {
@@ -295,8 +295,8 @@ impl Versions {
         Ok(StoredCopy { record: record?, asked })
     }
 
-    /// Writes only while reads succeed. A gateway that is heard and cannot hear would never yield its
-    /// lease, nor be seen to let it run out.
+    /// Writes the registration, but only while reads succeed. A gateway that could write and not read would never yield
+    /// its lease, nor be seen to let it run out.
     async fn keep_writing(&self) -> Infallible {
         let (mut known, mut began) = (self.known.subscribe(), None);
         let mut failing = false;
@@ -318,7 +318,7 @@ impl Versions {
         }
     }
 
-    /// A task of its own, so that it cannot be abandoned and then land after [`Self::leave`].
+    /// The write is a task of its own, so that it cannot be abandoned and then land after [`Self::leave`].
     async fn write(&self, status: GatewayStatus) -> anyhow::Result<()> {
         let (ledger, key, turn) =
             (self.ledger.clone(), self.key.clone(), self.writing.clone().lock_owned().await);

@@ -27,7 +27,7 @@ use crate::signed;
 
 /// For each version that the bank no longer keeps, the time at which this member first heard so.
 const RETIRED: &str = "retired";
-/// A clock that has jumped ahead then costs the two oldest versions a night, and not all of them at once.
+/// With this limit, a clock that has jumped ahead costs the two oldest versions a night, and not all of them.
 const MAX_EXPIRED_AT_ONCE: usize = 2;
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -35,13 +35,13 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 #[derive(Clone)]
 pub struct Kept {
     pub runs: Retirement,
-    /// Later versions have yet to be served or given up.
+    /// Versions up to this one are retired, unless they are in `versions`. Later ones are still undecided.
     pub through: Version,
     pub versions: Vec<Version>,
 }
 
-/// Several of a member's trainers may tidy it at once, and any may die at any point. That is safe, because
-/// a table is deleted only once its patch is durable, and a patch only ever leans on a later table.
+/// Several of a member's trainers may tidy the archive at once, and any may die at any point. That is safe, because a
+/// table is deleted only once its patch is durable, and a patch only ever refers to a later table.
 pub struct Archive {
     pub store: Store,
     pub member: String,
@@ -111,9 +111,9 @@ impl Archive {
             }
         }
         for &run in &kept.runs.kept {
-            // The embedders need it after a rollback.
+            // The embedders need the roster after a rollback.
             needed.insert((run, "roster"));
-            // Its signature may be lost, or missing from a listing that is out of date.
+            // Keep all of a run that has no signed manifest here, since that may be lost, or missed by an old listing.
             if !needed.contains(&(run, "towers")) {
                 needed.extend(ARCHIVED_KINDS.map(|kind| (run, kind)));
             }
@@ -127,7 +127,7 @@ impl Archive {
     }
 }
 
-/// Another trainer may have just replaced the object by a patch.
+/// Whether an object was missing, as it is when another trainer has just replaced its table by a patch.
 fn is_lost(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(StoreError::is_lost)
 }

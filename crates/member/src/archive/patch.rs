@@ -26,7 +26,7 @@ pub struct Patch {
     pub peers: Vec<u64>,
     /// For each byte of an entry, where the later table's entries have the same column.
     sources: Vec<Option<usize>>,
-    /// By first key. Each is a safetensors file, compressed with Zstandard.
+    /// The pieces of the patch, by their first keys. Each is a safetensors file, compressed with Zstandard.
     pieces: BTreeMap<u64, Digest>,
 }
 
@@ -65,7 +65,6 @@ impl Patch {
         Ok(store.put(&name(table), wire::json(&patch)).await?)
     }
 
-    /// Stores these entries, if there are any, and clears them.
     async fn add_piece(
         &mut self,
         store: &Store,

@@ -121,7 +121,7 @@ impl Snapshot {
     }
 }
 
-/// Takes every member's digest, as a manifest lists them.
+/// Picks this member's digest from a manifest's list.
 fn own(member: MemberId, digests: &[Digest]) -> Digest {
     digests.get(member.index()).copied().unwrap_or_default()
 }

@@ -52,7 +52,7 @@ impl<'a> Whole<'a> {
         Ok(Self { store, id, preprocessing, roster, shards: listing.current.shards, loaded: None, next: 0 })
     }
 
-    /// A roster is in the order of its customers' hashes, so its first rows are a fair sample.
+    /// The *peers* are a sample of customers to compare with. A roster is in hash order, so its first rows are fair.
     pub fn peers(&self) -> Vec<u64> {
         self.roster.fingerprints().iter().take(PEERS).map(|customer| customer.stable()).collect()
     }

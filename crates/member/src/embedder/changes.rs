@@ -28,7 +28,7 @@ use super::{
 
 /// How long a question waits for news.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// How long it waits for a version to load, or goes on taking that version's entries. A version that is far behind
+/// How long a question waits for a version to load, or spends reading entries for it. A version that is far behind
 /// shares each reply with the one that is served, whose news must not wait for it.
 const TURN: Duration = Duration::from_millis(300);
 const ASKED_WITHIN: Duration = Duration::from_secs(3);
@@ -56,11 +56,11 @@ pub struct Followed {
     pub roster_changes: RosterChanges,
     /// Whether the bank has no more roster changes to relay.
     pub is_settled: bool,
-    /// The head when the question before this one was answered.
+    /// The head of the log when the previous question was answered.
     offered: u64,
     /// Whether everyone whom the bank erased before the cursor is known to be off this roster.
     has_no_erased: bool,
-    /// It carries on between questions, but only while they are about this version, so that loads cannot pile up.
+    /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
     loading: Option<Loading>,
 }
 
@@ -110,7 +110,7 @@ impl Home {
             let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
             followed.offered = head;
             let (changes, problem) = match found {
-                // Its silence may hide what another embedder has accepted, and that one should be asked.
+                // Another embedder may have accepted updates that this one cannot see, so "no changes" could be false.
                 Ok(None) if !self.log.is_followed() => (None, "it cannot read the member's log".into()),
                 Ok(changes) => (changes, String::new()),
                 Err(error) => (None, cluster::quote(format!("{error:#}"))),
@@ -122,7 +122,7 @@ impl Home {
 
     async fn find(self: &Arc<Self>, followed: &mut Followed, head: u64) -> Result<Option<wire::Changes>> {
         let (since, held) = (followed.since, followed.roster_changes.len());
-        // It would miss a row that waits for an added customer, or an erasure that the roster has not heeded.
+        // An embedder behind the cursor could miss an erasure, or a row that waits for its customer to be added.
         ensure!(since.position <= head, "it has not read the member's log as far as the cursor");
         ensure!(held < MAX_ROSTER_CHANGES, "the version can take no more roster changes; run `refresh`");
         let Some(unanswered) = held.checked_sub(since.roster_changes as usize) else { return Ok(None) };
@@ -233,7 +233,7 @@ impl<'a> Draft<'a> {
         self.followed.roster_changes.row(self.roster, key, self.until.roster_changes as usize)
     }
 
-    /// Only the bank does this.
+    /// Only the bank's embedder changes the roster.
     fn change_roster(&mut self, change: RosterChange) {
         self.followed.roster_changes.push(&change);
         self.roster_changes.push(change);
@@ -270,8 +270,8 @@ impl<'a> Draft<'a> {
                 if entry.position > head {
                     self.until.position = head;
                 }
-                // The bank may have added a customer after it asked, and the submitter may know so. Were the row
-                // passed over now, the submitter would hear that it is served before it is. The next question tells.
+                // An unknown customer may have been added by the bank since this question was sent. Skipping the row
+                // would tell the submitter that it is served too soon, so it waits for the next question.
                 let must_wait = !self.home.is_bank
                     && entry.position > self.followed.offered
                     && entry.keys().any(|key| self.row(&key).is_none());
@@ -302,7 +302,7 @@ impl<'a> Draft<'a> {
         let rows = segment.rows(at)?;
         let (cells, customers) = (self.sealed.binner.bin(&rows), self.home.log.customers().await);
         for (within, (key, customer)) in entry.keys().zip(rows.customers()).enumerate() {
-            // Or a later version would learn the ID of a customer who is gone.
+            // Skip a customer who was erased later, or a version that replays the log would learn their ID.
             if customers.is_erased_after(&key, entry.position) {
                 continue;
             }
@@ -324,7 +324,7 @@ impl<'a> Draft<'a> {
             let row = self.row(&key).context("an added customer has no row")?;
             if !self.rows.contains_key(&row) {
                 self.rows.insert(row, vec![MISSING; self.columns()]);
-                // A row beyond the cursor comes in its turn.
+                // A row beyond the new cursor is left for a later reply.
                 if let Some(position) = customers.row(&key).filter(|&it| it <= self.until.position) {
                     waiting.entry(position).or_default().insert(key, row);
                 }

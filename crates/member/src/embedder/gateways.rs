@@ -12,14 +12,14 @@ const MAX_GATEWAYS: usize = 256;
 
 #[derive(Default)]
 pub struct Gateways {
-    /// A gateway that has sent no ping for this long is not live. It makes up for that before it answers again.
+    /// A gateway that has sent no ping for this long is not waited for. It must catch up before it answers again.
     gone_after: Duration,
     by_name: HashMap<String, Progress>,
-    /// When the pings began, and the latest, with no long silence between.
+    /// The times of the first and the latest ping in the current run of pings. A long silence starts a new run.
     heard: Option<(Instant, Instant)>,
-    /// The active one, by the latest ping.
+    /// The active version, according to the latest ping.
     pub version: Option<SignedVersion>,
-    /// The highest that the bank has ever said it has.
+    /// The highest position in this member's log that a gateway or a coordinator has reported.
     pub highest_position: u64,
 }
 

@@ -40,7 +40,7 @@ use crate::{signed, trainer::is_left_out};
 
 const MAX_CONNECTIONS: usize = 4096;
 const MAX_BODY_BYTES: usize = 256 << 20;
-/// The bodies in memory at once. However small one is, it counts as the least.
+/// The most bytes of bodies in memory at once. Each body counts as at least [`LEAST_BODY_BYTES`].
 const BUFFER_BYTES: usize = 2 * MAX_BODY_BYTES;
 const LEAST_BODY_BYTES: usize = 2 << 20;
 /// How many bodies are parsed at once.
@@ -60,7 +60,7 @@ struct Intake {
     owner: Arc<Owner>,
     buffers: Semaphore,
     parsers: Arc<Semaphore>,
-    /// The buffers bound it.
+    /// The queue needs no bound of its own, since each waiting call holds some of `buffers`.
     queue: mpsc::UnboundedSender<Waiting>,
     /// Counts the submissions that came with no ID.
     unnamed: AtomicU64,

@@ -133,7 +133,7 @@ async fn recall(store: Store) -> (watch::Receiver<Link>, AbortOnDropHandle<()>) 
 /// What all of an embedder's parts share.
 struct Home {
     node: Arc<Node>,
-    /// The member's own, from the charter.
+    /// The member's own public key, from the charter.
     key: PublicKey,
     secret: Secret,
     is_bank: bool,
@@ -142,7 +142,7 @@ struct Home {
     log: Log,
     versions: Versions,
     gateways: Mutex<Gateways>,
-    /// When the latest look for news in the log began that succeeded.
+    /// When the last successful check for other embedders' appends began.
     followed: watch::Sender<Instant>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
     told: Arc<tokio::sync::Mutex<Told>>,

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use charter::{CustomerKey, Fingerprint, RosterChange, Row};
 use data::Roster;
 
-/// It bounds what the bank can make an embedder hold for one version, at about 600 MB.
+/// This bounds what the bank can make an embedder hold for one version, at about 600 MB.
 pub const MAX_ROSTER_CHANGES: usize = 4 << 20;
 
 #[derive(Default)]
@@ -19,7 +19,7 @@ pub struct RosterChanges {
 
 struct Held {
     key: CustomerKey,
-    /// `None` for an erasure.
+    /// The added customer's ID, or `None` for an erasure.
     added: Option<Box<str>>,
     /// What `latest` held for the customer before.
     earlier: Option<u32>,
@@ -68,7 +68,7 @@ impl RosterChanges {
         Some(self.changes[*self.additions.get(addition)? as usize].key.fingerprint(&roster.salt()))
     }
 
-    /// Those among this range of the changes.
+    /// The additions in this range of the changes that no later change has undone or repeated.
     pub fn additions(&self, places: std::ops::Range<usize>) -> impl Iterator<Item = Addition<'_>> {
         places.filter_map(|place| {
             let Held { key, added, .. } = &self.changes[place];

@@ -24,7 +24,7 @@ pub struct Sealed {
     pub binner: RowBinner,
     pub embedding_bytes: usize,
     towers: Towers,
-    /// It is large, so it is not fetched until there is an update.
+    /// The roster is large, so it is not fetched until there is an update.
     roster: OnceCell<Roster>,
 }
 
@@ -66,7 +66,7 @@ impl Versions {
         Ok((sealed, roster))
     }
 
-    /// Filling and freeing that much memory would hold up the pings, so it has a thread of its own.
+    /// Loading a roster takes enough memory to hold up the pings, so it is done on a thread of its own.
     pub async fn roster_of(&self, contents: &Contents) -> Result<Roster> {
         let (cache, folder, digest) =
             (self.cache.clone(), folders::sealed(contents.run, "roster"), contents.roster);

@@ -21,7 +21,7 @@ use crate::signed;
 const POLL_EVERY: Duration = Duration::from_millis(200);
 const POLLS_PER_CATCH_UP: u32 = 10;
 const TEND_EVERY: Duration = Duration::from_secs(2);
-/// An embedder that starts reads the loose segments one at a time.
+/// Loose segments are packed once there are this many, since a starting embedder reads them one at a time.
 const LOOSE_SEGMENTS: usize = 256;
 /// The log is swept after each new version or erasure, and otherwise this often.
 const SWEEP_EVERY: Duration = Duration::from_hours(24);
@@ -50,7 +50,7 @@ impl Home {
                 tracing::warn!("cannot follow the log of updates: {error:#}");
             }
             self.metrics.position.set(self.log.head() as i64);
-            // So that this embedder can take over at once, if the coordinator should turn to it.
+            // Load the served version now, so that this embedder is ready if the coordinator turns to it.
             if let Some(version) = self.served_version().filter(|_| turn == 0 && self.log.head() > 0) {
                 let home = self.clone();
                 loading.take_if(|task: &mut JoinHandle<_>| task.is_finished());
@@ -67,7 +67,7 @@ impl Home {
         if unseen > 5 * POLL_EVERY { unseen.as_millis() as u64 } else { 0 }
     }
 
-    /// If the bank has seen positions that the log lacks, they are skipped, or later updates would pass for those.
+    /// Reads the log to its end, then skips any further positions that the bank has seen, so that none is used twice.
     async fn catch_up(&self) -> Result<()> {
         let served = self.gateways().highest_position;
         self.log.catch_up().await?;

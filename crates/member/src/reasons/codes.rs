@@ -39,7 +39,7 @@ pub struct Release {
     pub version: Version,
     /// The codes fit any decision that was made at one of these positions in the member's log of updates.
     pub stood: std::ops::RangeInclusive<u64>,
-    /// Greatest first.
+    /// The code that counted most against the customer comes first.
     pub codes: Vec<Code>,
 }
 

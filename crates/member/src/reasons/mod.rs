@@ -110,7 +110,7 @@ async fn open(config: NodeConfig, slopes: &Slopes) -> Result<(TrainerConfig, Sna
 struct Scales {
     snapshot: Snapshot,
     towers: Towers,
-    /// Columns are weighed on these, since one can count against a customer without moving them to another level.
+    /// Columns are weighed on towers that do not round, since rounding could hide one column's small effect.
     unrounded: Towers,
     slopes: Slopes,
     peers: Vec<Vec<u8>>,

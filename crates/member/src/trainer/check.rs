@@ -1,5 +1,5 @@
-//! Holding a member's file to the one behind the newest version that it signed, so that a broken export
-//! is not published in silence. The bank has no say in what is compared.
+//! Comparing a member's file with the one behind the newest version that it signed, so that a broken export is not
+//! published in silence. The bank has no say in what is compared.
 
 use charter::{Manifest, RunId};
 use cluster::{folders, wire};
@@ -14,7 +14,7 @@ use crate::{error::TrainerError, signed};
 
 /// Where the member's store has the profiles of that file and of its history.
 const SIGNED_PROFILE: &str = "profile";
-/// The rest are only counted, and the member's own log has them all.
+/// A warning lists this many findings and counts the rest. The trainer's own log has them all.
 const MAX_LISTED: usize = 4;
 
 #[derive(Serialize, Deserialize)]
@@ -36,8 +36,8 @@ impl Profiles {
 }
 
 impl Session {
-    /// Has later files compared with this run's, if the manifest is made from it. A rollback's is not. The
-    /// profile comes from the store, since a term that follows an approval only signs.
+    /// Makes this run's profile the one that later files are compared with, unless the run is a rollback. The profile
+    /// is read from the store, since a term that follows an approval reads no file.
     pub async fn keep_profile(&self, signed: &Manifest) -> Result<(), TrainerError> {
         if signed.contents.run == self.run
             && let Some(profiles) = self.store().get(&run_profile(self.run)).await?

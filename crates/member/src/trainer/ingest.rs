@@ -40,7 +40,7 @@ pub struct Order {
     pub history: Option<Digest>,
     pub labelled: Digest,
     pub epochs: Option<u32>,
-    /// An earlier version's, to use instead of fitting anew.
+    /// An earlier version's preprocessing, to use instead of fitting anew.
     pub preprocessing: Option<(RunId, Digest)>,
     pub pinned: Option<Ingested>,
     pub accept_change: bool,
@@ -75,7 +75,6 @@ impl Storing {
     }
 }
 
-/// The tables, as they come from the store.
 struct Loaded {
     preprocessing: Preprocessing,
     current: Rows,
@@ -83,7 +82,7 @@ struct Loaded {
 }
 
 impl Session {
-    /// Also returns the warnings that the data draws.
+    /// Reads the member's tables for this term, and returns their digests with any warnings about the data.
     pub async fn ingest(self: &Arc<Self>, order: Order) -> Result<(Ingested, Vec<String>), TrainerError> {
         let kept = match order.pinned {
             Some(pinned) => {

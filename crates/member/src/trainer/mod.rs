@@ -52,7 +52,7 @@ use crate::{
 
 /// Fits a roster of 250 million customers.
 const MAX_INPUT_BYTES: usize = 2 << 30;
-/// One for the current term, and one that a paused coordinator may have left unread.
+/// How many large replies may be in memory: the current term's, and one that a paused coordinator has left unread.
 const MAX_LONG_REPLIES: usize = 2;
 
 pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) -> anyhow::Result<()> {
@@ -201,7 +201,7 @@ impl trainer_server::Trainer for Trainer {
     async fn begin(&self, request: Request<wire::BeginRequest>) -> Reply<wire::BeginReply> {
         let request = request.into_inner();
         let (banks, own) = (wire::digest(&request.charter)?, &self.home.node.charter);
-        // Members restart before the coordinators do. To halt the run would count as this member's veto.
+        // After an amendment members restart before coordinators. A halt here would count as this member's veto.
         if own.amends.contains(&banks) {
             return Err(Status::unavailable(
                 "it has an amended charter, on which the coordinators must restart too",

@@ -21,7 +21,7 @@ use crate::error::TrainerError;
 pub struct Wanted {
     pub run: RunId,
     pub history: bool,
-    /// An earlier version's, to use instead of fitting anew.
+    /// An earlier version's preprocessing, to use instead of fitting anew.
     pub preprocessing: Option<(RunId, Digest)>,
 }
 
@@ -58,7 +58,7 @@ impl Drop for CancelOnDrop {
     }
 }
 
-/// The heads read the application fields from each request. A tower would add the last loan's.
+/// Towers skip banned columns and the bank's application fields: those are a past loan's, and requests bring their own.
 pub fn is_left_out(charter: &Charter, is_label_holder: bool, column: &str) -> bool {
     (is_label_holder && charter.application.iter().any(|field| field == column)) || charter.bans(column)
 }

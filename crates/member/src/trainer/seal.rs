@@ -58,7 +58,7 @@ impl Session {
                 .seal()
             })
         };
-        // The embedders need it to round this version's updates, whatever is amended later.
+        // The embedders need this charter to round the version's updates, whatever is amended later.
         self.store().save(&folders::sealed(self.run, "charter"), self.charter().to_toml().into()).await?;
         self.store().save(&seals(contents), statement(contents, &seal.await)).await?;
         Ok((values, salt_key))

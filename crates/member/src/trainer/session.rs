@@ -38,7 +38,7 @@ pub struct Material {
     pub epochs: Option<u32>,
     pub ingested: Ingested,
     pub preprocessing: Preprocessing,
-    /// What is sealed.
+    /// Today's rows, which are the ones that get sealed.
     pub current: Rows,
     pub history: Option<Rows>,
 }
@@ -99,7 +99,6 @@ impl Session {
         done.instrument(self.span()).await.unwrap_or(Err(TrainerError::Superseded))
     }
 
-    /// What is logged within it names the run and the term.
     pub fn span(&self) -> Span {
         tracing::info_span!("term", run = self.run.0, term = self.term.0)
     }

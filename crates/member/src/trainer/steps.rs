@@ -74,7 +74,7 @@ async fn drive(
                 let (step, digest) = stored?;
                 trainer.stored(step, digest?)
             }
-            // An honest coordinator never gets this far ahead of the store. Another would fill our memory.
+            // An honest coordinator never gets this far ahead of the store. A dishonest one could fill our memory.
             message = inbox.message(), if storing.len() <= UNCOMMITTED_GROUPS => {
                 let Some(message) = message? else { return Ok(()) };
                 trainer.receive(message.try_into()?)?
