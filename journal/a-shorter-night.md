@@ -44,6 +44,7 @@ Those changes brought the night at full size to 490 s, and the aim was 420. So w
   1.5 arguments in a million, and a world of 100,000 × 400 gave the same Parquet files byte for byte. This makes the benchmark cheaper, and does nothing for real files. Rows are also spilled on all threads.
 - **Members waited while the bank stored its roster and its list of IDs**, which are 1.8 GB, and loaded the alerts' history. All that now happens while they seal.
 - **The trainer is idle while it uploads its table.** It now sends 16 shards at once, in any order, where it sent 8 in order. With three store servers of 2 cores, that raised 118 MB/s only to 130.
+  It later went [back to 8](updates-at-full-scale.md#what-was-slow), still in any order.
 
 | seconds, one run each, on the same machines | the bank's reading | its upload | ingest | sealing | the night |
 |---|---|---|---|---|---|

@@ -41,7 +41,7 @@ On one shared machine, in the tests' build, with 100,000 customers and about 400
 | 10,000 rows a second for each member | 109 ms | 1.01 s and 1.40 s | 0.22 of a core |
 | the same, through a refresh and a rollback | 149 ms | 0.94 s and 1.74 s | 0.8 of a core and 640 MB, for the one that did all the work |
 
-In the last run none of 80,000 answers was degraded, at the default `presence_ms`. A row took about 550 bytes of the store. A roster of 40 million was not tried here.
+In the last run none of 80,000 answers was degraded, at the default `presence_ms`. A row took about 550 bytes of the store. [Later runs](updates-at-full-scale.md) had 40 million customers.
 
 ## Not done
 A row whose rounded values have not changed is still sent. Leaving it out needs the member to hold its whole seal, and the overlay, in memory.
