@@ -2,7 +2,7 @@
 
     python3 bench/nights.py target/release/tribunal 400
 
-It needs Linux and no packages. Every 50 nights it prints each role's memory, the sizes of the stores and the ledger,
+It needs Linux and no packages. Every 50 nights it prints each role's memory, the sizes of the stores and the nodes' disks,
 and the median time of each command. The telecom never writes its file again, so its updates live in its log alone.
 """
 

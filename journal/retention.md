@@ -80,3 +80,19 @@ A version expires by the member's own clock, at most two after each run, so that
 
 **Recomputing a decision** needs its customer's sealed values. Keeping every bundle for as long as the log would cost gigabytes a night, so the record holds them itself. That took a decision from about 23 bytes to 45, with `scores`.
 Each version's charter and heads are kept for good, which is about 40 kB whenever the heads change.
+
+## 400 nights with updates
+
+    python3 bench/nights.py target/release/tribunal 400    # at commit de90718
+
+Each night has a refit or a training, and 100 changed rows from one member. There is an erasure and a new customer every fifth night, and a rollback every seventh. The table has 2,000 customers, and `explain_days` is 0.
+
+| night | trainers, embedders (MiB in all) | coordinator, gateway, ledger (MiB) | stores | `refresh`, `rollback`, `update` |
+|---|---|---|---|---|
+| 50 | 797, 619 | 155, 94, 61 | 4.6 MB | 1.93, 1.81, 0.13 s |
+| 200 | 943, 793 | 102, 122, 52 | 10.8 MB | 1.98, 1.89, 0.12 s |
+| 300 | 1,016, 837 | 95, 116, 53 | 14.3 MB | 1.98, 1.79, 0.14 s |
+| 400 | 1,014, 849 | 126, 119, 62 | 18.0 MB | 2.03, 1.82, 0.14 s |
+
+Times are level, and memory is from about night 300. The stores are not: they grow by 37 kB a night. Over half of that is the heads and the manifest of every published version, which the bank keeps so that old decisions can be
+checked. We have not traced the rest. The ledger's size was not measured.

@@ -87,3 +87,4 @@ A request that waited for the members' replies also has to take the snapshot tha
 
 The first 20,000 schedules passed. Seeds 60,815 and 187,278 did not. Both lost an acknowledged update for a moment, and in both the next version had run ahead of the active one, which no floor recorded.
 In the first, the entry that said so was still being written when a further version was announced. In the second, that entry was lost, and a gateway switched with what it had from before. Both seeds are now in the tests.
+With those two fixes, `tribunal-lab simulate --protocol updates --schedules 1000000` passes.
