@@ -105,3 +105,16 @@ The last needs a request, a switch and a slow reply within one read. It is the r
   without end. It now keeps one of each.
 - 20,000 schedules passed with `mistaken-write`, because determinism hid the shared term from every other check.
   It has a check of its own now.
+
+## A million schedules of each protocol
+
+    tribunal-lab simulate --protocol PROTOCOL --schedules 1000000
+
+| protocol | result |
+|---|---|
+| `training`, `rollout` | Every promise was kept, at `d6f8e59`. |
+| `updates` | Every promise was kept, after [two fixes](the-overlay.md#what-more-schedules-found). |
+| `presence` | **Seed 6,881 fails, and is not mended.** An answer names a member as missing although the member was well. |
+| `restores` | **Seed 73,599 fails, and is not mended.** A request waits for the ledger during an outage, outside a switch. |
+
+Both failures err towards a referral or a refusal, and neither gives a wrong prediction or an older version. We have not found their causes. A run stops at its first failure, so the later seeds of those two protocols are untried.
