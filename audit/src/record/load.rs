@@ -19,6 +19,10 @@ const MAX_IN_FLIGHT_PER_LINK: u32 = 200;
 const DROP_SILENT_LINK_AFTER: Duration = Duration::from_secs(3);
 /// Leaves a second gateway time to answer within 150 ms.
 const HEDGE_AFTER: Duration = Duration::from_millis(80);
+/// While this file exists in the record, the client is one that makes a bad moment worse.
+const STORM: &str = "storm";
+const STORM_RETRY_AFTER: Duration = Duration::from_millis(20);
+const STORM_TRIES: usize = 6;
 
 /// One HTTP/2 connection, opened again whenever it closes.
 pub(super) struct Link {
@@ -67,7 +71,11 @@ pub async fn send(recorder: Arc<Recorder>, gateways: Vec<Arc<Gateway>>) -> Resul
     }
     sleep(Duration::from_secs(1)).await;
     let (began_us, mut elapsed_s) = (recorder.now_us(), 0.0);
+    let mut storm = false;
     for application in 0.. {
+        if application % 1000 == 0 {
+            storm = recorder.args.out.join(STORM).exists();
+        }
         let uniform = (mix(u64::from(application) + (1 << 32)) >> 11) as f64 / (1u64 << 53) as f64;
         elapsed_s -= (1.0 - uniform).ln() / f64::from(recorder.args.rate);
         let due_us = began_us + (elapsed_s * SECOND_US as f64) as u64;
@@ -76,22 +84,28 @@ pub async fn send(recorder: Arc<Recorder>, gateways: Vec<Arc<Gateway>>) -> Resul
         }
         let customer = recorder.any_customer(application.into());
         let asked = Reply { application, customer, due_us, ..Reply::default() };
-        tokio::spawn(apply(recorder.clone(), links.clone(), asked));
+        tokio::spawn(apply(recorder.clone(), links.clone(), asked, storm));
     }
     Ok(())
 }
 
-async fn apply(recorder: Arc<Recorder>, links: Arc<[Arc<Link>]>, asked: Reply) {
-    let Some(first) = least_busy(&links, None) else {
-        recorder.note(Reply { sent_us: recorder.now_us(), ..asked });
-        return;
-    };
-    let tried = tokio::spawn(first.clone().ask(recorder.clone(), asked));
+async fn apply(recorder: Arc<Recorder>, links: Arc<[Arc<Link>]>, asked: Reply, storm: bool) {
+    let (tries, patience) = if storm { (STORM_TRIES, STORM_RETRY_AFTER) } else { (2, HEDGE_AFTER) };
     let settled = |reply: &Reply| reply.answer.status >= DEGRADED || reply.http == 404;
-    if !matches!(timeout(HEDGE_AFTER, tried).await, Ok(Ok(reply)) if settled(&reply))
-        && let Some(second) = least_busy(&links, Some(first.index))
-    {
-        second.clone().ask(recorder, asked).await;
+    let mut last = None;
+    for _ in 0..tries {
+        let Some(link) = least_busy(&links, last).or_else(|| least_busy(&links, None).filter(|_| storm))
+        else {
+            break;
+        };
+        last = Some(link.index);
+        let tried = tokio::spawn(link.clone().ask(recorder.clone(), asked));
+        if matches!(timeout(patience, tried).await, Ok(Ok(reply)) if settled(&reply)) {
+            break;
+        }
+    }
+    if last.is_none() {
+        recorder.note(Reply { sent_us: recorder.now_us(), ..asked });
     }
 }
 
