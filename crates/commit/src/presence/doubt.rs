@@ -29,6 +29,8 @@ struct Line {
     last_reply: Option<Moment>,
     /// When a reply last came that was much slower than usual.
     last_slow_reply: Option<Moment>,
+    /// When the reply to the next ping will count as slow, even if it has not come.
+    overdue_from: Moment,
     /// The moment until which its replies would keep it present, if they stood by the version.
     prompt_until: Moment,
     /// It was absent while the gateway was well. Later trouble does not excuse that.
@@ -55,7 +57,9 @@ impl Doubt {
         // A distant member must not always seem slow, and a near one must notice a queue before that has
         // made the distant one absent. So a reply is slow once it has used a quarter of its member's slack.
         let usual = round_trip.min(self.timers.limit * 3 / 5);
-        if !waited && now.since(sent) > usual + (self.timers.limit - usual) / 4 {
+        let slow = usual + (self.timers.limit - usual) / 4;
+        line.overdue_from = line.overdue_from.max(sent + self.timers.ping + slow);
+        if !waited && now.since(sent) > slow {
             line.last_slow_reply = Some(now);
         }
     }
@@ -84,12 +88,12 @@ impl Doubt {
             && (was_paused || self.most_others(member, |other| self.lags(other, now)))
     }
 
-    /// A queue that has just formed holds every reply back, so a short silence counts too. A long one does
-    /// not. A gateway that hears nothing is cut off, and must say so, for its clients to go elsewhere.
+    /// A queue that has just formed holds every reply back, so one that is overdue counts too. A long silence
+    /// does not. A gateway that hears nothing is cut off, and must say so, for its clients to go elsewhere.
     fn lags(&self, line: &Line, now: Moment) -> bool {
-        let Timers { limit, silence, recovery, .. } = self.timers;
+        let Timers { silence, recovery, .. } = self.timers;
         line.last_slow_reply.is_some_and(|slow| now.since(slow) < recovery)
-            || line.last_reply.is_some_and(|last| (limit / 2..silence).contains(&now.since(last)))
+            || line.last_reply.is_some_and(|last| now > line.overdue_from && now.since(last) < silence)
     }
 
     fn most_others(&self, member: MemberId, holds: impl Fn(&Line) -> bool) -> bool {
