@@ -123,6 +123,10 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
     let _stop_writes = leader.deposed.clone().drop_guard();
     let work = async {
         leader.check_ledger().await;
+        // A restore may have taken back a switch that gateways had yielded to. They believe no record below its number.
+        if leader.record().serving.next.is_some() {
+            leader.update(|_| ()).await;
+        }
         let gateways = rollout::Gateways::new(hub.charter());
         let _updates = AbortOnDropHandle::new(tokio::spawn(overlay::lead(leader.clone())));
         tokio::join!(runs::serve_orders(&leader, &gateways), gateways.watch(&leader))

@@ -44,14 +44,16 @@ fn presence_keeps_its_promises() -> Result<(), Failure> {
         &tally,
         &["degraded answers", "pings lost", "refusals for too few members", "refusals in doubt"],
     );
-    Ok(())
+    // This one once blamed a distant member for a queue that had formed within two pings.
+    run(simulation(Protocol::Presence, None), 6_881..6_882).map(drop)
 }
 
 #[test]
 fn rollout_keeps_its_promises_while_the_ledger_is_restored() -> Result<(), Failure> {
     let tally = run(simulation(Protocol::Restores, None), 0..SCHEDULES)?;
     assert_reached(&tally, &["activations in a storm", "restores"]);
-    Ok(())
+    // This one once left the gateways refusing, when a second restore took back a repair that only they had seen.
+    run(simulation(Protocol::Restores, None), 73_599..73_600).map(drop)
 }
 
 #[test]

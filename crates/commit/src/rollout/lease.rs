@@ -81,7 +81,7 @@ impl Lease {
         self.rule_out_a_restore(record, read.unbroken_since, copy)?;
         let active = active(record);
         let continues = record.serving.version() > self.version() || active == self.active;
-        if record.sequence < self.sequence || !continues {
+        if Some(record.sequence) < self.yielded_at || !continues {
             return Err(Disbelief::BehindGateway);
         }
         self.sequence = record.sequence;
@@ -98,13 +98,16 @@ impl Lease {
 
     /// A ledger restored from a backup may have forgotten a version that clients have seen. That is ruled out if there
     /// has been no restore since a moment when this lease, or the bank's store, showed no later version.
+    ///
+    /// The store also judges a record that is older than the last one read. If the store lacks the lost writes too, no
+    /// repair will bring them back, so the gateway goes on without them, as it would after a restart.
     fn rule_out_a_restore(
         &self,
         record: &Record,
         unbroken_since: Moment,
         copy: Option<&StoredCopy>,
     ) -> Result<(), Disbelief> {
-        if Some(unbroken_since) <= self.until {
+        if Some(unbroken_since) <= self.until && record.sequence >= self.sequence {
             return Ok(());
         }
         let copy = &copy.filter(|copy| unbroken_since <= copy.asked).ok_or(Disbelief::NeedsCopy)?.record;

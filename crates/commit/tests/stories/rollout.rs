@@ -193,3 +193,17 @@ fn a_gateway_needs_the_banks_store_only_for_a_connection_made_outside_its_lease(
     assert_eq!(lease.observe(&record, connected(16), Some(&copy(15))), Err(Disbelief::NeedsCopy));
     assert_eq!(lease.observe(&record, connected(16), Some(&copy(17))), Ok(()));
 }
+
+#[test]
+fn a_gateway_goes_on_without_lost_writes_only_if_the_banks_store_lacks_them_too() {
+    let (backup, mut lease) = (announced(), Lease::new(LEASE));
+    let repaired = backup.clone().restored();
+    read(&mut lease, &repaired, at(1), Some(at(1))).unwrap();
+
+    let reading = Reading { began: at(3), unbroken_since: at(2), renewed_at: Some(at(3)) };
+    let copy = |record: &Record| StoredCopy { record: record.clone(), asked: at(3) };
+    assert_eq!(lease.observe(&backup, reading, None), Err(Disbelief::NeedsCopy));
+    assert_eq!(lease.observe(&backup, reading, Some(&copy(&repaired))), Err(Disbelief::BehindCopy));
+    assert_eq!(lease.observe(&backup, reading, Some(&copy(&backup))), Ok(()));
+    assert_eq!(lease.remaining(at(3)), LEASE);
+}

@@ -1,6 +1,6 @@
 //! The ledger comes back from a backup, nobody runs `restore-ledger`, and still no version goes backwards.
 
-use std::fs;
+use std::{fs, process::Output};
 
 use cluster::{ledger::Ledger, store::Store};
 use control::ledger::{
@@ -9,6 +9,7 @@ use control::ledger::{
 };
 use lab::campaign::disk::StoreOutage;
 use rustix::process::Signal;
+use tokio::task::JoinHandle;
 
 use super::scene::Scene;
 use crate::support::{eventually, success};
@@ -54,18 +55,24 @@ async fn a_lease_that_the_backup_lacks_is_waited_out() {
     scene.check().await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_gateway_that_slept_since_a_switch_does_not_believe_a_backup_of_that_switch() {
-    let mut scene = Scene::up().await;
+/// A switch in which the coordinator has stopped, since it cannot copy the record. Both gateways have yielded.
+struct StalledSwitch {
+    refresh: JoinHandle<Output>,
+    copies: StoreOutage,
+    /// From when the version was only announced.
+    earlier_backup: Vec<u8>,
+}
+
+async fn stall_a_switch(scene: &Scene) -> StalledSwitch {
     let config = scene.cluster.operator_config().unwrap();
     let ledger = Ledger::connect(&config.ledger, &config.identity.load().unwrap().1).unwrap();
     let store = Store::open(&config.store).unwrap();
 
-    // The coordinator stops in the middle of the switch, since it cannot copy the record.
     scene.signal("gateway-1", Signal::STOP);
     let refresh = tokio::spawn(scene.command(&["refresh"]));
     eventually("it is announced", async || mirror::newest(&store).await.unwrap().serving.next.is_some())
         .await;
+    let earlier_backup = scene.back_up_ledger();
     let copies = StoreOutage::begin(&scene.cluster.store("bank").join("ledger")).unwrap();
     scene.signal("gateway-1", Signal::CONT);
     eventually("both gateways have yielded", async || {
@@ -75,6 +82,27 @@ async fn a_gateway_that_slept_since_a_switch_does_not_believe_a_backup_of_that_s
         record.is_ok_and(|it| it.is_switching() && yields.all(|at| at == Some(it.sequence)))
     })
     .await;
+    StalledSwitch { refresh, copies, earlier_backup }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_roll_out_goes_on_after_a_restore_takes_back_a_switch_that_only_the_gateways_had_seen() {
+    let mut scene = Scene::up().await;
+    let StalledSwitch { copies, earlier_backup, .. } = stall_a_switch(&scene).await;
+    scene.kill("coordinator").await;
+    copies.end().unwrap();
+    scene.put_ledger_back(earlier_backup).await;
+    scene.start("coordinator");
+    scene.settle(&[0, 1]).await;
+    let has_ended = async || scene.operator.record().await.is_ok_and(|it| it.active_run().is_none());
+    eventually("the roll-out ends", has_ended).await;
+    assert_eq!(scene.sample(&[0, 1]).await.versions(), [2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_slept_since_a_switch_does_not_believe_a_backup_of_that_switch() {
+    let mut scene = Scene::up().await;
+    let StalledSwitch { refresh, copies, .. } = stall_a_switch(&scene).await;
     let backup = scene.back_up_ledger();
     scene.signal("gateway-1", Signal::STOP);
     copies.end().unwrap();
