@@ -4,10 +4,8 @@ use arrow_array::ArrayRef;
 use charter::CustomerKey;
 
 use crate::{
-    DataError, Doubt, LABEL_COLUMN, Preprocessing, Problem, Source,
-    ingest::transpose,
-    preprocessing::Binner,
-    source::{Batch, Misfit},
+    DataError, Doubt, LABEL_COLUMN, Preprocessing, Problem, Source, ingest::transpose, preprocessing::Binner,
+    source::Batch,
 };
 
 /// Consecutive rows of a file.
@@ -62,9 +60,7 @@ impl Source {
     /// The same for the customers who have a label, with their labels.
     pub fn sample_labels(&self, most: usize) -> Result<Vec<(CustomerKey, bool)>, DataError> {
         self.require_labels()?;
-        self.lowest(&[LABEL_COLUMN], most, |batch| {
-            batch.columns[0].labels().map_err(|Misfit(at)| Problem::BadLabel { row: batch.row_number(at) })
-        })
+        self.lowest(&[LABEL_COLUMN], most, |batch| batch.labels(0))
     }
 
     fn lowest<T: Send>(
@@ -87,13 +83,9 @@ impl Source {
         })?;
         kept.sort_unstable_by_key(|&(key, row, _)| (key, row));
         kept.truncate(most);
-        match kept.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            Some(pair) => Err(self.error(Problem::DuplicateRow {
-                column: self.id_column(),
-                row: pair[1].1,
-                first: pair[0].1,
-            })),
-            None => Ok(kept.into_iter().map(|(key, _, value)| (key, value)).collect()),
+        if let Some(&[(_, first, _), (_, row, _)]) = kept.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            return Err(self.error(Problem::DuplicateRow { column: self.id_column(), row, first }));
         }
+        Ok(kept.into_iter().map(|(key, _, value)| (key, value)).collect())
     }
 }

@@ -8,24 +8,12 @@ use bytes::Bytes;
 use rayon::prelude::*;
 
 use crate::{
-    DataError, Doubt, MISSING, Preprocessing, Problem, Profile, Roster, SHARD_ROWS, Source,
-    preprocessing::Binner, profile::Counts, source::ROWS_PER_TASK, spill::Spill, table::SHARD,
+    DataError, Doubt, MISSING, Preprocessing, Problem, Profile, Roster, SHARD_ROWS, Source, profile::Counts,
+    source::ROWS_PER_TASK, spill::Spill, table::SHARD,
 };
 
 /// Rows transposed at a time: a few cache lines of each column.
 const TILE_ROWS: usize = 256;
-
-/// Bins a member's file and emits it as shards in roster order. Nothing is emitted unless the whole file is good.
-pub fn ingest(
-    source: &Source,
-    roster: &Roster,
-    preprocessing: &Preprocessing,
-    scratch: &Path,
-    cancelled: &AtomicBool,
-    emit: impl FnMut(Bytes) -> io::Result<()>,
-) -> Result<(Profile, Vec<Doubt>), DataError> {
-    SortedFile::read(source, preprocessing, scratch, cancelled)?.into_shards(roster, cancelled, emit)
-}
 
 /// A member's whole file, binned and checked. Making one is nearly all of an ingest, and needs no roster.
 /// So it can begin before the bank has one, and no roster can steer what it finds.
@@ -43,18 +31,17 @@ impl SortedFile {
         scratch: &Path,
         cancelled: &AtomicBool,
     ) -> Result<Self, DataError> {
-        let names: Vec<&str> = preprocessing.columns().collect();
-        let width = names.len();
+        let width = preprocessing.columns().len();
         let mut spill = Spill::new(scratch, width).map_err(DataError::disk(scratch))?;
-        let (mut binner, mut counts) = (Binner::new(preprocessing), Counts::new(width));
-        source.scan(&names, |batch| {
+        let (mut counts, mut rows) = (Counts::new(width), 0);
+        let doubts = source.for_each_binned(preprocessing, |binned| {
             carry_on(cancelled)?;
-            let keys = &batch.ids.keys;
-            if batch.row_number(keys.len() - 1) > Roster::MAX_ROWS as u64 {
+            let (keys, cells) = (binned.keys(), &binned.cells);
+            rows += keys.len();
+            if rows > Roster::MAX_ROWS {
                 return Err(source.error(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS }));
             }
-            let cells = transpose(&binner.bin(&batch).map_err(|problem| source.error(problem))?, keys.len());
-            let (spilled, ()) = rayon::join(|| spill.put(keys, &cells), || counts.add(keys, &cells));
+            let (spilled, ()) = rayon::join(|| spill.put(keys, cells), || counts.add(keys, cells));
             spilled.map_err(DataError::disk(scratch))
         })?;
         let twice = |[first, row]: [u32; 2]| Problem::DuplicateRow {
@@ -62,8 +49,7 @@ impl SortedFile {
             row: u64::from(row) + 1,
             first: u64::from(first) + 1,
         };
-        let doubts =
-            spill.sort().map_err(twice).and(binner.finish()).map_err(|problem| source.error(problem))?;
+        spill.sort().map_err(|rows| source.error(twice(rows)))?;
         Ok(Self { spill, profile: Profile::of(preprocessing, &counts), doubts })
     }
 

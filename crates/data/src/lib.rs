@@ -1,6 +1,6 @@
 //! Parquet and CSV to binned tables, and synthetic worlds.
 //!
-//! A member opens its table's [`Description`] as a [`Source`], fits a [`Preprocessing`] on it, and [`ingest`]s it into shards that
+//! A member opens its table's [`Description`] as a [`Source`], fits a [`Preprocessing`] on it, and reads it as a [`SortedFile`], whose shards
 //! follow the [`Roster`]. A [`Table`] over those shards decodes rows into the towers' inputs.
 //!
 //! Everything here blocks, and runs on rayon's ambient pool. The bytes that come out depend on the data
@@ -27,7 +27,7 @@ mod tensor;
 pub use binned::Binned;
 pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use error::{DataError, Problem};
-pub use ingest::{SortedFile, ingest};
+pub use ingest::SortedFile;
 pub use labelled::Labelled;
 pub use loan_terms::LoanTerms;
 pub use preprocessing::{MISSING, Preprocessing, RowBinner};

@@ -15,19 +15,13 @@ pub struct Record {
 }
 
 impl Record {
-    /// The first of these rows.
-    pub fn of_update(rows: &Rows, binner: &RowBinner) -> Self {
-        let value = |name| rows.column(name).map_or_else(String::new, |cells| cells.value(0));
+    /// The first of an update's rows.
+    pub fn of(rows: &Rows, binner: &RowBinner) -> Self {
+        let value = |name| rows.column(name).map(|cells| cells.value(0)).unwrap_or_default();
         Self {
             cells: binner.bin(&rows.slice(0, 1)),
             values: binner.preprocessing.columns().map(value).collect(),
         }
-    }
-
-    /// Of an update's one row.
-    pub fn of(row: &Rows, binner: &RowBinner) -> Self {
-        let value = |name| row.column(name).map(|cells| cells.value(0)).unwrap_or_default();
-        Self { cells: binner.bin(row), values: binner.preprocessing.columns().map(value).collect() }
     }
 
     /// Reads the whole file once. A customer that it lacks is left out.

@@ -13,7 +13,7 @@ use charter::CustomerId;
 
 use crate::{
     DataError, ID_COLUMN, Problem, RowBinner, Source,
-    source::{Cells, DecimalMark, FileIds},
+    source::{Cells, DecimalMark},
 };
 
 /// The key, among a column's metadata, that says that its cells came from CSV, and with which decimal mark.
@@ -35,8 +35,8 @@ impl Source {
         piece_rows: usize,
     ) -> Result<Vec<Rows>, DataError> {
         let names = self.features(is_label_holder);
-        let (mut pieces, mut ids, mut bytes) = (Vec::new(), FileIds::default(), 0);
-        self.scan(&names, |batch| {
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        self.scan_distinct(&names, |batch| {
             let column = |(name, cells): (&&str, &Cells)| match cells {
                 Cells::Typed(cells) => (Field::new(*name, cells.data_type().clone(), true), cells.clone()),
                 Cells::Text(cells, mark) => {
@@ -48,18 +48,18 @@ impl Source {
             let customers = Cells::Typed(Arc::new(batch.ids.text.clone()));
             let (fields, columns): (Vec<_>, _) =
                 names.iter().zip(&batch.columns).chain([(&ID_COLUMN, &customers)]).map(column).unzip();
-            let rows =
-                RecordBatch::try_new(Schema::new(fields).into(), columns).map(Rows).map_err(damaged)?;
-            binner.check(&rows, batch.row_number(0)).map_err(|problem| self.error(problem))?;
+            let rows = Rows(
+                RecordBatch::try_new(Schema::new(fields).into(), columns).map_err(|_| Problem::Corrupt)?,
+            );
+            binner.check(&rows, batch.row_number(0))?;
             bytes += rows.0.get_array_memory_size() + rows.len() * size_of::<charter::CustomerKey>();
             if bytes > MAX_MEGABYTES << 20 {
-                return Err(self.error(Problem::TooMany { what: "megabytes of cells", limit: MAX_MEGABYTES }));
+                return Err(Problem::TooMany { what: "megabytes of cells", limit: MAX_MEGABYTES });
             }
             let starts = (0..rows.len()).step_by(piece_rows);
             pieces.extend(starts.map(|start| rows.slice(start, piece_rows.min(rows.len() - start))));
-            ids.extend(&batch.ids).map_err(|problem| self.error(problem))
+            Ok(())
         })?;
-        ids.into_sorted(&self.id_column()).map_err(|problem| self.error(problem))?;
         Ok(pieces)
     }
 }

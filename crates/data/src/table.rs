@@ -25,7 +25,7 @@ pub struct Table {
 }
 
 impl Table {
-    /// Takes the shards in the order that [`ingest`](crate::ingest) emitted them, and does not copy them.
+    /// Takes the shards in the order that a [`SortedFile`](crate::SortedFile) emitted them, and does not copy them.
     pub fn new(preprocessing: Preprocessing, mut shards: Vec<Bytes>) -> Result<Self, DataError> {
         let columns = preprocessing.columns().len();
         let mut rows = 0;

@@ -1,3 +1,5 @@
+use std::sync::OnceLock;
+
 use rayon::prelude::*;
 
 use super::{Bins, Column, MISSING, Preprocessing, categories::OTHER, numbers::NumberIndex};
@@ -8,7 +10,7 @@ use crate::{
 };
 
 /// Bins one file's batches, and refuses a column that is no longer of the kind it was fitted on.
-pub(crate) struct Binner<'a>(Vec<(&'a Column, Option<NumberIndex>, Evidence, Mixture)>);
+pub(crate) struct Binner<'a>(Vec<(&'a Column, OnceLock<NumberIndex>, Evidence, Mixture)>);
 
 /// What a column of categories has held so far. In CSV a number may just be a category's name, so only the
 /// whole file can show that the column has turned into numbers.
@@ -21,33 +23,23 @@ enum Evidence {
 
 impl<'a> Binner<'a> {
     pub fn new(preprocessing: &'a Preprocessing) -> Self {
-        Self(
-            preprocessing
-                .columns
-                .iter()
-                .map(|column| (column, None, Evidence::Nothing, Mixture::default()))
-                .collect(),
-        )
+        let start = |column| (column, OnceLock::new(), Evidence::Nothing, Mixture::default());
+        Self(preprocessing.columns.iter().map(start).collect())
     }
 
     /// The bytes of each column of a batch that was read by [`Preprocessing::columns`].
     pub fn bin(&mut self, batch: &Batch) -> Result<Vec<Vec<u8>>, Problem> {
-        let rows = batch.ids.keys.len();
         let columns =
             self.0.par_iter_mut().zip(&batch.columns).map(|((column, index, evidence, mixture), cells)| {
-                let bytes = match &column.bins {
-                    Bins::Numbers(bins) => {
-                        cells.numbers().map(|numbers| index.get_or_insert_with(|| bins.index()).bin(&numbers))
-                    }
-                    Bins::Categories(bins) => {
-                        (cells.categories(0..rows)).map(|categories| bins.bin(&categories)).inspect(|bytes| {
-                            evidence.weigh(batch, cells, bytes);
-                            mixture.add(cells, batch.row_number(0));
-                        })
-                    }
-                    Bins::Nothing => Ok(vec![MISSING; rows]),
-                };
-                bytes.map_err(|Misfit(position)| kind_changed(column, batch.row_number(position)))
+                let bytes = column
+                    .bins
+                    .bin(cells, index)
+                    .map_err(|Misfit(at)| kind_changed(column, batch.row_number(at)))?;
+                if let Bins::Categories(_) = column.bins {
+                    evidence.weigh(batch, cells, &bytes);
+                    mixture.add(cells, batch.row_number(0));
+                }
+                Ok(bytes)
             });
         // Collected twice, so that the error is the first column's whichever thread finishes first.
         columns.collect::<Vec<_>>().into_iter().collect()
@@ -65,14 +57,12 @@ impl<'a> Binner<'a> {
 /// Bins the rows of updates. They come a few at a time, so the columns' indexes are built once.
 pub struct RowBinner {
     pub preprocessing: Preprocessing,
-    indexes: Vec<Option<NumberIndex>>,
+    indexes: Vec<OnceLock<NumberIndex>>,
 }
 
 impl RowBinner {
     pub fn new(preprocessing: Preprocessing) -> Self {
-        let index =
-            |column: &Column| if let Bins::Numbers(bins) = &column.bins { Some(bins.index()) } else { None };
-        Self { indexes: preprocessing.columns.iter().map(index).collect(), preprocessing }
+        Self { indexes: vec![OnceLock::new(); preprocessing.columns.len()], preprocessing }
     }
 
     /// Row after row, with a byte for each of [`Preprocessing::columns`]. Rows may be older than the
@@ -90,12 +80,7 @@ impl RowBinner {
     fn columns(&self, rows: &Rows, first_row: u64) -> impl Iterator<Item = Result<Vec<u8>, Problem>> {
         self.preprocessing.columns.iter().zip(&self.indexes).map(move |(column, index)| {
             let cells = rows.column(&column.name).ok_or_else(|| Problem::NotWhole(column.name.clone()))?;
-            let bytes = match (&column.bins, index) {
-                (_, Some(index)) => cells.numbers().map(|numbers| index.bin(&numbers)),
-                (Bins::Categories(bins), _) => cells.categories(0..rows.len()).map(|names| bins.bin(&names)),
-                _ => Ok(vec![MISSING; rows.len()]),
-            };
-            bytes.map_err(|Misfit(position)| kind_changed(column, first_row + position as u64))
+            column.bins.bin(&cells, index).map_err(|Misfit(at)| kind_changed(column, first_row + at as u64))
         })
     }
 }

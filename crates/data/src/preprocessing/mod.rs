@@ -9,7 +9,7 @@ mod numbers;
 mod picked;
 mod sample;
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::OnceLock};
 
 use charter::{Digest, Input, Secret};
 use rayon::prelude::*;
@@ -24,10 +24,13 @@ pub(crate) use self::{
 };
 use self::{
     categories::CategoryBins,
-    numbers::NumberBins,
+    numbers::{NumberBins, NumberIndex},
     sample::{ColumnSample, Sample},
 };
-use crate::{DataError, Kind, Source};
+use crate::{
+    DataError, Kind, Source,
+    source::{Cells, Misfit},
+};
 
 /// The byte of a null in any column, and so of every column of a customer that the member lacks.
 pub const MISSING: u8 = 0;
@@ -109,14 +112,6 @@ impl Preprocessing {
         })
     }
 
-    /// Like [`Table::decode`](crate::Table::decode), for rows of cells that need not be any customer's.
-    pub fn decode(&self, rows: &[Vec<u8>], out: &mut [Input]) {
-        let layout = Layout::of(self);
-        out.chunks_exact_mut(layout.inputs().max(1))
-            .zip(rows)
-            .for_each(|(inputs, row)| layout.decode(row, inputs));
-    }
-
     /// Gives a function that writes the inputs of one row of cells.
     pub fn decoder(&self) -> impl Fn(&[u8], &mut [Input]) + Sync + use<> {
         let layout = Layout::of(self);
@@ -155,6 +150,15 @@ impl Bins {
             Some(numbers) => Self::Numbers(NumberBins::fit(numbers)),
             None => Self::Categories(CategoryBins::fit(sample.categories, sampled_rows)),
         }
+    }
+
+    /// A byte for each cell. `index` is built on first use, and kept for these bins' later cells.
+    fn bin(&self, cells: &Cells, index: &OnceLock<NumberIndex>) -> Result<Vec<u8>, Misfit> {
+        Ok(match self {
+            Self::Numbers(bins) => index.get_or_init(|| bins.index()).bin(&cells.numbers()?),
+            Self::Categories(bins) => bins.bin(&cells.categories(0..cells.len())?),
+            Self::Nothing => vec![MISSING; cells.len()],
+        })
     }
 }
 

@@ -78,6 +78,7 @@ impl NumberBins {
 
 /// Finds the bins of many numbers. A number's leading bits choose a slot, and only the edges in that slot
 /// are then bisected. Most columns have one or two in a slot, where bisecting them all takes eight steps.
+#[derive(Clone)]
 pub(crate) struct NumberIndex {
     /// By bin, with room for a bisection to run past the last.
     highest: [f64; 512],

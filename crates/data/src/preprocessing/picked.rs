@@ -1,13 +1,12 @@
 //! The cells of a few chosen customers, read straight from a file.
 
+use std::sync::OnceLock;
+
 use charter::CustomerKey;
 use rayon::prelude::*;
 
-use super::{Bins, MISSING, Preprocessing};
-use crate::{
-    DataError, Source,
-    source::{Cells, Misfit},
-};
+use super::{MISSING, Preprocessing};
+use crate::{DataError, Source};
 
 /// Columns that are decoded at once, which bounds the memory.
 const COLUMNS_AT_ONCE: usize = 256;
@@ -32,31 +31,21 @@ impl Preprocessing {
             return Ok(cells);
         }
         for (first, columns) in (0..).step_by(COLUMNS_AT_ONCE).zip(self.columns.chunks(COLUMNS_AT_ONCE)) {
-            let mut binned = vec![Vec::new(); columns.len()];
+            let (mut binned, indexes) =
+                (vec![Vec::new(); columns.len()], vec![OnceLock::new(); columns.len()]);
             let names: Vec<_> = columns.iter().map(|column| column.name.as_str()).collect();
             source.pick(&names, &rows, |read, positions| {
-                (&mut binned, columns, read).into_par_iter().for_each(|(binned, column, read)| {
-                    binned
-                        .extend(column.bins.pick(read, positions).unwrap_or(vec![MISSING; positions.len()]));
-                });
+                (&mut binned, columns, &indexes, read).into_par_iter().for_each(
+                    |(binned, column, index, read)| {
+                        let bytes = column.bins.bin(read, index).unwrap_or(vec![MISSING; read.len()]);
+                        binned.extend(positions.iter().map(|&at| bytes[at]));
+                    },
+                );
             })?;
             for (at, &place) in places.iter().enumerate() {
                 cells[place][first..].iter_mut().zip(&binned).for_each(|(cell, column)| *cell = column[at]);
             }
         }
         Ok(cells)
-    }
-}
-
-impl Bins {
-    fn pick(&self, cells: &Cells, positions: &[usize]) -> Result<Vec<u8>, Misfit> {
-        Ok(match self {
-            Self::Numbers(bins) => {
-                let numbers = cells.numbers()?;
-                bins.index().bin(&positions.iter().map(|&at| numbers[at]).collect::<Vec<_>>())
-            }
-            Self::Categories(bins) => bins.bin(&cells.categories(positions.iter().copied())?),
-            Self::Nothing => vec![MISSING; positions.len()],
-        })
     }
 }

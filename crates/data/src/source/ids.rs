@@ -83,16 +83,14 @@ pub(crate) struct FileIds {
 }
 
 impl FileIds {
-    fn push(&mut self, ids: &Ids, at: usize) {
-        self.customers.push_text(ids.text.value(at));
-        self.order.push((ids.keys[at].prefix(), self.order.len() as u32));
-    }
-
     pub fn extend(&mut self, ids: &Ids) -> Result<(), Problem> {
         if self.order.len() + ids.keys.len() > Roster::MAX_ROWS {
             return Err(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS });
         }
-        (0..ids.keys.len()).for_each(|at| self.push(ids, at));
+        for (at, key) in ids.keys.iter().enumerate() {
+            self.customers.push_text(ids.text.value(at));
+            self.order.push((key.prefix(), self.order.len() as u32));
+        }
         Ok(())
     }
 

@@ -86,12 +86,12 @@ impl Batch {
     }
 
     pub fn rows_in(&self, roster: &Roster) -> Vec<Option<Row>> {
-        self.ids
-            .keys
-            .par_chunks(ROWS_PER_TASK)
-            .map(|keys| roster.rows_of_keys(keys))
-            .collect::<Vec<_>>()
-            .concat()
+        self.ids.keys.par_chunks(ROWS_PER_TASK).flat_map_iter(|keys| roster.rows_of_keys(keys)).collect()
+    }
+
+    /// Reads one of its columns as labels.
+    pub fn labels(&self, column: usize) -> Result<Vec<Option<bool>>, Problem> {
+        self.columns[column].labels().map_err(|Misfit(at)| Problem::BadLabel { row: self.row_number(at) })
     }
 }
 
@@ -195,22 +195,15 @@ impl Source {
     /// The label holder's customers in a roster's order, and their labels.
     pub fn labels(&self) -> Result<(CustomerList, Vec<Option<bool>>), DataError> {
         self.require_labels()?;
-        let (mut ids, mut labels) = (FileIds::default(), Vec::new());
-        self.scan(&[LABEL_COLUMN], |batch| {
-            let bad = |Misfit(at)| self.error(Problem::BadLabel { row: batch.row_number(at) });
-            labels.extend(batch.columns[0].labels().map_err(bad)?);
-            ids.extend(&batch.ids).map_err(|problem| self.error(problem))
-        })?;
+        let mut labels = Vec::new();
         let (customers, positions) =
-            ids.into_sorted(self.description.id()).map_err(|problem| self.error(problem))?;
+            self.scan_distinct(&[LABEL_COLUMN], |batch| batch.labels(0).map(|read| labels.extend(read)))?;
         Ok((customers, positions.par_iter().map(|&position| labels[position as usize]).collect()))
     }
 
     /// The file's customers in a roster's order.
     pub fn customers(&self) -> Result<CustomerList, DataError> {
-        let mut ids = FileIds::default();
-        self.scan(&[], |batch| ids.extend(&batch.ids).map_err(|problem| self.error(problem)))?;
-        Ok(ids.into_sorted(self.description.id()).map_err(|problem| self.error(problem))?.0)
+        Ok(self.scan_distinct(&[], |_| Ok(()))?.0)
     }
 
     /// Gives `visit` each row's customer, and a way to read the named columns' cells as text, by their
@@ -220,14 +213,27 @@ impl Source {
         names: &[&str],
         mut visit: impl FnMut(CustomerKey, &dyn Fn(usize) -> String) + Send,
     ) -> Result<(), DataError> {
-        let mut ids = FileIds::default();
-        self.scan(names, |batch| {
+        self.scan_distinct(names, |batch| {
             for (at, &customer) in batch.ids.keys.iter().enumerate() {
                 visit(customer, &|column| batch.columns[column].value(at));
             }
-            ids.extend(&batch.ids).map_err(|problem| self.error(problem))
+            Ok(())
         })?;
-        ids.into_sorted(self.description.id()).map(drop).map_err(|problem| self.error(problem))
+        Ok(())
+    }
+
+    /// A [`Self::scan`] that also refuses a repeated ID. Returns the customers in a roster's order, and
+    /// where each was read.
+    pub(crate) fn scan_distinct(
+        &self,
+        names: &[&str],
+        mut visit: impl FnMut(&Batch) -> Result<(), Problem> + Send,
+    ) -> Result<(CustomerList, Vec<u32>), DataError> {
+        let mut ids = FileIds::default();
+        self.scan(names, |batch| {
+            visit(&batch).and_then(|()| ids.extend(&batch.ids)).map_err(|it| self.error(it))
+        })?;
+        ids.into_sorted(self.description.id()).map_err(|problem| self.error(problem))
     }
 
     /// The names of the feature columns, sorted.

@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, time::Instant};
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Cells, Doubt, FileIds, Kind, LABEL_COLUMN, Misfit, Mixture, Source, cells::parse_number};
+use super::{Cells, Doubt, FileIds, Kind, LABEL_COLUMN, Mixture, Source, cells::parse_number};
 use crate::{
-    CustomerList, DataError, Problem,
+    CustomerList, DataError,
     preprocessing::{MAX_FREQUENT, is_common},
 };
 
@@ -65,14 +65,9 @@ impl Source {
                 tally.sample.retain(|cell| cell.customer <= highest);
                 tally.sample.extend(picks.iter().filter_map(|&(at, key)| Sampled::of(cells, at, key)));
             });
-            if let Some(labels) = batch.columns.get(tallies.len()) {
-                let bad = |Misfit(at)| self.error(Problem::BadLabel { row: batch.row_number(at) });
-                labels
-                    .labels()
-                    .map_err(bad)?
-                    .into_iter()
-                    .flatten()
-                    .for_each(|it| outcomes[usize::from(it)] += 1);
+            if is_label_holder {
+                let labels = batch.labels(tallies.len()).map_err(|problem| self.error(problem))?;
+                labels.into_iter().flatten().for_each(|label| outcomes[usize::from(label)] += 1);
             }
             ids.extend(&batch.ids).map_err(|problem| self.error(problem))?;
             if Instant::now() < deadline { Ok(()) } else { Err(DataError::Cancelled) }

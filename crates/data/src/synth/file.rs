@@ -50,16 +50,16 @@ impl<'a> MemberFile<'a> {
         let (mut writer, factory) =
             ArrowWriter::try_new(BufWriter::new(file), schema.clone(), Some(properties(&schema)))?
                 .into_serialized_writer()?;
-        let all: Vec<_> = (0..schema.fields().len()).collect();
         for group in 0..self.groups() {
             let encoders = factory.create_column_writers(group as usize)?.into_par_iter();
-            let chunks =
-                encoders.zip(self.group(group, &all)).enumerate().map(|(position, (mut encoder, cells))| {
+            let chunks = encoders.zip(self.whole(group, &self.customers_in(group))).enumerate().map(
+                |(position, (mut encoder, cells))| {
                     compute_leaves(schema.field(position), &cells)?
                         .iter()
                         .try_for_each(|leaf| encoder.write(leaf))?;
                     encoder.close()
-                });
+                },
+            );
             let mut row_group = writer.next_row_group()?;
             for chunk in chunks.collect::<Result<Vec<_>>>()? {
                 chunk.append_to_row_group(&mut row_group)?;
@@ -72,9 +72,8 @@ impl<'a> MemberFile<'a> {
 
     pub fn changed(&self, indices: &[u64], noise: u64) -> Result<Vec<u8>> {
         let schema = Arc::new(Schema::new(self.fields()));
-        let (rows, all) = (Vec::from_iter(0..indices.len()), Vec::from_iter(0..schema.fields().len()));
         let mut writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties(&schema)))?;
-        writer.write(&RecordBatch::try_new(schema, self.rows(noise, indices, &rows, &all))?)?;
+        writer.write(&RecordBatch::try_new(schema, self.whole(noise, indices))?)?;
         writer.into_inner()
     }
 
@@ -82,13 +81,17 @@ impl<'a> MemberFile<'a> {
         self.world.settings.customers.div_ceil(GROUP_ROWS)
     }
 
-    /// One row group's cells, for the fields at these positions.
-    fn group(&self, group: u64, positions: &[usize]) -> Vec<ArrayRef> {
-        let customers = self.customers_in(group);
-        self.rows(group, &customers, &Vec::from_iter(0..customers.len()), positions)
+    /// Every cell of a row group that has these customers.
+    fn whole(&self, group: u64, customers: &[u64]) -> Vec<ArrayRef> {
+        self.rows(
+            group,
+            customers,
+            &Vec::from_iter(0..customers.len()),
+            &Vec::from_iter(0..self.fields().len()),
+        )
     }
 
-    /// The same for some of the group's rows, given all of its customers.
+    /// Only some of those rows, and only the fields at these positions.
     pub fn rows(&self, group: u64, customers: &[u64], rows: &[usize], positions: &[usize]) -> Vec<ArrayRef> {
         let (indices, rng): (Vec<_>, _) =
             (rows.iter().map(|&row| customers[row]).collect(), self.rng.fork(group));

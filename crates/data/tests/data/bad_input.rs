@@ -1,7 +1,7 @@
 use std::{fs, io, path::Path, sync::atomic::AtomicBool};
 
 use arrow_array::{Float64Array, Int64Array, ListArray, StringArray, types::Int32Type};
-use data::{DataError, Source, Table, ingest};
+use data::{DataError, SortedFile, Source, Table};
 
 use crate::support::{
     Export, assert_refused, column, decode, ids, parquet_bytes, roster, roster_of, shards_of,
@@ -126,8 +126,9 @@ fn cancellation_and_disk_trouble_are_not_blamed_on_the_input() {
     let (source, fitted) = (export.source().unwrap(), export.fit().unwrap());
     let fail = |scratch: &Path, cancelled| {
         let full = |_| Err(io::ErrorKind::StorageFull.into());
-        let error =
-            ingest(&source, &roster, &fitted, scratch, &AtomicBool::new(cancelled), full).unwrap_err();
+        let cancelled = AtomicBool::new(cancelled);
+        let file = SortedFile::read(&source, &fitted, scratch, &cancelled);
+        let error = file.and_then(|file| file.into_shards(&roster, &cancelled, full)).unwrap_err();
         assert!(!error.is_bad_input());
         error
     };

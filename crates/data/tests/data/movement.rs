@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 
 use arrow_array::{Float64Array, StringArray};
-use data::{Change, Preprocessing, Profile, ingest};
+use data::{Change, Preprocessing, Profile, SortedFile};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::support::{Export, column, ids, roster};
@@ -43,8 +43,9 @@ fn read(row: impl Fn(u64) -> Row, bins: Option<&Preprocessing>) -> (Profile, Pre
         column("plan", StringArray::from_iter_values(rows().map(|row| row.plan))),
     ]);
     let (source, bins) = (export.source().unwrap(), bins.cloned().unwrap_or_else(|| export.fit().unwrap()));
-    let found = ingest(&source, &roster(1), &bins, export.0.path(), &AtomicBool::new(false), |_| Ok(()));
-    (found.unwrap().0, bins)
+    let cancelled = AtomicBool::new(false);
+    let file = SortedFile::read(&source, &bins, export.0.path(), &cancelled).unwrap();
+    (file.into_shards(&roster(1), &cancelled, |_| Ok(())).unwrap().0, bins)
 }
 
 /// What stops a refresh, and what stops a training, when the second night's rows are these.

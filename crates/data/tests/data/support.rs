@@ -3,7 +3,7 @@ use std::{fs, sync::Arc, sync::atomic::AtomicBool};
 use arrow_array::{Array, ArrayRef, RecordBatch, UInt64Array};
 use bytes::Bytes;
 use charter::{CustomerId, Input, Row, Secret};
-use data::{CustomerList, DataError, Preprocessing, Roster, Source, Table, ingest};
+use data::{CustomerList, DataError, Preprocessing, Roster, SortedFile, Source, Table};
 use parquet::{arrow::ArrowWriter, file::properties::WriterProperties};
 use tempfile::TempDir;
 
@@ -85,10 +85,12 @@ impl Export {
 
 pub fn shards_of(source: &Source, roster: &Roster, fitted: &Preprocessing) -> Result<Vec<Bytes>, DataError> {
     let (scratch, mut shards) = (TempDir::new().unwrap(), Vec::new());
-    let outcome = ingest(source, roster, fitted, scratch.path(), &AtomicBool::new(false), |shard| {
+    let (cancelled, keep) = (AtomicBool::new(false), |shard| {
         shards.push(shard);
         Ok(())
     });
+    let outcome = SortedFile::read(source, fitted, scratch.path(), &cancelled)
+        .and_then(|file| file.into_shards(roster, &cancelled, keep));
     assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0, "scratch must be left empty");
     assert!(outcome.is_ok() || shards.is_empty(), "a bad file must emit nothing");
     outcome.map(|_| shards)

@@ -80,7 +80,7 @@ impl Snapshot {
             if since < until {
                 update = updates::compact::row_as_of(&self.store, customer.key(), since, until).await?;
             }
-            let update = update.map(|(position, row)| (position, Record::of_update(&row, &binner)));
+            let update = update.map(|(position, row)| (position, Record::of(&row, &binner)));
             let cells = match (&update, sealed) {
                 (Some((_, record)), _) => record.cells.clone(),
                 (None, Err(_)) if cursor.roster_changes > 0 => {

@@ -35,7 +35,9 @@ impl Nights {
             shards.push(shard);
             Ok(())
         };
-        let (profile, _) = data::ingest(&source, &roster, &bins, dir, &AtomicBool::new(false), keep).unwrap();
+        let cancelled = AtomicBool::new(false);
+        let file = data::SortedFile::read(&source, &bins, dir, &cancelled).unwrap();
+        let (profile, _) = file.into_shards(&roster, &cancelled, keep).unwrap();
 
         let run = RunId(number);
         let save = async |kind, bytes| store.save(&folders::sealed(run, kind), bytes).await.unwrap();

@@ -143,8 +143,13 @@ impl Scales {
 
     /// How far these rows of cells push the log-odds on average, beside a typical customer's.
     fn push(&self, towers: &Towers, rows: &[Vec<u8>]) -> f32 {
-        let preprocessing = &self.snapshot.preprocessing;
-        let embeddings = towers.embed(rows.len(), |range, inputs| preprocessing.decode(&rows[range], inputs));
+        let decode = self.snapshot.preprocessing.decoder();
+        let embeddings = towers.embed(rows.len(), |range, out| {
+            rows[range]
+                .iter()
+                .zip(out.chunks_mut(towers.inputs().max(1)))
+                .for_each(|(row, out)| decode(row, out))
+        });
         model::slopes::push(&self.slopes.slopes, &self.slopes.typical, &embeddings)
     }
 }

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use charter::{Charter, CustomerId, Member, MemberId, PublicKey, Row, Secret};
 use data::{
-    CustomerList, Preprocessing, Roster, Source, Table,
+    CustomerList, Preprocessing, Roster, SortedFile, Source, Table,
     synth::{Settings, World},
 };
 use model::{Plan, Schedule};
@@ -165,6 +165,8 @@ fn ingest(source: &Source, roster: &Roster, is_label_holder: bool) -> Result<(Ve
         shards.push(shard);
         Ok(())
     };
-    data::ingest(source, roster, &preprocessing, spill.path(), &AtomicBool::new(false), keep)?;
+    let cancelled = AtomicBool::new(false);
+    SortedFile::read(source, &preprocessing, spill.path(), &cancelled)?
+        .into_shards(roster, &cancelled, keep)?;
     Ok((preprocessing.columns().map(Into::into).collect(), Table::new(preprocessing, shards)?))
 }
