@@ -90,7 +90,7 @@ impl Learner {
     }
 
     pub fn write(&self, prefix: &str, writer: &mut Writer) {
-        writer.count(&format!("{prefix}.step"), self.step);
+        writer.number(&format!("{prefix}.step"), self.step);
         for (suffix, values) in
             [("", &self.network.weights), (".mean", &self.means), (".square", &self.squares)]
         {
@@ -104,7 +104,7 @@ impl Learner {
         Ok(Self {
             network: Network { shape, weights: reader.weights(prefix, shape)? },
             rates: self.rates,
-            step: reader.count(&format!("{prefix}.step"))?,
+            step: reader.number(&format!("{prefix}.step"))?,
             means: reader.weights(&format!("{prefix}.mean"), shape)?,
             squares: reader.weights(&format!("{prefix}.square"), shape)?,
         })

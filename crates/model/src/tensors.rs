@@ -24,6 +24,7 @@
 //!
 //! With application fields, a head's `x` ends with each field's rank among the `application.*.quantiles`.
 
+use bytemuck::{Pod, cast_slice, pod_read_unaligned};
 use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
 
 use crate::{matrix::Floats, network::Shape};
@@ -42,43 +43,51 @@ pub enum WeightsError {
     NotMonotone,
 }
 
+const _: () = assert!(cfg!(target_endian = "little"), "tensors are stored as they lie in memory");
+
+/// What a tensor can hold.
+pub trait Element: Pod {
+    const DTYPE: Dtype;
+}
+
+impl Element for f32 {
+    const DTYPE: Dtype = Dtype::F32;
+}
+
+impl Element for u64 {
+    const DTYPE: Dtype = Dtype::U64;
+}
+
+impl Element for i16 {
+    const DTYPE: Dtype = Dtype::I16;
+}
+
+impl Element for u8 {
+    const DTYPE: Dtype = Dtype::U8;
+}
+
 #[derive(Default)]
 pub struct Writer(Vec<(String, Dtype, Vec<usize>, Vec<u8>)>);
 
 impl Writer {
-    pub fn weights(&mut self, prefix: &str, shape: Shape, values: &[f32]) {
-        let mut values = values.iter();
+    pub fn weights(&mut self, prefix: &str, shape: Shape, mut values: &[f32]) {
         for (name, dimensions) in shape.tensors() {
-            let part = values.by_ref().take(dimensions.iter().product());
-            let bytes = part.flat_map(|value| value.to_le_bytes()).collect();
-            self.0.push((format!("{prefix}.{name}"), Dtype::F32, dimensions, bytes));
+            let part;
+            (part, values) = values.split_at(dimensions.iter().product());
+            self.tensor(&format!("{prefix}.{name}"), dimensions, part);
         }
     }
 
-    pub fn number(&mut self, name: &str, number: f32) {
-        self.0.push((name.to_owned(), Dtype::F32, Vec::new(), number.to_le_bytes().into()));
+    pub fn number(&mut self, name: &str, number: impl Element) {
+        self.tensor(name, Vec::new(), &[number]);
     }
 
-    pub fn vector(&mut self, name: &str, values: &[f32]) {
-        let bytes = values.iter().flat_map(|value| value.to_le_bytes()).collect();
-        self.0.push((name.to_owned(), Dtype::F32, vec![values.len()], bytes));
+    pub fn vector(&mut self, name: &str, values: &[impl Element]) {
+        self.tensor(name, vec![values.len()], values);
     }
 
-    pub fn count(&mut self, name: &str, count: u64) {
-        self.0.push((name.to_owned(), Dtype::U64, Vec::new(), count.to_le_bytes().into()));
-    }
-
-    pub fn integers(&mut self, name: &str, integers: &[i16]) {
-        let bytes = integers.iter().flat_map(|integer| integer.to_le_bytes()).collect();
-        self.0.push((name.to_owned(), Dtype::I16, vec![integers.len()], bytes));
-    }
-
-    pub fn bits(&mut self, name: &str, bytes: Vec<u8>) {
-        self.0.push((name.to_owned(), Dtype::U8, vec![bytes.len()], bytes));
-    }
-
-    pub fn salt(&mut self, salt: [u8; 32]) {
-        self.0.push(("salt".to_owned(), Dtype::U8, vec![salt.len()], salt.into()));
+    fn tensor<T: Element>(&mut self, name: &str, dimensions: Vec<usize>, values: &[T]) {
+        self.0.push((name.to_owned(), T::DTYPE, dimensions, cast_slice(values).into()));
     }
 
     /// There is no metadata, whose order safetensors does not keep stable.
@@ -110,59 +119,28 @@ impl<'a> Reader<'a> {
     pub fn weights(&self, prefix: &str, shape: Shape) -> Result<Floats, WeightsError> {
         let mut values = Vec::new();
         for (name, dimensions) in shape.tensors() {
-            let bytes = self.bytes(&format!("{prefix}.{name}"), Dtype::F32, &dimensions)?;
-            values.extend(bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes));
+            values.extend(self.tensor::<f32>(&format!("{prefix}.{name}"), &dimensions)?);
         }
         Ok(Floats::from(values.as_slice()))
     }
 
-    pub fn number(&self, name: &str) -> Result<f32, WeightsError> {
-        Ok(f32::from_bits(u32::from_le(bytemuck::pod_read_unaligned(self.bytes(name, Dtype::F32, &[])?))))
+    pub fn number<T: Element>(&self, name: &str) -> Result<T, WeightsError> {
+        Ok(self.tensor(name, &[])?[0])
     }
 
-    pub fn vector(&self, name: &str, length: usize) -> Result<Vec<f32>, WeightsError> {
-        Ok(self
-            .bytes(name, Dtype::F32, &[length])?
-            .as_chunks()
-            .0
-            .iter()
-            .copied()
-            .map(f32::from_le_bytes)
-            .collect())
+    pub fn vector<T: Element>(&self, name: &str, length: usize) -> Result<Vec<T>, WeightsError> {
+        self.tensor(name, &[length])
     }
 
-    pub fn count(&self, name: &str) -> Result<u64, WeightsError> {
-        Ok(u64::from_le(bytemuck::pod_read_unaligned(self.bytes(name, Dtype::U64, &[])?)))
-    }
-
-    pub fn integers(&self, name: &str, count: usize) -> Result<Vec<i16>, WeightsError> {
-        Ok(self
-            .bytes(name, Dtype::I16, &[count])?
-            .as_chunks()
-            .0
-            .iter()
-            .copied()
-            .map(i16::from_le_bytes)
-            .collect())
-    }
-
-    pub fn bits(&self, name: &str, bytes: usize) -> Result<Vec<u8>, WeightsError> {
-        self.bytes(name, Dtype::U8, &[bytes]).map(Vec::from)
-    }
-
-    pub fn salt(&self) -> Result<[u8; 32], WeightsError> {
-        Ok(bytemuck::pod_read_unaligned(self.bytes("salt", Dtype::U8, &[32])?))
-    }
-
-    fn bytes(&self, name: &str, dtype: Dtype, dimensions: &[usize]) -> Result<&'a [u8], WeightsError> {
+    fn tensor<T: Element>(&self, name: &str, dimensions: &[usize]) -> Result<Vec<T>, WeightsError> {
         let tensor = self.0.tensor(name)?;
-        if (tensor.dtype(), tensor.shape()) == (dtype, dimensions) {
-            return Ok(tensor.data());
+        if (tensor.dtype(), tensor.shape()) == (T::DTYPE, dimensions) {
+            return Ok(tensor.data().chunks_exact(size_of::<T>()).map(pod_read_unaligned).collect());
         }
         Err(WeightsError::Shape {
             name: name.to_owned(),
             found: format!("{} {:?}", tensor.dtype(), tensor.shape()),
-            expected: format!("{dtype} {dimensions:?}"),
+            expected: format!("{} {dimensions:?}", T::DTYPE),
         })
     }
 }

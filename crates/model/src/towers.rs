@@ -19,6 +19,7 @@ use crate::{
 };
 
 const PREFIX: &str = "towers";
+const SALT: &str = "salt";
 
 /// Each shard clears, fills and hands over a whole gradient, which fewer rows would not repay.
 const MIN_SHARD_ROWS: usize = 2 * BLOCK_ROWS;
@@ -28,6 +29,10 @@ const MIN_SHARD_ROWS: usize = 2 * BLOCK_ROWS;
 /// The bank sees the digests of weights. Without this it could swap two customers, or their gradients, and
 /// tell from an unchanged digest that their rows are equal. With it, any two trainings differ.
 type Salt = [u8; 32];
+
+fn read_salt(reader: &Reader) -> Result<Salt, WeightsError> {
+    Ok(bytemuck::pod_read_unaligned(&reader.vector(SALT, size_of::<Salt>())?))
+}
 
 /// One member's towers.
 ///
@@ -66,7 +71,7 @@ impl Towers {
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut writer = Writer::default();
         writer.weights(PREFIX, self.network.shape, &self.network.weights);
-        writer.salt(self.salt);
+        writer.vector(SALT, &self.salt);
         writer.finish()
     }
 
@@ -74,7 +79,7 @@ impl Towers {
         let reader = Reader::new(bytes)?;
         let shape = layout.towers_shape(member, reader.inputs(PREFIX)?);
         let network = Network { shape, weights: reader.weights(PREFIX, shape)? };
-        Ok(Self { network, sealed_levels: layout.sealed_levels(member).clone(), salt: reader.salt()? })
+        Ok(Self { network, sealed_levels: layout.sealed_levels(member).clone(), salt: read_salt(&reader)? })
     }
 }
 
@@ -188,14 +193,14 @@ impl TowerTraining {
     pub fn checkpoint(&self) -> Vec<u8> {
         let mut writer = Writer::default();
         self.learner.write(PREFIX, &mut writer);
-        writer.salt(self.salt);
+        writer.vector(SALT, &self.salt);
         writer.finish()
     }
 
     /// Changes nothing if it fails.
     pub fn restore(&mut self, checkpoint: &[u8]) -> Result<(), WeightsError> {
         let reader = Reader::new(checkpoint)?;
-        (self.learner, self.salt) = (self.learner.read(PREFIX, &reader)?, reader.salt()?);
+        (self.learner, self.salt) = (self.learner.read(PREFIX, &reader)?, read_salt(&reader)?);
         self.pending = None;
         Ok(())
     }

@@ -46,17 +46,10 @@ impl History {
     pub fn empty(members: usize, rows: usize) -> Self {
         let (peaks, troughs) = (vec![Steps::MIN; rows], vec![Steps::MAX; rows.min(TROUGH_ROWS)]);
         let (records, withdrawn) = (Records::none(rows), Records::none(rows));
+        let ages = BTreeMap::new();
         Self {
             members: vec![
-                MemberHistory {
-                    peaks,
-                    troughs,
-                    threshold: 0,
-                    fade: 0,
-                    records,
-                    withdrawn,
-                    ages: BTreeMap::new()
-                };
+                MemberHistory { peaks, troughs, threshold: 0, fade: 0, records, withdrawn, ages };
                 members
             ],
         }
@@ -123,35 +116,35 @@ impl History {
     pub fn into_bytes(self) -> Vec<u8> {
         let mut writer = Writer::default();
         for (index, member) in self.members.into_iter().enumerate() {
-            writer.integers(&format!("{index}.peaks"), &member.peaks);
-            writer.integers(&format!("{index}.troughs"), &member.troughs);
-            writer.integers(&format!("{index}.threshold"), &[member.threshold]);
-            writer.integers(&format!("{index}.fade"), &[member.fade]);
-            writer.bits(&format!("{index}.records"), member.records.into_bytes());
-            writer.bits(&format!("{index}.withdrawn"), member.withdrawn.into_bytes());
+            writer.vector(&format!("{index}.peaks"), &member.peaks);
+            writer.vector(&format!("{index}.troughs"), &member.troughs);
+            writer.vector(&format!("{index}.threshold"), &[member.threshold]);
+            writer.vector(&format!("{index}.fade"), &[member.fade]);
+            writer.vector(&format!("{index}.records"), &member.records.0);
+            writer.vector(&format!("{index}.withdrawn"), &member.withdrawn.0);
             let mut aged = Records::none(member.peaks.len());
             member.ages.keys().for_each(|row| aged.set(row.0 as usize, true));
             let ages: Vec<_> = member.ages.values().flat_map(|age| [age.versions, age.view]).collect();
-            writer.bits(&format!("{index}.aged"), aged.into_bytes());
-            writer.integers(&format!("{index}.ages"), &ages);
+            writer.vector(&format!("{index}.aged"), &aged.0);
+            writer.vector(&format!("{index}.ages"), &ages);
         }
         writer.finish()
     }
 
     pub fn from_bytes(bytes: &[u8], members: usize, rows: usize) -> Result<Self, WeightsError> {
         let reader = Reader::new(bytes)?;
-        let records = |name: String| reader.bits(&name, Records::bytes(rows)).map(Records);
+        let records = |name: String| reader.vector(&name, Records::bytes(rows)).map(Records);
         let read = |index| {
             let aged = records(format!("{index}.aged"))?;
             let aged: Vec<_> = (0..rows as u32).filter(|&row| aged.holds(row as usize)).map(Row).collect();
-            let ages = reader.integers(&format!("{index}.ages"), 2 * aged.len())?;
+            let ages = reader.vector(&format!("{index}.ages"), 2 * aged.len())?;
             let ages = ages.as_chunks().0.iter().map(|&[versions, view]| Age { versions, view });
             Ok(MemberHistory {
                 ages: aged.into_iter().zip(ages).collect(),
-                peaks: reader.integers(&format!("{index}.peaks"), rows)?,
-                troughs: reader.integers(&format!("{index}.troughs"), rows.min(TROUGH_ROWS))?,
-                threshold: reader.integers(&format!("{index}.threshold"), 1)?[0],
-                fade: reader.integers(&format!("{index}.fade"), 1)?[0],
+                peaks: reader.vector(&format!("{index}.peaks"), rows)?,
+                troughs: reader.vector(&format!("{index}.troughs"), rows.min(TROUGH_ROWS))?,
+                threshold: reader.vector(&format!("{index}.threshold"), 1)?[0],
+                fade: reader.vector(&format!("{index}.fade"), 1)?[0],
                 records: records(format!("{index}.records"))?,
                 withdrawn: records(format!("{index}.withdrawn"))?,
             })
