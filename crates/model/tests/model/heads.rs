@@ -1,7 +1,9 @@
 //! What a lender may say of refitted heads: which way the risk moves, and that it reads as a probability.
 
-use charter::{Charter, Disclosure, Member, MemberId, PublicKey, Secret};
+use charter::{Charter, Disclosure, MemberId};
 use model::{Applications, Heads, Layout, Outcomes, WeightsError, slopes, verdict::Rule};
+
+use crate::{MODES, charter_of, noise, slices};
 
 const MEMBERS: usize = 5;
 const TOWERS: usize = 7;
@@ -9,20 +11,9 @@ const PANELS: usize = 11;
 /// The bytes of a member's sealed scores are about this far apart.
 const LEVEL: i8 = 18;
 
-/// Uniform in -1..1, and a fixed function of its arguments.
-fn noise(a: usize, b: usize, c: usize) -> f32 {
-    let hash = blake3::hash(format!("{a} {b} {c}").as_bytes());
-    f32::from(i16::from_le_bytes([hash.as_bytes()[0], hash.as_bytes()[1]])) / 32768.0
-}
-
 fn charter(disclosure: Disclosure, risk_rises_with: &[&str]) -> Charter {
-    let member = |index: usize| Member {
-        name: format!("m{index}"),
-        public_key: PublicKey::of(&Secret::new([index as u8; 32])),
-        authority: index.to_string(),
-    };
-    let mut charter = Charter::new((0..MEMBERS).map(member).collect(), "m0", 1);
-    (charter.privacy.disclosure, charter.learning.embedding_width) = (disclosure, 1);
+    let mut charter = charter_of(MEMBERS, disclosure);
+    charter.learning.embedding_width = 1;
     charter.application = vec!["amount".into(), "term".into()];
     charter.risk_rises_with = risk_rises_with.iter().map(|&field| field.into()).collect();
     charter
@@ -63,7 +54,7 @@ impl World {
     fn refit(&self, charter: &Charter, heads: Heads) -> Heads {
         let outcomes = Outcomes {
             customers: &self.customers,
-            embeddings: &self.embeddings.iter().map(Vec::as_slice).collect::<Vec<_>>(),
+            embeddings: &slices(&self.embeddings),
             applications: Applications { fields: &charter.application, values: &self.terms },
             defaulted: &self.defaulted,
         };
@@ -115,7 +106,7 @@ fn a_larger_loan_never_lowers_a_risk_if_the_charter_says_so() {
         let amounts = (-110..110).flat_map(|step| [step as f32 / 100.0, (step as f32 / 100.0).next_up()]);
         never_falls(amounts.map(|it| risks(heads, &world.said(row), &[it.into(), world.terms[2 * row + 1]])))
     };
-    for disclosure in [Disclosure::Scores, Disclosure::Rich] {
+    for disclosure in MODES {
         let (free, bound) = (charter(disclosure, &[]), charter(disclosure, &["amount"]));
         let (free_heads, heads) = (world.fit(&free), world.fit(&bound));
         assert!(!rises(&free_heads, 0) && (0..200).all(|row| rises(&heads, row)));
@@ -185,7 +176,7 @@ fn a_small_table_gives_risks_that_are_not_flat_and_that_idle_terms_hardly_move()
 fn a_refit_changes_nothing_on_the_same_labels_and_little_on_a_few_more() {
     let (last_night, tonight) =
         (World::new((0..20_000).filter(|row| row % 1000 > 0), plain), World::new(0..20_000, plain));
-    for charter in [Disclosure::Scores, Disclosure::Rich].map(|disclosure| charter(disclosure, &[])) {
+    for charter in MODES.map(|disclosure| charter(disclosure, &[])) {
         let before = last_night.fit(&charter);
         assert!(last_night.refit(&charter, before.clone()).to_bytes() == before.to_bytes());
         let after = tonight.refit(&charter, before.clone());

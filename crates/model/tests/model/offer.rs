@@ -8,7 +8,7 @@ use model::{
 };
 use proptest::prelude::*;
 
-use super::{CUTOFF, panel_risks, rule, seats};
+use crate::verdict::{CUTOFF, panel_risks, rule, seats};
 
 const BANK: MemberId = MemberId(1);
 /// In log-odds.

@@ -2,13 +2,15 @@
 
 use std::sync::LazyLock;
 
-use charter::{Charter, Disclosure, Member, MemberId, MemberSet, PublicKey, Row, Secret};
+use charter::{MemberId, MemberSet, Row};
 use model::{
     Heads, Layout,
     alerts::{Alerts, History, Records, Terms, Warning, Watch, raise},
     verdict::{Rule, Standing},
 };
 use proptest::prelude::*;
+
+use crate::{MODES, charter_of, slices};
 
 const ROWS: usize = 10_000;
 const TERMS: Terms = Terms { cutoff: 0.2, lifetime: 30, new_towers: false };
@@ -31,15 +33,8 @@ fn risk(row: usize) -> f32 {
 
 /// Heads for each mode of disclosure, fitted to the honest world.
 static HEADS: LazyLock<[Heads; 2]> = LazyLock::new(|| {
-    let member = |at: usize| Member {
-        name: at.to_string(),
-        public_key: PublicKey::of(&Secret::new([at as u8; 32])),
-        authority: String::new(),
-    };
-    [Disclosure::Scores, Disclosure::Rich].map(|disclosure| {
-        let mut charter = Charter::new((0..MEMBERS).map(member).collect(), "0", 0);
-        charter.privacy.disclosure = disclosure;
-        let layout = Layout::of(&charter);
+    MODES.map(|disclosure| {
+        let layout = Layout::of(&charter_of(MEMBERS, disclosure));
         fit(&layout, &World::new(&Heads::seeded(&layout, 0)).embeddings())
     })
 });
@@ -47,8 +42,8 @@ static HEADS: LazyLock<[Heads; 2]> = LazyLock::new(|| {
 fn fit(layout: &Layout, embeddings: &[Vec<u8>]) -> Heads {
     let labels: Vec<_> = (0..ROWS).map(|row| risk(row) + noise(row, 99, 1) > 1.5).collect();
     let customers: Vec<_> = (0..ROWS as u64).collect();
-    let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
-    Heads::seeded(layout, 0).refit(model::Outcomes::without_fields(&customers, &embeddings, &labels), 0)
+    Heads::seeded(layout, 0)
+        .refit(model::Outcomes::without_fields(&customers, &slices(embeddings), &labels), 0)
 }
 
 #[derive(Clone)]

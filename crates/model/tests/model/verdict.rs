@@ -1,6 +1,4 @@
-//! The verdict rule, and the offer rule that builds on it.
-
-mod offer;
+//! What one liar can and cannot do to a verdict.
 
 use charter::{MemberId, MemberSet};
 use model::{
@@ -9,20 +7,16 @@ use model::{
 };
 use proptest::prelude::*;
 
-const CUTOFF: f32 = 0.125;
+pub const CUTOFF: f32 = 0.125;
 
-fn rule(members: usize) -> Rule {
+pub fn rule(members: usize) -> Rule {
     Rule::new(MemberSet::all(members), CUTOFF.into())
 }
 
 /// The positions of the panels that seat `member`, and the bench's.
-fn seats(members: usize, member: MemberId) -> Vec<usize> {
+pub fn seats(members: usize, member: MemberId) -> Vec<usize> {
     let panels = MemberSet::all(members).panels();
     (0..=panels.len()).filter(|&at| panels.get(at).is_none_or(|panel| panel.contains(member))).collect()
-}
-
-fn could_flip(verdict: Verdict) -> MemberSet {
-    verdict.standing.could_flip()
 }
 
 #[test]
@@ -47,7 +41,7 @@ fn over_all_votes_a_member_is_named_exactly_when_it_can_flip_the_prediction() {
                 }
             }
             let declines = (votes & ((1 << panels) - 1)).count_ones() as usize;
-            assert_eq!(could_flip(verdict), flippers, "votes {votes:b}");
+            assert_eq!(verdict.standing.could_flip(), flippers, "votes {votes:b}");
             assert_eq!(
                 matches!(verdict.standing, Standing::Certified(_)),
                 declines == 0 || declines == panels
@@ -77,7 +71,7 @@ fn one_missing_member_degrades_a_verdict_and_changes_nothing_else_and_two_leave_
     split[0] = 1.0;
     for risks in [[0.0; 11], [1.0; 11], split] {
         let full = rule(5).full(&risks);
-        let standing = Standing::Degraded { could_flip: could_flip(full) };
+        let standing = Standing::Degraded { could_flip: full.standing.could_flip() };
         assert_eq!(rule(5).judge(one, none, &risks), Some(Verdict { standing, ..full }));
         assert_eq!(rule(5).judge(one.with(MemberId(3)), none, &risks), None);
     }
@@ -90,7 +84,7 @@ fn any_risk() -> impl Strategy<Value = f32> {
 }
 
 /// Independent risks are hardly ever unanimous, so two thirds of the cases lean one way.
-fn panel_risks() -> impl Strategy<Value = Vec<f32>> {
+pub fn panel_risks() -> impl Strategy<Value = Vec<f32>> {
     let leaning = |range: std::ops::Range<f32>| {
         proptest::collection::vec(prop_oneof![15 => range, 1 => any_risk()], 29)
     };
@@ -112,7 +106,7 @@ proptest! {
         seats(members, liar).into_iter().for_each(|at| told[at] = lies[at]);
         let (truth, served) = (rule.full(&honest), rule.full(&told));
 
-        if !could_flip(served).contains(liar) {
+        if !served.standing.could_flip().contains(liar) {
             prop_assert_eq!(served.prediction, truth.prediction);
         }
         let [least, greatest] = served.risk_bounds;

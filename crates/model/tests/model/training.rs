@@ -2,28 +2,14 @@
 
 use std::ops::Range;
 
-use charter::{Charter, CustomerId, Disclosure, Epsilon, Input, Member, MemberId, PublicKey, Secret, Step};
+use charter::{CustomerId, Disclosure, Epsilon, Input, MemberId, Step};
 use model::{
     HeadTraining, Heads, Layout, Outcomes, Plan, Schedule, TowerTraining, Towers, randomised_response,
 };
 
+use crate::{MODES, charter_of, noise, secret, slices};
+
 const SEED: u64 = 11;
-const MODES: [Disclosure; 2] = [Disclosure::Scores, Disclosure::Rich];
-
-/// Uniform in -1..1, and a fixed function of its arguments.
-fn noise(a: usize, b: usize, c: usize) -> f32 {
-    let hash = blake3::hash(format!("{a} {b} {c}").as_bytes());
-    f32::from(i16::from_le_bytes([hash.as_bytes()[0], hash.as_bytes()[1]])) / 32768.0
-}
-
-fn charter(members: usize) -> Charter {
-    let member = |index: usize| Member {
-        name: format!("m{index}"),
-        public_key: PublicKey::of(&Secret::new([index as u8; 32])),
-        authority: index.to_string(),
-    };
-    Charter::new((0..members).map(member).collect(), "m0", SEED)
-}
 
 /// Member `m` has `3 * m` columns, so the first has none. Every column hints at one hidden risk.
 #[derive(Clone)]
@@ -45,8 +31,7 @@ impl World {
         epochs: Option<u32>,
         step_rows: Option<usize>,
     ) -> Self {
-        let mut charter = charter(members);
-        charter.privacy.disclosure = disclosure;
+        let mut charter = charter_of(members, disclosure);
         charter.learning.step_rows = step_rows;
         let hidden: Vec<_> = (0..rows).map(|row| noise(row, 99, 0)).collect();
         let risks: Vec<_> = hidden.iter().map(|hidden| 1.0 / (1.0 + (2.5 - 3.0 * hidden).exp())).collect();
@@ -93,9 +78,9 @@ impl<'a> Run<'a> {
     fn new(world: &'a World) -> Self {
         let World { layout, plan, .. } = world;
         let towers = |member: MemberId| {
-            TowerTraining::new(layout, member, 3 * member.index(), plan, &Secret::new([member.0; 32]))
+            TowerTraining::new(layout, member, 3 * member.index(), plan, &secret(member.0))
         };
-        let heads = HeadTraining::new(layout, plan, SEED, Epsilon::default(), &Secret::new([0; 32]));
+        let heads = HeadTraining::new(layout, plan, SEED, Epsilon::default(), &secret(0));
         Self { world, towers: layout.members().iter().map(towers).collect(), heads }
     }
 
@@ -110,7 +95,7 @@ impl<'a> Run<'a> {
             let noisy = |&position: &u32| {
                 let label = self.world.labels[position as usize];
                 randomised_response(
-                    &Secret::new([1; 32]),
+                    &secret(1),
                     Epsilon::default(),
                     CustomerId::from(u64::from(position)).key(),
                     label,
@@ -159,10 +144,6 @@ impl<'a> Run<'a> {
         let panels = self.world.layout.panels().len();
         (0..panels).map(|panel| risks.iter().copied().skip(panel).step_by(panels).collect()).collect()
     }
-}
-
-fn slices(embeddings: &[Vec<u8>]) -> Vec<&[u8]> {
-    embeddings.iter().map(Vec::as_slice).collect()
 }
 
 #[test]
@@ -294,7 +275,7 @@ fn a_row_scores_the_same_alone_and_whatever_the_members_that_its_panel_lacks_say
 #[test]
 fn plans_are_sound_at_every_size() {
     for rows in [1, 2, 300, 10_000, 400_000, (1 << 20) + 1, 40_000_000] {
-        let plan = Plan::new(&charter(5), rows, None);
+        let plan = Plan::new(&charter_of(5, Disclosure::Scores), rows, None);
         assert!(plan.steps * plan.step_rows as u64 >= rows as u64 * u64::from(plan.epochs));
         assert!(plan.steps <= 5000 && plan.steps / plan.commit_steps >= plan.steps.min(20));
         let positions = plan.refit_positions();

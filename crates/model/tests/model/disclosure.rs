@@ -2,29 +2,18 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use charter::{Charter, Disclosure, Epsilon, Input, Member, MemberId, PublicKey, Secret};
+use charter::{Charter, Disclosure, Epsilon, Input, MemberId, Secret};
 use model::{HeadTraining, Heads, Layout, Levels, Plan, TowerTraining, decode_gradient, encode_gradient};
 
-const MODES: [Disclosure; 2] = [Disclosure::Scores, Disclosure::Rich];
+use crate::{MODES, charter_of, secret, slices};
+
 const BANK: MemberId = MemberId(0);
 const TELECOM: MemberId = MemberId(4);
 const INPUTS: usize = 3;
 const CUSTOMERS: Range<u64> = 0..2000;
 
-fn secret(byte: u8) -> Secret {
-    Secret::new([byte; 32])
-}
-
 fn charter(disclosure: Disclosure) -> Charter {
-    let member = |name: &str| Member {
-        name: name.into(),
-        public_key: PublicKey::of(&secret(0)),
-        authority: name.into(),
-    };
-    let mut charter =
-        Charter::new(["bank", "insurer", "payroll", "retailer", "telecom"].map(member).into(), "bank", 1);
-    charter.privacy.disclosure = disclosure;
-    charter
+    charter_of(5, disclosure)
 }
 
 fn plan(charter: &Charter) -> Plan {
@@ -123,10 +112,6 @@ fn arbitrary(layout: &Layout) -> Vec<Vec<u8>> {
         bytes
     };
     layout.members().iter().map(table).collect()
-}
-
-fn slices(tables: &[Vec<u8>]) -> Vec<&[u8]> {
-    tables.iter().map(Vec::as_slice).collect()
 }
 
 #[test]
