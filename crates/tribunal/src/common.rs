@@ -43,6 +43,11 @@ impl Target {
         Operator::new(&self.config()?)
     }
 
+    /// The bank's store.
+    pub fn store(&self) -> anyhow::Result<Store> {
+        Ok(Store::open(&self.config()?.store)?)
+    }
+
     pub fn gateways(&self) -> anyhow::Result<Gateways> {
         local::gateways_in(&self.dir)
     }
@@ -140,6 +145,12 @@ impl LoanTerms {
     pub fn fields(self) -> Option<client::Fields> {
         (!self.fields.is_empty()).then(|| self.fields.into_iter().collect())
     }
+}
+
+/// Parses an option that is a share.
+pub fn share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or("give a share from 0 to 1, such as 0.08 for 8%")
 }
 
 fn field(text: &str) -> Result<(String, serde_json::Number), &'static str> {

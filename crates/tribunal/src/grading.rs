@@ -14,7 +14,7 @@ use cluster::files::Readers;
 use data::{Description, Source, reasons::Reason};
 use grade::{Findings, Grader, Notice, Settings};
 
-use crate::common::{print, read_input, write_whole};
+use crate::common::{print, read_input, share, write_whole};
 
 /// Without `--json`, only so many of the most exposed columns are listed.
 const LISTED_COLUMNS: usize = 20;
@@ -206,11 +206,4 @@ fn keep_inputs<'a>(out: &Path, inputs: impl IntoIterator<Item = &'a PathBuf>) ->
         out.display()
     );
     Ok(())
-}
-
-fn share(text: &str) -> Result<f64, &'static str> {
-    text.parse()
-        .ok()
-        .filter(|share| (0.0..=1.0).contains(share))
-        .ok_or("give a share from 0 to 1, such as 0.5")
 }

@@ -1,16 +1,12 @@
 //! `tribunal decisions`.
 
-use std::{
-    io,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{fs::File, io, path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use charter::CustomerId;
 use clap::Args;
-use cluster::{files::Readers, store::Store};
-use decisions::{Coverage, Day, Search, Stream, Witnessed};
+use cluster::files::Readers;
+use decisions::{Day, Search, Stream, Witnessed};
 use model::offer::Action;
 use tokio::time::timeout;
 
@@ -46,12 +42,16 @@ pub struct Decisions {
 
 impl Decisions {
     pub async fn run(self) -> anyhow::Result<()> {
-        let store = Store::open(&self.cluster.config()?.store)?;
-        let witnessed = witnessed(&self.cluster).await;
+        let (store, witnessed) = (self.cluster.store()?, witnessed(&self.cluster).await);
         let Self { day, since, customer, application_id, check, out, .. } = self;
         let search = Search { day, since, customer, application_id, token: None, witnessed };
         let coverage = match out {
-            Some(out) => export(&search, &store, &out).await?,
+            Some(out) => {
+                let export = async |file: &File| Ok(search.export(&store, file).await?);
+                let (rows, coverage) = write_whole(&out, Readers::Owner, export).await?;
+                eprintln!("wrote {rows} decisions to {}", out.display());
+                coverage
+            }
             None if check => search.check(&store).await?,
             None => search.print(&store, io::stdout()).await?,
         };
@@ -90,11 +90,4 @@ pub async fn witnessed(cluster: &Target) -> Witnessed {
 
 pub fn action_named(name: &str) -> anyhow::Result<Action> {
     Action::ALL.into_iter().find(|action| action.name() == name).context("the log has an unknown action")
-}
-
-async fn export(search: &Search, store: &Store, out: &Path) -> anyhow::Result<Coverage> {
-    let (rows, coverage) =
-        write_whole(out, Readers::Owner, async |file| Ok(search.export(store, file).await?)).await?;
-    eprintln!("wrote {rows} decisions to {}", out.display());
-    Ok(coverage)
 }

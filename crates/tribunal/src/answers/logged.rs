@@ -6,7 +6,6 @@ use anyhow::Context;
 use charter::{CustomerId, Version};
 use clap::Args;
 use client::Answer;
-use cluster::store::Store;
 use decisions::{Day, Search};
 use gateway::auditor::Auditor;
 use serde_json::{Deserializer, Map, Value};
@@ -45,7 +44,7 @@ impl Logged {
             token: token.clone(),
             ..Search::default()
         };
-        let (store, mut lines) = (Store::open(&cluster.config()?.store)?, Vec::new());
+        let (store, mut lines) = (cluster.store()?, Vec::new());
         search.print(&store, &mut lines).await?;
         let mut records: Vec<Map<String, Value>> =
             Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?;

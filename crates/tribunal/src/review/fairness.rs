@@ -9,7 +9,6 @@ use std::{
 use anyhow::ensure;
 use charter::CustomerKey;
 use clap::Args;
-use cluster::store::Store;
 use decisions::{Day, Logged, Search};
 use model::offer::Action;
 use serde::Serialize;
@@ -90,12 +89,8 @@ impl Fairness {
             {
                 let group =
                     Some(cell(column)).filter(|group| !group.is_empty()).unwrap_or_else(|| UNSTATED.into());
-                groups
-                    .entry(group)
-                    .or_default()
-                    .iter_mut()
-                    .zip(actions)
-                    .for_each(|(sum, count)| *sum += count);
+                let sums = groups.entry(group).or_default();
+                sums.iter_mut().zip(actions).for_each(|(sum, count)| *sum += count);
             }
         })?;
         for (name, groups) in attributes.iter().zip(&counts) {
@@ -114,7 +109,7 @@ impl Fairness {
 
     /// A refusal is left out, since it says nothing of how the model treats a customer.
     async fn logged_actions(&self) -> anyhow::Result<HashMap<CustomerKey, Counts>> {
-        let store = Store::open(&self.target.cluster.config()?.store)?;
+        let store = self.target.cluster.store()?;
         let witnessed = witnessed(&self.target.cluster).await;
         let search = Search { day: self.day, token: self.token.clone(), witnessed, ..Search::default() };
         let mut by_customer = HashMap::<_, Counts>::new();

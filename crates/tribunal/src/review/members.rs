@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use cluster::store::Store;
 use report::Dossier;
 
 use crate::common::Reporting;
@@ -25,8 +24,7 @@ pub struct Members {
 
 impl Members {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (operator, store) =
-            (self.target.cluster.operator()?, Store::open(&self.target.cluster.config()?.store)?);
+        let (operator, store) = (self.target.cluster.operator()?, self.target.cluster.store()?);
         let sheets = control::conduct::read(&store, self.days.into()).await?;
         let reports = if self.shareable { None } else { Some(operator.reports().all().await?) };
         let dossier =

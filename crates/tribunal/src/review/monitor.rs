@@ -7,7 +7,6 @@ use std::{
 
 use anyhow::{anyhow, ensure};
 use clap::Args;
-use cluster::store::Store;
 use data::{Description, Roster};
 use decisions::{Day, Logged, Search};
 use report::{Served, Tallies};
@@ -39,7 +38,7 @@ pub struct Monitor {
 impl Monitor {
     pub async fn run(self) -> anyhow::Result<()> {
         let (applications, defaulted) = self.outcomes.as_deref().map(read_outcomes).transpose()?.unzip();
-        let store = Store::open(&self.target.cluster.config()?.store)?;
+        let store = self.target.cluster.store()?;
         let baselines = self.target.cluster.operator()?.reports().baselines().await?;
         let mut tallies = Tallies::new(baselines, defaulted.unwrap_or_default());
         let hasher = RandomState::new();

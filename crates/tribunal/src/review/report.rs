@@ -6,7 +6,7 @@ use charter::{RunId, Version};
 use clap::Args;
 use control::reports::{Assumptions, Which};
 
-use crate::common::Reporting;
+use crate::common::{Reporting, share};
 
 #[derive(Args)]
 pub struct Report {
@@ -30,11 +30,6 @@ pub struct Report {
     /// The share of a loan that is lost if the borrower defaults [default: 0.6]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     loss: Option<f64>,
-}
-
-fn share(text: &str) -> Result<f64, &'static str> {
-    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
-    share.ok_or("give a number from 0 to 1, such as 0.08 for 8%")
 }
 
 impl Report {

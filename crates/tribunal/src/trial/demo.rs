@@ -8,6 +8,7 @@ use clap::Args;
 use client::{Answer, Client, Prediction, Status};
 use cluster::blocking;
 use commit::Job;
+use control::operator::Waivers;
 use data::{
     Source,
     synth::{self, World},
@@ -95,16 +96,9 @@ impl Demo {
             100.0 * exposure.values().copied().fold(0.0, f64::max),
         );
 
-        println!(
-            "4. Training ten panels, with label privacy at epsilon {}.",
-            operator.charter.privacy.label_epsilon
-        );
-        println!(
-            "   {}",
-            progress::summary(
-                &progress::follow(&operator, Job::Train { epochs: None }, <_>::default()).await?
-            )
-        );
+        println!("4. Training ten panels, with label privacy at epsilon {epsilon}.");
+        let published = progress::follow(&operator, Job::Train { epochs: None }, Waivers::default()).await?;
+        println!("   {}", progress::summary(&published));
 
         let unseen: Vec<_> = (0..self.customers).filter(|&index| !world.is_labelled(index)).collect();
         let applicants: Vec<CustomerId> = unseen.iter().map(|&index| world.customer(index)).collect();

@@ -41,7 +41,8 @@ pub fn start(node: &Node) {
     let log =
         tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false).with_writer(io::stderr);
     let help = "Lines left out of the log because too many of their kind came at once";
-    let limit = RateLimit::new(node.register("log_lines_dropped", help, Counter::default()));
+    let dropped = node.register("log_lines_dropped", help, Counter::default());
+    let limit = RateLimit { buckets: Mutex::default(), dropped };
     if io::stderr().is_terminal() {
         return log.finish().with(limit).init();
     }
@@ -69,12 +70,6 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for SpanFields {
 struct RateLimit {
     buckets: Mutex<HashMap<Identifier, TokenBucket>>,
     dropped: Counter,
-}
-
-impl RateLimit {
-    fn new(dropped: Counter) -> Self {
-        Self { buckets: Mutex::default(), dropped }
-    }
 }
 
 impl<S: Subscriber> Layer<S> for RateLimit {
