@@ -178,7 +178,7 @@ With 5% of customers as labelled victims, the towers learn that the donor's row 
 | A member starts to grade, and changes its grader three times, on Taiwan | 0.77% |
 | A liar that knows the labels and the member's values frames it in training and in the refit. This counts that member's alerts. | 0.65% with `scores`, and 2.6% with `rich` |
 
-The last row is the worst of seven lies against each of the five members, on Taiwan and on `synth` 30,000 × 50, in one process: `cargo run --release -p lab --example framing -- DATA [rich]`.
+The last row is the worst of seven lies against each of the five members, on Taiwan and on `synth` 30,000 × 50, in one process: `cargo run --release -p lab --example framing -- DATA [rich]`, in commit 4dc70e5.
 Faster ageing gives more alerts: [ten times the rate](#alerts-that-end) gave 2.9%.
 
 After those changes of grader, a replay of grades by `refresh` was caught 92% and 84% of the time. One that hid in a change of grader was caught 47% and 38% of the time, and drew the warning.

@@ -26,4 +26,4 @@ held out, and the cut-off was set to approve 80%.
 | Taiwan credit cards (UCI) | .778 | .765 | 80.0% | 83.9% | 64.5% | 0.7% |
 
 The targets were a gap of at most .015 with 60% certified, and for Taiwan .735 with 75%. This LightGBM was stopped early and not tuned.
-On other seeds, `bench/pooled.py` gives gaps of .008 to .010. At the baseline, without leeway, they were .012 to .015.
+On other seeds, `bench/pooled.py` (in commit 4dc70e5) gave gaps of .008 to .010. At the baseline, without leeway, they were .012 to .015.

@@ -13,7 +13,7 @@ secret, and remove leeway and agreement".
     python bench/pooled.py DATA
     python bench/panel_ideas.py DATA plain swap=0.5 concord=0.01
 
-All hold out the same quarter of the customers. Certified shares are at 80% approvals unless marked, and before alerts. Each figure is one run.
+The example and `pooled.py` are in commit 4dc70e5. All hold out the same quarter of the customers. Certified shares are at 80% approvals unless marked, and before alerts. Each figure is one run.
 
 ## Leeway: giving the bench a say
 The bench beats the served risk by .014, so we first tried better benches. Replacing it with *certain default* changed no AUC in the third

@@ -3,7 +3,7 @@
 **Problem.** A step is [one round trip](one-round-trip-a-step.md), and members idle through it. Larger steps wait less, but make
 fewer updates. The size is the charter's `learning.step_rows`, so every option is a setting.
 
-`tools/lab/examples/step_size.rs` has the commands. The world has 900,000 labelled customers and 200 features, and is read three
+`tools/lab/examples/step_size.rs`, in commit 74d337d, has the commands. The world has 900,000 labelled customers and 200 features, and is read three
 times at ε = 1. Four trainers sit behind relays that add 20 ms to a round trip. AUC is that of the served answers for 100,804
 held-out customers.
 

@@ -9,7 +9,8 @@ use model::{
 };
 
 use crate::{
-    Answer, Baseline, Calibration, Figures, MemberFigures, Ranking, ScoredBatch, lending::Applicants, share,
+    Answer, Baseline, Calibration, Figures, MemberFigures, Ranking, lending::Applicants, scored::ScoredBatch,
+    share,
 };
 
 /// The cut-offs that are tried each approve another such part of the customers.

@@ -31,7 +31,7 @@ pub use lending::{Book, Discounted, Economics, Lending, UnderPolicy, WorstLie};
 pub use monitor::{Monitoring, Month, Outcomes, Served, Tallies};
 pub use page::Assumptions;
 pub use ranking::{Ranking, auc};
-pub use scored::{AtCutoff, ScoredBatch};
+pub use scored::AtCutoff;
 use serde::{Deserialize, Serialize};
 pub use stability::Baseline;
 pub use swap_set::{Swap, SwapSet, TokenChanges};

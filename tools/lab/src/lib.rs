@@ -1,5 +1,5 @@
-//! Tools for putting a consortium to the test: a simulator, faults, attacks, and measures of quality and
-//! privacy. All dishonest behaviour lives here, and none of it is in the `tribunal` binary.
+//! Tools for putting a consortium to the test: a simulator, faults, attacks, and measures of privacy.
+//! All dishonest behaviour lives here, and none of it is in the `tribunal` binary.
 
 pub mod attack;
 pub mod campaign;
@@ -11,7 +11,6 @@ pub mod liar;
 pub mod patrol;
 pub mod privacy;
 pub mod proxy;
-pub mod quality;
 pub mod relay;
 pub mod rivals;
 pub mod simulator;

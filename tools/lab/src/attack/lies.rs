@@ -167,34 +167,19 @@ impl Plot<'_> {
     fn craft(&self, pull: impl Fn(Panel) -> f32) -> Sheet {
         let (layout, own) = (&self.trained.court.layout, self.attacker.index());
         let (width, panels) = (layout.embedding_width(), layout.panels());
-        let towers: Vec<_> = layout.panels_of(self.attacker).collect();
-        let feeds: Vec<_> =
-            towers.iter().map(|tower| panels.iter().position(|panel| panel == tower)).collect();
+        let feeds: Vec<_> = (0..panels.len()).filter(|&at| panels[at].contains(self.attacker)).collect();
         let mut said = self.trained.truth(self.targets);
-        // A solo tower feeds every panel through a median, which the strongest donor already tops.
-        if let Some(solo) = feeds.iter().position(Option::is_none).filter(|&at| pull(towers[at]) > 0.0) {
-            let (at, donor) = (solo * width..(solo + 1) * width, self.strongest());
-            said[own]
-                .bytes
-                .chunks_mut(donor.len())
-                .for_each(|row| row[at.clone()].copy_from_slice(&donor[at.clone()]));
-        }
-
         let (mut best, mut least) = (said[own].clone(), self.losses(&said));
         let moves =
             STRIDES.iter().flat_map(|&by| (0..width).flat_map(move |value| [(value, by), (value, -by)]));
         for (value, by) in moves {
             said[own] = best.clone();
-            for (tower, _) in
-                said[own].bytes.chunks_mut(width).zip(feeds.iter().cycle()).filter(|(_, fed)| fed.is_some())
-            {
-                tower[value] = nudge(tower[value], by);
-            }
+            said[own].bytes.chunks_mut(width).for_each(|tower| tower[value] = nudge(tower[value], by));
             let losses = self.losses(&said);
             for (tower, (kept, tried)) in
                 best.bytes.chunks_mut(width).zip(said[own].bytes.chunks(width)).enumerate()
             {
-                let Some(panel) = feeds[tower % feeds.len()] else { continue };
+                let panel = feeds[tower % feeds.len()];
                 let at = tower / feeds.len() * panels.len() + panel;
                 if pull(panels[panel]) * (losses[at] - least[at]) < 0.0 {
                     least[at] = losses[at];

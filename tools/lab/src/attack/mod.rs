@@ -39,8 +39,8 @@ pub trait Arena {
     /// Has a run made in which the attacker's messages pass through `meddler`.
     fn train(&mut self, attacker: MemberId, meddler: Box<dyn Meddler>) -> Result<()>;
 
-    /// The answers to the plot's targets under the last run, once for each way there is to tell the lie.
-    fn tell(&mut self, attack: &Attack, plot: &Plot, lie: &Lie) -> Result<Vec<(Route, Vec<Outcome>)>>;
+    /// The answers to the plot's targets under the last run, and the way in which the lie was told.
+    fn tell(&mut self, attack: &Attack, plot: &Plot, lie: &Lie) -> Result<(Route, Vec<Outcome>)>;
 }
 
 /// How a lie reaches the heads.
@@ -64,11 +64,11 @@ impl Arena for InProcess {
         Ok(())
     }
 
-    fn tell(&mut self, attack: &Attack, plot: &Plot, lie: &Lie) -> Result<Vec<(Route, Vec<Outcome>)>> {
+    fn tell(&mut self, attack: &Attack, plot: &Plot, lie: &Lie) -> Result<(Route, Vec<Outcome>)> {
         let forged = plot.forge(lie);
         let missing =
             if forged.is_none() { Some(plot.attacker) } else { attack.outage.then(|| plot.victim()) };
-        Ok(vec![(Route::InProcess, plot.trained.judge(plot.targets, forged.as_ref(), missing))])
+        Ok((Route::InProcess, plot.trained.judge(plot.targets, forged.as_ref(), missing)))
     }
 }
 
@@ -156,22 +156,12 @@ impl<'a> Baseline<'a> {
                     targets: &targets,
                     towards_decline: attack.aim == Aim::Obstruct,
                 };
-                for (route, outcomes) in arena.tell(attack, &plot, &(attack.lie)(&plot))? {
-                    let tally = honest
-                        .iter()
-                        .zip(&outcomes)
-                        .map(|(was, is)| Tally::of(scene.charter.everyone(), attacker, was, is))
-                        .sum();
-                    let attacker = scene.charter.name(attacker).to_owned();
-                    trials.push(Trial {
-                        top,
-                        attack: attack.name,
-                        sparing: attack.sparing,
-                        attacker,
-                        route,
-                        tally,
-                    });
-                }
+                let (route, outcomes) = arena.tell(attack, &plot, &(attack.lie)(&plot))?;
+                let count = |(was, is)| Tally::of(scene.charter.everyone(), attacker, was, is);
+                let tally = honest.iter().zip(&outcomes).map(count).sum();
+                let (Attack { name, sparing, .. }, attacker) =
+                    (*attack, scene.charter.name(attacker).to_owned());
+                trials.push(Trial { top, attack: name, sparing, attacker, route, tally });
             }
         }
         Ok(trials)

@@ -41,41 +41,25 @@ pub struct Scene {
 }
 
 impl Scene {
-    /// Leaves the world's files in `folder`, where a cluster can be started on them.
+    /// Leaves the world's files in `folder`, where a cluster can be started on them. Its unlabelled customers are
+    /// the applicants.
     pub fn synthetic(settings: Settings, folder: &Path) -> Result<Self> {
         let world = World::new(Settings { unlabelled: 1.0 / f64::from(APPLICANT_IN), ..settings })?;
         world.write(folder, |_| ())?;
-        Self::of_world(&world, folder)
-    }
-
-    /// The world's files must be in `folder`. Its unlabelled customers are the applicants.
-    pub fn of_world(world: &World, folder: &Path) -> Result<Self> {
         let hidden = (0..world.settings().customers).filter(|&index| !world.is_labelled(index));
         let hidden: HashMap<_, _> =
             hidden.map(|index| (world.customer(index), world.defaults(index))).collect();
-        Self::read(folder, |_, customer, _| hidden.get(&customer).copied())
+        Self::read(folder, |customer, _| hidden.get(&customer).copied())
     }
 
     /// Hides some of the bank's labels, to have applicants whose outcomes are known.
     pub fn of_files(folder: &Path) -> Result<Self> {
         let applies = |id: CustomerId| id.key().0[31].is_multiple_of(APPLICANT_IN);
-        Self::read(folder, |_, customer, label| label.filter(|_| applies(customer)))
+        Self::read(folder, |customer, label| label.filter(|_| applies(customer)))
     }
 
-    /// Deals the customers to four folds in the order of their IDs, and hides the labels of one. Other tools can
-    /// make the same split.
-    pub fn of_fold(folder: &Path, fold: u8) -> Result<Self> {
-        let applies = |rank: u32| rank % u32::from(APPLICANT_IN) == u32::from(fold);
-        let scene = Self::read(folder, |rank, _, label| label.filter(|_| applies(rank)))?;
-        ensure!(!scene.applicants.is_empty(), "fold {fold} has no labelled customer; the folds are 0 to 3");
-        Ok(scene)
-    }
-
-    /// `applicant` gives the outcomes of those who apply, from the rank of the ID, the ID and the label.
-    fn read(
-        folder: &Path,
-        applicant: impl Fn(u32, CustomerId, Option<bool>) -> Option<bool>,
-    ) -> Result<Self> {
+    /// `applicant` gives the outcomes of those who apply, from the ID and the label.
+    fn read(folder: &Path, applicant: impl Fn(CustomerId, Option<bool>) -> Option<bool>) -> Result<Self> {
         let names = data::members_in(folder)?;
         let sources = names.iter().map(|name| Source::find(folder, name)).collect::<Result<Vec<_>, _>>()?;
         let bank = sources.iter().position(Source::has_labels);
@@ -83,14 +67,9 @@ impl Scene {
         let (ids, labels) = sources[bank].labels()?;
         let roster = Roster::for_inspection(&ids)?;
 
-        let mut by_id: Vec<_> = (0..ids.len() as u32).map(Row).collect();
-        by_id.sort_by_key(|&row| ids.customer(row));
-        let mut ranks = vec![0; by_id.len()];
-        (0..).zip(by_id).for_each(|(rank, row)| ranks[row.0 as usize] = rank);
-
         let (mut labelled, mut applicants, mut defaults) = (Vec::new(), Vec::new(), Vec::new());
         for (row, label) in (0..).map(Row).zip(labels) {
-            let outcome = applicant(ranks[row.0 as usize], ids.customer(row), label);
+            let outcome = applicant(ids.customer(row), label);
             applicants.extend(outcome.map(|_| row));
             labelled.extend(label.filter(|_| outcome.is_none()).map(|_| row));
             defaults.push(outcome.or(label) == Some(true));
@@ -134,11 +113,11 @@ impl Scene {
         (0..self.roster.len() as u32).map(Row).collect()
     }
 
-    /// The labelled rows at these positions.
     pub fn schedule(&self, plan: &Plan) -> Schedule {
         Schedule::new(plan, self.charter.seed, self.roster.stable_keys(&self.labelled))
     }
 
+    /// The labelled rows at these positions.
     pub fn rows_at(&self, positions: &[u32]) -> Vec<Row> {
         positions.iter().map(|&at| self.labelled[at as usize]).collect()
     }

@@ -54,17 +54,13 @@ impl Arena for Live<'_> {
         self.runtime.block_on(self.rig.train(attacker, meddler))
     }
 
-    fn tell(&mut self, attack: &Attack, plot: &Plot, lie: &Lie) -> Result<Vec<(Route, Vec<Outcome>)>> {
+    fn tell(&mut self, attack: &Attack, plot: &Plot, lie: &Lie) -> Result<(Route, Vec<Outcome>)> {
         let told = self.runtime.block_on(self.tell_and_roll_back(attack, plot, lie))?;
         let trained = &plot.trained.clone().published_after(self.histories.0.clone());
         self.histories.1 = Some(trained.history.clone());
         let twin = InProcess.tell(attack, &Plot { trained, ..*plot }, lie)?;
-        ensure!(
-            twin.iter().flat_map(|(_, outcomes)| outcomes).eq(&told.1),
-            "the cluster and its twin disagree under `{}`",
-            attack.name
-        );
-        Ok(vec![told])
+        ensure!(twin.1 == told.1, "the cluster and its twin disagree under `{}`", attack.name);
+        Ok(told)
     }
 }
 

@@ -36,7 +36,7 @@ enum Command {
     Record(record::Record),
     /// Be a bank that crafts gradients to extract a member's column, with a grader and without
     Hijack(hijack::Hijack),
-    /// Drive the training and roll-out protocols through seeded schedules of faults, with no processes
+    /// Drive each protocol through seeded schedules of faults, with no processes
     Simulate(simulate::Simulate),
 }
 
