@@ -2,12 +2,13 @@
 
 use std::{
     path::PathBuf,
-    sync::{Arc, Mutex, PoisonError},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use axum::{Router, extract::State, http::StatusCode, routing::get};
 use charter::{Charter, Role};
+use parking_lot::Mutex;
 use prometheus_client::{
     encoding::prometheus_text,
     metrics::{gauge::Gauge, info::Info},
@@ -124,17 +125,17 @@ impl Node {
 
     /// For readiness that runs out by itself, also while the process is paused.
     pub fn ready_while(&self, holds: impl Fn() -> bool + Send + 'static) {
-        *self.ready.lock().unwrap_or_else(PoisonError::into_inner) = Box::new(holds);
+        *self.ready.lock() = Box::new(holds);
     }
 
     /// Adds a condition that readiness needs from now on, whatever else says that the node is ready.
     pub fn ready_only_while(&self, holds: impl Fn() -> bool + Send + 'static) {
-        self.conditions.lock().unwrap_or_else(PoisonError::into_inner).push(Box::new(holds));
+        self.conditions.lock().push(Box::new(holds));
     }
 
     pub fn readiness(&self) -> StatusCode {
-        let ready = self.ready.lock().unwrap_or_else(PoisonError::into_inner)()
-            && self.conditions.lock().unwrap_or_else(PoisonError::into_inner).iter().all(|holds| holds())
+        let ready = self.ready.lock()()
+            && self.conditions.lock().iter().all(|holds| holds())
             && !self.stopping.is_cancelled();
         if ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
     }
@@ -142,7 +143,7 @@ impl Node {
     /// Exports a metric, with `tribunal_` before its name.
     pub fn register<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
         let name = format!("tribunal_{name}");
-        self.registry.lock().unwrap_or_else(PoisonError::into_inner).register(name, help, metric.clone());
+        self.registry.lock().register(name, help, metric.clone());
         metric
     }
 
@@ -167,8 +168,7 @@ async fn scrape(State(node): State<Arc<Node>>) -> impl axum::response::IntoRespo
     node.ready_gauge.set(node.readiness().is_success().into());
     // Counting a gateway's thousands of sockets must not hold up its scoring.
     let text = crate::blocking(move || {
-        let (mut text, registry) =
-            (String::new(), node.registry.lock().unwrap_or_else(PoisonError::into_inner));
+        let (mut text, registry) = (String::new(), node.registry.lock());
         prometheus_text::encode(&mut text, &registry).expect("a string takes any write");
         text
     });

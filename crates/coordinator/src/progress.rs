@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::Arc,
     time::Duration,
 };
 
@@ -12,6 +12,7 @@ use control::{
     clock,
     ledger::keys::{Pause, Pulse, Reach},
 };
+use parking_lot::Mutex;
 
 /// A wait of this long, for something that should be quick, is reported as a pause.
 pub const SLOW: Duration = Duration::from_secs(2);
@@ -69,7 +70,7 @@ impl Progress {
 
     /// A new run needs no member until it has read the labels.
     pub fn begin_run(&self) {
-        let mut state = self.state();
+        let mut state = self.state.lock();
         (state.step, state.working, state.resuming) = (Step(0), MemberSet::EMPTY, false);
         state.lapses.clear();
     }
@@ -82,7 +83,7 @@ impl Progress {
     ) -> Result<T, E> {
         let (lapse, began) = (Lapse::after(HEARD_LATELY), clock::now());
         let answer = call.await?;
-        let mut state = self.state();
+        let mut state = self.state.lock();
         state.lapses.insert(member, lapse);
         let round_trip = state.round_trips.entry(member).or_default();
         *round_trip = clock::now().since(began).max(round_trip.mul_f32(0.9));
@@ -90,44 +91,44 @@ impl Progress {
     }
 
     pub fn round_trip(&self, member: MemberId) -> Duration {
-        self.state().round_trips.get(&member).copied().unwrap_or_default()
+        self.state.lock().round_trips.get(&member).copied().unwrap_or_default()
     }
 
     /// Flow control lets a piece of an input go only as the member takes in earlier ones, so each shows that it is there.
     pub fn note_piece_sent(&self, member: MemberId) {
-        let mut state = self.state();
+        let mut state = self.state.lock();
         state.lapses.insert(member, Lapse::after(HEARD_LATELY));
         state.supplied.insert(member);
     }
 
     pub fn end_supply(&self, member: MemberId) {
-        self.state().supplied.remove(&member);
+        self.state.lock().supplied.remove(&member);
     }
 
     pub fn is_taking_an_input(&self, member: MemberId) -> bool {
-        let state = self.state();
+        let state = self.state.lock();
         state.supplied.contains(&member)
             && state.lapses.get(&member).is_some_and(|lapse| lapse.at > clock::now())
     }
 
     pub fn has_heard_everyone(&self) -> bool {
-        self.state().unheard(self.bank).is_none()
+        self.state.lock().unheard(self.bank).is_none()
     }
 
     pub fn reach(&self, step: Step) {
-        self.state().step = step;
+        self.state.lock().step = step;
     }
 
     pub fn set_working(&self, members: MemberSet) {
-        self.state().working = members;
+        self.state.lock().working = members;
     }
 
     pub fn set_resuming(&self, resuming: bool) {
-        self.state().resuming = resuming;
+        self.state.lock().resuming = resuming;
     }
 
     pub fn hold(&self, members: MemberSet, reason: impl Into<String>) -> Hold {
-        let mut state = self.state();
+        let mut state = self.state.lock();
         state.holds_begun += 1;
         let number = state.holds_begun;
         // One pause may pass from one hold to another, as from a term's failure to a trainer's.
@@ -139,19 +140,19 @@ impl Progress {
 
     /// Whom the run is paused for.
     pub fn held_for(&self) -> MemberSet {
-        self.state().held().map_or(MemberSet::EMPTY, |pause| pause.members)
+        self.state.lock().held().map_or(MemberSet::EMPTY, |pause| pause.members)
     }
 
     pub fn working(&self) -> MemberSet {
-        self.state().working
+        self.state.lock().working
     }
 
     pub fn refuse(&self, reason: &str) {
-        self.state().refusal = Some(reason.to_owned());
+        self.state.lock().refusal = Some(reason.to_owned());
     }
 
     pub fn pulse(&self, charter: &Charter, record: &Record, reach: Option<Reach>) -> Pulse {
-        let state = self.state();
+        let state = self.state.lock();
         let needs_trainers = record.active_run().is_some() && record.serving.next.is_none();
         Pulse {
             at_unix_ms: clock::unix_ms(),
@@ -165,10 +166,6 @@ impl Progress {
             refusal: state.refusal.clone(),
             lagging: Default::default(),
         }
-    }
-
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -193,7 +190,7 @@ impl State {
 impl Hold {
     /// The same pause goes on, for other members or another reason.
     pub fn revise(&self, members: MemberSet, reason: impl Into<String>) {
-        if let Some(pause) = self.progress.state().holds.get_mut(&self.number) {
+        if let Some(pause) = self.progress.state.lock().holds.get_mut(&self.number) {
             (pause.members, pause.reason) = (members, reason.into());
         }
     }
@@ -201,7 +198,7 @@ impl Hold {
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        self.progress.state().holds.remove(&self.number);
+        self.progress.state.lock().holds.remove(&self.number);
     }
 }
 

@@ -1,11 +1,9 @@
 //! From PEM to rustls: mutual TLS that carries HTTP/2.
 
-use std::{
-    fmt,
-    sync::{Arc, PoisonError, RwLock},
-};
+use std::{fmt, sync::Arc};
 
 use charter::Member;
+use parking_lot::RwLock;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig, SignatureScheme,
     client::{ResolvesClientCert, Resumption},
@@ -66,11 +64,11 @@ impl Key {
     }
 
     pub(crate) fn current(&self) -> Certified {
-        self.0.read().unwrap_or_else(PoisonError::into_inner).clone()
+        self.0.read().clone()
     }
 
     pub(crate) fn replace(&self, renewed: Certified) {
-        *self.0.write().unwrap_or_else(PoisonError::into_inner) = renewed;
+        *self.0.write() = renewed;
     }
 
     pub(crate) fn client(&self, roots: Vec<TrustAnchor<'static>>) -> Result<ClientConfig, IdentityError> {

@@ -4,12 +4,13 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, PoisonError,
+        Arc,
         atomic::{AtomicI64, Ordering::SeqCst},
     },
 };
 
 use charter::Role;
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status, service::Routes};
@@ -77,12 +78,11 @@ impl Embedded {
     ) -> Result<T, LedgerError> {
         let ledger = self.clone();
         let done = blocking(move || {
-            let slot = || ledger.records.lock().unwrap_or_else(PoisonError::into_inner);
-            let records = match &mut *slot() {
+            let records = match &mut *ledger.records.lock() {
                 Some(records) => records.clone(),
                 closed => closed.insert(Arc::new(ledger.open()?)).clone(),
             };
-            work(&records).inspect_err(|_| *slot() = None)
+            work(&records).inspect_err(|_| *ledger.records.lock() = None)
         });
         let done = done.await;
         (self.on_use)(done.is_ok());

@@ -11,12 +11,7 @@ pub mod etcd {
     tonic::include_proto!("etcdserverpb");
 }
 
-use std::{
-    fmt,
-    path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use commit::Moment;
@@ -25,6 +20,7 @@ use continuity::Continuity;
 pub use embedded::serve_embedded;
 use etcd::{kv_client::KvClient, request_op::Request as Change};
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 pub use records::Records;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -104,7 +100,7 @@ impl Ledger {
         let server = |url: &String| {
             let connected = Arc::<Mutex<Moment>>::default();
             let noted = connected.clone();
-            let channel = config.channel(url, identity, move || *lock(&noted) = clock::now())?;
+            let channel = config.channel(url, identity, move || *noted.lock() = clock::now())?;
             let client = KvClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
             Ok(Server { url: url.clone(), client, connected })
         };
@@ -126,7 +122,7 @@ impl Ledger {
 
     /// The ledger was not restored from a backup between this moment and the answers received so far.
     pub fn unbroken_since(&self) -> Moment {
-        lock(&self.continuity).since
+        self.continuity.lock().since
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Entry>, LedgerError> {
@@ -223,7 +219,7 @@ impl Ledger {
             }
             match timeout(HEDGE_AFTER, calls.next()).await {
                 Ok(Some(Ok((server, reply)))) => {
-                    lock(&self.continuity).extend(*lock(&server.connected), asked);
+                    self.continuity.lock().extend(*server.connected.lock(), asked);
                     return Ok(reply);
                 }
                 Ok(Some(Err(failure))) => failures.push(failure),
@@ -255,10 +251,6 @@ async fn hear<T: Send + 'static>(
         Ok(Err(status)) => Err(format!("{url}: {}", explain(&status))),
         Err(_) => Err(format!("{url}: silent for {patience:?}")),
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[cfg(test)]

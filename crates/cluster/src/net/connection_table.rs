@@ -9,7 +9,7 @@ use std::{
     future::poll_fn,
     pin::pin,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::Poll,
@@ -17,6 +17,7 @@ use std::{
 };
 
 use futures::task::AtomicWaker;
+use parking_lot::Mutex;
 
 use super::pace::{Owner, Pace};
 use crate::quota::{Rate, Resource, TokenBucket};
@@ -93,7 +94,7 @@ impl Caller {
 
     /// If this connection's health checks have exceeded the rate, returns how long this one should wait.
     pub fn charge_health_check(&self, rate: Rate) -> Option<Duration> {
-        let mut checks = self.health_checks.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut checks = self.health_checks.lock();
         checks.get_or_insert_with(|| TokenBucket::new(rate)).charge(1)
     }
 
@@ -136,15 +137,15 @@ impl ConnectionTable {
     }
 
     pub fn drain(&self) {
-        self.entries().callers.values().for_each(|(caller, _)| caller.draining.raise());
+        self.entries.lock().callers.values().for_each(|(caller, _)| caller.draining.raise());
     }
 
     pub fn leave(&self, caller: &Caller) {
-        self.entries().remove(caller);
+        self.entries.lock().remove(caller);
     }
 
     fn weigh(&self, caller: &Arc<Caller>, weight: usize) {
-        let mut entries = self.entries();
+        let mut entries = self.entries.lock();
         entries.remove(caller);
         if entries.weight + weight > self.capacity {
             let target = (self.capacity - self.capacity / CLEARED_PART).saturating_sub(weight);
@@ -152,10 +153,6 @@ impl ConnectionTable {
         }
         entries.callers.insert(caller.arrival, (caller.clone(), weight));
         entries.weight += weight;
-    }
-
-    fn entries(&self) -> MutexGuard<'_, Entries> {
-        self.entries.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -3,11 +3,13 @@
 
 use std::{
     sync::{
-        Arc, Mutex, OnceLock, PoisonError,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
+
+use parking_lot::Mutex;
 
 use crate::quota::{Breaches, Rate, Resource, TokenBucket};
 
@@ -59,7 +61,7 @@ impl Pace {
         };
         let stray = unaccounted.checked_sub(BYTES_IN_FLIGHT)?;
         self.account_for(stray);
-        let debt = owner.stray_bytes.lock().unwrap_or_else(PoisonError::into_inner).charge(stray);
+        let debt = owner.stray_bytes.lock().charge(stray);
         debt.inspect(|_| drop(owner.breaches.record(Resource::BytesPerSecond)))
     }
 }

@@ -3,11 +3,12 @@
 use std::{
     io,
     net::{SocketAddr, ToSocketAddrs},
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::Arc,
     time::Duration,
 };
 
 use charter::{Charter, MemberId, Role};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
@@ -57,7 +58,7 @@ impl Accounts {
     /// Begins the record of a token's breaches.
     pub fn of_token(&self, name: &str) -> Arc<Breaches> {
         let breaches = Arc::new(Breaches::new(Spender::Token(name.into()), &self.counters));
-        lock(&self.tokens).push(breaches.clone());
+        self.tokens.lock().push(breaches.clone());
         breaches
     }
 
@@ -65,7 +66,7 @@ impl Accounts {
     pub fn breaches(&self) -> Vec<Breach> {
         let accounts = self.by_member.iter().chain(self.apart.iter().map(|(_, account)| account));
         let members = accounts.flat_map(|account| account.breaches.recent());
-        members.chain(lock(&self.tokens).iter().flat_map(|token| token.recent())).collect()
+        members.chain(self.tokens.lock().iter().flat_map(|token| token.recent())).collect()
     }
 }
 
@@ -111,7 +112,7 @@ impl Account {
     }
 
     pub(crate) fn admit_handshake(&self) -> Result<(), Exceeded> {
-        self.require(lock(&self.handshakes).take(), Resource::Handshakes)
+        self.require(self.handshakes.lock().take(), Resource::Handshakes)
     }
 
     /// The connection counts against the member until the permit is dropped.
@@ -121,7 +122,7 @@ impl Account {
 
     /// The call counts against the member until the permit is dropped.
     pub(crate) fn admit_call(&self) -> Result<OwnedSemaphorePermit, Exceeded> {
-        self.require(lock(&self.calls).take(), Resource::CallsPerSecond)?;
+        self.require(self.calls.lock().take(), Resource::CallsPerSecond)?;
         self.calls_in_flight.clone().try_acquire_owned().map_err(|_| self.breach(Resource::CallsInFlight))
     }
 
@@ -139,7 +140,7 @@ impl Account {
     }
 
     pub(crate) fn may_dial(&self) -> bool {
-        lock(&self.dials).take()
+        self.dials.lock().take()
     }
 
     /// If these bytes were too many, returns how long to wait before reading more.
@@ -148,21 +149,21 @@ impl Account {
             Opener::Member => (&self.bytes, Resource::BytesPerSecond),
             Opener::ThisNode => (&self.reply_bytes, Resource::ReplyBytesPerSecond),
         };
-        lock(bucket).charge(bytes).inspect(|_| drop(self.breach(resource)))
+        bucket.lock().charge(bytes).inspect(|_| drop(self.breach(resource)))
     }
 
     /// Checks the quota without spending it, so that retries during an outage of the ledger are not blamed.
     pub fn may_change_addresses(&self) -> Result<(), Exceeded> {
-        self.require(lock(&self.address_changes).has_token(), Resource::AddressChanges)
+        self.require(self.address_changes.lock().has_token(), Resource::AddressChanges)
     }
 
     pub fn charge_address_changes(&self, changes: usize) {
-        lock(&self.address_changes).charge(changes);
+        self.address_changes.lock().charge(changes);
     }
 
     /// A slow member cannot be refused anything, so it is only named.
     pub fn charge_overrun(&self, overrun: Duration) {
-        if !overrun.is_zero() && lock(&self.overrun_ms).charge(overrun.as_millis() as usize).is_some() {
+        if !overrun.is_zero() && self.overrun_ms.lock().charge(overrun.as_millis() as usize).is_some() {
             self.breach(Resource::Time);
         }
     }
@@ -176,10 +177,6 @@ impl Account {
     pub fn breach(&self, resource: Resource) -> Exceeded {
         self.breaches.record(resource)
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[cfg(test)]

@@ -1,12 +1,8 @@
 //! Who has exceeded which limit at this node. Each is named in the log, in the metrics and in `status`.
 
-use std::{
-    collections::BTreeMap,
-    fmt,
-    sync::{Arc, Mutex, PoisonError},
-    time::Duration,
-};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -96,7 +92,7 @@ impl Breaches {
 
     pub fn record(&self, resource: Resource) -> Exceeded {
         let (exceeded, now) = (Exceeded { spender: self.spender.clone(), resource }, Instant::now());
-        let mut histories = self.history.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut histories = self.history.lock();
         let history = histories.get_mut(&resource).expect("every resource of the spender has a history");
         history.count.inc();
         history.latest = Some(now);
@@ -119,7 +115,7 @@ impl Breaches {
             let spender = self.spender.clone();
             Some(Breach { spender, resource, count: history.count.get(), seconds_ago: ago.as_secs() })
         };
-        self.history.lock().unwrap_or_else(PoisonError::into_inner).iter().filter_map(recent).collect()
+        self.history.lock().iter().filter_map(recent).collect()
     }
 
     /// A record that no node reports, for tests of what breaches it.

@@ -2,11 +2,7 @@
 //! is free to change. The table stays for as long as its version, whose reasons come from it. A history
 //! is read in the same way, into a second table that goes when the run ends.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use charter::{Digest, RunId};
 use cluster::{blocking, folders, store::unless_lost, wire};
@@ -17,6 +13,7 @@ use futures::{
     future::{BoxFuture, Shared},
     stream,
 };
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
@@ -56,7 +53,7 @@ type Stored = Shared<BoxFuture<'static, Result<(Ingested, Vec<Doubt>), Status>>>
 impl Storing {
     /// Begins the work, unless an earlier call has.
     fn join(&self, session: &Arc<Session>, order: Order) -> Stored {
-        let mut latest = self.latest();
+        let mut latest = self.0.lock();
         latest.take_if(|(run, begun, _)| (*run, *begun) != (session.run, order));
         let begin = || {
             let (run, session) = (session.run, session.clone());
@@ -67,11 +64,7 @@ impl Storing {
     }
 
     pub fn abandon(&self, through: RunId) {
-        self.latest().take_if(|(run, ..)| *run <= through);
-    }
-
-    fn latest(&self) -> MutexGuard<'_, Option<(RunId, Order, Stored)>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock().take_if(|(run, ..)| *run <= through);
     }
 }
 

@@ -11,7 +11,7 @@ mod steps;
 use std::{
     path::PathBuf,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::SystemTime,
@@ -28,6 +28,7 @@ use cluster::{
     wire::{self, trainer_server},
 };
 use futures::{StreamExt, TryFutureExt, stream, stream::BoxStream};
+use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::{
     net::TcpListener,
@@ -145,12 +146,8 @@ type Reply<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
 impl Trainer {
-    fn current(&self) -> MutexGuard<'_, Option<Arc<Session>>> {
-        self.session.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn session(&self, term: u64) -> Result<Arc<Session>, Status> {
-        let session = self.current().clone().filter(|session| session.term == Term(term));
+        let session = self.session.lock().clone().filter(|session| session.term == Term(term));
         session.ok_or_else(|| Status::aborted(format!("term {term} is not open here")))
     }
 
@@ -159,7 +156,7 @@ impl Trainer {
     }
 
     fn open(&self, run: RunId, term: Term) -> Result<Arc<Session>, Status> {
-        let mut current = self.current();
+        let mut current = self.session.lock();
         if let Some(later) = current.as_ref().filter(|current| current.term > term) {
             return Err(Status::aborted(format!("term {} has already begun", later.term)));
         }
@@ -349,7 +346,7 @@ impl trainer_server::Trainer for Trainer {
         let retirement = Retirement { through: RunId(request.through_run), kept };
         self.home.forget_files_of(retirement.through);
         self.home.storing.abandon(retirement.through);
-        if let Some(ended) = self.current().take_if(|session| session.run <= retirement.through) {
+        if let Some(ended) = self.session.lock().take_if(|session| session.run <= retirement.through) {
             ended.ended.cancel();
         }
         let versions = request.kept_versions.into_iter().map(Version).collect();

@@ -3,7 +3,7 @@
 use std::{
     path::Path,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
 };
@@ -11,6 +11,7 @@ use std::{
 use charter::{Charter, Digest, RunId};
 use cluster::{blocking, folders, wire};
 use data::{HISTORY, Preprocessing, SortedFile};
+use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Home;
@@ -66,26 +67,22 @@ pub fn is_left_out(charter: &Charter, is_label_holder: bool, column: &str) -> bo
 impl Home {
     /// Starts on the files in the background, in place of any others.
     pub fn read_ahead(self: &Arc<Self>, wanted: Wanted) {
-        let mut ahead = self.ahead();
+        let mut ahead = self.reader.ahead.lock();
         if ahead.as_ref().is_none_or(|(begun, _)| *begun != wanted) {
             *ahead = Some((wanted, AbortOnDropHandle::new(tokio::spawn(self.clone().read_afresh(wanted)))));
         }
     }
 
     pub fn forget_files_of(&self, through: RunId) {
-        self.ahead().take_if(|(wanted, _)| wanted.run <= through);
+        self.reader.ahead.lock().take_if(|(wanted, _)| wanted.run <= through);
     }
 
     pub async fn read(self: &Arc<Self>, wanted: Wanted) -> Result<Files, TrainerError> {
-        let ahead = self.ahead().take().filter(|(begun, _)| *begun == wanted);
+        let ahead = self.reader.ahead.lock().take().filter(|(begun, _)| *begun == wanted);
         match ahead {
             Some((_, files)) => files.await?,
             None => self.clone().read_afresh(wanted).await,
         }
-    }
-
-    fn ahead(&self) -> MutexGuard<'_, Option<Ahead>> {
-        self.reader.ahead.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     async fn read_afresh(self: Arc<Self>, wanted: Wanted) -> Result<Files, TrainerError> {
