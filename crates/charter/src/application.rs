@@ -3,7 +3,7 @@
 //! The charter names them. They are columns of the bank's file in training, and come with each request
 //! in serving. `docs/application-fields.md` says why nothing else may be one.
 
-use crate::{CharterError, error::require};
+use crate::{CharterError, error::{require, require_plain}};
 
 pub const MAX_FIELDS: usize = 8;
 pub const MAX_FIELD_NAME_BYTES: usize = 40;
@@ -14,14 +14,7 @@ const RESERVED: [&str; 3] = ["customer_id", "application_id", "default"];
 pub(crate) fn validate(fields: &[String], rising: &[String]) -> Result<(), CharterError> {
     require(fields.len() <= MAX_FIELDS, "application", format!("may list at most {MAX_FIELDS} fields"))?;
     for (index, name) in fields.iter().enumerate() {
-        let plain = name.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-' || c == b'_');
-        require(
-            plain && (1..=MAX_FIELD_NAME_BYTES).contains(&name.len()),
-            "application",
-            format!(
-                "must list names of 1 to {MAX_FIELD_NAME_BYTES} letters, digits, `-` or `_`, not {name:?}"
-            ),
-        )?;
+        require_plain("application", name, MAX_FIELD_NAME_BYTES)?;
         require(!RESERVED.contains(&name.as_str()), "application", format!("cannot list `{name}`"))?;
         require(!fields[..index].contains(name), "application", format!("lists `{name}` twice"))?;
     }

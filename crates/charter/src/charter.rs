@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CharterError, Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Policy, PublicKey, Schedule,
-    ServingTerms, error::require,
+    ServingTerms, error::{require, require_plain, require_within},
 };
 
 /// The most values that one tower may send about a customer.
@@ -18,7 +18,7 @@ pub struct Charter {
     /// one vouches for them, and so for the versions that were made under them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub amends: Vec<Digest>,
-    /// The member that holds the labels and the roster, and runs the hub.
+    /// The member that holds the labels and the roster, and runs the coordinators, the gateways and the ledger.
     pub label_holder: String,
     /// Decline above this probability of default. It is policy, because a cut-off tuned on
     /// served scores would let one member move the votes of panels it is not on.
@@ -94,13 +94,7 @@ impl Member {
     }
 
     pub fn validate(&self) -> Result<(), CharterError> {
-        let name = &self.name;
-        let plain = name.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-' || c == b'_');
-        require(
-            plain && (1..=40).contains(&name.len()),
-            "members.name",
-            format!("must be 1 to 40 letters, digits, `-` or `_`, not {name:?}"),
-        )
+        require_plain("members.name", &self.name, 40)
     }
 }
 
@@ -274,10 +268,10 @@ impl Charter {
         }
         require(self.member(&self.label_holder).is_some(), "label_holder", "must name one of the members")?;
         require(self.cutoff > 0.0 && self.cutoff < 1.0, "cutoff", "must lie strictly between 0 and 1")?;
-        require(self.keep_versions <= 16, "keep_versions", "must be at most 16")?;
+        require_within("keep_versions", self.keep_versions, 0..=16)?;
         require(self.stage_deadline_seconds > 0, "stage_deadline_seconds", "must be at least 1")?;
         require(self.privacy.redraw_days != Some(0), "privacy.redraw_days", "must be at least 1")?;
-        require((0.0..=0.5).contains(&self.held_out), "held_out", "must be from 0 to 0.5")?;
+        require_within("held_out", self.held_out, 0.0..=0.5)?;
         self.schedule.iter().try_for_each(Schedule::validate)?;
         self.gates.iter().try_for_each(|gates| gates.validate(self.held_out))?;
         crate::application::validate(&self.application, &self.risk_rises_with)?;
@@ -296,22 +290,13 @@ impl Charter {
 
 impl Learning {
     fn validate(&self) -> Result<(), CharterError> {
-        let bounded = [
-            ("learning.tower_hidden", Some(self.tower_hidden as u64), 512),
-            ("learning.embedding_width", Some(self.embedding_width as u64), MAX_EMBEDDING_WIDTH as u64),
-            ("learning.head_hidden", Some(self.head_hidden as u64), 512),
-            ("learning.epochs", self.epochs.map(u64::from), 100_000),
-            ("learning.step_rows", self.step_rows.map(|rows| rows as u64), 1 << 20),
-            ("learning.batch_rows", self.batch_rows.map(|rows| rows as u64), 1 << 13),
-            ("learning.commit_steps", self.commit_steps, 1 << 20),
-        ];
-        bounded.into_iter().try_for_each(|(field, value, most)| {
-            require(
-                value.is_none_or(|value| (1..=most).contains(&value)),
-                field,
-                format!("must be 1 to {most}"),
-            )
-        })
+        require_within("learning.tower_hidden", self.tower_hidden, 1..=512)?;
+require_within("learning.embedding_width", self.embedding_width, 1..=MAX_EMBEDDING_WIDTH)?;
+require_within("learning.head_hidden", self.head_hidden, 1..=512)?;
+require_within("learning.epochs", self.epochs, 1..=100_000)?;
+require_within("learning.step_rows", self.step_rows, 1..=1 << 20)?;
+require_within("learning.batch_rows", self.batch_rows, 1..=1 << 13)?;
+require_within("learning.commit_steps", self.commit_steps, 1..=1 << 20)
     }
 }
 

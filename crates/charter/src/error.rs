@@ -1,5 +1,7 @@
 //! What is wrong with a charter.
 
+use std::{fmt::Display, ops::RangeInclusive};
+
 #[derive(Debug, thiserror::Error)]
 pub enum CharterError {
     #[error(transparent)]
@@ -26,4 +28,17 @@ pub enum CharterError {
 
 pub(crate) fn require(holds: bool, field: &'static str, rule: impl Into<String>) -> Result<(), CharterError> {
     if holds { Ok(()) } else { Err(CharterError::Field { field, rule: rule.into() }) }
+}
+
+/// A value that is unset passes.
+pub(crate) fn require_within<T: PartialOrd + Display>(field: &'static str, value: impl Into<Option<T>>, range: RangeInclusive<T>) -> Result<(), CharterError> {
+    let rule = format!("must be from {} to {}", range.start(), range.end());
+    require(value.into().is_none_or(|value| range.contains(&value)), field, rule)
+}
+
+/// For the names of members and of application fields, which appear in paths, metrics and JSON.
+pub(crate) fn require_plain(field: &'static str, name: &str, max_bytes: usize) -> Result<(), CharterError> {
+    let plain = name.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-' || c == b'_');
+    let rule = format!("takes names of 1 to {max_bytes} letters, digits, `-` or `_`, not {name:?}");
+    require(plain && (1..=max_bytes).contains(&name.len()), field, rule)
 }

@@ -3,7 +3,7 @@
 use chrono::{DateTime, NaiveTime, Timelike};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{CharterError, require};
+use crate::error::{CharterError, require, require_within};
 
 const DAY_SECONDS: u32 = 24 * 60 * 60;
 
@@ -79,21 +79,12 @@ impl Gates {
             "held_out",
             "must be above 0 for these gates",
         )?;
-        let bounded = [
-            ("gates.min_auc", self.min_auc, 1.0),
-            ("gates.min_certified", self.min_certified, 1.0),
-            ("gates.max_auc_drop", self.max_auc_drop, 1.0),
-            ("gates.max_certified_drop", self.max_certified_drop, 1.0),
-            ("gates.max_drift", self.max_drift, 100.0),
-            ("gates.max_changed_actions", self.max_changed_actions, 1.0),
-        ];
-        bounded.into_iter().try_for_each(|(field, limit, most)| {
-            require(
-                limit.is_none_or(|it| (0.0..=most).contains(&it)),
-                field,
-                format!("must be from 0 to {most}"),
-            )
-        })
+        require_within("gates.min_auc", self.min_auc, 0.0..=1.0)?;
+require_within("gates.min_certified", self.min_certified, 0.0..=1.0)?;
+require_within("gates.max_auc_drop", self.max_auc_drop, 0.0..=1.0)?;
+require_within("gates.max_certified_drop", self.max_certified_drop, 0.0..=1.0)?;
+require_within("gates.max_drift", self.max_drift, 0.0..=100.0)?;
+require_within("gates.max_changed_actions", self.max_changed_actions, 0.0..=1.0)
     }
 }
 

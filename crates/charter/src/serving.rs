@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::{CharterError, require};
+use crate::error::{CharterError, require_within};
 
 /// No charter grants a longer lease.
 pub const LONGEST_LEASE: Duration = Duration::from_secs(600);
@@ -46,13 +46,7 @@ impl ServingTerms {
     }
 
     pub(crate) fn validate(&self) -> Result<(), CharterError> {
-        require(
-            (200..=10_000).contains(&self.presence_ms),
-            "serving.presence_ms",
-            "must be from 200 to 10000",
-        )?;
-        let longest = LONGEST_LEASE.as_secs();
-        let rule = format!("must be from 5 to {longest}");
-        require((5..=longest).contains(&self.lease_seconds), "serving.lease_seconds", rule)
+        require_within("serving.presence_ms", self.presence_ms, 200..=10_000)?;
+require_within("serving.lease_seconds", self.lease_seconds, 5..=LONGEST_LEASE.as_secs())
     }
 }

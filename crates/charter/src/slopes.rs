@@ -2,8 +2,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Cursor, Version};
 
-/// What the bank hands a member, once for a version and a point in its updates, so that the member can name its reasons against
-/// any customer. It says nothing about one customer in particular.
+/// What the bank hands a member, so that the member can name its reasons against any customer. It holds for one
+/// version and one point in the member's updates, and says nothing about any customer in particular.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Slopes {

@@ -22,7 +22,6 @@ pub struct Order {
     pub charter: Option<Digest>,
     pub cancelled: bool,
     /// Someone at the bank has approved the candidate that this run holds.
-    #[serde(default)]
     pub approved: bool,
 }
 
@@ -78,12 +77,10 @@ pub enum Job {
 pub struct Run {
     pub id: RunId,
     pub job: Job,
-    #[serde(default)]
     pub accepted_changes: MemberSet,
     pub cleared: Option<Clearance>,
     pub charter: Digest,
     /// Random, and kept from the members. It blinds the digest of the run's heads.
-    #[serde(default)]
     pub nonce: Digest,
     pub inputs: Option<Inputs>,
     /// By member.
@@ -91,7 +88,6 @@ pub struct Run {
     /// The last few commits, oldest first.
     pub commits: Vec<Commit>,
     /// By member: the digest of each reply, as it was first received.
-    #[serde(default)]
     pub replies: Vec<BTreeMap<Reply, Digest>>,
     /// The candidate, once it has passed the gates.
     pub candidate: Option<Candidate>,
@@ -100,7 +96,6 @@ pub struct Run {
     pub report: Option<StoredReport>,
     pub outcome: Option<Outcome>,
     /// What is doubtful about the members' data: a few lines on each, at most.
-    #[serde(default)]
     pub warnings: Vec<String>,
     /// When each stage began. The times are by the wall clock, so for people only.
     pub reached_unix_ms: BTreeMap<Stage, u64>,
@@ -117,18 +112,14 @@ pub struct Inputs {
     /// Their labels, which members may not.
     pub labels: Digest,
     /// The customers that the candidate is measured on, with their labels.
-    #[serde(default)]
     pub held_out: Digest,
     /// The same for some training customers.
-    #[serde(default)]
     pub trained: Digest,
     /// Every customer's recorded application fields, if the charter names any. Members may not know them.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loan_terms: Option<Digest>,
     pub customers: u64,
     pub labelled_rows: u64,
     /// How many of those are held out.
-    #[serde(default)]
     pub held_out_rows: u64,
     pub steps: u64,
     pub warning: Option<String>,

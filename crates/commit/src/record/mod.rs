@@ -38,17 +38,14 @@ pub struct Record {
     /// The highest number ever offered for signing. None is offered twice.
     pub numbered: Version,
     pub serving: Serving,
-    #[serde(default)]
     pub nights: Nights,
     /// How many scheduled nights have only refitted the heads since new towers were last published.
-    #[serde(default)]
     pub refit_nights: u32,
     /// When the served version was published, by the wall clock.
     pub published_unix_ms: Option<u64>,
     /// The last candidate to be rejected, unless a version has been published since.
     pub rejected: Option<Rejection>,
     /// The reports that stand, oldest first.
-    #[serde(default)]
     pub reports: Vec<ReportEntry>,
 }
 
