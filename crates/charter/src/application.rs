@@ -3,7 +3,10 @@
 //! The charter names them. They are columns of the bank's file in training, and come with each request
 //! in serving. `docs/application-fields.md` says why nothing else may be one.
 
-use crate::{CharterError, error::{require, require_plain}};
+use crate::{
+    CharterError,
+    error::{require, require_plain},
+};
 
 pub const MAX_FIELDS: usize = 8;
 pub const MAX_FIELD_NAME_BYTES: usize = 40;

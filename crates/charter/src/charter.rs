@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CharterError, Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Policy, PublicKey, Schedule,
-    ServingTerms, error::{require, require_plain, require_within},
+    ServingTerms,
+    error::{require, require_plain, require_within},
 };
 
 /// The most values that one tower may send about a customer.
@@ -291,12 +292,12 @@ impl Charter {
 impl Learning {
     fn validate(&self) -> Result<(), CharterError> {
         require_within("learning.tower_hidden", self.tower_hidden, 1..=512)?;
-require_within("learning.embedding_width", self.embedding_width, 1..=MAX_EMBEDDING_WIDTH)?;
-require_within("learning.head_hidden", self.head_hidden, 1..=512)?;
-require_within("learning.epochs", self.epochs, 1..=100_000)?;
-require_within("learning.step_rows", self.step_rows, 1..=1 << 20)?;
-require_within("learning.batch_rows", self.batch_rows, 1..=1 << 13)?;
-require_within("learning.commit_steps", self.commit_steps, 1..=1 << 20)
+        require_within("learning.embedding_width", self.embedding_width, 1..=MAX_EMBEDDING_WIDTH)?;
+        require_within("learning.head_hidden", self.head_hidden, 1..=512)?;
+        require_within("learning.epochs", self.epochs, 1..=100_000)?;
+        require_within("learning.step_rows", self.step_rows, 1..=1 << 20)?;
+        require_within("learning.batch_rows", self.batch_rows, 1..=1 << 13)?;
+        require_within("learning.commit_steps", self.commit_steps, 1..=1 << 20)
     }
 }
 

@@ -31,7 +31,11 @@ pub(crate) fn require(holds: bool, field: &'static str, rule: impl Into<String>)
 }
 
 /// A value that is unset passes.
-pub(crate) fn require_within<T: PartialOrd + Display>(field: &'static str, value: impl Into<Option<T>>, range: RangeInclusive<T>) -> Result<(), CharterError> {
+pub(crate) fn require_within<T: PartialOrd + Display>(
+    field: &'static str,
+    value: impl Into<Option<T>>,
+    range: RangeInclusive<T>,
+) -> Result<(), CharterError> {
     let rule = format!("must be from {} to {}", range.start(), range.end());
     require(value.into().is_none_or(|value| range.contains(&value)), field, rule)
 }

@@ -80,11 +80,11 @@ impl Gates {
             "must be above 0 for these gates",
         )?;
         require_within("gates.min_auc", self.min_auc, 0.0..=1.0)?;
-require_within("gates.min_certified", self.min_certified, 0.0..=1.0)?;
-require_within("gates.max_auc_drop", self.max_auc_drop, 0.0..=1.0)?;
-require_within("gates.max_certified_drop", self.max_certified_drop, 0.0..=1.0)?;
-require_within("gates.max_drift", self.max_drift, 0.0..=100.0)?;
-require_within("gates.max_changed_actions", self.max_changed_actions, 0.0..=1.0)
+        require_within("gates.min_certified", self.min_certified, 0.0..=1.0)?;
+        require_within("gates.max_auc_drop", self.max_auc_drop, 0.0..=1.0)?;
+        require_within("gates.max_certified_drop", self.max_certified_drop, 0.0..=1.0)?;
+        require_within("gates.max_drift", self.max_drift, 0.0..=100.0)?;
+        require_within("gates.max_changed_actions", self.max_changed_actions, 0.0..=1.0)
     }
 }
 

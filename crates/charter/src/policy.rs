@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CharterError, error::{require, require_within}};
+use crate::{
+    CharterError,
+    error::{require, require_within},
+};
 
 /// An absent member's data may be out of date, and lending on it for longer than this is no stopgap.
 const MAX_GRACE_SECONDS: u32 = 3600;
@@ -73,10 +76,10 @@ impl Policy {
 
     pub(crate) fn validate(&self) -> Result<(), CharterError> {
         require_within("policy.max_discount", self.max_discount, 0.0..=MAX_SHIFT)?;
-require_within("policy.max_surcharge", self.max_surcharge, 0.0..=MAX_SHIFT)?;
-let is_share = (0.0..1.0).contains(&self.reduced_limit);
-require(is_share, "policy.reduced_limit", "must be at least 0 and less than 1")?;
-require_within("policy.alert_versions", self.alert_versions, 1..=10_000)?;
-require_within("policy.absence_grace_seconds", self.absence_grace_seconds, 0..=MAX_GRACE_SECONDS)
+        require_within("policy.max_surcharge", self.max_surcharge, 0.0..=MAX_SHIFT)?;
+        let is_share = (0.0..1.0).contains(&self.reduced_limit);
+        require(is_share, "policy.reduced_limit", "must be at least 0 and less than 1")?;
+        require_within("policy.alert_versions", self.alert_versions, 1..=10_000)?;
+        require_within("policy.absence_grace_seconds", self.absence_grace_seconds, 0..=MAX_GRACE_SECONDS)
     }
 }

@@ -47,6 +47,6 @@ impl ServingTerms {
 
     pub(crate) fn validate(&self) -> Result<(), CharterError> {
         require_within("serving.presence_ms", self.presence_ms, 200..=10_000)?;
-require_within("serving.lease_seconds", self.lease_seconds, 5..=LONGEST_LEASE.as_secs())
+        require_within("serving.lease_seconds", self.lease_seconds, 5..=LONGEST_LEASE.as_secs())
     }
 }

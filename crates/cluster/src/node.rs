@@ -58,6 +58,7 @@ impl Node {
             charter.name(member),
             charter.label_holder,
         );
+        config.check_public_listener()?;
         let (mut registry, ready_gauge) = (metrics::registry(), Gauge::default());
         let who = [
             ("node", config.name.clone()),
@@ -113,17 +114,13 @@ impl Node {
         Ok(Cache::open(&self.data_dir.join("cache"), store)?)
     }
 
-    pub fn set_ready(&self, ready: bool) {
-        self.ready_while(move || ready);
-    }
-
     /// Keeps the node ready for another [`CONTACT`]. Call it whenever what the node depends on has answered.
     pub fn note_contact(&self) {
         let at = Instant::now();
         self.ready_while(move || at.elapsed() < CONTACT);
     }
 
-    /// For readiness that runs out by itself, also while the process is paused.
+    /// `holds` is asked at each check, so readiness can run out by itself, also while the process is paused.
     pub fn ready_while(&self, holds: impl Fn() -> bool + Send + 'static) {
         *self.ready.lock() = Box::new(holds);
     }

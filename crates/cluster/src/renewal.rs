@@ -8,7 +8,7 @@ use anyhow::ensure;
 use crate::{
     Node, blocking,
     config::NodeConfig,
-    identity::{Key, tls::Certified},
+    identity::{Credentials, Key, tls::Certified},
 };
 
 const EVERY: Duration = Duration::from_secs(1);
@@ -28,18 +28,27 @@ impl Node {
     }
 
     fn renew(&self, config: &NodeConfig) -> anyhow::Result<()> {
-        let own = config.identity.credentials().and_then(|credentials| {
-            self.adopt(&self.identity.key, Certified::new(&credentials)?, |renewed| {
-                let peer = self.identity.recognise(renewed.chain())?;
-                ensure!(peer == self.identity.peer(), "the new one is for {}", self.identity.describe(peer));
-                Ok(renewed.check_signer(&self.charter.members[peer.member.index()])?)
-            })
-        });
+        let own =
+            Credentials::read(&config.identity.certificate, &config.identity.key).and_then(|credentials| {
+                self.adopt(&self.identity.key, Certified::new(&credentials)?, |renewed| {
+                    let peer = self.identity.recognise(renewed.chain())?;
+                    ensure!(
+                        peer == self.identity.peer(),
+                        "the new one is for {}",
+                        self.identity.describe(peer)
+                    );
+                    Ok(renewed.check_signer(&self.charter.members[peer.member.index()])?)
+                })
+            });
         if let (Some(key), Some(files)) = (&self.https, config.role.https()) {
-            self.adopt(key, Certified::new(&files.credentials()?)?, |renewed| {
-                ensure!(!renewed.expiry.has_passed(), "the new one for HTTPS has expired");
-                Ok(())
-            })?;
+            self.adopt(
+                key,
+                Certified::new(&Credentials::read(&files.certificate, &files.key)?)?,
+                |renewed| {
+                    ensure!(!renewed.expiry.has_passed(), "the new one for HTTPS has expired");
+                    Ok(())
+                },
+            )?;
         }
         own
     }

@@ -67,9 +67,9 @@ pub async fn read(store: &Store, days: usize) -> Result<(BTreeMap<NaiveDate, She
     let (mut sums, mut damaged) = (BTreeMap::<_, Sheet>::new(), 0);
     for day in iter::successors(Some(day_of(clock::unix_ms())), NaiveDate::pred_opt).take(days) {
         let (names, sum) = (store.list(&format!("{FOLDER}/{day}")).await?, sums.entry(day).or_default());
-        let mut sheets = stream::iter(&names).map(|name| store.get(name)).buffered(PARALLEL_READS);
-        while let Some(json) = sheets.try_next().await? {
-            match json.and_then(|json| wire::document(&json).ok()) {
+        let mut sheets = stream::iter(&names).map(|name| store.get_json(name)).buffered(PARALLEL_READS);
+        while let Some(sheet) = sheets.try_next().await? {
+            match sheet {
                 Some(sheet) => sum.add(&sheet),
                 None => damaged += 1,
             }

@@ -81,8 +81,7 @@ impl Reports {
     pub async fn baselines(&self) -> anyhow::Result<BTreeMap<Version, Baseline>> {
         let mut baselines = BTreeMap::new();
         for name in self.store.list(BASELINES).await? {
-            let baseline = self.store.get(&name).await?.and_then(|json| wire::document(&json).ok());
-            baselines.extend(number_at(&name, 1).map(Version).zip(baseline));
+            baselines.extend(number_at(&name, 1).map(Version).zip(self.store.get_json(&name).await?));
         }
         // The newest baselines may still be only in their reports.
         for entry in keys::record(&self.ledger).await?.0.reports {

@@ -70,8 +70,7 @@ pub async fn check(
     hub.store().put(&Counts::name(run.id, roster), wire::json(&counts)).await?;
     let Some(served) = &record.serving.active else { return Ok(Vec::new()) };
     let served = &served.manifest.contents;
-    let served = hub.store().get(&Counts::name(served.run, served.roster)).await?;
-    let Some(served) = served.and_then(|json| wire::document(&json).ok()) else {
+    let Some(served) = hub.store().get_json(&Counts::name(served.run, served.roster)).await? else {
         return Ok(vec![
             "its labels were not checked, as its store has lost the served version's counts".into(),
         ]);

@@ -40,7 +40,7 @@ use charter::{Charter, Role, Secret};
 use cluster::{
     Node,
     cache::Cache,
-    config::{self, CoordinatorConfig, SecretFile},
+    config::{self, CoordinatorConfig},
     identity::Peer,
     ledger::Ledger,
     net,
@@ -64,7 +64,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
     let cache = node.cache(&config.store)?;
     let hub = Arc::new(Hub {
         data: config.data,
-        secret: config::read_private::<SecretFile>(&config.secret)?.secret,
+        secret: config::read_secret(&config.secret)?,
         ledger,
         directory: directory.clone(),
         metrics: Metrics::new(&node),

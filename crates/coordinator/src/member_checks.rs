@@ -32,9 +32,9 @@ impl Attempt<'_> {
         // It retries by itself, so that the bank's own trouble is not put down to the member.
         let before = self.leader.with_store(|| async {
             store.put(&own, wire::json(&(records, roster))).await?;
-            if let Some(served) = &served { store.get(served).await } else { Ok(None) }
+            if let Some(served) = &served { store.get_json(served).await } else { Ok(None) }
         });
-        let before: Option<(u64, u64)> = before.await.and_then(|json| wire::document(&json).ok());
+        let before: Option<(u64, u64)> = before.await;
         let is_accepted = self.pinned(|run| run.accepted_changes.contains(member));
         if records == 0 && !is_accepted {
             return Err(RunError::NoRecords);

@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use charter::{Member, PublicKey};
 use cluster::{
-    config::{self, HttpsConfig, IdentityConfig, SecretFile},
+    config::{self, HttpsConfig, IdentityConfig},
     identity::{CharterFile, Expiry, Identity},
 };
 
@@ -59,8 +59,8 @@ pub fn expiry(subject: &Subject, expiry: Expiry, fix: &str) -> Finding {
 pub fn secret(file: &Path, member: &Member) -> Finding {
     let subject = Check::Secret.of(&member.name);
     let fix = format!("copy secret.toml from {}'s keys, or their backup, to {}", member.name, file.display());
-    match config::read_private::<SecretFile>(file) {
-        Ok(found) if PublicKey::of(&found.secret) == member.public_key => {
+    match config::read_secret(file) {
+        Ok(found) if PublicKey::of(&found) == member.public_key => {
             exposed(file).unwrap_or_else(|| subject.ok("it matches the charter"))
         }
         Ok(_) => subject.failed("it is not the secret whose key the charter lists", fix),

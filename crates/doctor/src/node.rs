@@ -5,7 +5,7 @@ use std::{net::TcpListener, path::Path};
 use charter::Role;
 use cluster::{
     Node,
-    config::{self, EmbedderConfig, NodeConfig, RoleConfig, WatchedNode},
+    config::{self, NodeConfig, RoleConfig, WatchedNode},
     identity::{Identity, Peer},
     ledger::Ledger,
 };
@@ -44,21 +44,8 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
     findings.extend(config.role.https().map(|https| identity::https(&config.name, https)));
     let startable = || {
         Node::new(&config)?;
-        match &config.role {
-            RoleConfig::Gateway(gateway) => {
-                anyhow::ensure!(
-                    gateway.tls.is_some() || config.listen.ip().is_loopback(),
-                    "beyond loopback, a gateway needs `tls`"
-                );
-                config::Tokens::read(&gateway.tokens)?;
-            }
-            RoleConfig::Embedder(EmbedderConfig { intake: Some(intake), .. }) => {
-                let is_private = intake.tls.is_some() || intake.listen.ip().is_loopback();
-                anyhow::ensure!(is_private, "beyond loopback, an embedder's `intake` needs `tls`");
-                config::Tokens::read(&intake.tokens)?;
-            }
-            RoleConfig::Ledger { file } => stores::can_write(&file.with_file_name("."))?,
-            _ => {}
+        if let RoleConfig::Ledger { file } = &config.role {
+            stores::can_write(&file.with_file_name("."))?;
         }
         stores::can_write(&config.data_dir)
     };
@@ -70,7 +57,7 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
 /// A new gateway or coordinator may have been given a store of its own, which works and is empty.
 async fn served_version(role: &RoleConfig, identity: &Identity) -> Option<Finding> {
     let (ledger, charter) = (Ledger::connect(role.ledger()?, identity).ok()?, identity.charter());
-    let served = control::operator::record(&ledger).await.ok()?.serving.active?;
+    let served = control::ledger::keys::record(&ledger).await.ok()?.0.serving.active?;
     Some(stores::holds(charter, charter.bank(), role.store()?, &served).await)
 }
 

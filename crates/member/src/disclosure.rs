@@ -43,8 +43,7 @@ impl View {
     /// The bank chooses the roster, so a view of few customers must not displace one of many.
     pub async fn keep(&self, store: &Store, towers: Digest) -> Result<(), StoreError> {
         let name = format!("{VIEWS}/{towers}");
-        let kept = store.get(&name).await?.and_then(|json| wire::document::<Self>(&json).ok());
-        if kept.is_some_and(|kept| 2 * self.0.len() < kept.0.len()) {
+        if store.get_json::<Self>(&name).await?.is_some_and(|kept| 2 * self.0.len() < kept.0.len()) {
             return Ok(());
         }
         store.put(&name, wire::json(self)).await

@@ -5,7 +5,7 @@ use bundle::{Bundle, changes::Changes};
 use charter::{Cursor, MemberId, Row, Secret};
 use cluster::{
     cache::Cache,
-    config::{self, NodeConfig, RoleConfig, SecretFile},
+    config::{self, NodeConfig, RoleConfig},
     store::Store,
     wire,
 };
@@ -43,7 +43,7 @@ impl Forger {
         Ok(Self {
             member: served.manifest.contents.place(&node.member).context("it has no part in the version")?,
             bundle: Bundle::load(&cache, &operator.charter, served).await?,
-            secret: config::read_private::<SecretFile>(&own.secret)?.secret,
+            secret: config::read_secret(&own.secret)?,
         })
     }
 

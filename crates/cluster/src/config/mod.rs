@@ -7,5 +7,5 @@ mod secrets;
 pub use self::{node::*, operator::*, secrets::*};
 pub use crate::{
     files::{read_private_toml as read_private, read_toml as read},
-    identity::SecretFile,
+    identity::read_secret,
 };

@@ -8,7 +8,7 @@ use std::{
 use charter::Role;
 use serde::{Deserialize, Serialize};
 
-use super::{HttpsConfig, IdentityConfig};
+use super::{HttpsConfig, IdentityConfig, Tokens};
 use crate::{ledger::LedgerConfig, store::StoreConfig};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,7 +75,7 @@ pub struct IntakeConfig {
     pub listen: SocketAddr,
     /// The trainers' folder of data. Only the member's TOML file is read from it, if there is one.
     pub data: PathBuf,
-    /// A file of the member's own [`super::Tokens`].
+    /// A file of the member's own [`Tokens`].
     pub tokens: PathBuf,
     /// Required unless it listens on loopback.
     pub tls: Option<HttpsConfig>,
@@ -103,7 +103,7 @@ pub struct CoordinatorConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayConfig {
-    /// A file of [`super::Tokens`]. Changes to it take effect within a second.
+    /// A file of [`Tokens`]. Changes to it take effect within a second.
     pub tokens: PathBuf,
     /// Required unless the gateway listens on loopback.
     pub tls: Option<HttpsConfig>,
@@ -131,6 +131,24 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self { deadline_ms: 100, max_connections: 32_768, log_every_ms: 2000, log_timeout_ms: 2000 }
+    }
+}
+
+impl NodeConfig {
+    /// A gateway or an intake needs a valid file of tokens, and TLS unless only this machine can reach it.
+    pub(crate) fn check_public_listener(&self) -> anyhow::Result<()> {
+        let (section, listen, tokens) = match &self.role {
+            RoleConfig::Gateway(gateway) => ("gateway", self.listen, &gateway.tokens),
+            RoleConfig::Embedder(EmbedderConfig { intake: Some(it), .. }) => {
+                ("embedder.intake", it.listen, &it.tokens)
+            }
+            _ => return Ok(()),
+        };
+        anyhow::ensure!(
+            self.role.https().is_some() || listen.ip().is_loopback(),
+            "plain HTTP is allowed on loopback only; give `role.{section}.tls` a certificate and a key to listen on {listen}"
+        );
+        Tokens::read(tokens).map(drop)
     }
 }
 

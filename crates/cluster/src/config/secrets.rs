@@ -10,9 +10,8 @@ use anyhow::Context;
 use charter::Charter;
 use serde::{Deserialize, Serialize};
 
-use super::read_private;
 use crate::{
-    files,
+    files::read_private_toml,
     identity::{CharterFile, Credentials, Identity, Key},
 };
 
@@ -95,20 +94,16 @@ fn only_scoring() -> Vec<Permission> {
 impl IdentityConfig {
     pub fn load(&self) -> anyhow::Result<(Arc<Charter>, Identity)> {
         let charter = Arc::new(CharterFile::read(&self.charter)?.signed()?);
-        let identity = Identity::new(charter.clone(), &self.credentials()?)
+        let identity = Identity::new(charter.clone(), &Credentials::read(&self.certificate, &self.key)?)
             .and_then(|identity| identity.check_signer().map(|()| identity))
             .with_context(|| format!("cannot use {}", self.certificate.display()))?;
         Ok((charter, identity))
-    }
-
-    pub(crate) fn credentials(&self) -> anyhow::Result<Credentials> {
-        credentials(&self.certificate, &self.key)
     }
 }
 
 impl Tokens {
     pub fn read(file: &Path) -> anyhow::Result<Vec<Token>> {
-        let Self { tokens } = read_private(file)?;
+        let Self { tokens } = read_private_toml(file)?;
         for (at, Token { name, token, quota_factor, .. }) in tokens.iter().enumerate() {
             let which = format!("token number {} in {}", at + 1, file.display());
             anyhow::ensure!(token.len() >= 16, "{which} must have at least 16 characters");
@@ -133,16 +128,8 @@ impl Tokens {
 
 impl HttpsConfig {
     pub fn load(&self) -> anyhow::Result<Key> {
-        Key::new(&self.credentials()?).with_context(|| {
+        Key::new(&Credentials::read(&self.certificate, &self.key)?).with_context(|| {
             format!("cannot serve {} with {}", self.certificate.display(), self.key.display())
         })
     }
-
-    pub(crate) fn credentials(&self) -> anyhow::Result<Credentials> {
-        credentials(&self.certificate, &self.key)
-    }
-}
-
-fn credentials(certificate: &Path, key: &Path) -> anyhow::Result<Credentials> {
-    Ok(Credentials { certificate_pem: files::read(certificate)?, key_pem: files::read(key)? })
 }

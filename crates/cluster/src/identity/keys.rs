@@ -28,11 +28,15 @@ pub struct Keys {
     card: Member,
 }
 
-/// One member's secret, as a file.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct SecretFile {
-    pub secret: Secret,
+struct SecretFile {
+    secret: Secret,
+}
+
+/// Reads a member's `secret.toml`.
+pub fn read_secret(file: &Path) -> anyhow::Result<Secret> {
+    Ok(files::read_private_toml::<SecretFile>(file)?.secret)
 }
 
 impl Keys {
@@ -49,7 +53,7 @@ impl Keys {
     pub fn open(folder: &Path) -> anyhow::Result<Self> {
         let card: Member = files::read_toml(&folder.join(CARD))
             .with_context(|| format!("{} is not a folder that `tribunal keys new` made", folder.display()))?;
-        let SecretFile { secret } = files::read_private_toml(&folder.join(SECRET))?;
+        let secret = read_secret(&folder.join(SECRET))?;
         ensure!(
             card.public_key == PublicKey::of(&secret),
             "{CARD} and {SECRET} in {} do not belong together; restore the folder from its backup",

@@ -15,7 +15,7 @@ pub use authority::{Authority, LONGEST_LIFE_DAYS};
 use charter::{Charter, MemberId, PublicKey, Role};
 pub use charter_file::CharterFile;
 pub use expiry::Expiry;
-pub use keys::{Keys, SecretFile};
+pub use keys::{Keys, read_secret};
 pub use pem::Credentials;
 use rustls::{
     ClientConfig, ServerConfig,

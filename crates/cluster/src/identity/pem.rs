@@ -1,16 +1,23 @@
 //! Certificates and keys as they are kept in files.
 
-use std::fmt;
+use std::{fmt, path::Path};
 
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use super::IdentityError;
+use crate::files;
 
 /// A node's certificate and its private key.
 #[derive(Clone)]
 pub struct Credentials {
     pub certificate_pem: String,
     pub key_pem: String,
+}
+
+impl Credentials {
+    pub(crate) fn read(certificate: &Path, key: &Path) -> anyhow::Result<Self> {
+        Ok(Self { certificate_pem: files::read(certificate)?, key_pem: files::read(key)? })
+    }
 }
 
 impl fmt::Debug for Credentials {

@@ -1,17 +1,16 @@
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{path::PathBuf, time::Duration};
 
 use charter::Role;
 use serde::{Deserialize, Serialize};
-use tonic::transport::Channel;
 
 use super::LedgerError;
 use crate::{
+    files,
     identity::{Credentials, Identity, Peer, tls},
-    net::{self, NetError},
+    net::{
+        self,
+        client::{self, Watched},
+    },
 };
 
 /// etcd hangs up on a client that pings it when idle, or more often than every five seconds.
@@ -47,56 +46,37 @@ impl LedgerConfig {
         format!("{}/", self.prefix.as_deref().unwrap_or("/tribunal").trim_end_matches('/'))
     }
 
-    pub(super) fn channel(
-        &self,
-        url: &str,
-        identity: &Identity,
-        on_connect: impl Fn() + Clone + Send + 'static,
-    ) -> Result<Channel, LedgerError> {
+    pub(super) fn channel(&self, url: &str, identity: &Identity) -> Result<Watched, LedgerError> {
         match url.split_once("://") {
-            Some(("etcd", address)) => self.etcd_channel(address, on_connect),
+            Some(("etcd", address)) => self.etcd_channel(address),
             Some(("embedded", address)) if self.urls.len() == 1 && self.tls.is_none() => {
                 let ledger = Peer { member: identity.charter().bank(), role: Role::Ledger };
-                Ok(net::client::watched_channel(identity, address, ledger, on_connect)?)
+                Ok(client::watched_channel(identity, address, ledger)?)
             }
             Some(("embedded", _)) => Err(invalid(format!("{url} must be the only URL, and takes no `tls`"))),
             _ => Err(invalid(format!("{url:?} must be embedded://host:port or etcd://host:port"))),
         }
     }
 
-    fn etcd_channel(
-        &self,
-        address: &str,
-        on_connect: impl Fn() + Clone + Send + 'static,
-    ) -> Result<Channel, LedgerError> {
-        let endpoint = net::client::endpoint(address)?.http2_keep_alive_interval(ETCD_PING_INTERVAL);
+    fn etcd_channel(&self, address: &str) -> Result<Watched, LedgerError> {
+        let endpoint = client::endpoint(address)?.http2_keep_alive_interval(ETCD_PING_INTERVAL);
         let host = endpoint.uri().host().unwrap_or_default().to_owned();
         match &self.tls {
-            Some(files) => Ok(net::client::over_tls(
-                endpoint,
-                files.client()?,
-                host.trim_matches(['[', ']']),
-                None,
-                on_connect,
-            )?),
-            None if net::is_loopback(&host) => Ok(net::client::in_the_clear(endpoint, on_connect)),
+            Some(files) => {
+                let tls = files.client().map_err(|error| invalid(format!("{error:#}")))?;
+                Ok(client::over_tls(endpoint, tls, host.trim_matches(['[', ']']), None)?)
+            }
+            None if net::is_loopback(&host) => Ok(client::in_the_clear(endpoint)),
             None => Err(invalid(format!("etcd at {address} is not on loopback, so it needs `tls`"))),
         }
     }
 }
 
 impl TlsFiles {
-    fn client(&self) -> Result<rustls::ClientConfig, LedgerError> {
-        let credentials =
-            Credentials { certificate_pem: read(&self.certificate)?, key_pem: read(&self.key)? };
-        let authorities = tls::anchors("authority in `tls`", &read(&self.authority)?);
-        let config = authorities.and_then(|roots| tls::Key::new(&credentials)?.client(roots));
-        Ok(config.map_err(NetError::from)?)
+    fn client(&self) -> anyhow::Result<rustls::ClientConfig> {
+        let key = tls::Key::new(&Credentials::read(&self.certificate, &self.key)?)?;
+        Ok(key.client(tls::anchors("authority in `tls`", &files::read(&self.authority)?)?)?)
     }
-}
-
-fn read(file: &Path) -> Result<String, LedgerError> {
-    fs::read_to_string(file).map_err(|error| invalid(format!("cannot read {}: {error}", file.display())))
 }
 
 fn invalid(reason: String) -> LedgerError {

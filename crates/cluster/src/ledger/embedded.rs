@@ -27,7 +27,7 @@ use crate::{
     net,
 };
 
-/// Serves the ledger in `file`, which is made if absent, to the label holder's hub and operator.
+/// Serves the ledger in `file`, which is made if absent, to the bank's coordinators, gateways and operator.
 /// After each use of the file, `on_use` hears whether that worked.
 pub async fn serve_embedded(
     listener: TcpListener,

@@ -98,9 +98,7 @@ impl Ledger {
     /// Checks the configuration, and connects on the first call. Call this inside the runtime.
     pub fn connect(config: &LedgerConfig, identity: &Identity) -> Result<Self, LedgerError> {
         let server = |url: &String| {
-            let connected = Arc::<Mutex<Moment>>::default();
-            let noted = connected.clone();
-            let channel = config.channel(url, identity, move || *noted.lock() = clock::now())?;
+            let (channel, connected) = config.channel(url, identity)?;
             let client = KvClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
             Ok(Server { url: url.clone(), client, connected })
         };

@@ -1,8 +1,10 @@
 use std::{io, net::SocketAddr, sync::Arc};
 
 use charter::Role;
+use commit::Moment;
 use http::uri::Authority;
 use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use parking_lot::Mutex;
 use rustls::{ClientConfig, pki_types::ServerName};
 use tokio::{
     net::{TcpSocket, TcpStream},
@@ -14,6 +16,7 @@ use tower::util::MapResponse;
 
 use super::*;
 use crate::{
+    clock,
     identity::{Identity, Peer, role_name},
     quota::{
         Account,
@@ -22,23 +25,24 @@ use crate::{
     release::{self, Incompatible},
 };
 
+/// A channel, and when its latest connection was made.
+pub(crate) type Watched = (Channel, Arc<Mutex<Moment>>);
+
 /// A channel that talks only to `expected`. It connects on the first call, and again on the
 /// first call after a failure. Call this inside the runtime.
 pub fn channel(identity: &Identity, address: &str, expected: Peer) -> Result<Channel, NetError> {
-    watched_channel(identity, address, expected, || ())
+    Ok(watched_channel(identity, address, expected)?.0)
 }
 
-/// Like [`channel`], and calls `on_connect` each time that it has made a connection.
 pub(crate) fn watched_channel(
     identity: &Identity,
     address: &str,
     expected: Peer,
-    on_connect: impl Fn() + Clone + Send + 'static,
-) -> Result<Channel, NetError> {
+) -> Result<Watched, NetError> {
     let endpoint = endpoint(address)?.http2_keep_alive_interval(PING_INTERVAL).keep_alive_while_idle(true);
     // Only the bank calls the ledger, and the ledger is its own.
     let account = (expected.role != Role::Ledger).then(|| identity.accounts().of(expected.member).clone());
-    over_tls(endpoint, identity.client_tls(expected.member)?, &role_name(expected.role), account, on_connect)
+    over_tls(endpoint, identity.client_tls(expected.member)?, &role_name(expected.role), account)
 }
 
 pub(crate) fn endpoint(address: &str) -> Result<Endpoint, NetError> {
@@ -62,8 +66,7 @@ pub(crate) fn over_tls(
     tls: ClientConfig,
     name: &str,
     account: Option<Arc<Account>>,
-    on_connect: impl Fn() + Clone + Send + 'static,
-) -> Result<Channel, NetError> {
+) -> Result<Watched, NetError> {
     let is_for_pings = name == role_name(Role::Embedder);
     let name = ServerName::try_from(name.to_owned()).map_err(|_| NetError::Address(name.to_owned()))?;
     let connector = TlsConnector::from(Arc::new(tls));
@@ -100,19 +103,21 @@ pub(crate) fn over_tls(
                 .map_err(|error| io::Error::new(error.kind(), format!("cannot reach {address}: {error}")))
         }
     });
-    Ok(endpoint.connect_with_connector_lazy(MapResponse::new(connect, noting(on_connect))))
+    let connected = Arc::default();
+    Ok((endpoint.connect_with_connector_lazy(MapResponse::new(connect, noting(&connected))), connected))
 }
 
 /// Connects lazily and without TLS, which is for loopback alone.
-pub(crate) fn in_the_clear(endpoint: Endpoint, on_connect: impl Fn() + Clone + Send + 'static) -> Channel {
-    let mut connect = HttpConnector::new();
+pub(crate) fn in_the_clear(endpoint: Endpoint) -> Watched {
+    let (mut connect, connected) = (HttpConnector::new(), Arc::default());
     connect.set_nodelay(true);
-    endpoint.connect_with_connector_lazy(MapResponse::new(connect, noting(on_connect)))
+    (endpoint.connect_with_connector_lazy(MapResponse::new(connect, noting(&connected))), connected)
 }
 
-fn noting<T>(on_connect: impl Fn() + Clone) -> impl Fn(T) -> T + Clone {
+fn noting<T>(connected: &Arc<Mutex<Moment>>) -> impl Fn(T) -> T + Clone + use<T> {
+    let connected = connected.clone();
     move |connection| {
-        on_connect();
+        *connected.lock() = clock::now();
         connection
     }
 }

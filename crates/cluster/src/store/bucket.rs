@@ -1,6 +1,6 @@
 //! Named objects in an S3 bucket, which any of several servers can reach.
 
-use std::{collections::BTreeMap, error::Error, fs, ops::Range, path::Path, time::Duration};
+use std::{collections::BTreeMap, error::Error, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -14,7 +14,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::StoreConfig;
-use crate::{explain, failover::FailoverList, identity::tls, net};
+use crate::{explain, failover::FailoverList, files, identity::tls, net};
 
 /// How long a server may stay silent before the next is tried.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -233,14 +233,14 @@ fn builder(config: &StoreConfig) -> Result<AmazonS3Builder, Failure> {
     // We time calls ourselves, by their size and their progress.
     let mut options = ClientOptions::new().with_timeout_disabled().with_connect_timeout(net::CONNECT_TIMEOUT);
     if let Some(file) = &config.authority {
-        let authorities = Certificate::from_pem_bundle(read(file)?.as_bytes())?;
+        let authorities = Certificate::from_pem_bundle(files::read(file)?.as_bytes())?;
         options = authorities.into_iter().fold(options, ClientOptions::with_root_certificate);
         options = options.with_no_system_certificates(true);
     }
     let mut builder = match &config.credentials {
         Some(file) => {
             // The parser's own message would quote the secret.
-            let key: AccessKey = toml::from_str(&read(file)?).map_err(|_| {
+            let key: AccessKey = toml::from_str(&files::read(file)?).map_err(|_| {
                 format!("{} must be TOML with `access_key_id` and `secret_access_key` only", file.display())
             })?;
             AmazonS3Builder::new()
@@ -258,10 +258,6 @@ fn builder(config: &StoreConfig) -> Result<AmazonS3Builder, Failure> {
         .with_disable_bulk_delete(true)
         // Signing a body would hash it on an async thread. TLS and our own digests protect it.
         .with_unsigned_payload(true))
-}
-
-fn read(file: &Path) -> Result<String, String> {
-    fs::read_to_string(file).map_err(|error| format!("cannot read {}: {error}", file.display()))
 }
 
 fn is_plain(endpoint: &str) -> Result<bool, String> {

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use charter::Digest;
 use folder::{Durability, Folder};
 use quota::SpaceQuota;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use self::series::Series;
 use crate::{
@@ -189,6 +189,11 @@ impl Store {
             Place::Bucket(bucket) => bucket.get(name).await,
         };
         found.map_err(|reason| self.unreachable("read", name, &reason))
+    }
+
+    /// An object in JSON, for callers that can do without one that is absent or damaged.
+    pub async fn get_json<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, StoreError> {
+        Ok(self.get(name).await?.and_then(|json| serde_json::from_slice(&json).ok()))
     }
 
     /// The full names, sorted, of all objects below the folder `prefix`. So `runs/1` and `runs/1/`

@@ -18,13 +18,8 @@ const PULSE_WATCH: Duration = Duration::from_millis(500);
 impl Operator {
     /// Every trainer and embedder that has enlisted and not taken its leave, with its address.
     pub async fn enlisted(&self) -> Result<Vec<(Peer, String)>, LedgerError> {
-        Ok(self
-            .directory()
-            .listings()
-            .await?
-            .into_iter()
-            .map(|listing| (listing.peer, listing.address))
-            .collect())
+        let listings = self.directory().listings().await?;
+        Ok(listings.into_iter().map(|listing| (listing.peer, listing.address)).collect())
     }
 
     /// Strikes off a node that died for good, and says whether it was listed. A live one enlists again.

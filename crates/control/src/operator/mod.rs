@@ -56,7 +56,7 @@ impl Operator {
     }
 
     pub async fn record(&self) -> Result<Record, ReadError> {
-        record(&self.ledger).await
+        Ok(keys::record(&self.ledger).await?.0)
     }
 
     /// The latest streams of the gateways' decision logs.
@@ -67,9 +67,4 @@ impl Operator {
     pub fn reports(&self) -> Reports {
         Reports::new(self.ledger.clone(), self.store.clone())
     }
-}
-
-/// Reads the record through a node's own client of the ledger, for callers that have no `operator.toml`.
-pub async fn record(ledger: &Ledger) -> Result<Record, ReadError> {
-    Ok(keys::record(ledger).await?.0)
 }

@@ -10,7 +10,7 @@ use commit::{Clearance, Job, Order, Outcome, Run, Stage};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{Operator, Training, status::Seen};
+use super::{Operator, Status, Training, status::Seen};
 use crate::ledger::keys::{GATEWAYS, GatewayStatus, ORDER, ReadError};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -23,6 +23,9 @@ pub const AWAITS_APPROVAL: &str = "the candidate waits for approval";
 
 pub const LABELS_NOT_NOISY: &str = "label privacy is off, so there are only true labels, and those never leave the \
     bank; amend the charter's `privacy.label_epsilon`, or let members grade on outcomes of their own";
+
+/// What a command hears while it waits: how its run is doing, or why the ledger cannot be read.
+type Progress<'a> = Result<&'a Training, &'a ReadError>;
 
 /// A run that ended with its version served.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,12 +53,8 @@ pub struct Waivers {
 impl Operator {
     /// Has `job` carried out, and waits through any fault until its version is served. Training
     /// attaches to an active run, and other jobs wait for it to end, unless it gives way to a
-    /// rollback. `report` hears of progress, or of why the ledger cannot be read.
-    pub async fn run(
-        &self,
-        job: Job,
-        report: impl Fn(Result<&Training, &ReadError>),
-    ) -> anyhow::Result<Published> {
+    /// rollback.
+    pub async fn run(&self, job: Job, report: impl Fn(Progress)) -> anyhow::Result<Published> {
         self.run_waiving(job, Waivers::default(), report).await
     }
 
@@ -64,7 +63,7 @@ impl Operator {
         &self,
         job: Job,
         waivers: Waivers,
-        report: impl Fn(Result<&Training, &ReadError>),
+        report: impl Fn(Progress),
     ) -> anyhow::Result<Published> {
         let run = self.follow(job, &waivers, report).await?;
         ensure!(
@@ -81,10 +80,7 @@ impl Operator {
     }
 
     /// The noisy labels that training uses, as a Parquet file. Customers who have none yet get theirs now.
-    pub async fn noisy_labels(
-        &self,
-        report: impl Fn(Result<&Training, &ReadError>),
-    ) -> anyhow::Result<Bytes> {
+    pub async fn noisy_labels(&self, report: impl Fn(Progress)) -> anyhow::Result<Bytes> {
         ensure!(self.charter.privacy.label_epsilon != Epsilon::Off, LABELS_NOT_NOISY);
         let run = self.follow(Job::ExportLabels, &Waivers::default(), report).await?;
         let Some(Outcome::Exported(digest)) = run.outcome else { return Err(failure(&run)) };
@@ -92,41 +88,43 @@ impl Operator {
     }
 
     /// Returns the run as it ended.
-    async fn follow(
-        &self,
-        job: Job,
-        waivers: &Waivers,
-        report: impl Fn(Result<&Training, &ReadError>),
-    ) -> anyhow::Result<Run> {
+    async fn follow(&self, job: Job, waivers: &Waivers, report: impl Fn(Progress)) -> anyhow::Result<Run> {
         let (mut ordered, mut following, mut stalled) = (None, None, Duration::ZERO);
+        loop {
+            let (status, seen) = self.look_patiently(&report).await?;
+            let ours = |&(run, its): &(RunId, Job)| Some(run) == ordered && its == job;
+            let attaches = seen
+                .active()
+                .filter(|&(_, its)| matches!(job, Job::Train { .. }) && its != Job::ExportLabels);
+            // A rollback does not wait for approval of another run, nor for a member that holds it up.
+            let Training { stage, waiting_for, .. } = &status.training;
+            if waiting_for.iter().any(|member| *member != self.charter.label_holder) {
+                stalled += POLL;
+            }
+            let gives_way = stalled > STALLED || *stage == Some(Stage::Approval);
+            let overtakes = gives_way && matches!(job, Job::Rollback { .. });
+            let mut known = seen.record.runs.iter().map(|run| (run.id, run.job)).chain(seen.active());
+            following = following.or(known.find(ours).or(attaches).map(|(run, _)| run));
+            match following {
+                Some(run) if seen.active().is_none_or(|(active, _)| active != run) => {
+                    return ended(seen, run);
+                }
+                None if seen.active().is_none() || overtakes => {
+                    ordered = Some(self.order(job, waivers.clone(), &seen).await?)
+                }
+                _ => report(Ok(&status.training)),
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Waits out an outage of the ledger. It fails only if the leader refuses to work.
+    async fn look_patiently(&self, report: impl Fn(Progress)) -> anyhow::Result<(Status, Seen)> {
         loop {
             match self.look().await {
                 Err(error) => report(Err(&error)),
                 Ok((_, Seen { refusal: Some(refusal), .. })) => bail!(refusal),
-                Ok((status, seen)) => {
-                    let ours = |&(run, its): &(RunId, Job)| Some(run) == ordered && its == job;
-                    let attaches = seen
-                        .active()
-                        .filter(|&(_, its)| matches!(job, Job::Train { .. }) && its != Job::ExportLabels);
-                    // A rollback does not wait for approval of another run, nor for a member that holds it up.
-                    let Training { stage, waiting_for, .. } = &status.training;
-                    if waiting_for.iter().any(|member| *member != self.charter.label_holder) {
-                        stalled += POLL;
-                    }
-                    let gives_way = stalled > STALLED || *stage == Some(Stage::Approval);
-                    let overtakes = gives_way && matches!(job, Job::Rollback { .. });
-                    let mut known = seen.record.runs.iter().map(|run| (run.id, run.job)).chain(seen.active());
-                    following = following.or(known.find(ours).or(attaches).map(|(run, _)| run));
-                    match following {
-                        Some(run) if seen.active().is_none_or(|(active, _)| active != run) => {
-                            return ended(seen, run);
-                        }
-                        None if seen.active().is_none() || overtakes => {
-                            ordered = Some(self.order(job, waivers.clone(), &seen).await?)
-                        }
-                        _ => report(Ok(&status.training)),
-                    }
-                }
+                Ok(looked) => return Ok(looked),
             }
             sleep(POLL).await;
         }
@@ -167,35 +165,24 @@ impl Operator {
     pub async fn approve(
         &self,
         expected: Option<RunId>,
-        report: impl Fn(Result<&Training, &ReadError>),
+        report: impl Fn(Progress),
     ) -> anyhow::Result<Published> {
         let record = self.record().await?;
         let held = record.active_run().filter(|run| run.is_held() || run.is_approved());
         let &Run { id, job, .. } = held.context("no candidate waits for approval")?;
         ensure!(expected.is_none_or(|run| run == id), "the candidate that waits is that of run {id}");
         loop {
-            match self.look().await {
-                Err(error) => report(Err(&error)),
-                Ok((_, Seen { refusal: Some(refusal), .. })) => bail!(refusal),
-                Ok((_, seen)) if seen.active() != Some((id, job)) => {
-                    return self.served(&ended(seen, id)?).await;
-                }
-                Ok((status, seen)) => {
-                    // A cancellation or a rollback that came first stands.
-                    let is_decided =
-                        |it: &Order| it.run > id || it.run == id && (it.cancelled || it.approved);
-                    if !seen.order.as_ref().is_some_and(is_decided) {
-                        let approval = wire::json(&Order { approved: true, ..Order::new(id, job) });
-                        self.ledger.put(ORDER, approval, &[(ORDER, seen.order_revision)]).await.ok();
-                    } else if !status
-                        .training
-                        .reason
-                        .as_ref()
-                        .is_some_and(|it| it.starts_with(AWAITS_APPROVAL))
-                    {
-                        report(Ok(&status.training));
-                    }
-                }
+            let (Status { training, .. }, seen) = self.look_patiently(&report).await?;
+            if seen.active() != Some((id, job)) {
+                return self.served(&ended(seen, id)?).await;
+            }
+            // A cancellation or a rollback that came first stands.
+            let is_decided = |it: &Order| it.run > id || it.run == id && (it.cancelled || it.approved);
+            if !seen.order.as_ref().is_some_and(is_decided) {
+                let approval = wire::json(&Order { approved: true, ..Order::new(id, job) });
+                self.ledger.put(ORDER, approval, &[(ORDER, seen.order_revision)]).await.ok();
+            } else if !training.reason.as_ref().is_some_and(|it| it.starts_with(AWAITS_APPROVAL)) {
+                report(Ok(&training));
             }
             sleep(POLL).await;
         }

@@ -170,25 +170,21 @@ impl Operator {
             stage: seen.active().map(|_| run.map_or(Stage::Ingest, Run::stage)),
             ..Training::default()
         };
-        (training.state, training.reason) =
-            match (pulse.refusal.clone(), run.and_then(|run| run.outcome.clone()), pulse.pause.clone()) {
-                (Some(reason), ..) | (_, Some(Outcome::Halted { reason }), _) => {
-                    (State::Halted, Some(reason))
-                }
-                (_, Some(Outcome::Cancelled), _) => (State::Idle, Some("cancelled".into())),
-                (_, Some(Outcome::Rejected { reason }), _) => {
-                    (State::Idle, Some(format!("rejected: {reason}")))
-                }
-                _ if seen.active().is_none() => (State::Idle, None),
-                (.., Some(pause)) => {
-                    training.waiting_for = pulse.names(pause.members);
-                    training.paused_since_unix_ms = Some(pause.since_unix_ms);
-                    (State::Paused, Some(pause.reason))
-                }
-                (.., None) => {
-                    (State::Running, (pulse.resuming_at == Some(committed_step)).then(|| RESUMING.into()))
-                }
-            };
+        let outcome = run.and_then(|run| run.outcome.clone());
+        (training.state, training.reason) = match (pulse.refusal.clone(), outcome, pulse.pause.clone()) {
+            (Some(reason), ..) | (_, Some(Outcome::Halted { reason }), _) => (State::Halted, Some(reason)),
+            (_, Some(Outcome::Cancelled), _) => (State::Idle, Some("cancelled".into())),
+            (_, Some(Outcome::Rejected { reason }), _) => (State::Idle, Some(format!("rejected: {reason}"))),
+            _ if seen.active().is_none() => (State::Idle, None),
+            (.., Some(pause)) => {
+                training.waiting_for = pulse.names(pause.members);
+                training.paused_since_unix_ms = Some(pause.since_unix_ms);
+                (State::Paused, Some(pause.reason))
+            }
+            (.., None) => {
+                (State::Running, (pulse.resuming_at == Some(committed_step)).then(|| RESUMING.into()))
+            }
+        };
         if seen.active().is_some() && Some(pulse.run) == latest {
             training.step = pulse.step;
             training.working = pulse.names(pulse.working);

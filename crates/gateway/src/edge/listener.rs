@@ -12,11 +12,6 @@ use tokio::{
 };
 
 pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> anyhow::Result<PublicListener> {
-    let address = socket.local_addr()?;
-    anyhow::ensure!(
-        tls.is_some() || address.ip().is_loopback(),
-        "plain HTTP is allowed on loopback only; give `role.gateway.tls` a certificate and a key to listen on {address}"
-    );
     let cores = Handle::current().metrics().num_workers();
     Ok(PublicListener {
         socket,

@@ -75,7 +75,7 @@ impl Archive {
         versions.pop();
         for &version in versions.iter().filter(|&it| *it <= kept.through && !kept.versions.contains(it)) {
             let name = format!("{RETIRED}/{version}");
-            let since = self.store.get(&name).await?.and_then(|json| wire::document(&json).ok());
+            let since = self.store.get_json(&name).await?;
             if since.is_none() && self.days > 0 {
                 self.store.put(&name, wire::json(&now)).await?;
             }

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use axum::{
     Json,
     body::Body,
@@ -77,11 +77,6 @@ struct Erasures {
 pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
     let IntakeConfig { listen, data, tokens, .. } = config;
     let node = home.node.clone();
-    ensure!(
-        node.https.is_some() || listen.ip().is_loopback(),
-        "plain HTTP is allowed on loopback only; give `role.embedder.intake.tls` a certificate and a key to listen on {listen}"
-    );
-    Tokens::read(&tokens)?;
     let listener = PublicListener {
         socket: net::listen(listen)?,
         tls: node.https.clone().map(|key| Tls::new(key, Handle::current())).transpose()?,

@@ -22,7 +22,7 @@ use std::{
 use charter::{PublicKey, Role, Secret, SignedVersion};
 use cluster::{
     Node,
-    config::{self, EmbedderConfig, SecretFile},
+    config::{self, EmbedderConfig},
     identity::Peer,
     net, on_own_thread,
     store::Store,
@@ -52,7 +52,7 @@ const REMEMBERED_SIGNATURES: usize = 4;
 
 pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> anyhow::Result<()> {
     let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
-    let secret = config::read_private::<SecretFile>(&config.secret)?.secret;
+    let secret = config::read_secret(&config.secret)?;
     let opening = async { tokio::join!(recall(cache.store().clone()), open_log(cache.store())) };
     let Some(((head, _recalling), log)) = node.stopping.run_until_cancelled(opening).await else {
         return Ok(());

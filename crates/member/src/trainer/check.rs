@@ -59,8 +59,7 @@ impl Session {
         if order.pinned.is_some() || signed::highest(self.store()).await?.0 == 0 {
             return Ok(Vec::new());
         }
-        let earlier = self.store().get(SIGNED_PROFILE).await?;
-        let Some(earlier) = earlier.and_then(|json| wire::document::<Profiles>(&json).ok()) else {
+        let Some(earlier) = self.store().get_json::<Profiles>(SIGNED_PROFILE).await? else {
             return Ok(vec![
                 "its data was not checked, as its store has lost the last version's profile".into(),
             ]);

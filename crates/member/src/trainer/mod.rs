@@ -21,7 +21,7 @@ use charter::{Role, Row, RunId, Secret, Term, Version};
 use cluster::{
     Node, blocking,
     cache::Cache,
-    config::{self, SecretFile, TrainerConfig},
+    config::{self, TrainerConfig},
     folders::Retirement,
     net, on_own_thread,
     store::Store,
@@ -63,7 +63,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let store = Store::open(&config.store)?.with_quota((config.store_quota_gb * 1e9) as u64, bank);
     let home = Home {
         data: config.data,
-        secret: config::read_private::<SecretFile>(&config.secret)?.secret,
+        secret: config::read_secret(&config.secret)?,
         cache: node.cache_of(store)?,
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
         reader: Reader::default(),

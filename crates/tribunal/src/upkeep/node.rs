@@ -76,7 +76,7 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
         RoleConfig::Gateway(config) => gateway::run(node, config, listener).await,
         RoleConfig::Ledger { file } => {
             let own = node.clone();
-            let on_use = move |worked| own.set_ready(worked);
+            let on_use = move |worked| own.ready_while(move || worked);
             Ok(ledger::serve_embedded(listener, &node.identity, &file, on_use, node.stopping.clone()).await?)
         }
     }

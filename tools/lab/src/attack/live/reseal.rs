@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result};
 use cluster::{
-    config::{self, NodeConfig, SecretFile},
+    config::{self, NodeConfig},
     wire,
 };
 use commit::Job;
@@ -15,7 +15,7 @@ use crate::{attack::Seal, proxy::Message};
 pub async fn refresh(rig: &Rig, seal: Seal) -> Result<()> {
     let trainer = rig.cluster.node(&format!("{}-trainer-0", rig.scene.charter.name(seal.member)))?;
     let config: NodeConfig = config::read(&trainer.config)?;
-    let secret: SecretFile = config::read_private(config.role.secret().context("a trainer has a secret")?)?;
+    let secret = config::read_secret(config.role.secret().context("a trainer has a secret")?)?;
 
     let attacker = &rig.trainers[seal.member.index()];
     attacker.meddle(move |message| match message {
@@ -26,6 +26,6 @@ pub async fn refresh(rig: &Rig, seal: Seal) -> Result<()> {
         })],
         other => vec![other],
     });
-    attacker.sign_anything(secret.secret);
+    attacker.sign_anything(secret);
     rig.run(Job::Refresh).await
 }
