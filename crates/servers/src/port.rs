@@ -6,8 +6,9 @@ use std::{
 
 use anyhow::{Context, Result};
 
-/// Below the ports that the kernel lends to clients, so that none is taken while its server is down.
-const PORTS: Range<u16> = 12_000..20_000;
+/// Below the ports that the kernel lends to clients, and above those of `tribunal up`. So nobody takes a
+/// server's port while it is down, and no server takes a node's.
+const PORTS: Range<u16> = 31_200..32_768;
 
 /// A free TCP port on loopback. It displays as its address.
 pub struct Port {
