@@ -5,7 +5,7 @@ use charter::Digest;
 use cluster::store::{Store, StoreConfig, StoreError};
 use futures::future::join_all;
 use servers::{S3, SERVERS};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// What every store must do. It starts and ends with `store` empty.
 async fn conforms(store: &Store) {
@@ -73,13 +73,17 @@ async fn a_reader_sees_one_whole_put_of_many(store: &Store) {
 }
 
 async fn one_of_many_takes_a_free_name(store: &Store) {
-    for name in (0..20).map(|number| format!("log/{number}")) {
+    // SeaweedFS takes seconds to turn the losers away, so the next race begins meanwhile.
+    let race = async |number: u32| {
+        sleep(number * Duration::from_millis(250)).await;
+        let name = format!("log/{number}");
         let take = async |writer: u8| store.put_if_absent(&name, vec![writer].into()).await.unwrap();
         let taken = join_all((0..6).map(take)).await;
         let winner = store.get(&name).await.unwrap().unwrap()[0];
         assert_eq!(taken, (0..6).map(|writer| writer == winner).collect::<Vec<_>>());
         assert_eq!(join_all((0..6).map(take)).await, taken);
-    }
+    };
+    join_all((0..20).map(race)).await;
 }
 
 async fn a_put_survives_the_emptying_of_its_folder(store: &Store) {
