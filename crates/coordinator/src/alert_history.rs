@@ -30,16 +30,13 @@ impl Attempt<'_> {
         }
         let version = found.as_ref().map(|&(version, _)| version);
         if version != serving.version() {
-            let warning = format!(
-                "its store has lost the served version's alert history, so {}",
-                version.map_or(
-                    "earlier replays lose their alerts, and this run cannot find new ones".into(),
-                    |older| { format!("replays are sought against version {older}") }
-                )
-            );
+            let outcome = match version {
+                Some(older) => format!("replays are sought against version {older}"),
+                None => "earlier replays lose their alerts, and this run cannot find new ones".into(),
+            };
+            let warning = format!("its store has lost the served version's alert history, so {outcome}");
             tracing::warn!(warning, "the alert history is lost");
-            let bank = self.leader.hub.charter().label_holder.clone();
-            self.leader.update(move |record| record.run_mut().warn(&bank, &warning)).await;
+            self.warn(self.charter().bank(), warning).await;
         }
         let empty = || History::empty(self.layout.members().len(), pinned.roster.len());
         let mut history = found.map_or_else(empty, |(_, history)| history);
@@ -56,18 +53,18 @@ impl Attempt<'_> {
 
     pub async fn keep_alert_history(&self, manifest: &Manifest, history: History) -> Result<(), RunError> {
         let file = blocking(|| history.into_bytes()).await;
-        Ok(attachments::save(self.leader.hub.store(), KIND, manifest, file.into()).await?)
+        Ok(attachments::save(self.store(), KIND, manifest, file.into()).await?)
     }
 
     /// `None` if the history is lost, or the roster that says whose it is.
     async fn history_of(&self, manifest: &Manifest, pinned: &Pinned) -> Result<Option<History>, RunError> {
-        let (store, contents) = (self.leader.hub.store(), &manifest.contents);
+        let (store, contents) = (self.store(), &manifest.contents);
         let Some(file) = attachments::load(store, KIND, manifest).await? else { return Ok(None) };
         let (members, rows) = (contents.members.len(), manifest.customers as usize);
         let Ok(history) = blocking(move || History::from_bytes(&file, members, rows)).await else {
             return Ok(None);
         };
-        let places = self.leader.hub.charter().members.iter().map(|member| contents.place(&member.name));
+        let places = self.charter().members.iter().map(|member| contents.place(&member.name));
         let history = history.reseated(&places.collect::<Vec<_>>());
         if contents.roster == pinned.inputs.roster {
             return Ok(Some(history));

@@ -4,8 +4,8 @@
 //! that are served, so drift and certified answers are watched on a sample of those.
 
 use bytes::Bytes;
-use charter::{Candidate, Charter, CustomerKey, Digest, MemberId, Version};
-use cluster::{blocking, wire};
+use charter::{Candidate, Charter, CustomerKey, Row, Version};
+use cluster::blocking;
 use commit::{Job, Reply};
 use control::clock;
 use data::Tensor;
@@ -15,7 +15,7 @@ use safetensors::Dtype;
 
 use super::{
     attachments,
-    attempt::{Attempt, collect},
+    attempt::Attempt,
     error::RunError,
     held_out::{HoldOutHash, Sample},
     labels::Pinned,
@@ -101,7 +101,7 @@ impl Attempt<'_> {
             return Ok(Assessment { served: today, ..labelled });
         }
 
-        let embeddings = self.embed_history(&labelled).await?;
+        let embeddings = self.embed_history(&labelled.held_out.rows).await?;
         let (secret, everyone) = (hub.secret.clone(), pinned.customers.clone());
         let watched = blocking(move || Sample::for_drift(&secret, &everyone)).await;
         Ok(Assessment {
@@ -116,26 +116,18 @@ impl Attempt<'_> {
     }
 
     /// Nothing is sealed from a history, so the members are asked for the rows that are needed.
-    async fn embed_history(&self, assessment: &Assessment) -> Result<SampledEmbeddings, RunError> {
-        let embed = self.trainers.each(async |member: MemberId, mut trainer| {
-            let (rows, mut sent) =
-                (Vec::from_iter(assessment.held_out.rows.iter().map(|row| row.0)), Vec::new());
-            if !rows.is_empty() {
-                let bytes = rows.len() * self.layout.embedding_bytes(member);
-                let chunks = trainer.embed(wire::EmbedRequest { term: self.term.0, rows }).await?;
-                sent = collect(chunks.into_inner(), |chunk| chunk.data, bytes).await?;
-            }
-            self.pin(member, Reply::HeldOutEmbeddings, Digest::of(&sent)).await.map(|()| sent)
-        });
-        let held_out = embed.await?;
-        let alerts = vec![Alerts::default(); assessment.held_out.rows.len()];
-        Ok(SampledEmbeddings { held_out, alerts })
+    async fn embed_history(&self, rows: &[Row]) -> Result<SampledEmbeddings, RunError> {
+        let held_out = match rows.len() {
+            0 => vec![Vec::new(); self.charter().members.len()],
+            count => self.embeddings(Reply::HeldOutEmbeddings, rows, count).await?,
+        };
+        Ok(SampledEmbeddings { held_out, alerts: vec![Alerts::default(); rows.len()] })
     }
 
     /// The served version's held-out answers. If they are lost this is `None`, so that later versions can go on.
     async fn served_answers(&self, kind: &str) -> Result<Option<(Version, Vec<Answer>)>, RunError> {
         let Some(active) = &self.leader.record().serving.active else { return Ok(None) };
-        let file = attachments::load(self.leader.hub.store(), kind, &active.manifest).await?;
+        let file = attachments::load(self.store(), kind, &active.manifest).await?;
         file.map(|file| Ok((active.version, read(&file)?))).transpose()
     }
 

@@ -1,7 +1,7 @@
 //! Files that the bank keeps with a version for its own later use, and that no member signs.
 
 use bytes::Bytes;
-use charter::{Digest, Manifest};
+use charter::Manifest;
 use cluster::{
     folders,
     store::{Store, StoreError, unless_lost},
@@ -25,5 +25,5 @@ pub async fn load(store: &Store, kind: &str, manifest: &Manifest) -> Result<Opti
 
 /// Named after the manifest, since one run can make two candidates if the alert history is lost between terms.
 fn folder(kind: &str, manifest: &Manifest) -> String {
-    format!("{}/{}", folders::sealed(manifest.contents.run, kind), Digest::of_json(manifest))
+    format!("{}/{}", folders::sealed(manifest.contents.run, kind), manifest.digest())
 }

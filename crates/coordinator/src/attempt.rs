@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use charter::{Digest, MemberId, RunId, Term};
+use charter::{Charter, Digest, MemberId, Row, RunId, Term};
+use cluster::{blocking, store::Store, wire};
 use commit::{Record, Reply, Run, Stage};
 use control::clock;
 use futures::{Stream, StreamExt};
@@ -27,6 +28,20 @@ pub struct Attempt<'a> {
 }
 
 impl Attempt<'_> {
+    pub fn charter(&self) -> &Charter {
+        self.leader.hub.charter()
+    }
+
+    pub fn store(&self) -> &Store {
+        self.leader.hub.store()
+    }
+
+    /// Adds a warning about one member to the run's record.
+    pub async fn warn(&self, member: MemberId, warning: impl ToString) {
+        let (name, warning) = (self.charter().name(member).to_owned(), warning.to_string());
+        self.leader.update(move |record| record.run_mut().warn(&name, &warning)).await;
+    }
+
     pub async fn reach(&self, stage: Stage) {
         self.leader.update(move |record| record.run_mut().reach(stage, clock::unix_ms())).await;
     }
@@ -50,6 +65,24 @@ impl Attempt<'_> {
             self.leader.update(pin).await;
         }
         if first() == Some(digest) { Ok(()) } else { Err(RunError::ReplyChanged(reply)) }
+    }
+
+    /// Each member's pinned embeddings of `count` rows: these rows of the history, or else the refit's.
+    pub async fn embeddings(
+        &self,
+        reply: Reply,
+        rows: &[Row],
+        count: usize,
+    ) -> Result<Vec<Vec<u8>>, RunError> {
+        let request = wire::EmbedRequest { term: self.term.0, rows: rows.iter().map(|row| row.0).collect() };
+        let embed = self.trainers.each(async |member, mut trainer| {
+            let chunks = trainer.embed(request.clone()).await?.into_inner();
+            let sent =
+                collect(chunks, |chunk| chunk.data, count * self.layout.embedding_bytes(member)).await?;
+            let (digest, sent) = blocking(|| (Digest::of(&sent), sent)).await;
+            self.pin(member, reply, digest).await.map(|()| sent)
+        });
+        embed.await
     }
 
     /// Some part of what the ledger holds of this run.

@@ -57,8 +57,6 @@ pub enum RunError {
     LabelsNotNoisy,
     #[error("cannot read whom the bank has erased: {0:#}")]
     Erasures(anyhow::Error),
-    #[error("the bank's store lost the labels at once")]
-    LabelsNotKept,
     #[error(
         "the bank's store has lost the noisy labels, {folder}/{digest}; restore them from a backup, or spend \
          more label privacy on a new draw with `tribunal repair redraw-labels`"
@@ -128,9 +126,7 @@ impl RunError {
             Self::Bundle(error) => matches!(error, BundleError::Store(_)),
             Self::Erasures(error) => error.is::<StoreError>(),
             Self::Call(status) => wire::is_retryable(status),
-            Self::Store(_) | Self::Ledger(_) | Self::Task(_) | Self::TrainerGone(_) | Self::LabelsNotKept => {
-                true
-            }
+            Self::Store(_) | Self::Ledger(_) | Self::Task(_) | Self::TrainerGone(_) => true,
             _ => false,
         }
     }

@@ -48,8 +48,7 @@ impl Attempt<'_> {
             let records_digest = Digest::of(&records);
             let records = Records::from_bytes(records, rows).ok_or(RunError::MalformedRecords)?;
             if let Some(warning) = member_checks::sameness(&embeddings, embeddings.len() / rows, &records) {
-                let name = self.leader.hub.charter().name(member).to_owned();
-                self.leader.update(move |record| record.run_mut().warn(&name, warning)).await;
+                self.warn(member, warning).await;
             }
             let (salt_key, contents) = (Secret::new(wire::digest(&salt_key)?.0), contents.clone());
 
@@ -63,25 +62,24 @@ impl Attempt<'_> {
                 let seed = u64::from_le_bytes(std::array::from_fn(|at| sample.expose()[at]));
                 let held_out = held_out.pick(&embeddings, embeddings.len() / roster.len());
                 let examined = heads.examine(member, &embeddings, records, seed);
-                (sealed.to_bytes(), (sealed.seal(), examined, held_out))
+                (sealed.to_bytes(), sealed.seal(), examined, held_out)
             });
-            let (file, examined) = examined.await;
-            self.pin(member, Reply::Seal, examined.0.embeddings.then(records_digest)).await?;
+            let (file, seal, examined, held_out) = examined.await;
+            self.pin(member, Reply::Seal, seal.embeddings.then(records_digest)).await?;
             // The bank's own trouble must not be put down to the member.
-            Ok(self.leader.hub.store().save(&bundle::folder(self.run), file).await.map(|_| examined))
+            Ok(self.store().save(&bundle::folder(self.run), file).await.map(|_| (seal, examined, held_out)))
         });
         let (examined, mut history) = tokio::try_join!(examine, history)?;
         let (seals, examined, held_out): (_, Vec<_>, _) = examined.into_iter().collect::<Result<_, _>>()?;
         let new_towers = matches!(self.pinned(|run| run.job), Job::Train { .. });
-        let terms = Terms::new(self.leader.hub.charter(), new_towers);
+        let terms = Terms::new(self.charter(), new_towers);
         let raise = move || {
             let Raised { alerts, warnings } = alerts::raise(&examined, terms, &mut history);
             (alerts.into_iter().flat_map(Alerts::to_bytes).collect::<Bytes>(), warnings, history)
         };
         let (alerts, warnings, history) = blocking(raise).await;
         for (member, warning) in warnings {
-            let name = self.leader.hub.charter().name(member).to_owned();
-            self.leader.update(move |record| record.run_mut().warn(&name, &warning.to_string())).await;
+            self.warn(member, warning).await;
         }
         let picked = assessment.held_out.pick(&alerts, Alerts::BYTES);
         let picked = picked.as_chunks().0.iter().copied().map(Alerts::from_bytes).collect();
@@ -100,7 +98,7 @@ impl Attempt<'_> {
             )
         };
         let (file, manifest) = blocking(seal_alerts).await;
-        self.leader.hub.store().save(&bundle::folder(self.run), file).await?;
+        self.store().save(&bundle::folder(self.run), file).await?;
         Ok((manifest, history, sampled))
     }
 }

@@ -77,11 +77,9 @@ pub async fn check(
     };
     let (falls, words): (Vec<_>, Vec<_>) = counts.falls_since(&served).into_iter().unzip();
     if falls.contains(&Fall::Collapse) && !run.accepted_changes.contains(charter.bank()) {
-        let bank = &charter.label_holder;
-        return Err(RunError::of(
-            hub.charter().bank(),
-            DataError::Collapsed { member: bank.into(), changes: words.join("; ") },
-        ));
+        let collapse =
+            DataError::Collapsed { member: charter.label_holder.clone(), changes: words.join("; ") };
+        return Err(RunError::of(charter.bank(), collapse));
     }
     Ok(words)
 }

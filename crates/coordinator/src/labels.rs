@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use charter::{Digest, Epsilon, Row};
-use cluster::{blocking, folders, store::unless_lost};
+use cluster::{blocking, folders};
 use commit::{Draw, Inputs, Job, Record, Run};
 use data::{CustomerList, Labelled, LoanTerms, Roster, Tensor};
 use model::Plan;
@@ -64,10 +64,11 @@ impl Pinned {
 /// Reads the bank's file in the run's first term. Later terms get the same, whatever it holds by then.
 pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
     let hub = &leader.hub;
-    if let Some(inputs) = &run.inputs
-        && let Some(pinned) = load(hub, run, inputs).await?
-    {
-        return Ok(pinned);
+    if let Some(inputs) = &run.inputs {
+        match load(hub, run, inputs).await {
+            Err(RunError::Store(error)) if error.is_lost() => {}
+            loaded => return loaded,
+        }
     }
     let (file, warnings) = read_file(hub, &leader.record(), run).await?;
     let (inputs, draw) = read(leader, run, file, leader.record().draw.clone()).await?;
@@ -82,7 +83,7 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
         record.draw = draw;
     };
     leader.update(pin).await;
-    pinned.ok_or(RunError::LabelsNotKept)
+    Ok(pinned)
 }
 
 /// Files a copy of the noisy labels that training would use. They are pinned first, as for training, so the
@@ -100,45 +101,39 @@ pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError>
     Ok(leader.hub.store().save(&folders::exported_labels(run.id), file.await).await?)
 }
 
-async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Option<Pinned>, RunError> {
+async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Pinned, RunError> {
     let folder = folders::scratch(run.id, "labels");
     let load = |digest| hub.cache.load(&folder, digest);
-    let loaded = unless_lost(tokio::try_join!(
+    let (labelled, labels, held_out, trained) = tokio::try_join!(
         load(inputs.labelled),
         load(inputs.labels),
         load(inputs.held_out),
         load(inputs.trained)
-    ))?;
-    let Some((labelled, labels, held_out, trained)) = loaded else { return Ok(None) };
-    let mut rosters = Vec::new();
-    for digest in inputs.history.into_iter().chain([inputs.roster]) {
-        let Some(roster) = unless_lost(load(digest).await)? else { return Ok(None) };
-        let roster = Roster::from_bytes(roster)?;
-        let Some(customers) = unless_lost(load(roster.list_digest()).await)? else { return Ok(None) };
-        rosters.push((roster, blocking(|| CustomerList::from_bytes(customers)).await?));
-    }
-    let (labelled, labels) =
-        (Labelled::from_bytes(labelled, &rosters[0].0)?, Labels(LABELS.read::<2>(&labels)?.1));
-    let (held_out, trained) = (Sample::from_bytes(&held_out)?, Sample::from_bytes(&trained)?);
-    let loan_terms = match inputs.loan_terms {
-        Some(digest) => {
-            unless_lost(load(digest).await)?.map(|file| LoanTerms::from_bytes(&file)).transpose()?
-        }
-        None => Some(LoanTerms::default()),
+    )?;
+    let load_roster = async |digest| {
+        let roster = Roster::from_bytes(load(digest).await?)?;
+        let customers = load(roster.list_digest()).await?;
+        Ok::<_, RunError>((roster, blocking(|| CustomerList::from_bytes(customers)).await?))
     };
-    let Some(loan_terms) = loan_terms else { return Ok(None) };
-    let (roster, customers) = rosters.pop().expect("today's is the last");
-    Ok(Some(Pinned {
+    let (roster, customers) = load_roster(inputs.roster).await?;
+    let history = match inputs.history {
+        Some(digest) => Some(load_roster(digest).await?),
+        None => None,
+    };
+    Ok(Pinned {
         inputs: inputs.clone(),
+        labelled: Labelled::from_bytes(labelled, history.as_ref().map_or(&roster, |(roster, _)| roster))?,
+        labels: Labels(LABELS.read::<2>(&labels)?.1),
+        held_out: Sample::from_bytes(&held_out)?,
+        trained: Sample::from_bytes(&trained)?,
+        loan_terms: match inputs.loan_terms {
+            Some(digest) => LoanTerms::from_bytes(&load(digest).await?)?,
+            None => LoanTerms::default(),
+        },
         roster,
         customers,
-        history: rosters.pop(),
-        labelled,
-        labels,
-        held_out,
-        trained,
-        loan_terms,
-    }))
+        history,
+    })
 }
 
 /// What a run takes from the bank's file of labels.

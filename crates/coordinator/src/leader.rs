@@ -102,10 +102,8 @@ impl Leader {
     pub async fn settled(&self) -> Arc<Record> {
         let sequence = self.written.lock().await.0.sequence;
         let mut mirrored = self.mirrored.subscribe();
-        mirrored
-            .wait_for(|record| record.sequence >= sequence)
-            .await
-            .map_or_else(|_| self.record(), |r| r.clone())
+        let settled = mirrored.wait_for(|record| record.sequence >= sequence).await;
+        settled.map_or_else(|_| self.record(), |record| record.clone())
     }
 
     async fn write(
@@ -215,11 +213,8 @@ impl Leader {
             let pulse = Pulse { lagging: self.hub.overlay.lagging(), ..pulse };
             self.hub.metrics.show(&written.0, &pulse);
             self.hub.metrics.count_pause(&written.0, &pulse, BEAT);
-            let put = self
-                .hub
-                .ledger
-                .put(PULSE, wire::json(&pulse), &[(LEADER, self.seat), (RECORD, written.1)])
-                .await;
+            let fence = [(LEADER, self.seat), (RECORD, written.1)];
+            let put = self.hub.ledger.put(PULSE, wire::json(&pulse), &fence).await;
             drop(written);
             match put {
                 Ok(Some(_)) => self.hub.node.note_contact(),

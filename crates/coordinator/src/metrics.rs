@@ -1,10 +1,13 @@
 use std::{sync::atomic::AtomicU64, time::Duration};
 
-use charter::{Charter, Member, MemberId};
+use charter::{Charter, MemberId};
 use cluster::Node;
 use commit::{Outcome, Record};
 use control::ledger::keys::Pulse;
-use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
+use prometheus_client::{
+    metrics::{TypedMetric, counter::Counter, family::Family, gauge::Gauge},
+    registry::Metric,
+};
 use report::Sheet;
 
 type Seconds = Counter<f64, AtomicU64>;
@@ -35,32 +38,16 @@ pub struct Metrics {
 impl Metrics {
     pub fn new(node: &Node) -> Self {
         let gauge = |name, help| node.register(&format!("coordinator_{name}"), help, Gauge::default());
-        let waiting_for = node.register(
-            "coordinator_waiting_for",
-            "1 while the run is paused for this member",
-            Family::<[(&str, String); 1], Gauge>::default(),
-        );
-        let of = |name: &str| waiting_for.get_or_create_owned(&[("member", name.to_owned())]);
-        let seconds_by_member = |name, help| {
-            let family = node.register(name, help, Family::<[(&str, String); 1], Seconds>::default());
-            let of = |member: &Member| family.get_or_create_owned(&[("member", member.name.clone())]);
-            node.charter.members.iter().map(of).collect()
-        };
-        let max_age = node.register(
-            "version_max_age_seconds",
-            "A version this old has missed a night",
-            <Gauge>::default(),
-        );
+        let named = |name, help| node.register(name, help, Gauge::default());
+        let max_age: Gauge = named("version_max_age_seconds", "A version this old has missed a night");
         max_age.set(node.charter.max_version_age().as_secs() as i64);
         Self {
-            waited_seconds: seconds_by_member(
-                "coordinator_waited_seconds",
+            waited_seconds: by_member(
+                node,
+                "waited_seconds",
                 "How long training has waited for this member alone",
             ),
-            paused_seconds: seconds_by_member(
-                "coordinator_paused_seconds",
-                "How long runs were paused for this member",
-            ),
+            paused_seconds: by_member(node, "paused_seconds", "How long runs were paused for this member"),
             leading: gauge("leading", "1 while this coordinator leads"),
             terms: node.register("coordinator_terms", "Terms begun", Counter::default()),
             step: gauge("step", "The step of the heads in memory"),
@@ -73,17 +60,15 @@ impl Metrics {
             halted: gauge("halted", "1 if the latest run halted"),
             stale_ledger: gauge("stale_ledger", "1 while it refuses a ledger that has gone back in time"),
             version: gauge("version", "The version that the ledger says is active"),
-            published: node.register(
+            published: named(
                 "last_publication_timestamp_seconds",
                 "When the served version was published, or 0",
-                Gauge::default(),
             ),
-            rejected: node.register(
+            rejected: named(
                 "candidate_rejected",
                 "1 if the gates have rejected a candidate since the last publication",
-                Gauge::default(),
             ),
-            waiting_for: node.charter.members.iter().map(|member| of(&member.name)).collect(),
+            waiting_for: by_member(node, "waiting_for", "1 while the run is paused for this member"),
         }
     }
 
@@ -126,4 +111,11 @@ impl Metrics {
         self.leading.set(0);
         self.show(&Record::default(), &Pulse::default());
     }
+}
+
+fn by_member<M: Metric + TypedMetric + Clone + Default>(node: &Node, name: &str, help: &str) -> Vec<M> {
+    let family =
+        node.register(&format!("coordinator_{name}"), help, Family::<[(&str, String); 1], M>::default());
+    let of = |member| family.get_or_create_owned(&[("member", member)]);
+    node.charter.member_names().into_iter().map(of).collect()
 }

@@ -77,7 +77,7 @@ impl Attempt<'_> {
         let request = wire::BeginRequest {
             term,
             run: self.run.0,
-            charter: wire::bytes(self.leader.hub.charter().digest()),
+            charter: wire::bytes(self.charter().digest()),
             chain_json: wire::json(&self.leader.record().chain),
             inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
         };
@@ -119,7 +119,7 @@ impl Attempt<'_> {
         let wire::IngestReply { ingested, warning, columns, records } =
             trainer.ingest(request).await?.into_inner();
         let ingested = Ingested::try_from(ingested.unwrap_or_default())?;
-        let name = self.leader.hub.charter().name(member).to_owned();
+        let name = self.charter().name(member).to_owned();
         self.declare(&name, &columns).await;
         if let Some(known) = known {
             return if known == ingested { Ok(()) } else { Err(RunError::DataChanged) };
@@ -167,9 +167,7 @@ impl Attempt<'_> {
         let Some(note) = &self.leader.record().draw_note else { return Ok(()) };
         let note = Some(draws::tag_note(&self.leader.hub.secret, note));
         let request = wire::KeepNoteRequest { term: self.term.0, note };
-        self.trainers
-            .each(async |_, mut trainer| Ok(trainer.keep_note(request.clone()).await?))
-            .await
-            .map(drop)
+        let keep = self.trainers.each(async |_, mut trainer| Ok(trainer.keep_note(request.clone()).await?));
+        keep.await.map(drop)
     }
 }

@@ -138,6 +138,14 @@ impl Progress {
         Hold { progress: self.clone(), number }
     }
 
+    /// Begins a pause, or goes on with the one in `held`, for other members or another reason.
+    pub fn keep_holding(&self, held: &mut Option<Hold>, members: MemberSet, reason: String) {
+        let hold = held.get_or_insert_with(|| self.hold(members, &reason));
+        if let Some(pause) = self.state.lock().holds.get_mut(&hold.number) {
+            (pause.members, pause.reason) = (members, reason);
+        }
+    }
+
     /// Whom the run is paused for.
     pub fn held_for(&self) -> MemberSet {
         self.state.lock().held().map_or(MemberSet::EMPTY, |pause| pause.members)
@@ -184,15 +192,6 @@ impl State {
         let members = if unheard.len() == self.lapses.len() { MemberSet::only(bank) } else { unheard };
         let reason = "the coordinator has not heard from every member lately".into();
         Some(Pause { members, reason, since_unix_ms })
-    }
-}
-
-impl Hold {
-    /// The same pause goes on, for other members or another reason.
-    pub fn revise(&self, members: MemberSet, reason: impl Into<String>) {
-        if let Some(pause) = self.progress.state.lock().holds.get_mut(&self.number) {
-            (pause.members, pause.reason) = (members, reason.into());
-        }
     }
 }
 

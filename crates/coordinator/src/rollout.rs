@@ -77,7 +77,7 @@ impl Gateways {
                 Some(Decision::Wait(delay)) if clock::now().since(progressed) > USUAL => {
                     let (members, cause) = blame(&leader.hub, delay).await;
                     let reason = format!("version {version} waits for {cause}");
-                    hold.get_or_insert_with(|| leader.progress.hold(members, "")).revise(members, reason);
+                    leader.progress.keep_holding(&mut hold, members, reason);
                 }
                 Some(Decision::Wait(_)) | None => {}
             }

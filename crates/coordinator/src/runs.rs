@@ -126,8 +126,7 @@ async fn miss_a_deadline(leader: &Arc<Leader>) -> Outcome {
         let before = timed_stage();
         let waits = watch_waits(leader, tick).await;
         let Some((run, stage)) = timed_stage().filter(|&now| Some(now) == before) else { continue };
-        let names = |late: MemberSet| late.iter().map(|member| charter.name(member).to_owned()).collect();
-        let waits: Vec<(Vec<_>, _)> = waits.into_iter().map(|(late, time)| (names(late), time)).collect();
+        let waits: Vec<_> = waits.into_iter().map(|(late, time)| (charter.names(late), time)).collect();
         let count = move |record: &mut Record| {
             waits.into_iter().for_each(|(late, time)| record.count_time(run, stage, time, &late));
         };
@@ -218,7 +217,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         tracing::warn!(term = leader.record().term.0, reason, "the term has ended");
         error.member().inspect(|&member| queues.pass_over(member));
         let late = MemberSet::only(member);
-        pause.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);
+        leader.progress.keep_holding(&mut pause, late, reason);
         let is_fruitless = error.member().is_some() && leader.settled().await.runs == before.runs;
         fruitless = if is_fruitless { fruitless + 1 } else { 0 };
         sleep(backoff(fruitless, began.elapsed())).await;

@@ -233,7 +233,7 @@ impl Driver {
                         let late = Some(machine.waiting_for()).filter(|late| !late.is_empty());
                         let late = late.unwrap_or(MemberSet::only(leader.hub.charter().bank()));
                         let reason = format!("step {} waits for embeddings, or for a commit", machine.step());
-                        stall.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);
+                        leader.progress.keep_holding(&mut stall, late, reason);
                     }
                     continue;
                 }

@@ -20,7 +20,7 @@ impl Attempt<'_> {
     /// It reads both bundles, so it is done only for a charter that has a use for it. The logged actions
     /// would not do instead of the served version's: some are older versions', or were given in an outage.
     pub async fn swap_set(&self, candidate: &Candidate) -> Result<Option<SwapSet>, RunError> {
-        let (hub, charter) = (&self.leader.hub, self.leader.hub.charter());
+        let (hub, charter) = (&self.leader.hub, self.charter());
         let is_wanted =
             charter.gates.as_ref().is_some_and(|it| it.approval || it.max_changed_actions.is_some());
         let Some(served) = self.leader.record().serving.active.clone().filter(|_| is_wanted) else {

@@ -22,7 +22,7 @@ use model::{Applications, Heads, Layout, Outcomes, Plan};
 use tracing::Instrument;
 
 use super::{
-    attempt::{Attempt, collect},
+    attempt::Attempt,
     error::RunError,
     label_checks,
     labels::{self, Pinned},
@@ -192,8 +192,7 @@ impl Attempt<'_> {
             Task::Export(file) => return Ok(Ending::Exported(file)),
         };
         if self.pinned(|run| run.candidate.as_ref() != Some(&candidate)) {
-            let stored =
-                Some(self.leader.with_store(|| reports::save(self.leader.hub.store(), &report)).await);
+            let stored = Some(self.leader.with_store(|| reports::save(self.store(), &report)).await);
             // A rejected candidate spends no number, and no member signs it.
             if let Some(reason) = report.rejection() {
                 self.leader.update(move |record| record.run_mut().report = stored).await;
@@ -201,7 +200,7 @@ impl Attempt<'_> {
             }
             self.leader.update(move |record| record.run_mut().nominate(candidate, stored)).await;
         }
-        if self.leader.hub.charter().gates.as_ref().is_some_and(|gates| gates.approval) {
+        if self.charter().gates.as_ref().is_some_and(|gates| gates.approval) {
             self.reach(Stage::Approval).await;
             return Ok(Ending::Held);
         }
@@ -213,7 +212,7 @@ impl Attempt<'_> {
         if let Some(member) = excused {
             self.carry_over(member, &mut publication).await?;
         }
-        self.leader.with_store(|| control::models::keep(self.leader.hub.store(), &publication)).await;
+        self.leader.with_store(|| control::models::keep(self.store(), &publication)).await;
         self.leader.promptly(crate::overlay::until_another_version_is_allowed(self.leader)).await;
         let announce = move |record: &mut Record| {
             record.run_mut().reach(Stage::Rollout, clock::unix_ms());
@@ -229,7 +228,7 @@ impl Attempt<'_> {
         ingested: &[Ingested],
         epochs: Option<u32>,
     ) -> Result<(Candidate, Report), RunError> {
-        let plan = Plan::new(self.leader.hub.charter(), pinned.labelled.count(), epochs);
+        let plan = Plan::new(self.charter(), pinned.labelled.count(), epochs);
         self.reach(Stage::Training).await;
         let (heads, last) = steps::train(self, pinned, &plan).await?;
         self.reach(Stage::Refit).await;
@@ -250,8 +249,7 @@ impl Attempt<'_> {
         let towers = self.freeze(|member| freeze_request::From::Towers(earlier(member))).await?;
         if self.pinned(|run| run.job) == Job::Refit {
             self.reach(Stage::Refit).await;
-            let charter = self.leader.hub.charter();
-            let plan = Plan::new(charter, pinned.labelled.count(), None);
+            let plan = Plan::new(self.charter(), pinned.labelled.count(), None);
             heads = self.refit(heads, pinned, &plan).await?;
         }
         self.seal(pinned, ingested, towers, heads.to_bytes().into()).await
@@ -269,19 +267,11 @@ impl Attempt<'_> {
 
     /// The towers are frozen and nothing goes back to the members, so this may use the true labels.
     async fn refit(&self, heads: Heads, pinned: &Pinned, plan: &Plan) -> Result<Heads, RunError> {
-        let (positions, fields) = (plan.refit_positions(), self.leader.hub.charter().application.clone());
+        let (positions, fields) = (plan.refit_positions(), self.charter().application.clone());
         let (rows, labels) = (pinned.labelled.rows(&positions), pinned.labels.truth(&positions));
         let (customers, values) = (pinned.training().0.stable_keys(&rows), pinned.loan_terms.pick(&rows));
-        let embed = self.trainers.each(async |member, mut trainer| {
-            let chunks =
-                trainer.embed(wire::EmbedRequest { term: self.term.0, rows: Vec::new() }).await?.into_inner();
-            let sent =
-                collect(chunks, |chunk| chunk.data, labels.len() * self.layout.embedding_bytes(member))
-                    .await?;
-            let (digest, sent) = blocking(|| (Digest::of(&sent), sent)).await;
-            self.pin(member, Reply::RefitEmbeddings, digest).await.map(|()| sent)
-        });
-        let (embeddings, seed) = (embed.await?, self.leader.hub.charter().seed);
+        let embeddings = self.embeddings(Reply::RefitEmbeddings, &[], labels.len()).await?;
+        let seed = self.charter().seed;
         let (heads, suspects) = blocking(move || {
             let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
             let suspects: Vec<_> =
@@ -292,11 +282,10 @@ impl Attempt<'_> {
             (heads.refit(outcomes, seed), suspects)
         })
         .await;
-        for (member, _) in self.leader.hub.charter().members.iter().zip(suspects).filter(|&(_, is)| is) {
+        for (member, _) in self.charter().everyone().iter().zip(suspects).filter(|&(_, is)| is) {
             let warning =
                 "its data alone all but predicts the label, so one of its columns probably copies it";
-            let name = member.name.clone();
-            self.leader.update(move |record| record.run_mut().warn(&name, warning)).await;
+            self.warn(member, warning).await;
         }
         Ok(heads)
     }
@@ -309,15 +298,15 @@ impl Attempt<'_> {
         heads: Bytes,
     ) -> Result<(Candidate, Report), RunError> {
         self.reach(Stage::Sealing).await;
-        let (store, folder) = (self.leader.hub.store(), bundle::folder(self.run));
+        let (store, folder) = (self.store(), bundle::folder(self.run));
         let blinded = Blinded {
             digest: store.save(&folder, heads.clone()).await?,
             nonce: self.pinned(|run| run.nonce),
         };
         let contents = Contents {
             run: self.run,
-            charter: store.save(&folder, self.leader.hub.charter().to_toml().into()).await?,
-            members: self.leader.hub.charter().member_names(),
+            charter: store.save(&folder, self.charter().to_toml().into()).await?,
+            members: self.charter().member_names(),
             roster: pinned.inputs.roster,
             salt: pinned.roster.salt(),
             heads_commitment: blinded.commitment(),
@@ -340,8 +329,7 @@ impl Attempt<'_> {
             self.keep_alert_history(&candidate.manifest, history),
         )?;
         if let Some(warning) = report.warning() {
-            let bank = self.leader.hub.charter().label_holder.clone();
-            self.leader.update(move |record| record.run_mut().warn(&bank, &warning)).await;
+            self.warn(self.charter().bank(), warning).await;
         }
         Ok((candidate, report))
     }
@@ -362,7 +350,7 @@ impl Attempt<'_> {
         let sign = self.trainers.each(async |member, mut trainer| {
             let signature =
                 trainer.sign(request.clone()).await?.into_inner().signature[..].try_into().map(Signature);
-            let key = &self.leader.hub.charter().members[member.index()].public_key;
+            let key = &self.charter().members[member.index()].public_key;
             let valid = signature.ok().filter(|signature| manifest.is_signed(version, key, signature));
             valid.ok_or(RunError::BadSignature(version))
         });
@@ -377,10 +365,9 @@ impl Attempt<'_> {
         let SignedVersion { version, signature, .. } = signed.ok_or(RunError::NoSuchVersion)?;
         publication.signatures.insert(member.index(), signature);
         publication.carried_over = Some(CarriedOver { member, version });
-        let name = self.leader.hub.charter().name(member).to_owned();
         let warning =
             format!("it has not signed this rollback, so its signature on version {version} stands in");
-        self.leader.update(move |record| record.run_mut().warn(&name, &warning)).await;
+        self.warn(member, warning).await;
         Ok(())
     }
 }

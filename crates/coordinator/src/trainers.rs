@@ -200,7 +200,7 @@ impl<'a> Trainers<'a> {
             set(&self.delayed, member, true);
             let (late, reason) = (MemberSet::only(member), error.blame(leader.hub.charter()).1);
             tracing::warn!(reason, "a trainer has lost its seat");
-            pause.get_or_insert_with(|| leader.progress.hold(late, "")).revise(late, reason);
+            leader.progress.keep_holding(&mut pause, late, reason);
             queue.pass_over();
             failures += 1;
             sleep(pace::backoff(failures, began.elapsed())).await;
@@ -294,9 +294,7 @@ impl<'a> Trainers<'a> {
                 let late: MemberSet = working.borrow().iter().filter(is_late).collect();
                 match late.is_empty() {
                     true => hold = None,
-                    false => {
-                        hold.get_or_insert_with(|| self.leader.progress.hold(late, "")).revise(late, LATE)
-                    }
+                    false => self.leader.progress.keep_holding(&mut hold, late, LATE.into()),
                 }
             }
             hold = None;

@@ -21,7 +21,6 @@ mod signal;
 
 use std::{
     collections::BTreeMap,
-    fs,
     path::{Path, PathBuf},
 };
 
@@ -112,9 +111,9 @@ impl LocalCluster {
             "there is no {}; this command is only for a folder that `tribunal up` made",
             file.display()
         );
-        let json = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+        let json = files::read(&file)?;
         let cluster =
-            serde_json::from_slice(&json).with_context(|| format!("{} is not valid", file.display()))?;
+            serde_json::from_str(&json).with_context(|| format!("{} is not valid", file.display()))?;
         Ok(Self { dir: std::path::absolute(dir)?, ..cluster })
     }
 

@@ -13,7 +13,7 @@ const SIGNED: &str = "signed";
 
 /// The highest version that the member has signed, or 0.
 pub async fn highest(store: &Store) -> Result<Version, StoreError> {
-    Ok(Version(store.series(SIGNED).list().await?.last().map_or(0, |&(version, _)| version)))
+    Ok(versions(store).await?.pop().unwrap_or_default())
 }
 
 /// The versions that the member has signed, in rising order.

@@ -97,7 +97,7 @@ impl Home {
         let (cancelled, store) = (cancel.0.clone(), self.cache.store().clone());
         let read = move || {
             let (_turn, charter) = (turn, &self.node.charter);
-            let name = charter.name(self.node.identity.peer().member);
+            let name = self.node.identity.name();
             let is_label_holder = name == charter.label_holder;
             let is_left_out = |column: &str| is_left_out(charter, is_label_holder, column);
             let find =

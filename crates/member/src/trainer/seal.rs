@@ -30,32 +30,24 @@ impl Session {
         }
 
         let salt_key = self.home.secret.derive(&format!("salts for {}", contents.digest()));
-        let mut values =
-            Vec::with_capacity(material.current.roster.len() * self.layout.embedding_bytes(self.member()));
+        let (member, customers) = (self.member(), material.current.roster.len());
+        let mut values = Vec::with_capacity(customers * self.layout.embedding_bytes(member));
         // A shard at a time, so that the work stops soon after the term does.
-        for start in (0..material.current.roster.len()).step_by(SHARD_ROWS) {
+        for start in (0..customers).step_by(SHARD_ROWS) {
             let (material, towers) = (material.clone(), towers.clone());
-            let rows: Vec<_> =
-                (start as u32..material.current.roster.len() as u32).take(SHARD_ROWS).map(Row).collect();
+            let rows: Vec<_> = (start as u32..customers as u32).take(SHARD_ROWS).map(Row).collect();
             values.extend(blocking(move || material.current.embed(&towers, &rows)).await);
             self.home.note_headway();
         }
 
-        let (values, member) = (Bytes::from(values), self.member());
-        View::of(&material.current.roster, &material.current.table, &values)
-            .keep(self.store(), towers_digest)
-            .await?;
+        let values = Bytes::from(values);
+        let view = View::of(&material.current.roster, &material.current.table, &values);
+        view.keep(self.store(), towers_digest).await?;
         let seal = {
             let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());
             blocking(move || {
-                SealedRows::new(
-                    &contents,
-                    Subject::Embeddings(member),
-                    &material.current.roster,
-                    &salt_key,
-                    &values,
-                )
-                .seal()
+                let roster = &material.current.roster;
+                SealedRows::new(&contents, Subject::Embeddings(member), roster, &salt_key, &values).seal()
             })
         };
         // The embedders need this charter to round the version's updates, whatever is amended later.

@@ -73,17 +73,8 @@ impl Rows {
 impl Session {
     pub fn new(home: Arc<Home>, run: RunId, term: Term) -> Self {
         let layout = Layout::of(&home.node.charter);
-        let (material, frozen) = Default::default();
-        Self {
-            home,
-            run,
-            term,
-            layout,
-            ended: CancellationToken::new(),
-            turn: Mutex::default(),
-            material,
-            frozen,
-        }
+        let (ended, turn, material, frozen) = Default::default();
+        Self { home, run, term, layout, ended, turn, material, frozen }
     }
 
     /// Does `work` once the term's earlier calls are done, and abandons it if a later term begins. An
