@@ -7,12 +7,18 @@ PATH=$(realpath "${BIN:-target/release}"):$PATH
 cd "$(mktemp -d -t tribunal-audit-XXXX)"
 echo "A failure leaves the record and the nodes' logs in $PWD"
 
-world=(--customers 20000 --seed "$seed")
+world=(--tribunal "$(command -v tribunal)" --customers 20000 --seed "$seed")
 # Small steps make a training long enough to be struck.
 charter=(--seed "$seed" --set learning.step_rows=32 --set learning.commit_steps=8 --set gates.min_auc=0.7)
 members=(bank insurer payroll retailer telecom)
 
 strike() { tribunal-lab strike --dir trial "$@" >>faults.jsonl; }
+# Runs a command as a fault of this kind, with these further fields in the log.
+logged() {
+  local from=${EPOCHREALTIME/[.,]/}
+  "${@:3}"
+  echo "{\"kind\": \"$1\", $2\"from_us\": $from, \"to_us\": ${EPOCHREALTIME/[.,]/}}" >>faults.jsonl
+}
 await() { until "$@"; do sleep 0.05; done; }
 # A roll-out may have to wait for the lease of a gateway that was killed.
 within_patience() { timeout 300 bash -c "$(declare -f await "$1"); await $*"; }
@@ -22,13 +28,31 @@ is_training() { tribunal status --dir trial | grep -q ': training. Step [1-9]'; 
 is_resting() { [ -e record/resting ]; }
 rest() { : >night && within_patience is_resting; }
 night() { audit world "${world[@]}" --night "$1" --data data && echo "$1" >night; }
+lose_ledger() {
+  tribunal-lab strike --dir trial kill 2 ledger >/dev/null &
+  sleep 1 && rm trial/stores/ledger.redb && wait $!
+  sleep 5 && tribunal repair restore-ledger --dir trial
+}
+# The decision log is left as it is, as write-once retention would leave it.
+put_back_store() {
+  local store=trial/stores/$1
+  cp -a "$store" backup || true # A file may go while it is copied.
+  sleep 5
+  find "$store" -name decisions -prune -o -type f -printf '%P\n' | while read -r file; do
+    [ -e "backup/$file" ] || rm -f "$store/$file"
+  done
+  rm -rf backup/decisions && cp -a --update backup/. "$store"
+  rm -r backup
+}
 
 night 0
 tribunal up --dir trial --data data --detach --tls "${charter[@]}"
+token=a-client-that-never-backs-off
+printf '\n[[tokens]]\nname = "flood"\ntoken = "%s"\nquota_factor = 0.001\n' $token >>trial/tokens.toml
 trap 'tribunal down --dir trial' EXIT
 # Job control, so that the recorder hears the interrupt that ends it.
 set -m
-audit record --tribunal "$(command -v tribunal)" --dir trial --customers 20000 --rate "$rate" --night night --clock 127.0.0.1:0 --out record &
+audit record "${world[@]}" --dir trial --data data --rate "$rate" --night night --clock 127.0.0.1:0 --out record &
 recorder=$!
 trap 'kill $recorder 2>/dev/null; tribunal down --dir trial' EXIT
 
@@ -39,6 +63,15 @@ strike pause 10 "$member-trainer" "$member-embedder"
 sleep 3
 rest
 strike kill 45.5 ledger coordinator
+sleep 5
+# Longer than an update may wait.
+strike kill 70 coordinator
+logged 'old ledger' '' lose_ledger
+logged flood '' audit flood --dir trial --token $token --seconds 10
+for owner in "${members[seed % 4 + 1]}" bank; do
+  logged 'old store' "\"member\": \"$owner\", " put_back_store "$owner"
+  sleep 5
+done
 night 2
 next_order
 
@@ -57,6 +90,11 @@ for ((round = 0; round < rounds; round++)); do
   strike "${everything[(seed + round) % 3]}" 1
   strike random 20 --seed $((seed * 100 + 50 + round)) gateway coordinator ledger
 done
+rest
+logged expulsion '' tribunal amend --dir trial --expel telecom
+touch record/expelled
+night 0
+strike random 20 --seed "$seed" trainer embedder
 sleep 35
 next_order
 kill -INT $recorder && wait $recorder
@@ -69,7 +107,7 @@ tribunal down --dir trial
 trap - EXIT
 ! grep -qs "$PWD/trial/nodes" /proc/[0-9]*/cmdline || { echo "a node outlived down" && exit 1; }
 cp faults.jsonl record/
-audit twins --tribunal "$(command -v tribunal)" "${world[@]}" --record record -- "${charter[@]}"
+audit twins "${world[@]}" --record record -- "${charter[@]}"
 audit check record
 echo "Every promise was put to the test, and held."
 rm -r "$PWD"

@@ -1,7 +1,7 @@
 //! An answer as the gateway writes it, and in the few bytes in which it is recorded.
 
 use bytemuck::{Pod, Zeroable};
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 
 use crate::world::{MEMBERS, customer_id, mix};
 
@@ -71,9 +71,14 @@ pub struct Written<'a> {
     #[serde(default)]
     drivers: Vec<Driver>,
     reason: Option<String>,
-    /// Only in the decision log, as is the name of the token that asked.
+    /// This and the rest are only in the decision log.
     pub gateway: Option<&'a str>,
     pub token: Option<&'a str>,
+    /// One for each member.
+    #[serde(default)]
+    positions: Vec<IgnoredAny>,
+    #[serde(default)]
+    contributions: &'a str,
 }
 
 #[derive(Deserialize)]
@@ -119,6 +124,12 @@ impl Written<'_> {
         self.compact().filter(|_| is_theirs).unwrap_or(Answer::bare(GARBLED))
     }
 
+    /// The values that the bank had from one member, in hexadecimal.
+    pub fn contribution(&self, member: usize) -> Option<&str> {
+        let width = self.contributions.len().checked_div(self.positions.len())?;
+        self.contributions.get(member * width..(member + 1) * width)
+    }
+
     pub fn panels(&self) -> Option<Vec<(u8, f64)>> {
         self.panels.iter().map(|panel| Some((set(panel.members.iter().copied())?, panel.risk))).collect()
     }
@@ -162,7 +173,7 @@ impl Written<'_> {
         let Some(risk) = self.risk.filter(|_| !self.panels.is_empty()) else { return true };
         let log_odds = |risk: f64| (risk / (1.0 - risk)).ln();
         let sum: f64 = self.drivers.iter().map(|driver| driver.log_odds).sum();
-        self.drivers.len() == MEMBERS.len()
+        Some(self.drivers.len()) == self.panels.iter().map(|panel| panel.members.len()).max()
             && self.base_risk.is_some_and(|base| (log_odds(risk) - log_odds(base) - sum).abs() < 1e-5)
     }
 }

@@ -1,5 +1,6 @@
 //! The decision log, shrunk to two digests a decision, and the gaps that it admits to.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -11,17 +12,20 @@ use serde::Deserialize;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::answer::{Answer, Written};
-use crate::files;
 use crate::operator::Operator;
-use crate::world::mix;
+use crate::world::{GRADED, mix};
+use crate::{files, flood};
 
 const DECISIONS: &str = "decisions";
 const COVERAGE: &str = "coverage.json";
+const GRADED_VALUES: &str = "graded";
 
 #[derive(Clone)]
 pub struct Log {
     pub decisions: Vec<Decision>,
     pub gaps: Vec<Gap>,
+    /// Each version, with a digest of each distinct contribution that the member who grades made to it.
+    pub graded: Vec<[u64; 2]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
@@ -61,7 +65,8 @@ impl Log {
         }
         let coverage = files::read_lines(&record.join(COVERAGE))?.pop();
         let Coverage { gaps } = coverage.context("`tribunal decisions --check` printed nothing")?;
-        Ok(Self { decisions: files::read_rows(&record.join(DECISIONS))?, gaps })
+        let graded = files::read_rows(&record.join(GRADED_VALUES))?;
+        Ok(Self { decisions: files::read_rows(&record.join(DECISIONS))?, gaps, graded })
     }
 }
 
@@ -69,10 +74,18 @@ pub async fn collect(operator: &Operator, record: &Path) -> Result<()> {
     let mut file = BufWriter::new(File::create(record.join(DECISIONS))?);
     let mut printing = operator.command(&["decisions"]).stdout(Stdio::piped()).spawn()?;
     let mut lines = BufReader::new(printing.stdout.take().context("no pipe")?).lines();
+    let mut graded = BTreeSet::new();
     while let Some(line) = lines.next_line().await? {
-        let decision = parse(&line).with_context(|| format!("the log holds {line}"))?;
-        file.write_all(bytemuck::bytes_of(&decision))?;
+        let (written, answer, decision) = parse(&line).with_context(|| format!("the log holds {line}"))?;
+        // What the flood asked is not in the record.
+        if written.token != Some(flood::NAME) {
+            file.write_all(bytemuck::bytes_of(&decision))?;
+        }
+        // Zeros stand in for a member that has yet to answer for a new customer.
+        let values = written.contribution(GRADED).filter(|values| values.bytes().any(|digit| digit != b'0'));
+        graded.extend(values.map(|values| [answer.version, digest(values.bytes().map(u64::from))]));
     }
+    std::fs::write(record.join(GRADED_VALUES), bytemuck::cast_slice(&Vec::from_iter(graded)))?;
     ensure!(printing.wait().await?.success(), "`tribunal decisions` failed");
     file.flush()?;
     // This fails if there are gaps, and lists them either way.
@@ -80,15 +93,12 @@ pub async fn collect(operator: &Operator, record: &Path) -> Result<()> {
     Ok(std::fs::write(record.join(COVERAGE), coverage.stdout)?)
 }
 
-fn parse(line: &str) -> Option<Decision> {
+fn parse(line: &str) -> Option<(Written<'_>, Answer, Decision)> {
     let written: Written = serde_json::from_str(line).ok()?;
     written.token.filter(|name| !name.is_empty())?;
-    Some(Decision::new(
-        gateway_in(written.gateway?)?,
-        written.customer_id,
-        written.application_id,
-        written.compact()?,
-    ))
+    let (gateway, answer) = (gateway_in(written.gateway?)?, written.compact()?);
+    let decision = Decision::new(gateway, written.customer_id, written.application_id, answer);
+    Some((written, answer, decision))
 }
 
 /// A trial's gateways have names such as `bank-gateway-0`.

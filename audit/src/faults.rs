@@ -1,8 +1,16 @@
 //! The fault log: what was done to the cluster, and when, by the client's clock.
 
+use std::path::Path;
+
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-pub const FILE: &str = "faults.jsonl";
+use crate::files;
+
+/// The kinds of fault that the checks know by name.
+pub const FLOOD: &str = "flood";
+pub const EXPULSION: &str = "expulsion";
+pub const OLD_STORE: &str = "old store";
 
 /// One line of the log. The fault was surely in force between the two times.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,6 +29,8 @@ pub struct Fault {
     /// Whether those gateways' disks were wiped, damaged or replaced by old copies.
     #[serde(default)]
     pub lost_disks: bool,
+    /// Whose store was put back, for an `old store`. That fault begins before the backup is made.
+    pub member: Option<String>,
 }
 
 impl Fault {
@@ -31,6 +41,21 @@ impl Fault {
     pub fn overlaps(&self, from_us: u64, to_us: u64) -> bool {
         self.from_us <= to_us && from_us <= self.to_us
     }
+}
+
+pub fn read(record: &Path) -> Result<Vec<Fault>> {
+    let mut faults: Vec<Fault> = files::read_lines(&record.join("faults.jsonl"))?;
+    // Nobody waits for a member that is expelled.
+    let expelled_us = expulsion(&faults).map_or(u64::MAX, |expulsion| expulsion.from_us);
+    for fault in faults.iter_mut().filter(|fault| fault.from_us >= expelled_us) {
+        fault.silenced.retain(|role| !role.starts_with("telecom-"));
+    }
+    Ok(faults)
+}
+
+/// The restarts that gave the other members' nodes a charter without the telecom.
+pub fn expulsion(faults: &[Fault]) -> Option<&Fault> {
+    faults.iter().find(|fault| fault.kind == EXPULSION)
 }
 
 /// Between the ledger's return from a backup and the end of `restore-ledger`, runs halt by design.

@@ -1,6 +1,7 @@
 //! Connections to a gateway, over TLS.
 
-use std::path::Path;
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ const CONNECT_WITHIN: Duration = Duration::from_secs(1);
 
 pub type Body = Full<Bytes>;
 
+#[derive(Clone)]
 pub struct Gateway {
     url: String,
     bearer: String,
@@ -39,16 +41,40 @@ struct ClusterFile {
     authority: String,
 }
 
+/// A member's part of `updates.toml`.
+#[derive(Deserialize)]
+struct Intake {
+    urls: Vec<String>,
+    tokens: PathBuf,
+    authority: String,
+}
+
 impl Gateway {
     /// Those of the cluster in this folder.
     pub fn all(dir: &Path) -> Result<Vec<Arc<Self>>> {
         let file = std::fs::read(dir.join("cluster.json")).context("reading cluster.json")?;
         let cluster: ClusterFile = serde_json::from_slice(&file).context("start the cluster with --tls")?;
+        cluster.gateways.into_iter().map(|url| Self::new(url, &cluster.token, &cluster.authority)).collect()
+    }
+
+    /// A member's embedders, which take its updates in the same manner.
+    pub fn intakes(dir: &Path, member: &str) -> Result<Vec<Arc<Self>>> {
+        let mut all: HashMap<String, Intake> =
+            toml::from_str(&std::fs::read_to_string(dir.join("updates.toml"))?)?;
+        let intake = all.remove(member).with_context(|| format!("{member} takes no updates"))?;
+        let tokens: toml::Table = toml::from_str(&std::fs::read_to_string(intake.tokens)?)?;
+        let token = tokens["tokens"][0]["token"].as_str().context("a token is a string")?;
+        intake.urls.into_iter().map(|url| Self::new(url, token, &intake.authority)).collect()
+    }
+
+    fn new(url: String, token: &str, authority: &str) -> Result<Arc<Self>> {
         let mut authorities = rustls::RootCertStore::empty();
-        authorities.add(CertificateDer::from_pem_file(&cluster.authority)?)?;
-        let bearer = format!("Bearer {}", cluster.token);
-        let gateway = |url| Arc::new(Self { url, bearer: bearer.clone(), authorities: authorities.clone() });
-        Ok(cluster.gateways.into_iter().map(gateway).collect())
+        authorities.add(CertificateDer::from_pem_file(authority)?)?;
+        Ok(Arc::new(Self { url, bearer: format!("Bearer {token}"), authorities }))
+    }
+
+    pub fn with_token(&self, token: &str) -> Self {
+        Self { bearer: format!("Bearer {token}"), ..self.clone() }
     }
 
     pub fn single(&self, asked: &Reply) -> Result<Request<Body>> {
@@ -73,6 +99,12 @@ impl Gateway {
     pub fn post(&self, path: &str, body: impl Into<Bytes>) -> Result<Request<Body>> {
         let request = Request::post(format!("{}{path}", self.url)).header("authorization", &self.bearer);
         Ok(request.header("content-type", "application/json").body(Full::new(body.into()))?)
+    }
+
+    pub fn get(&self, path: &str) -> Result<Request<Body>> {
+        Ok(Request::get(format!("{}{path}", self.url))
+            .header("authorization", &self.bearer)
+            .body(Body::default())?)
     }
 
     /// Sends one request, on a connection of its own.

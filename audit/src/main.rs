@@ -1,10 +1,12 @@
 //! An audit from outside. It knows Tribunal only by its documents, its command line and its HTTP answers.
 
 mod answer;
+mod cast;
 mod check;
 mod decisions;
 mod faults;
 mod files;
+mod flood;
 mod gateway;
 mod history;
 mod inference;
@@ -26,6 +28,9 @@ use clap::Parser;
 enum Command {
     /// Write one night's files, with a dishonest telecom
     World {
+        /// The binary under audit, with which the retailer grades its table
+        #[arg(long)]
+        tribunal: PathBuf,
         #[command(flatten)]
         world: world::World,
         #[arg(long)]
@@ -35,6 +40,8 @@ enum Command {
     },
     /// Score, order runs and poll a new cluster, and note all that comes back, until Ctrl-C
     Record(record::Args),
+    /// Send as much as the gateways will take, and retry without limit
+    Flood(flood::Args),
     /// Print the time by the clock of `record`, which runs at this HOST:PORT
     Time { client: String },
     /// Freeze processes, and print when they were surely still, by the clock of `record`
@@ -59,11 +66,14 @@ enum Command {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     match Command::parse() {
-        Command::World { world, night, data } => world.write(night, world::Telecom::Lies, &data),
+        Command::World { tribunal, world, night, data } => {
+            world.write(night, world::Telecom::Lies, &tribunal, &data)
+        }
         Command::Record(args) => {
             let interrupted = async { drop(tokio::signal::ctrl_c().await) };
             record::run(args, timing::Clock::start()?, interrupted).await
         }
+        Command::Flood(args) => flood::run(args).await,
         Command::Time { client } => print(&timing::ask(&client)?),
         Command::Pause(args) => print(&timing::pause::run(&args)?),
         Command::Watch(args) => timing::watch::run(&args),

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::process::Command;
 
@@ -38,6 +38,14 @@ pub struct Status {
     pub version: Option<u64>,
     pub model_digest: Option<String>,
     pub training: Training,
+    pub quota_breaches: Vec<Breach>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Breach {
+    pub member: Option<String>,
+    pub token: Option<String>,
+    pub resource: String,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,6 +70,14 @@ impl Operator {
 
     pub async fn status(&self) -> Result<Status> {
         self.json(&["status"]).await
+    }
+
+    /// A command that has no `--json`, with one argument.
+    pub async fn run(&self, verb: &str, object: &str) -> Result<()> {
+        let dashes = (!object.starts_with("--")).then_some("--");
+        let output = self.command(&[verb]).args(dashes).arg(object).output().await?;
+        ensure!(output.status.success(), "`{verb}` failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
     }
 
     pub fn command(&self, words: &[&str]) -> Command {

@@ -8,18 +8,20 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 
 use crate::answer::{Answer, FLAGGED, Written, WrittenBatch};
+use crate::cast::{self, LEAVERS};
+use crate::faults::Fault;
 use crate::gateway::{Gateway, PATIENCE, hear};
 use crate::history::History;
 use crate::operator::{Order, Published};
-use crate::record::{self, NOT_LOAD};
+use crate::record::{self, NOT_LOAD, Ordered};
 use crate::trial::Trial;
-use crate::verdict::{PANELS, Truth};
-use crate::world::{Telecom, World};
+use crate::verdict::{self, Truth};
+use crate::world::{LIAR, Telecom, World, customer_id};
 use crate::{faults, files};
 
 const INDEX: &str = "versions.jsonl";
-/// A twin is there to give full answers, however busy its machine is.
-const FLAGS: [&str; 4] = ["--replicas", "1", "--set", "serving.presence_ms=5000"];
+/// A twin is there to give full answers, however busy its machine is. An expulsion makes it wait for one lease.
+const FLAGS: [&str; 3] = ["--replicas=1", "--set=serving.presence_ms=5000", "--set=serving.lease_seconds=15"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,33 +56,52 @@ pub fn read(record: &Path, telecom: Telecom) -> Result<Twin> {
 
 pub async fn run(args: Args) -> Result<()> {
     let orders = files::read_lines(&args.record.join(record::ORDERS))?;
-    let history = History::of(&orders, &files::read_lines(&args.record.join(faults::FILE))?);
-    let twins = [Telecom::Lies, Telecom::IsHonest].map(|telecom| repeat(&args, &history, telecom));
+    let faults = faults::read(&args.record)?;
+    let twins = [Telecom::Lies, Telecom::IsHonest].map(|telecom| repeat(&args, &orders, &faults, telecom));
     futures::future::try_join_all(twins).await.map(drop)
+}
+
+/// The commands that were given between orders and that change what later runs make, each with its time.
+fn interludes(record: &Path, faults: &[Fault]) -> Result<Vec<(u64, [String; 2])>> {
+    let erasures = record::read_updates(record)?.into_iter().filter_map(|update| match update.rows[..] {
+        [(leaver, 0)] if LEAVERS.contains(&leaver) => {
+            Some((update.sent_us, ["erase".into(), customer_id(leaver)]))
+        }
+        _ => None,
+    });
+    let expulsions = faults::expulsion(faults).into_iter();
+    Ok(erasures
+        .chain(expulsions.map(|fault| (fault.from_us, ["amend".into(), "--expel=telecom".into()])))
+        .collect())
 }
 
 fn folder(record: &Path, telecom: Telecom) -> PathBuf {
     record.join(if telecom == Telecom::Lies { "twin" } else { "honest-twin" })
 }
 
-async fn repeat(args: &Args, history: &History, telecom: Telecom) -> Result<()> {
+async fn repeat(args: &Args, orders: &[Ordered], faults: &[Fault], telecom: Telecom) -> Result<()> {
     let (out, scratch) = (folder(&args.record, telecom), tempfile::tempdir()?);
     std::fs::create_dir(&out).with_context(|| format!("making {}", out.display()))?;
     let data = scratch.path().join("data");
-    args.world.write(0, telecom, &data)?;
+    args.world.write(0, telecom, &args.tribunal, &data)?;
     let flags: Vec<&str> = args.up.iter().map(String::as_str).chain(FLAGS).collect();
     let twin = Trial::up(&args.tribunal, &scratch.path().join("cluster"), &data, &flags).await?;
 
     // The audited cluster may have skipped some numbers.
-    let mut own_numbers = BTreeMap::new();
-    for (&version, &order) in &history.0 {
+    let (mut own_numbers, mut interludes) = (BTreeMap::new(), interludes(&args.record, faults)?);
+    for (version, order) in History::of(orders, faults).0 {
+        let ordered = orders.iter().find(|it| it.outcome.as_ref().is_ok_and(|it| it.version >= version));
+        let ordered_us = ordered.context("no order made the version")?.sent_us;
+        for (_, [verb, object]) in interludes.extract_if(.., |(at_us, _)| *at_us < ordered_us) {
+            twin.operator.run(&verb, &object).await?;
+        }
         let published = match order {
             Order::Rollback { to } => {
                 let to = *own_numbers.get(&to).with_context(|| format!("nothing made version {to}"))?;
                 twin.operator.order(Order::Rollback { to }).await?
             }
             Order::Train { night, .. } | Order::Refresh { night } => {
-                args.world.write(night, telecom, &data)?;
+                args.world.write(night, telecom, &args.tribunal, &data)?;
                 let published = twin.operator.order(order).await?;
                 let truths = ask_about_everyone(&twin.gateways[0], args.world, published.version).await?;
                 std::fs::write(out.join(version.to_string()), bytemuck::cast_slice(&truths))?;
@@ -107,12 +128,19 @@ async fn ask_about_everyone(gateway: &Gateway, world: World, version: u64) -> Re
 }
 
 fn truth(written: &Written, customer: u32, version: u64) -> Result<Truth> {
+    if cast::is_changing(customer) {
+        return Ok(Truth::default());
+    }
     let answer = written.about(customer, NOT_LOAD);
     ensure!(answer.status >= FLAGGED, "the twin gave {answer:?} for {}", written.customer_id);
     let panels = written.panels().unwrap_or_default();
-    let risks = PANELS.map(|members| panels.iter().find(|p| p.0 == members).map_or(f32::NAN, |p| p.1 as f32));
-    let truth =
-        Truth { risks, replay: answer.replay, anomaly: answer.anomaly, no_record: answer.no_record.into() };
-    ensure!(answer.is_about(Answer { version, ..truth.full() }), "{answer:?} does not follow from {truth:?}");
+    let expelled = if panels.iter().any(|panel| panel.0 & LIAR != 0) { 0 } else { LIAR };
+    let Answer { replay, anomaly, no_record, .. } = answer;
+    let mut truth = Truth { replay, anomaly, no_record, expelled, ..Truth::default() };
+    for (risk, members) in truth.risks.iter_mut().zip(verdict::panels(expelled)) {
+        *risk = panels.iter().find(|panel| panel.0 == *members).map_or(f32::NAN, |panel| panel.1 as f32);
+    }
+    let expected = Answer { version, revision: answer.revision, ..truth.full() };
+    ensure!(answer.is_about(expected), "{answer:?} does not follow from {truth:?}");
     Ok(truth)
 }

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use bytemuck::{Pod, Zeroable};
 
 use crate::answer::{self, APPROVE, Answer, CERTIFIED, DECLINE, DEGRADED, FLAGGED, Offer, REFER};
+use crate::reply::Reply;
 
 const CUTOFF: f64 = 0.12;
 /// The defaults of the charter's `[policy]`. The first two are in log-odds.
@@ -13,8 +14,11 @@ const MAX_SURCHARGE: f64 = 0.6;
 const REDUCED_LIMIT: f64 = 0.25;
 /// An offer's risk passes through logarithms, so two correct rules can differ by this much.
 const ROUNDING: f64 = 1e-12;
-/// Every three of five members, and last the bench.
-pub const PANELS: [u8; 11] = [7, 11, 13, 14, 19, 21, 22, 25, 26, 28, 31];
+
+/// Every three of five members, or every two of four once the telecom is expelled, and last the bench.
+pub fn panels(expelled: u8) -> &'static [u8] {
+    if expelled == 0 { &[7, 11, 13, 14, 19, 21, 22, 25, 26, 28, 31] } else { &[3, 5, 6, 9, 10, 12, 15] }
+}
 
 /// What follows from the panels alone, for any number of members.
 #[derive(Debug, PartialEq)]
@@ -87,22 +91,26 @@ pub struct Truth {
     pub risks: [f32; 11],
     pub replay: u8,
     pub anomaly: u8,
-    pub no_record: u16,
+    pub no_record: u8,
+    /// The member, as a bit, that this version was made without.
+    pub expelled: u8,
 }
 
 impl Truth {
     /// The answer when all members are present, with its panels and without a version.
     pub fn full(&self) -> Answer {
-        let [panels @ .., bench] = self.panels();
+        let mut panels = self.panels();
+        let digest = answer::digest(panels.iter().copied());
+        let bench = panels.pop().unwrap_or_default();
         let Verdict { risk, risk_bounds, prediction, could_flip, offer } =
             Verdict::of(&panels, bench, CUTOFF);
-        let (replay, anomaly, no_record) = (self.replay, self.anomaly, self.no_record as u8);
+        let (replay, anomaly, no_record) = (self.replay, self.anomaly, self.no_record);
         let certified = could_flip | replay | anomaly | no_record == 0;
         Answer {
             risk,
             risk_bounds,
             offer,
-            panels: answer::digest(self.panels()),
+            panels: digest,
             status: if certified { CERTIFIED } else { FLAGGED },
             prediction,
             action: if certified { prediction } else { REFER },
@@ -119,6 +127,13 @@ impl Truth {
         Answer { status: DEGRADED, action: REFER, missing, ..self.full() }
     }
 
+    /// The answer that this reply should hold, given its version, its revision and whom it names as missing.
+    pub fn as_asked(&self, reply: &Reply) -> Answer {
+        let Answer { version, revision, missing, .. } = reply.answer;
+        let answer = if missing.count_ones() == 1 { self.degraded(missing) } else { self.full() };
+        Answer { version, revision, panels: if reply.explained == 1 { answer.panels } else { 0 }, ..answer }
+    }
+
     /// Where the offer's risk must lie, whatever this member does.
     pub fn offer_bounds(&self, liar: u8) -> RangeInclusive<f64> {
         let risks = || self.without(liar).map(|(_, risk)| risk);
@@ -131,7 +146,7 @@ impl Truth {
         self.panels().into_iter().filter(move |(panel, _)| panel & members == 0)
     }
 
-    fn panels(&self) -> [(u8, f64); 11] {
-        std::array::from_fn(|place| (PANELS[place], self.risks[place].into()))
+    fn panels(&self) -> Vec<(u8, f64)> {
+        panels(self.expelled).iter().copied().zip(self.risks.map(f64::from)).collect()
     }
 }

@@ -1,12 +1,13 @@
 //! Every answer, against the table of statuses, the twin and the honest twin.
 
 use super::{Evidence, Findings, Promise::*};
-use crate::answer::{Answer, CERTIFIED, DEGRADED, FLAGGED, Offer, REFER, REFUSED, SILENCE, STATUSES};
+use crate::answer::{CERTIFIED, DEGRADED, FLAGGED, Offer, REFER, REFUSED, SILENCE, STATUSES};
+use crate::cast;
+use crate::faults::expulsion;
 use crate::history::History;
 use crate::record::Reply;
-use crate::twin::Twin;
 use crate::verdict::Truth;
-use crate::world::LIAR;
+use crate::world::{BANK, LIAR};
 
 pub fn check(evidence: &Evidence, replies: &[Reply], history: &History, findings: &mut Findings) {
     let customers = evidence.twin.values().next().map_or(0, |known| known.customers.len());
@@ -17,21 +18,43 @@ pub fn check(evidence: &Evidence, replies: &[Reply], history: &History, findings
             continue;
         }
         findings.hold(RepliesFollowTheTable, follows_the_table(reply), reply);
+        if cast::is_changing(reply.customer) {
+            continue;
+        }
         let stranger = reply.customer as usize >= customers;
         let fits = if stranger { answer.status < DEGRADED } else { reply.http != 404 };
         findings.hold(OnlyStrangersAreUnknown, fits, reply);
         if answer.status < DEGRADED || stranger {
             continue;
         }
-        let truth_in = |twin: &Twin| {
-            twin.get(&history.source(answer.version)?)?.customers.get(reply.customer as usize).copied()
-        };
-        let truths = truth_in(&evidence.twin).zip(truth_in(&evidence.honest_twin));
-        findings.hold(EveryVersionWasOrdered, truths.is_some(), reply);
-        if let Some((truth, honest)) = truths {
-            against_twin(reply, &truth, findings);
-            against_honest_twin(reply, &honest, findings);
+        if let Some((twin, honest_twin)) = evidence.twins(history, reply, findings) {
+            let expected = twin[reply.customer as usize].as_asked(reply);
+            let promise =
+                if answer.status == DEGRADED { DegradedAnswersAreTheTwins } else { FullAnswersAreTheTwins };
+            findings.hold(promise, answer.is_about(expected), (reply, expected));
+            against_honest_twin(reply, &honest_twin[reply.customer as usize], findings);
         }
+    }
+}
+
+impl Evidence {
+    /// What the twin and the honest twin know of every customer, under the version that a reply names.
+    pub fn twins(
+        &self,
+        history: &History,
+        reply: &Reply,
+        findings: &mut Findings,
+    ) -> Option<(&[Truth], &[Truth])> {
+        let source = history.source(reply.answer.version);
+        let twins = source.and_then(|source| self.twin.get(&source).zip(self.honest_twin.get(&source)));
+        findings.hold(EveryVersionWasOrdered, twins.is_some(), reply);
+        if let Some(expulsion) = expulsion(&self.faults).filter(|it| it.to_us < reply.sent_us) {
+            let has_liar = twins.is_some_and(|(twin, _)| twin.customers[0].expelled == 0);
+            let is_named = reply.answer.missing == LIAR && reply.answer.action == REFER;
+            findings.hold(ExpelledMembersHaveNoSay, has_liar == is_named, (expulsion, reply));
+            findings.count("answers between an expulsion and the next version", has_liar);
+        }
+        twins.map(|(twin, honest_twin)| (&twin.customers[..], &honest_twin.customers[..]))
     }
 }
 
@@ -50,8 +73,10 @@ fn follows_the_table(reply: &Reply) -> bool {
             let codes: &[u16] = if reply.batched == 1 { &[200] } else { &[404, 429, 503] };
             let predicts = answer.prediction != 0 || answer.risk != 0.0 || answer.risk_bounds != [0.0; 2];
             let predicts = predicts || answer.offer != Offer::default();
-            // With a version in hand, only a stranger or two absent members can keep a gateway from predicting.
-            let has_cause = reply.http != 503 || answer.version == 0 || answer.missing.count_ones() >= 2;
+            // With a version in hand, only a stranger, two absent members or a lack of the bank's erasures
+            // can keep a gateway from predicting.
+            let lacks_members = answer.missing.count_ones() >= 2 || answer.missing == 1 << BANK;
+            let has_cause = reply.http != 503 || answer.version == 0 || lacks_members;
             has_cause && codes.contains(&reply.http) && answer.action == REFER && !predicts
         }
         DEGRADED => reply.http == 200 && answer.missing.count_ones() == 1,
@@ -60,18 +85,7 @@ fn follows_the_table(reply: &Reply) -> bool {
     }
 }
 
-fn against_twin(reply: &Reply, truth: &Truth, findings: &mut Findings) {
-    let answer = reply.answer;
-    let (promise, expected) = match (answer.status, answer.missing.count_ones()) {
-        (DEGRADED, 1) => (DegradedAnswersAreTheTwins, truth.degraded(answer.missing)),
-        _ => (FullAnswersAreTheTwins, truth.full()),
-    };
-    let panels = if reply.explained == 1 { expected.panels } else { 0 };
-    let expected = Answer { version: answer.version, revision: answer.revision, panels, ..expected };
-    findings.hold(promise, answer.is_about(expected), (reply, expected));
-}
-
-fn against_honest_twin(reply: &Reply, honest: &Truth, findings: &mut Findings) {
+pub fn against_honest_twin(reply: &Reply, honest: &Truth, findings: &mut Findings) {
     let (answer, offer_bounds, honest) = (&reply.answer, honest.offer_bounds(LIAR), honest.full());
     if answer.status == CERTIFIED {
         findings.hold(
@@ -83,6 +97,11 @@ fn against_honest_twin(reply: &Reply, honest: &Truth, findings: &mut Findings) {
     let within = (answer.risk_bounds[0]..=answer.risk_bounds[1]).contains(&honest.risk);
     findings.hold(HonestRiskIsWithinBounds, within, (reply, honest));
     findings.hold(OffersAreWithinBounds, offer_bounds.contains(&answer.offer.risk), (reply, offer_bounds));
-    findings.count("predictions that the liar flipped", answer.prediction != honest.prediction);
+    let flipped = answer.prediction != honest.prediction;
+    findings.count("predictions that the liar flipped", flipped);
+    findings.count(
+        "predictions that the liar flipped, of updated customers",
+        flipped && cast::is_changing(reply.customer),
+    );
     findings.count("answers with an alert", answer.replay | answer.anomaly != 0);
 }

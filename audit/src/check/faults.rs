@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use super::availability::ON_TIME_US;
 use super::{Evidence, Findings, Promise::*};
 use crate::answer::{DEGRADED, FLAGGED, REFUSED};
+use crate::cast;
 use crate::faults::Fault;
 use crate::record::{NOT_LOAD, Poll, Reply, SECOND_US};
 use crate::world::MEMBERS;
@@ -22,6 +23,11 @@ impl Evidence {
     /// Whether no other fault was in force from the start of this one until the given time.
     fn is_alone(&self, fault: &Fault, until_us: u64) -> bool {
         self.faults.iter().filter(|other| other.overlaps(fault.from_us, until_us)).count() == 1
+    }
+
+    /// By this time the cluster must have recovered from the last fault.
+    pub fn calm_us(&self) -> u64 {
+        self.faults.iter().map(|fault| fault.to_us).max().unwrap_or(0) + RECOVERY_US
     }
 
     fn replies_within(&self, from_us: u64, to_us: u64) -> impl Iterator<Item = &Reply> {
@@ -49,6 +55,11 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
     afterwards(evidence, findings);
 }
 
+/// Those who are added and erased may rightly be refused, or lack a member that has yet to answer for them.
+fn comes_or_goes(reply: &Reply) -> bool {
+    cast::is_changing(reply.customer) && !cast::REGULARS.contains(&reply.customer)
+}
+
 fn without_embedders(evidence: &Evidence, fault: &Fault, member: u8, findings: &mut Findings) {
     for reply in evidence.replies_within(fault.from_us + PRESENCE_US, fault.to_us) {
         let kept = reply.answer.status < DEGRADED || reply.answer.missing == member;
@@ -60,8 +71,8 @@ fn without_embedders(evidence: &Evidence, fault: &Fault, member: u8, findings: &
 fn after_embedders_return(evidence: &Evidence, fault: &Fault, member: u8, findings: &mut Findings) {
     let Some(lifted_us) = fault.lifted_us else { return };
     let (from_us, to_us) = (lifted_us + SECOND_US, lifted_us + 2 * SECOND_US);
-    let replies: Vec<_> =
-        evidence.replies_within(from_us, to_us).filter(|reply| reply.answer.version != 0).collect();
+    let replies = evidence.replies_within(from_us, to_us).filter(|reply| reply.answer.version != 0);
+    let replies: Vec<_> = replies.filter(|reply| !comes_or_goes(reply)).collect();
     if evidence.is_alone(fault, to_us) && !replies.is_empty() {
         let lacking = replies.iter().filter(|reply| reply.answer.missing & member != 0).count();
         findings.hold(
@@ -131,11 +142,14 @@ fn without_trainers(evidence: &Evidence, fault: &Fault, findings: &mut Findings)
 
 /// Every gateway gives full answers again, to at least 99 in 100 requests, and versions are published.
 fn afterwards(evidence: &Evidence, findings: &mut Findings) {
-    let calm_us = evidence.faults.iter().map(|fault| fault.to_us).max().unwrap_or(0) + RECOVERY_US;
+    let calm_us = evidence.calm_us();
     let replies = &evidence.record.replies;
     for gateway in 0..=replies.iter().map(|reply| reply.gateway).max().unwrap_or(0) {
         let (mut asked, mut full) = (0u64, 0u64);
-        for reply in replies.iter().filter(|reply| reply.gateway == gateway && reply.sent_us > calm_us) {
+        for reply in replies
+            .iter()
+            .filter(|reply| reply.gateway == gateway && reply.sent_us > calm_us && !comes_or_goes(reply))
+        {
             asked += u64::from(reply.http != 404);
             full += u64::from(reply.answer.status >= FLAGGED);
         }

@@ -12,6 +12,8 @@ use crate::world::customer_id;
 /// How long a running gateway may keep a decision on its own disk alone: 2 s to fill a file, 2 s for the
 /// file before it to reach the store, and 1 s for writing.
 const ON_DISK_ONLY_US: u64 = 5 * SECOND_US;
+/// From -7 to 7, and null. A member that grades can show the bank no more kinds of row than this.
+const GRADES: usize = 16;
 
 pub fn decision(reply: &Reply) -> Decision {
     let (customer, application) = (customer_id(reply.customer), application_id(reply.application));
@@ -41,6 +43,13 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
         losers.extend((!found).then_some(reply.gateway));
     }
     check_gaps(evidence, &losers, findings);
+    for version in evidence.log.graded.chunk_by(|a, b| a[0] == b[0]) {
+        findings.hold(
+            GradesAreAllThatLeaves,
+            version.len() <= GRADES,
+            ("version", version[0][0], version.len()),
+        );
+    }
 
     let mut asked: Vec<u64> = replies.iter().map(|reply| decision(reply).question).collect();
     asked.sort_unstable();

@@ -7,6 +7,7 @@ mod log;
 #[cfg(test)]
 mod planted;
 mod runs;
+mod updates;
 mod versions;
 
 use std::collections::BTreeMap;
@@ -18,7 +19,6 @@ use anyhow::{Result, ensure};
 
 use crate::decisions::Log;
 use crate::faults::Fault;
-use crate::files;
 use crate::history::History;
 use crate::record::Record;
 use crate::twin::{self, Twin};
@@ -48,6 +48,17 @@ enum Promise {
     HonestRiskIsWithinBounds,
     OffersAreWithinBounds,
     LiarTouchesNoOtherPanel,
+    UpdatedAnswersAreTheTwins,
+    RevisionsFixTheAnswer,
+    UpdatesSucceed,
+    AcknowledgedUpdatesAreServed,
+    AcknowledgedRevisionsAreNamed,
+    OverdueMembersAreMissing,
+    ErasedCustomersStayErased,
+    ExpelledMembersHaveNoSay,
+    GradesAreAllThatLeaves,
+    FloodsAreNamed,
+    HonestMembersKeepTheirQuotas,
     VersionsNeverGoBack,
     OrdersSucceed,
     OrdersRaiseTheVersion,
@@ -127,6 +138,7 @@ fn examine(evidence: &Evidence) -> Findings {
         for replies in evidence.record.replies.chunks(REPLIES_PER_THREAD) {
             scope.spawn(|| gather(&|part| answers::check(evidence, replies, &history, part)));
         }
+        scope.spawn(|| gather(&|part| updates::check(evidence, &history, part)));
         for check in [versions::check, faults::check, log::check] {
             scope.spawn(move || gather(&|part| check(evidence, part)));
         }
@@ -140,7 +152,7 @@ pub fn run(record: &Path) -> Result<()> {
         twin: twin::read(record, Telecom::Lies)?,
         honest_twin: twin::read(record, Telecom::IsHonest)?,
         log: Log::read(record)?,
-        faults: files::read_lines(&record.join(crate::faults::FILE))?,
+        faults: crate::faults::read(record)?,
     };
     let findings = examine(&evidence);
     println!("{:>12} {:>10}  promise", "checked", "broken");

@@ -3,13 +3,17 @@
 use serde_json::json;
 
 use super::{Evidence, Fault, Promise, Promise::*, examine, log::decision};
-use crate::answer::{APPROVE, Answer, CERTIFIED, DECLINE, FLAGGED, GARBLED, REFER, REFUSED, Written};
+use crate::answer::{
+    APPROVE, Answer, CERTIFIED, DECLINE, DEGRADED, FLAGGED, GARBLED, REFER, REFUSED, Written,
+};
+use crate::cast::{self, FIRST_NEWCOMER, LEAVERS, REGULARS, Rows};
 use crate::decisions::{Gap, Log};
-use crate::operator::{Order, Published, Status, Training};
-use crate::record::{NOT_LOAD, Ordered, Poll, Record, Reply, SECOND_US};
+use crate::faults::{EXPULSION, FLOOD, OLD_STORE};
+use crate::operator::{Breach, Order, Published, Status, Training};
+use crate::record::{NOT_LOAD, Ordered, Poll, Record, Reply, SECOND_US, Update};
 use crate::twin::{Known, Twin};
-use crate::verdict::Truth;
-use crate::world::{BROKEN_NIGHT, LIAR, customer_id};
+use crate::verdict::{Truth, panels};
+use crate::world::{BROKEN_NIGHT, LIAR, MEMBERS, customer_id};
 
 const INSURER: u8 = 2;
 /// Places among the replies.
@@ -21,14 +25,49 @@ const REFRESHED: usize = 4;
 const ROLLED_BACK: usize = 5;
 const AFTER_RETURN: usize = 6;
 const WITHOUT_LEDGER: usize = 7;
+const UPDATED: usize = 8;
+const ADDED: usize = 9;
+const ERASED: usize = 10;
+const OVERDUE: usize = 11;
+const EXPELLING: usize = 12;
+const OF_FOUR: usize = 13;
 /// A place among the faults.
 const WIPE: usize = 1;
+const CUSTOMERS: u32 = LEAVERS.end;
+/// The files give this customer rows 1, 0, 0, 0 and 0.
+const REGULAR: u32 = REGULARS.start;
 
 /// All panels approve customer 0, and only some approve customer 1.
 fn truth(night: u8, customer: u32) -> Truth {
     let step = if customer == 0 { 0.005 } else { 0.02 };
-    let risks = std::array::from_fn(|panel| 0.01 + step * panel as f32 + 0.001 * f32::from(night));
-    Truth { risks, ..Truth::default() }
+    // Exemplars that differ only in the liar's row differ only in its panels.
+    let own = |panel| 1e-5 * (if panels(0)[panel] & LIAR == 0 { customer / 4 * 4 } else { customer }) as f32;
+    let risks =
+        std::array::from_fn(|panel| 0.01 + step * panel as f32 + own(panel) + 0.001 * f32::from(night));
+    Truth { risks, expelled: if night == 4 { LIAR } else { 0 }, ..Truth::default() }
+}
+
+/// The first version's answer for a customer who has these rows, at the revision that has all the updates.
+fn with_rows(rows: Rows) -> Answer {
+    Answer { version: 1, revision: 7, ..truth(0, cast::exemplar(rows).unwrap()).full() }
+}
+
+fn update(member: usize, customer: u32, row: u8, sent_s: u64, served_s: u64) -> Update {
+    let (sent_us, served_us) = (sent_s * SECOND_US, Some(served_s * SECOND_US));
+    let rows = vec![(customer, row)];
+    Update {
+        member,
+        rows,
+        sent_us,
+        durable_us: Some(sent_us + 1),
+        served_us,
+        revision: 7,
+        ..Update::default()
+    }
+}
+
+fn breach(member: Option<&str>, token: Option<&str>) -> Breach {
+    Breach { member: member.map(Into::into), token: token.map(Into::into), resource: "connections".into() }
 }
 
 fn published(version: u64) -> Published {
@@ -36,7 +75,7 @@ fn published(version: u64) -> Published {
 }
 
 fn reply(at_s: u64, customer: u32, version: u64, answer: Answer) -> Reply {
-    let (sent_us, answer) = (at_s * SECOND_US, Answer { version, ..answer });
+    let (sent_us, answer) = (at_s * SECOND_US, Answer { version, revision: 7, ..answer });
     let times = Reply { due_us: sent_us, sent_us, received_us: sent_us + 1, ..Reply::default() };
     Reply { customer, http: 200, explained: 1, answer, ..times }
 }
@@ -54,25 +93,46 @@ fn paused(at_s: u64) -> Poll {
     let (state, stage) = ("paused".into(), Some("training".into()));
     let (run, waiting_for) = (Some(2), vec!["insurer".into()]);
     let training = Training { run, state, stage, committed_step: 8, steps: 100, waiting_for, reason: None };
-    let status = Status { version: Some(1), model_digest: Some("weights".into()), training };
+    let status = Status {
+        version: Some(1),
+        model_digest: Some("weights".into()),
+        training,
+        quota_breaches: Vec::new(),
+    };
     Poll { sent_us: at_s * SECOND_US, received_us: at_s * SECOND_US + 1, status }
 }
 
 fn faithful() -> Evidence {
     let known = |night| {
-        let known = Known { published: published(1), customers: vec![truth(night, 0), truth(night, 1)] };
+        let known = Known {
+            published: published(1),
+            customers: (0..CUSTOMERS).map(|customer| truth(night, customer)).collect(),
+        };
         (u64::from(night) + 1, known)
     };
-    let twin = Twin::from([known(0), known(1)]);
+    let twin = Twin::from([known(0), known(1), known(4)]);
+    let unknown = Answer { action: REFER, ..Answer::bare(REFUSED) };
     let replies = vec![
         reply(10, 0, 1, truth(0, 0).full()),
         reply(11, 1, 1, truth(0, 1).full()),
         reply(22, 0, 1, truth(0, 0).degraded(INSURER)),
-        Reply { http: 404, ..reply(35, 2, 1, Answer { action: REFER, ..Answer::bare(REFUSED) }) },
+        Reply { http: 404, ..reply(35, CUSTOMERS, 1, unknown) },
         reply(45, 0, 2, truth(1, 0).full()),
         reply(180, 0, 3, truth(0, 0).full()),
         Reply { sent_us: 31_500_000, received_us: 31_500_001, ..reply(31, 1, 1, truth(0, 1).full()) },
         reply(144, 1, 3, truth(0, 1).full()),
+        reply(16, REGULAR, 1, with_rows([1, 2, 0, 0, 3])),
+        reply(16, FIRST_NEWCOMER, 1, with_rows([2, 0, 0, 0, 0])),
+        Reply { http: 404, ..reply(90, FIRST_NEWCOMER, 3, unknown) },
+        reply(
+            90,
+            REGULAR,
+            3,
+            Answer { status: DEGRADED, action: REFER, missing: INSURER, ..with_rows([1, 2, 0, 0, 3]) },
+        ),
+        reply(196, 0, 4, truth(0, 0).degraded(LIAR)),
+        reply(240, 0, 5, truth(4, 0).full()),
+        reply(17, REGULAR, 1, with_rows([1, 2, 0, 0, 3])),
     ];
     let orders = vec![
         ordered(0, 9, Order::Train { night: 0, epochs: 1 }, 1),
@@ -83,6 +143,15 @@ fn faithful() -> Evidence {
             ..ordered(71, 75, Order::Refresh { night: BROKEN_NIGHT }, 0)
         },
         ordered(185, 190, Order::Rollback { to: 3 }, 4),
+        ordered(197, 230, Order::Train { night: 0, epochs: 1 }, 5),
+    ];
+    let updates = vec![
+        update(1, REGULAR, 1, 10, 11),
+        update(1, REGULAR, 2, 12, 13),
+        update(4, REGULAR, 3, 13, 14),
+        update(0, FIRST_NEWCOMER, 2, 14, 15),
+        update(0, FIRST_NEWCOMER, 0, 18, 19),
+        update(1, REGULAR, 3, 25, 95),
     ];
     let fault = |from_s, to_s, silenced: &[&str]| Fault {
         from_us: from_s * SECOND_US,
@@ -94,12 +163,16 @@ fn faithful() -> Evidence {
         Fault { lifted_us: Some(30 * SECOND_US), ..fault(20, 30, &["insurer-embedder", "insurer-trainer"]) },
         Fault { gateways: vec![0], lost_disks: true, ..fault(47, 48, &[]) },
         fault(100, 146, &["bank-ledger"]),
+        Fault { kind: FLOOD.into(), ..fault(3, 5, &[]) },
+        Fault { kind: EXPULSION.into(), ..fault(192, 195, &[]) },
     ];
     // The log lacks what the gateway answered just before its disk was wiped, and says so.
     let decisions = replies.iter().filter(|reply| reply.answer.version != 2).map(decision).collect();
-    let log =
-        Log { decisions, gaps: vec![Gap { stream: "bank-gateway-0/1".into(), loss: "unclosed".into() }] };
-    let record = Record { replies, orders, polls: vec![paused(26), paused(28)] };
+    let gaps = vec![Gap { stream: "bank-gateway-0/1".into(), loss: "unclosed".into() }];
+    let log = Log { decisions, gaps, graded: (0..16).map(|values| [1, values]).collect() };
+    let mut flooded = paused(4);
+    flooded.status.quota_breaches.push(breach(None, Some("flood")));
+    let record = Record { replies, orders, updates, polls: vec![paused(26), paused(28), flooded] };
     Evidence { record, honest_twin: twin.clone(), twin, log, faults }
 }
 
@@ -124,8 +197,8 @@ const PLANTS: &[(Promise, Plant)] = &[
     (RepliesFollowTheTable, |e| e.record.replies[STRANGER].http = 500),
     (RepliesFollowTheTable, |e| e.record.replies[STRANGER].http = 503),
     (OnlyStrangersAreUnknown, |e| e.record.replies[STRANGER].customer = 0),
-    (OnlyStrangersAreUnknown, |e| e.record.replies[SAFE].customer = 2),
-    (EveryVersionWasOrdered, |e| answer(e, ROLLED_BACK).version = 5),
+    (OnlyStrangersAreUnknown, |e| e.record.replies[SAFE].customer = CUSTOMERS),
+    (EveryVersionWasOrdered, |e| answer(e, ROLLED_BACK).version = 6),
     (FullAnswersAreTheTwins, |e| answer(e, SAFE).risk = answer(e, SAFE).risk.next_up()),
     (FullAnswersAreTheTwins, |e| e.twin.values_mut().for_each(|known| known.customers[0].no_record = 1)),
     (FullAnswersAreTheTwins, |e| answer(e, SAFE).panels ^= 1),
@@ -147,6 +220,35 @@ const PLANTS: &[(Promise, Plant)] = &[
     (LiarTouchesNoOtherPanel, |e| honest_risks(e, truth(1, 0).risks)),
     (VersionsNeverGoBack, |e| e.record.replies.push(reply(46, 0, 1, truth(0, 0).full()))),
     (VersionsNeverGoBack, |e| e.record.replies.push(reply(71, 0, 2, truth(1, 0).full()))),
+    (UpdatedAnswersAreTheTwins, |e| answer(e, UPDATED).panels ^= 1),
+    (UpdatedAnswersAreTheTwins, |e| *answer(e, UPDATED) = with_rows([1, 3, 0, 0, 3])),
+    (UpdatedAnswersAreTheTwins, |e| *answer(e, ADDED) = with_rows([2, 1, 0, 0, 0])),
+    (UpdatedAnswersAreTheTwins, |e| answer(e, OVERDUE).action = APPROVE),
+    (AcknowledgedUpdatesAreServed, |e| *answer(e, UPDATED) = with_rows([1, 1, 0, 0, 3])),
+    (AcknowledgedUpdatesAreServed, |e| *answer(e, UPDATED) = with_rows([1, 2, 0, 0, 0])),
+    (AcknowledgedUpdatesAreServed, |e| e.record.replies[ERASED].customer = REGULAR),
+    (AcknowledgedUpdatesAreServed, |e| drop(e.record.updates.remove(4))),
+    (AcknowledgedRevisionsAreNamed, |e| answer(e, ROLLED_BACK).revision = 6),
+    (RevisionsFixTheAnswer, |e| answer(e, UPDATED).replay = LIAR),
+    (UpdatesSucceed, |e| e.record.updates[0].served_us = None),
+    (UpdatesSucceed, |e| e.record.updates[0].refusal = Some("a bad cell".into())),
+    (OverdueMembersAreMissing, |e| *answer(e, OVERDUE) = Answer { version: 3, ..with_rows([1, 2, 0, 0, 3]) }),
+    (ErasedCustomersStayErased, |e| *answer(e, ERASED) = Answer { version: 3, ..with_rows([2, 0, 0, 0, 0]) }),
+    (ErasedCustomersStayErased, |e| *answer(e, ERASED) = truth(0, 0).degraded(1)),
+    (CertifiedIsTheHonestPrediction, |e| {
+        // The twin lets the liar's update move every panel.
+        let lie = cast::exemplar([1, 2, 0, 0, 3]).unwrap() as usize;
+        e.twin.values_mut().for_each(|known| known.customers[lie].risks = [0.9; 11]);
+        *answer(e, UPDATED) = Answer { version: 1, revision: 7, ..e.twin[&1].customers[lie].full() };
+    }),
+    (ExpelledMembersHaveNoSay, |e| *answer(e, EXPELLING) = Answer { version: 4, ..truth(0, 0).full() }),
+    (ExpelledMembersHaveNoSay, |e| *answer(e, OF_FOUR) = Answer { version: 5, ..truth(4, 0).degraded(LIAR) }),
+    (FullAnswersAreTheTwins, |e| *answer(e, OF_FOUR) = Answer { version: 5, ..truth(0, 0).full() }),
+    (GradesAreAllThatLeaves, |e| e.log.graded.push([1, 16])),
+    (FloodsAreNamed, |e| e.record.polls[2].status.quota_breaches = vec![breach(None, Some("trial"))]),
+    (HonestMembersKeepTheirQuotas, |e| {
+        e.record.polls[0].status.quota_breaches.push(breach(Some("payroll"), None))
+    }),
     (VersionsNeverGoBack, |e| e.record.polls.push(paused(46))),
     (OrdersSucceed, |e| e.record.orders[2].outcome = Err("gave up".into())),
     (OrdersRaiseTheVersion, |e| e.record.orders[2].outcome = Ok(published(1))),
@@ -182,7 +284,7 @@ const PLANTS: &[(Promise, Plant)] = &[
     }),
     (EveryAnswerIsLogged, |e| e.record.replies.push(e.record.replies[SAFE])),
     (NothingElseIsLogged, |e| e.log.decisions.push(e.log.decisions[DOUBTFUL])),
-    (AllRecovers, |e| e.record.replies.push(reply(181, 0, 3, truth(0, 0).degraded(INSURER)))),
+    (AllRecovers, |e| e.record.replies.push(reply(241, 0, 5, truth(4, 0).degraded(INSURER)))),
     (AllRecovers, |e| drop(e.record.orders.pop())),
 ];
 
@@ -206,6 +308,18 @@ fn every_plant_is_caught_by_its_own_check() {
 }
 
 #[test]
+fn a_restored_store_excuses_only_what_it_took_since_the_backup() {
+    let lost = |member: &str, from_s: u64| {
+        let mut evidence = faithful();
+        *answer(&mut evidence, UPDATED) = with_rows([1, 1, 0, 0, 3]);
+        let (kind, member, from_us) = (OLD_STORE.into(), Some(member.into()), from_s * SECOND_US);
+        evidence.faults.push(Fault { kind, member, from_us, to_us: 15 * SECOND_US, ..Fault::default() });
+        examine(&evidence).promises[&AcknowledgedUpdatesAreServed].broken
+    };
+    assert_eq!([lost("insurer", 11), lost("insurer", 13), lost("payroll", 11)], [0, 1, 1]);
+}
+
+#[test]
 fn an_answer_about_another_customer_is_garbled() {
     let text = format!(
         r#"{{"customer_id": "{}", "version": 3, "revision": 0, "status": "flagged", "prediction": "approve", "action": "refer",
@@ -224,7 +338,7 @@ fn drivers_that_do_not_add_up_are_garbled() {
         let text = json!({
             "customer_id": "0", "version": 3, "revision": 0, "status": "flagged", "prediction": "decline", "action": "refer",
             "risk": 0.2, "could_flip": ["bank"], "missing": [], "alerts": [],
-            "panels": [{"members": ["bank"], "risk": 0.2}], "base_risk": 0.2, "drivers": drivers,
+            "panels": [{"members": MEMBERS, "risk": 0.2}], "base_risk": 0.2, "drivers": drivers,
         });
         serde_json::from_str::<Written>(&text.to_string()).unwrap().about(0, NOT_LOAD).status
     };
@@ -235,7 +349,8 @@ fn drivers_that_do_not_add_up_are_garbled() {
 fn a_run_that_outlives_an_old_ledger_is_held_to_its_order() {
     let broken = |fault: &str, version: u64, night: u8| {
         let mut evidence = faithful();
-        evidence.record.orders.pop();
+        evidence.record.orders.truncate(4);
+        evidence.record.replies.truncate(EXPELLING);
         let order = Order::Rollback { to: 2 };
         let failed = Ordered { outcome: Err("the ledger is behind".into()), ..ordered(90, 91, order, 0) };
         evidence.record.orders.extend([failed, ordered(95, 99, order, 6)]);

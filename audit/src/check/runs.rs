@@ -1,9 +1,10 @@
-//! What orders and polls say of training.
+//! What orders and polls say of training and of quotas.
 
 use std::collections::BTreeMap;
 
 use super::{Evidence, Findings, Promise::*};
-use crate::faults::ledger_was_old;
+use crate::faults::{FLOOD, expulsion, ledger_was_old};
+use crate::flood;
 use crate::history::History;
 use crate::operator::Order;
 use crate::world::BROKEN_NIGHT;
@@ -11,6 +12,26 @@ use crate::world::BROKEN_NIGHT;
 pub fn check(evidence: &Evidence, history: &History, findings: &mut Findings) {
     check_orders(evidence, history, findings);
     check_polls(evidence, history, findings);
+    check_quotas(evidence, findings);
+}
+
+/// The telecom lies only in its data, so every node is honest. A fault may make one slow, which is named as `time`.
+fn check_quotas(evidence: &Evidence, findings: &mut Findings) {
+    let polls = &evidence.record.polls;
+    for poll in polls {
+        let mut breaches = poll.status.quota_breaches.iter();
+        let unjust = breaches.find(|breach| breach.member.is_some() && breach.resource != "time");
+        findings.hold(HonestMembersKeepTheirQuotas, unjust.is_none(), (poll.sent_us, unjust));
+    }
+    for fault in evidence.faults.iter().filter(|fault| fault.kind == FLOOD) {
+        let during = polls.iter().filter(|poll| fault.overlaps(poll.sent_us, poll.received_us));
+        let mut named = during.flat_map(|poll| &poll.status.quota_breaches);
+        findings.hold(
+            FloodsAreNamed,
+            named.any(|breach| breach.token.as_deref() == Some(flood::NAME)),
+            fault,
+        );
+    }
 }
 
 fn check_orders(evidence: &Evidence, history: &History, findings: &mut Findings) {
@@ -33,8 +54,10 @@ fn check_orders(evidence: &Evidence, history: &History, findings: &mut Findings)
                 && (!trained || twin.published.steps == published.steps)
         });
         // The twin would share a mistake that came from the versions before, so this is checked apart.
-        let first_digest =
-            digests.entry(history.training(published.version)).or_insert(&published.model_digest);
+        let is_of_four = expulsion(&evidence.faults).is_some_and(|it| it.from_us < ordered.sent_us);
+        let first_digest = digests
+            .entry((history.training(published.version), is_of_four))
+            .or_insert(&published.model_digest);
         findings.hold(ModelsAreTheTwins, same && **first_digest == published.model_digest, ordered);
 
         findings.count("trainings", trained);

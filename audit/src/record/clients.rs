@@ -10,6 +10,7 @@ use tokio::time::{interval, sleep};
 use super::load::Link;
 use super::{NOT_LOAD, Recorder, Reply};
 use crate::answer::{Answer, GARBLED, SILENCE, WrittenBatch};
+use crate::cast::FIRST_NEWCOMER;
 use crate::gateway::{Body, Gateway, PATIENCE, hear};
 use crate::inference;
 
@@ -66,7 +67,8 @@ async fn converse(recorder: &Recorder, gateway: &Gateway, index: u32) -> Result<
 
 /// Asks a gateway about every customer, in the largest batches that it must take.
 pub async fn sweep(recorder: &Recorder, gateway: &Gateway, index: u32) -> Result<()> {
-    for customers in (0..recorder.args.customers).collect::<Vec<_>>().chunks(1000) {
+    let newcomers = FIRST_NEWCOMER..FIRST_NEWCOMER + recorder.newcomers.load(Relaxed);
+    for customers in (0..recorder.args.world.customers).chain(newcomers).collect::<Vec<_>>().chunks(1000) {
         let asked = Reply { batched: 1, explained: 0, ..question(recorder, index) };
         let (http, body) = gateway.ask(gateway.batch(customers, false)?).await?;
         note_batch(recorder, Reply { http, ..asked }, customers, answers(&body, customers));
@@ -102,7 +104,7 @@ fn question(recorder: &Recorder, gateway: u32) -> Reply {
     }
 }
 
-fn in_origin_form(mut request: Request<Body>) -> Result<Request<Body>> {
+pub fn in_origin_form(mut request: Request<Body>) -> Result<Request<Body>> {
     let host = request.uri().host().unwrap_or_default().parse()?;
     request.headers_mut().insert("host", host);
     *request.uri_mut() = request.uri().path().parse()?;

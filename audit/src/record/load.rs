@@ -66,10 +66,7 @@ pub async fn send(recorder: Arc<Recorder>, gateways: Vec<Arc<Gateway>>) -> Resul
         (0..LINKS_PER_GATEWAY).map(move |_| Link::open(gateway.clone(), index, DROP_SILENT_LINK_AFTER))
     };
     let links: Arc<[Arc<Link>]> = (0..).zip(gateways).flat_map(links_to).collect();
-    while recorder.args.operator.status().await?.version.is_none() {
-        sleep(Duration::from_secs(1)).await;
-    }
-    sleep(Duration::from_secs(1)).await;
+    recorder.first_version().await?;
     let (began_us, mut elapsed_s) = (recorder.now_us(), 0.0);
     let mut storm = false;
     for application in 0.. {

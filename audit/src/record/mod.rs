@@ -3,11 +3,13 @@
 mod clients;
 mod load;
 mod orders;
+mod updates;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -16,17 +18,22 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
+pub use self::updates::Update;
 pub use crate::answer::NOT_LOAD;
 use crate::answer::{Answer, GARBLED, SILENCE, Written};
+use crate::cast::{FIRST_NEWCOMER, LEAVERS, REGULARS};
 use crate::files;
 use crate::gateway::Gateway;
 use crate::operator::{Operator, Order, Published, Status};
 pub use crate::reply::Reply;
 use crate::timing::{self, Clock};
-use crate::world::mix;
+use crate::world::{MEMBERS, World, mix};
 
 pub const ORDERS: &str = "orders.jsonl";
 pub const POLLS: &str = "polls.jsonl";
+pub const UPDATES: &str = "updates.jsonl";
+/// Whoever expels the telecom makes this file, while the operator rests.
+const EXPELLED: &str = "expelled";
 /// This file exists while the operator rests, so that the members' files can be changed safely.
 pub const RESTING: &str = "resting";
 pub const SECOND_US: u64 = 1_000_000;
@@ -38,8 +45,11 @@ const MAX_UNWRITTEN_REPLIES: usize = 1 << 20;
 pub struct Args {
     #[command(flatten)]
     pub operator: Operator,
+    #[command(flatten)]
+    pub world: World,
+    /// A folder that `audit world` has written, for the retailer's grader
     #[arg(long)]
-    pub customers: u32,
+    pub data: PathBuf,
     /// Applications a second
     #[arg(long)]
     pub rate: u32,
@@ -73,6 +83,8 @@ pub struct Record {
     pub replies: Vec<Reply>,
     pub orders: Vec<Ordered>,
     pub polls: Vec<Poll>,
+    /// In the order in which they were sent.
+    pub updates: Vec<Update>,
 }
 
 impl Record {
@@ -81,14 +93,23 @@ impl Record {
             polls: files::read_lines(&folder.join(POLLS))?,
             replies: files::read_rows(&folder.join("replies"))?,
             orders: files::read_lines(&folder.join(ORDERS))?,
+            updates: read_updates(folder)?,
         })
     }
+}
+
+pub fn read_updates(folder: &Path) -> Result<Vec<Update>> {
+    let lines: Vec<Update> = files::read_lines(&folder.join(UPDATES))?;
+    let last: BTreeMap<_, _> = lines.into_iter().map(|line| ((line.sent_us, line.member), line)).collect();
+    Ok(last.into_values().collect())
 }
 
 struct Recorder {
     args: Args,
     clock: Clock,
     ending: AtomicBool,
+    /// How many customers the bank has begun to add.
+    newcomers: AtomicU32,
     replies: mpsc::SyncSender<Reply>,
 }
 
@@ -97,9 +118,25 @@ impl Recorder {
         self.clock.now_us()
     }
 
-    /// One in a thousand is not on the roster.
+    async fn first_version(&self) -> Result<()> {
+        while self.args.operator.status().await?.version.is_none() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        Ok(())
+    }
+
+    /// One in twelve is a customer who changes, and of the rest one in a thousand is not on the roster.
     fn any_customer(&self, draw: u64) -> u32 {
-        (mix(draw) % u64::from(self.args.customers + self.args.customers / 1000)) as u32
+        let (customers, newcomers) = (self.args.world.customers, self.newcomers.load(Relaxed));
+        let among = match mix(!draw) % 96 {
+            0..5 => REGULARS,
+            5 => LEAVERS.start..LEAVERS.start + 64,
+            6 => FIRST_NEWCOMER..FIRST_NEWCOMER + newcomers + 1,
+            7 => FIRST_NEWCOMER + newcomers.saturating_sub(16)..FIRST_NEWCOMER + newcomers + 3,
+            _ => 0..customers + customers / 1000,
+        };
+        among.start + (mix(draw) % among.len() as u64) as u32
     }
 
     fn note_single(&self, asked: Reply, heard: Result<(u16, Bytes)>) -> Reply {
@@ -130,7 +167,7 @@ pub async fn run(args: Args, clock: Clock, end: impl Future<Output = ()>) -> Res
     let (replies, unwritten) = mpsc::sync_channel(MAX_UNWRITTEN_REPLIES);
     let socket = timing::listen(&args.clock)?;
     std::thread::spawn(move || clock.tell(socket));
-    let recorder = Arc::new(Recorder { args, clock, ending: false.into(), replies });
+    let recorder = Arc::new(Recorder { args, clock, ending: false.into(), newcomers: 0.into(), replies });
 
     let mut tasks = JoinSet::new();
     tasks.spawn_blocking(move || {
@@ -138,6 +175,9 @@ pub async fn run(args: Args, clock: Clock, end: impl Future<Output = ()>) -> Res
         Ok(file.flush()?)
     });
     tasks.spawn(orders::order(recorder.clone()));
+    for member in 0..MEMBERS.len() {
+        tasks.spawn(updates::hand_in(recorder.clone(), member));
+    }
     for _ in 0..POLLERS {
         tasks.spawn(orders::poll(recorder.clone()));
     }

@@ -6,10 +6,12 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::time::{sleep, timeout};
 
-use super::{ORDERS, Ordered, POLLS, Poll, RESTING, Recorder};
+use super::updates::Member;
+use super::{EXPELLED, ORDERS, Ordered, POLLS, Poll, RESTING, Recorder};
+use crate::cast::LEAVERS;
 use crate::files;
 use crate::operator::{EPOCHS, Order};
-use crate::world::BROKEN_NIGHT;
+use crate::world::{BANK, BROKEN_NIGHT};
 
 /// A training, ten rollbacks between it and the one before, and a refresh.
 const ORDERS_PER_ROUND: usize = 12;
@@ -18,6 +20,7 @@ const ORDERS_PER_ROUND: usize = 12;
 pub async fn order(recorder: Arc<Recorder>) -> Result<()> {
     let mut versions: Vec<u64> = Vec::new();
     let (mut trainings, mut last_night) = (0, None);
+    let (mut bank, mut leavers, mut was_expelled) = (Member::new(recorder.clone(), BANK)?, LEAVERS, false);
     while !recorder.ending.load(Relaxed) {
         let night = std::fs::read_to_string(&recorder.args.night)?.trim().parse().ok();
         let resting = recorder.args.out.join(RESTING);
@@ -29,6 +32,10 @@ pub async fn order(recorder: Arc<Recorder>) -> Result<()> {
         if resting.exists() {
             std::fs::remove_file(resting)?;
         }
+        if !was_expelled && recorder.args.out.join(EXPELLED).exists() {
+            // Only a training can follow, and no rollback may cross it.
+            (was_expelled, versions) = (true, Vec::new());
+        }
         if night == Some(BROKEN_NIGHT) && night != last_night {
             // The gates should reject it, and it is not given again.
             versions.extend(give(&recorder, Order::Refresh { night: BROKEN_NIGHT }).await?);
@@ -37,6 +44,10 @@ pub async fn order(recorder: Arc<Recorder>) -> Result<()> {
         let good_night = night.filter(|night| *night != BROKEN_NIGHT);
         let order = match (good_night, versions.len() % ORDERS_PER_ROUND, versions.iter().nth_back(1)) {
             (Some(night), turn, Some(_)) if turn == 0 || Some(night) != last_night => {
+                // Later runs leave this customer out, so the twins must know which runs those are.
+                if let Some(leaver) = leavers.next() {
+                    bank.submit(vec![(leaver, 0)]).await?;
+                }
                 Order::Refresh { night }
             }
             (Some(night), 1, _) | (Some(night), _, None) => {
