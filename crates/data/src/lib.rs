@@ -1,7 +1,7 @@
 //! Parquet and CSV to binned tables, and synthetic worlds.
 //!
-//! A member opens its table's [`Description`] as a [`Source`], fits a [`Preprocessing`] on it, and reads it as a [`SortedFile`], whose shards
-//! follow the [`Roster`]. A [`Table`] over those shards decodes rows into the towers' inputs.
+//! A member opens its table's [`Description`] as a [`Source`], fits a [`Preprocessing`] on it, and reads it as a
+//! [`SortedFile`], whose shards follow the [`Roster`]. A [`Table`] over those shards decodes rows into the towers' inputs.
 //!
 //! Everything here blocks, and runs on rayon's ambient pool. The bytes that come out depend on the data
 //! alone: not on threads, the processor, or the order of the file's rows and columns.
@@ -30,7 +30,7 @@ pub use error::{DataError, Problem};
 pub use ingest::SortedFile;
 pub use labelled::Labelled;
 pub use loan_terms::LoanTerms;
-pub use preprocessing::{MISSING, Preprocessing, RowBinner};
+pub use preprocessing::{MISSING, Preprocessing, RowBinner, has_record};
 pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;
@@ -47,4 +47,4 @@ pub const SHARD_ROWS: usize = 65_536;
 /// The folder, within a folder of data, that holds the rows as they stood when the outcomes began.
 pub const HISTORY: &str = "history";
 pub const ID_COLUMN: &str = "customer_id";
-const LABEL_COLUMN: &str = "default";
+pub const LABEL_COLUMN: &str = "default";

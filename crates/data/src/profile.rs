@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Kind, MISSING, Preprocessing,
+    Kind, MISSING, Preprocessing, has_record,
     preprocessing::{Cohort, OTHER},
 };
 
@@ -180,7 +180,7 @@ impl Counts {
     /// Takes a row of cells for each customer.
     pub fn add(&mut self, customers: &[CustomerKey], cells: &[u8]) {
         for (customer, cells) in customers.iter().zip(cells.chunks_exact(self.present.len().max(1))) {
-            if cells.iter().any(|&cell| cell != MISSING) {
+            if has_record(cells) {
                 self.customers += 1;
                 self.cohort.offer(customer, cells);
             }

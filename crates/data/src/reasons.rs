@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MISSING, Preprocessing, Record};
+use crate::{MISSING, Preprocessing, Record, has_record};
 
 /// How many customers to take as the peers.
 pub const PEERS: usize = 256;
@@ -29,7 +29,7 @@ impl Preprocessing {
         peers: &[Vec<u8>],
         score: impl Fn(&[Vec<u8>]) -> f32,
     ) -> Vec<Reason> {
-        if cells.iter().all(|&cell| cell == MISSING) {
+        if !has_record(cells) {
             return Vec::new();
         }
         let own = score(&[cells.to_vec()]);

@@ -5,7 +5,7 @@ use safetensors::Dtype;
 
 use crate::{
     DataError, Preprocessing, SHARD_ROWS,
-    preprocessing::{Layout, MISSING},
+    preprocessing::{Layout, has_record},
     tensor::Tensor,
 };
 
@@ -72,7 +72,7 @@ impl Table {
 
     /// Whether the member's file had a row for this customer, with at least one value that is not null.
     pub fn has_record(&self, row: Row) -> bool {
-        self.cells(row).iter().any(|&cell| cell != MISSING)
+        has_record(self.cells(row))
     }
 
     /// How many rows [have a record](Self::has_record).

@@ -4,15 +4,11 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use charter::{Charter, CustomerKey, Epsilon};
-use data::{Preprocessing, Source};
+use data::{Preprocessing, Source, has_record};
 use model::{LoneTower, auc_behind, is_plausible};
 use serde::Serialize;
 
-use crate::{
-    Grader,
-    grader::{Bands, has_record},
-    sample,
-};
+use crate::{Grader, grader::Bands, sample};
 
 /// In standard deviations of the score. Fifteen such bands cover nearly everyone.
 const BAND_WIDTH: f32 = 0.375;

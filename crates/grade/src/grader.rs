@@ -2,7 +2,7 @@ use std::{io::Write, sync::Arc};
 
 use anyhow::{Context, Result};
 use arrow_array::{ArrayRef, Int8Array, RecordBatch};
-use data::{Binned, DataError, ID_COLUMN, MISSING, Preprocessing, Source};
+use data::{Binned, DataError, ID_COLUMN, Preprocessing, Source, has_record};
 use model::LoneTower;
 use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
 use serde::{Deserialize, Serialize};
@@ -98,8 +98,4 @@ impl Grader {
     pub(crate) fn grades(&self, cells: &[u8]) -> Vec<Grade> {
         self.scores(cells).into_iter().map(|score| Some(self.bands.grade(score?))).collect()
     }
-}
-
-pub(crate) fn has_record(row: &[u8]) -> bool {
-    row.iter().any(|&cell| cell != MISSING)
 }

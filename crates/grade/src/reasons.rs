@@ -6,16 +6,12 @@
 use anyhow::{Context, Result};
 use charter::CustomerId;
 use data::{
-    Record, Source,
+    Record, Source, has_record,
     reasons::{PEERS, Reason, principal},
 };
 use serde::Serialize;
 
-use crate::{
-    Grader,
-    grader::{Grade, has_record},
-    sample,
-};
+use crate::{Grader, grader::Grade, sample};
 
 #[derive(Debug, Serialize)]
 pub struct Notice {

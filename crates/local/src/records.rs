@@ -13,10 +13,8 @@ use arrow_select::{
     take::{take, take_record_batch},
 };
 use charter::CustomerId;
+use data::{ID_COLUMN, LABEL_COLUMN};
 use parquet::arrow::{ArrowWriter, arrow_reader::ParquetRecordBatchReaderBuilder};
-
-const ID_COLUMN: &str = "customer_id";
-const LABEL_COLUMN: &str = "default";
 
 #[derive(Clone)]
 pub struct Records(RecordBatch);

@@ -34,14 +34,9 @@ impl Levels {
     }
 
     /// The byte of a level, counted from the lowest.
-    pub fn byte(&self, index: usize) -> u8 {
+    fn byte(&self, index: usize) -> u8 {
         let each_side = f32::from(self.each_side);
         encode_embedding((index as f32 - each_side) / each_side)
-    }
-
-    /// Which level is nearest to a byte, counted from the lowest.
-    pub fn index(&self, byte: u8) -> usize {
-        self.index_of(decode_embedding(byte), 0.0)
     }
 
     /// The byte of the nearest level. Heads read every byte this way, so a member that sends bytes
@@ -75,10 +70,11 @@ mod tests {
     #[test]
     fn every_byte_has_a_nearest_level_and_a_level_is_its_own() {
         for levels in [3, 5, 7, 15, Levels::FINEST].map(Levels::new) {
-            assert!((0..levels.count()).all(|index| levels.index(levels.byte(index)) == index));
+            let index_of = |byte| levels.index_of(decode_embedding(byte), 0.0);
+            assert!((0..levels.count()).all(|index| index_of(levels.byte(index)) == index));
             assert_eq!([0, levels.count() - 1].map(|index| levels.byte(index) as i8), [-127, 127]);
             for byte in 0..=u8::MAX {
-                assert_eq!(levels.nearest(byte), levels.byte(levels.index(byte)));
+                assert_eq!(levels.nearest(byte), levels.byte(index_of(byte)));
                 let moved = (decode_embedding(levels.nearest(byte)) - decode_embedding(byte)).abs();
                 assert!(moved <= 1.0 / (levels.count() - 1) as f32 + 0.005);
             }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use charter::Input;
 
-use super::{Bins, MISSING, Preprocessing};
+use super::{Bins, MISSING, Preprocessing, has_record};
 
 pub(crate) struct Layout {
     /// This many leading bytes are scores.
@@ -62,7 +62,7 @@ impl Layout {
             *mark = flag(row[column] == MISSING);
         }
         if let [mark] = absent {
-            *mark = flag(row.iter().all(|&byte| byte == MISSING));
+            *mark = flag(!has_record(row));
         }
     }
 }

@@ -34,6 +34,11 @@ use crate::{
 
 /// The byte of a null in any column, and so of every column of a customer that the member lacks.
 pub const MISSING: u8 = 0;
+
+/// Whether a row has any cell that is not null. One that has none is as if the member lacked the customer.
+pub fn has_record(cells: &[u8]) -> bool {
+    cells.iter().any(|&cell| cell != MISSING)
+}
 /// What fewer rows than this have in common is not worth an input.
 const COMMON_SHARE: f64 = 0.005;
 

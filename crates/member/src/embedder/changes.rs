@@ -364,7 +364,7 @@ impl<'a> Draft<'a> {
             roster_changes: self.roster_changes.clone(),
             rows: self.rows.keys().copied().collect(),
             embeddings: self.sealed.embed(&cells).into(),
-            records: cells.iter().map(|cells| cells.iter().any(|&cell| cell != MISSING)).collect(),
+            records: cells.iter().map(|cells| data::has_record(cells)).collect(),
             salt_key: self
                 .home
                 .secret
