@@ -146,12 +146,7 @@ impl Client {
     }
 
     /// An answer with its receipt, with nothing left out or added.
-    pub async fn receipt(&self, customer: CustomerId) -> Result<Value, Error> {
-        self.receipt_for(&Application::new(customer, true)).await
-    }
-
-    /// Like [`Self::receipt`], for a whole application.
-    pub async fn receipt_for(&self, application: &Application<'_>) -> Result<Value, Error> {
+    pub async fn receipt(&self, application: &Application<'_>) -> Result<Value, Error> {
         let mut body = json!(application);
         body["receipt"] = true.into();
         let reply = self.0.call(SCORE_PATH, body.to_string().into(), |_| false).await.reply?;

@@ -79,7 +79,7 @@ pub async fn pack(store: &Store, at_least: usize) -> Result<()> {
 /// Packs everything, and then drops what is no longer needed.
 pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
     pack(store, 1).await?;
-    let (mut walk, mut customers) = (Walk::from_start(store), Customers::default());
+    let (mut walk, mut customers) = (Walk::after(store, 0), Customers::default());
     while let Some((_, index)) = walk.next().await?.filter(|(_, index)| index.first <= needs.served) {
         index.entries.iter().filter(|it| it.position <= needs.served).for_each(|it| customers.note(it));
     }

@@ -26,7 +26,7 @@ pub use self::{
 
 /// The customers whom the bank has erased, and has not added again.
 pub async fn erased(store: &Store) -> Result<HashSet<CustomerKey>> {
-    let (mut walk, mut erased) = (shelf::Walk::from_start(store), HashSet::new());
+    let (mut walk, mut erased) = (shelf::Walk::after(store, 0), HashSet::new());
     while let Some((_, index)) = walk.next().await? {
         for entry in &index.entries {
             match entry.erases {
@@ -47,7 +47,7 @@ pub async fn position(store: &Store, contains: ContainsUpdates) -> Result<u64> {
             SystemTime::UNIX_EPOCH + Duration::from_millis(entry.accepted_ms + 1) > time
         }
     };
-    let mut walk = shelf::Walk::from_start(store);
+    let mut walk = shelf::Walk::after(store, 0);
     while let Some((_, index)) = walk.next().await? {
         if let Some(later) = index.entries.iter().find(is_later) {
             return Ok(later.position - 1);

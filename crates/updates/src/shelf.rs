@@ -117,10 +117,6 @@ pub struct Walk<'a> {
 }
 
 impl<'a> Walk<'a> {
-    pub fn from_start(store: &'a Store) -> Self {
-        Self::after(store, 0)
-    }
-
     pub fn after(store: &'a Store, position: u64) -> Self {
         Self { store, position, packs: VecDeque::new() }
     }

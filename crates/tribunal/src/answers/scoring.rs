@@ -36,7 +36,7 @@ impl Score {
         let applications: Vec<_> = self.customers.into_iter().map(apply).collect();
         if self.receipt {
             for application in &applications {
-                writeln!(std::io::stdout(), "{}", client.receipt_for(application).await?)?;
+                writeln!(std::io::stdout(), "{}", client.receipt(application).await?)?;
             }
             return Ok(());
         }

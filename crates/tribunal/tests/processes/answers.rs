@@ -42,11 +42,7 @@ async fn three_five_or_eight_members_learn_something_and_answer_by_the_rule() {
             unlabelled: 0.3,
             ..small_world()
         };
-        let consortium = Consortium::up_with(world, |settings| {
-            settings.replicas = 1;
-            settings.amendments.push("privacy.label_epsilon = 4".into());
-        })
-        .await;
+        let consortium = Consortium::under(world, &["privacy.label_epsilon = 4"]).await;
         let published = consortium.train().await;
         assert_eq!(published.version, Version(1));
 

@@ -12,11 +12,7 @@ use crate::{onboarding::rotation::amend, support::*};
 const FIELDS: &str = "application = ['amount', 'term']";
 
 async fn with_loans(amendments: &[&str]) -> Consortium {
-    Consortium::up_with(synth::Settings { application: 0.4, ..small_world() }, |settings| {
-        settings.replicas = 1;
-        settings.amendments.extend(amendments.iter().map(|&amendment| amendment.to_owned()));
-    })
-    .await
+    Consortium::under(synth::Settings { application: 0.4, ..small_world() }, amendments).await
 }
 
 async fn post(consortium: &Consortium, path: &str, body: Value) -> (u16, Value) {
@@ -154,15 +150,10 @@ async fn the_log_and_receipts_repeat_the_terms(consortium: &Consortium) {
     })
     .await;
 
-    let [charter, heads, file] =
-        ["charter.toml", "heads", "receipt"].map(|name| consortium.cluster.dir.join(name));
-    success(consortium.command(&["heads", "--out", text(&heads)]).await);
     let verify = async |terms: Value| {
         let mut receipt = receipt.clone();
         receipt["application"] = terms;
-        fs::write(&file, receipt.to_string()).unwrap();
-        tribunal(&["review", "verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)])
-            .await
+        consortium.verify(&receipt.to_string()).await
     };
     success(verify(json!({"amount": 12000, "term": 36})).await);
     for forged in [
@@ -172,6 +163,7 @@ async fn the_log_and_receipts_repeat_the_terms(consortium: &Consortium) {
     ] {
         assert!(!verify(forged.clone()).await.status.success(), "a receipt was accepted for {forged}");
     }
+    let charter = consortium.cluster.dir.join("charter.toml");
     let review = success(tribunal(&["charter", "review", text(&charter)]).await);
     assert!(review.contains("Application fields: amount, term") && review.contains("WARNING"), "{review}");
 }

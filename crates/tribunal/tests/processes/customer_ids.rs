@@ -72,22 +72,16 @@ async fn customers_keep_their_answers_under_awkward_ids() {
         run(&["explain", id]).await;
     }
 
-    let [charter, heads, receipts, history] =
-        ["charter.toml", "heads", "receipts", "history"].map(|name| consortium.cluster.dir.join(name));
+    let history = consortium.cluster.dir.join("history");
     run(&["load", "--rate", "200", "--seconds", "1", "--keys", "uniform", "--history", text(&history)]).await;
     run(&["check", text(&history)]).await;
     assert!(!fs::read_to_string(history).unwrap().contains("unknown customer"));
 
-    run(&["heads", "--out", text(&heads)]).await;
     let genuine = run(&[&["score", "--receipt"], &few[..]].concat()).await;
-    let verify = async |lines: &str| {
-        fs::write(&receipts, lines).unwrap();
-        tribunal(&["review", "verify", "--charter", text(&charter), "--heads", text(&heads), text(&receipts)])
-            .await
-    };
-    assert_eq!(success(verify(&genuine).await).matches("verified").count(), SPELLINGS);
+
+    assert_eq!(success(consortium.verify(&genuine).await).matches("verified").count(), SPELLINGS);
     let forged = genuine.replace(r#""customer_id":"01""#, r#""customer_id":"1""#);
-    assert_fails_naming(verify(&forged).await, &["1 of 7"]);
+    assert_fails_naming(consortium.verify(&forged).await, &["1 of 7"]);
 
     run(&["down"]).await;
     for id in few {

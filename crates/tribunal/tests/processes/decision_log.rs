@@ -145,8 +145,7 @@ async fn a_stream_that_is_deleted_after_midnight_is_missed_whatever_goes_with_it
     fs::rename(aside, open).unwrap();
 
     // Now nothing in the store names the first, and no older day is left.
-    consortium.signal(GATEWAY, Signal::TERM);
-    eventually("it stops", async || consortium.nodes(GATEWAY)[0].running().is_none()).await;
+    consortium.stop(GATEWAY).await;
     fs::remove_dir_all(store.join("decision-streams")).unwrap();
     let later = |day: &fs::DirEntry| day.file_name().to_str().unwrap()[4..] >= streams[1][..10];
     for day in fs::read_dir(store.join("decisions")).unwrap().map(Result::unwrap).filter(|day| !later(day)) {
@@ -162,8 +161,7 @@ async fn a_gateway_that_cannot_write_refuses_by_every_protocol_until_it_can() {
     let dir = consortium.cluster.dir.clone();
     let preload = consortium.preload("faulty-disk", &format!("#define FOLDER {:?}{FAULTY_DISK}", text(&dir)));
     consortium.kill(GATEWAY).await;
-    let gateway = consortium.cluster.nodes.iter_mut().find(|node| node.name == GATEWAY).unwrap();
-    gateway.command.splice(..0, ["env".into(), preload]);
+    consortium.run_under("gateway", &["env", &preload]);
     restart(&mut consortium).await;
 
     let (client, customer) = (consortium.client(), consortium.customers()[0].to_string());
@@ -191,8 +189,7 @@ async fn a_gateway_that_cannot_write_refuses_by_every_protocol_until_it_can() {
         answered.push(id);
     }
 
-    consortium.signal(GATEWAY, Signal::TERM);
-    eventually("it stops", async || consortium.nodes(GATEWAY)[0].running().is_none()).await;
+    consortium.stop(GATEWAY).await;
     assert_eq!(coverage(&consortium).await["gaps"], json!([]));
     for id in answered {
         let lines = success(consortium.command(&["decisions", "--application-id", &id]).await);

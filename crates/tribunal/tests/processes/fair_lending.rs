@@ -12,11 +12,7 @@ use crate::support::*;
 
 #[tokio::test]
 async fn a_banned_column_changes_no_bit_of_the_model_and_the_others_are_declared() {
-    let consortium = Consortium::up_with(small_world(), |settings| {
-        settings.replicas = 1;
-        settings.amendments.push(r#"banned_columns = ["age"]"#.into());
-    })
-    .await;
+    let consortium = Consortium::under(small_world(), &[r#"banned_columns = ["age"]"#]).await;
     let without = consortium.train().await;
     let telecom = Records::read(&consortium.file("telecom")).unwrap();
     let ages: Float64Array = (0..telecom.customers().unwrap().len()).map(|row| (row % 60) as f64).collect();

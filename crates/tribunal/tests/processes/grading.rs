@@ -38,7 +38,7 @@ async fn crafted_gradients_get_no_more_of_a_column_than_its_exposure() {
 #[tokio::test]
 async fn a_member_adopts_a_grader_and_then_another_with_no_flood_of_alerts() {
     let world = synth::Settings { customers: 30_000, features: 100, ..small_world() };
-    let consortium = Consortium::up_with(world, |settings| settings.replicas = 1).await;
+    let consortium = Consortium::under(world, &[]).await;
     let [raw, noisy, first, second] = ["raw.parquet", "noisy.parquet", "first", "second"]
         .map(|name| text(&consortium.cluster.dir.join(name)).to_owned());
     let (graded, outcomes) = (consortium.file("telecom"), consortium.file("bank"));

@@ -36,12 +36,10 @@ async fn a_history_makes_the_report_true_and_only_todays_customers_are_scored() 
         arrears: 1.0,
         ..small_world()
     };
-    let mut consortium = Consortium::up_with(leaky.clone(), |settings| {
-        settings.replicas = 1;
-        let terms =
-            ["privacy.label_epsilon = 4", "held_out = 0.4", "gates = { max_auc_drop = 0.02, max_drift = 2 }"];
-        settings.amendments.extend(terms.map(Into::into));
-    })
+    let mut consortium = Consortium::under(
+        leaky.clone(),
+        &["privacy.label_epsilon = 4", "held_out = 0.4", "gates = { max_auc_drop = 0.02, max_drift = 2 }"],
+    )
     .await;
     consortium.train().await;
     assert!(overpromise(&consortium).await > 0.08);

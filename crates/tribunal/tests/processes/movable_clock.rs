@@ -25,9 +25,7 @@ impl Consortium {
         let preload = self.preload("clock", MOVABLE_CLOCK);
         let days = format!("DAYS={}", text(&self.cluster.dir.join("days")));
         self.kill(part).await;
-        for node in self.cluster.nodes.iter_mut().filter(|node| node.name.contains(part)) {
-            node.command.splice(..0, ["env".into(), preload.clone(), days.clone()]);
-        }
+        self.run_under(part, &["env", &preload, &days]);
         self.start(part);
     }
 

@@ -84,25 +84,20 @@ async fn a_customer_is_referred_unless_a_majority_of_members_hold_a_record() {
     })
     .await;
 
-    let [charter, heads, file] =
-        ["charter.toml", "heads", "receipt"].map(|name| consortium.cluster.dir.join(name));
-    success(consortium.command(&["heads", "--out", text(&heads)]).await);
-    let verify = async |receipt: &Value| {
-        fs::write(&file, receipt.to_string()).unwrap();
-        tribunal(&["review", "verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)])
-            .await
-    };
     let mut receipt: Value =
         serde_json::from_str(&success(consortium.command(&["score", "--receipt", nobody]).await)).unwrap();
-    success(verify(&receipt).await);
+    success(consortium.verify(&receipt.to_string()).await);
     receipt["alerts"] = json!([]);
-    assert!(!verify(&receipt).await.status.success(), "a receipt without its alert was accepted");
+    assert!(
+        !consortium.verify(&receipt.to_string()).await.status.success(),
+        "a receipt without its alert was accepted"
+    );
 }
 
 #[tokio::test]
 async fn a_member_that_denies_a_few_more_records_each_night_is_named() {
     const NIGHTLY: usize = 4;
-    let consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let consortium = Consortium::without_standbys().await;
     let customers = consortium.customers();
     // Two members have never known these customers, so the telecom's records make the majority.
     let held = |member: &str| Records::read(&consortium.file(member)).unwrap();

@@ -1,6 +1,6 @@
 //! What the charter's policy makes of an answer, with a liar and with a member away.
 
-use std::{collections::BTreeSet, fs, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use client::{Action, Answer, Prediction, Status};
 use data::synth::World;
@@ -142,17 +142,10 @@ async fn a_member_that_has_just_left_has_grace_at_the_gateways_that_saw_it() {
 /// A limited approval within the grace shows as such in a receipt, in words, and in the decision log.
 async fn is_on_the_record(consortium: &Consortium, limited: &Answer) {
     let customer = &limited.customer_id[..];
-    let [charter, heads, file] =
-        ["charter.toml", "heads", "receipt"].map(|it| consortium.cluster.dir.join(it));
-    success(consortium.command(&["heads", "--out", text(&heads)]).await);
-    let verify = async |receipt: &str| {
-        fs::write(&file, receipt).unwrap();
-        tribunal(&["review", "verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)])
-            .await
-    };
+
     let receipt = success(consortium.command(&["score", "--receipt", customer]).await);
-    success(verify(&receipt).await);
-    assert_fails_naming(verify(&receipt.replace("approve_limited", "approve")).await, &["1 of 1"]);
+    success(consortium.verify(&receipt).await);
+    assert_fails_naming(consortium.verify(&receipt.replace("approve_limited", "approve")).await, &["1 of 1"]);
 
     let words = success(consortium.command(&["explain", customer]).await);
     assert!(words.contains("approve_limited (degraded)") && words.contains("25% of the amount"), "{words}");

@@ -23,13 +23,8 @@ struct Plot {
 impl Plot {
     async fn new(amendments: &[&str]) -> Self {
         let world = synth::Settings { customers: 20_000, unlabelled: 0.2, ..small_world() };
-        let consortium = Consortium::up_with(world, |settings| {
-            settings.replicas = 1;
-            settings
-                .amendments
-                .extend(["privacy.label_epsilon = 4"].iter().chain(amendments).map(|&it| it.into()));
-        })
-        .await;
+        let consortium =
+            Consortium::under(world, &[&["privacy.label_epsilon = 4"], amendments].concat()).await;
         consortium.train().await;
         let honest_file = Records::read(&consortium.file(LIAR)).unwrap();
         let known: HashSet<_> = honest_file.customers().unwrap().into_iter().collect();

@@ -10,7 +10,10 @@ use std::{
 
 use charter::CustomerId;
 use client::{Answer, Client, Gateways};
-use cluster::config::{self, Limits, NodeConfig};
+use cluster::{
+    config::{self, Limits, NodeConfig},
+    ledger::Ledger,
+};
 use control::operator::{Operator, Published, Status};
 use data::synth::{self, World};
 use local::{Lifetime, LocalCluster, LocalNode, Settings};
@@ -24,6 +27,7 @@ use tokio::{
 };
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tribunal");
+pub const MEMBERS: [&str; 5] = ["bank", "insurer", "payroll", "retailer", "telecom"];
 pub const RICH: &str = "privacy.disclosure = 'rich'";
 /// Only there to turn a hang into a failure. No test here measures speed.
 pub const PATIENCE: Duration = Duration::from_secs(600);
@@ -68,7 +72,16 @@ impl Consortium {
 
     /// One node of each role.
     pub async fn without_standbys() -> Self {
-        Self::up_with(small_world(), |settings| settings.replicas = 1).await
+        Self::under(small_world(), &[]).await
+    }
+
+    /// The same, on any world, and with these terms in the charter.
+    pub async fn under(world: synth::Settings, terms: &[&str]) -> Self {
+        Self::up_with(world, |settings| {
+            settings.replicas = 1;
+            settings.amendments.extend(terms.iter().map(|&term| term.to_owned()));
+        })
+        .await
     }
 
     /// `adjust` may also edit the files in `settings.data`.
@@ -136,6 +149,28 @@ impl Consortium {
         Operator::new(&self.cluster.operator_config().unwrap()).unwrap()
     }
 
+    pub fn ledger(&self) -> Ledger {
+        let config = self.cluster.operator_config().unwrap();
+        Ledger::connect(&config.ledger, &config.identity.load().unwrap().1).unwrap()
+    }
+
+    /// Checks receipts offline, against the charter and the heads that are served.
+    pub async fn verify(&self, receipts: &str) -> Output {
+        let [charter, heads, file] =
+            ["charter.toml", "heads", "receipts"].map(|name| self.cluster.dir.join(name));
+        success(self.command(&["heads", "--out", text(&heads)]).await);
+        fs::write(&file, receipts).unwrap();
+        tribunal(&["review", "verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)])
+            .await
+    }
+
+    /// From their next start, these nodes run under a program that sets their scene and then becomes them, such as `env`.
+    pub fn run_under(&mut self, part: &str, wrapper: &[&str]) {
+        for node in self.cluster.nodes.iter_mut().filter(|node| node.name.contains(part)) {
+            node.command.splice(..0, wrapper.iter().map(|&word| word.to_owned()));
+        }
+    }
+
     /// Compiles a C library, and returns the setting that has a process load it before any other.
     pub fn preload(&self, name: &str, code: &str) -> String {
         let [source, library] = ["c", "so"].map(|kind| self.cluster.dir.join(format!("{name}.{kind}")));
@@ -189,6 +224,26 @@ impl Consortium {
         self.signal(part, Signal::KILL);
         eventually("the nodes die", async || self.nodes(part).iter().all(|node| node.running().is_none()))
             .await;
+    }
+
+    pub async fn stop(&self, part: &str) {
+        self.signal(part, Signal::TERM);
+        eventually("the nodes drain", async || self.nodes(part).iter().all(|node| node.running().is_none()))
+            .await;
+    }
+
+    pub async fn leader(&self) -> LocalNode {
+        let mut leaders = Vec::new();
+        eventually("one coordinator leads", async || {
+            leaders.clear();
+            for node in self.nodes("coordinator") {
+                leaders
+                    .extend((node.metric("tribunal_coordinator_leading").await == Some(1.0)).then_some(node));
+            }
+            leaders.len() == 1
+        })
+        .await;
+        leaders.remove(0)
     }
 
     /// Kills a member's embedders, and returns once every answer must say that it is missing.

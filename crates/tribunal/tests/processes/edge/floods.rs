@@ -214,8 +214,7 @@ async fn names_that_never_resolve_take_only_a_few_of_a_gateways_threads() {
     let (directory, file) = (directory(&consortium), consortium.cluster.dir.join("look-ups"));
     let preload = consortium.preload("resolver", &format!("#define FILE {:?}{SILENT_RESOLVER}", text(&file)));
     consortium.kill("gateway").await;
-    let gateway = consortium.cluster.nodes.iter_mut().find(|node| node.name.contains("gateway")).unwrap();
-    gateway.command.splice(..0, ["env".into(), preload]);
+    consortium.run_under("gateway", &["env", &preload]);
     consortium.start("gateway");
     consortium.ready("gateway").await;
 

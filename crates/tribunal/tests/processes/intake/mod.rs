@@ -16,8 +16,6 @@ use serde_json::{Value, json};
 
 use crate::support::*;
 
-const MEMBERS: [&str; 5] = ["bank", "insurer", "payroll", "retailer", "telecom"];
-
 /// Every member knows every customer, so anyone can lend their rows to anyone else.
 fn world() -> synth::Settings {
     synth::Settings { customers: 3000, absent: 0.0, ..small_world() }

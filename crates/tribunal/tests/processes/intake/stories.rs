@@ -199,11 +199,7 @@ async fn a_customer_is_added(consortium: &Consortium, donor: CustomerId) -> Cust
 /// The served version's entries can be checked only with the bank's old key, and the next one's only with the new.
 #[tokio::test]
 async fn updates_and_erasures_outlast_the_banks_signing_key() {
-    let mut consortium = Consortium::up_with(world(), |settings| {
-        settings.replicas = 1;
-        settings.amendments.push("serving.lease_seconds = 5".into());
-    })
-    .await;
+    let mut consortium = Consortium::under(world(), &["serving.lease_seconds = 5"]).await;
     consortium.train().await;
     let [safe, risky] = consortium.opposites().await;
     let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));

@@ -14,8 +14,6 @@ use tokio::process::Command;
 use crate::support::*;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
-const MEMBERS: [&str; 5] = ["bank", "insurer", "payroll", "retailer", "telecom"];
-
 /// What the tutorial's steps 2 to 4 leave.
 const SIGN: &str = r#"
     for member; do tribunal keys new --member $member --keys $member/keys; done

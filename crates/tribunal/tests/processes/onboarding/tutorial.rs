@@ -16,8 +16,6 @@ use tokio::process::{Child, Command};
 use crate::support::*;
 
 const TUTORIAL: &str = include_str!("../../../../../docs/tutorial.md");
-const MEMBERS: [&str; 5] = ["bank", "insurer", "payroll", "retailer", "telecom"];
-
 struct Machine {
     member: &'static str,
     host: String,

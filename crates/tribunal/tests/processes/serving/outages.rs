@@ -177,10 +177,8 @@ async fn a_gateway_that_loses_power_serves_again_from_its_own_disk_alone() {
     let notes = consortium.cluster.dir.join("syncs");
     let preload =
         consortium.preload("noted-syncs", &format!("#define NOTES {:?}{NOTED_SYNCS}", text(&notes)));
-    consortium.signal("gateway", Signal::TERM);
-    eventually("it stops", async || consortium.nodes("gateway")[0].running().is_none()).await;
-    let gateway = consortium.cluster.nodes.iter_mut().find(|node| node.name.contains("gateway")).unwrap();
-    gateway.command.splice(..0, ["env".into(), preload]);
+    consortium.stop("gateway").await;
+    consortium.run_under("gateway", &["env", &preload]);
     consortium.start("gateway");
     consortium.train().await;
     consortium.ready("gateway").await;

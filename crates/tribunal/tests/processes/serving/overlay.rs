@@ -14,13 +14,12 @@ use lab::{
     forger::{Forger, Forgery},
     liar::Liar,
 };
-use local::{LocalNode, Records};
+use local::Records;
 use rustix::process::Signal;
 
 use super::scene::{BOTH, Scene};
 use crate::support::*;
 
-const MEMBERS: [&str; 5] = ["bank", "insurer", "payroll", "retailer", "telecom"];
 /// The customers whose rows are changed in turn. The last is not in the files.
 const TARGETS: usize = 4;
 
@@ -145,19 +144,6 @@ fn panels(answer: &Answer, without: Option<&str>) -> Vec<f64> {
         .collect()
 }
 
-async fn leader(scene: &Scene) -> LocalNode {
-    let mut leaders = Vec::new();
-    eventually("one coordinator leads", async || {
-        leaders.clear();
-        for node in scene.nodes("coordinator") {
-            leaders.extend((node.metric("tribunal_coordinator_leading").await == Some(1.0)).then_some(node));
-        }
-        leaders.len() == 1
-    })
-    .await;
-    leaders.remove(0)
-}
-
 async fn passes(scene: &Scene, revision: u64) {
     eventually("updates flow", async || {
         scene.operator.status().await.is_ok_and(|it| it.revision.0 > revision)
@@ -182,7 +168,7 @@ async fn updates_and_erasures_outlive_failovers_a_restored_ledger_and_lost_entri
     desk.through(async {
         for fault in [Signal::KILL, Signal::STOP, Signal::KILL] {
             flows(&scene).await;
-            let struck = leader(&scene).await;
+            let struck = scene.leader().await;
             struck.signal(fault);
             flows(&scene).await;
             match fault {

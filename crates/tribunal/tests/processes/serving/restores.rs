@@ -2,7 +2,7 @@
 
 use std::{fs, process::Output};
 
-use cluster::{ledger::Ledger, store::Store};
+use cluster::store::Store;
 use control::ledger::{
     keys::{GATEWAYS, GatewayStatus},
     mirror,
@@ -64,9 +64,8 @@ struct StalledSwitch {
 }
 
 async fn stall_a_switch(scene: &Scene) -> StalledSwitch {
-    let config = scene.cluster.operator_config().unwrap();
-    let ledger = Ledger::connect(&config.ledger, &config.identity.load().unwrap().1).unwrap();
-    let store = Store::open(&config.store).unwrap();
+    let ledger = scene.ledger();
+    let store = Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
 
     scene.signal("gateway-1", Signal::STOP);
     let refresh = tokio::spawn(scene.command(&["refresh"]));
@@ -130,8 +129,7 @@ async fn a_deposed_leader_does_no_work_when_a_backup_gives_it_its_seat_back() {
     scene.put_ledger_back(backup).await;
 
     // No command would order a run now, but the schedule might.
-    let config = scene.cluster.operator_config().unwrap();
-    let ledger = Ledger::connect(&config.ledger, &config.identity.load().unwrap().1).unwrap();
+    let ledger = scene.ledger();
     let order = commit::Order::new(charter::RunId(2), commit::Job::Refresh);
     ledger.put(control::ledger::keys::ORDER, cluster::wire::json(&order), &[]).await.unwrap();
     let earlier = deposed.log().len();

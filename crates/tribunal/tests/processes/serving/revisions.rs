@@ -73,7 +73,7 @@ async fn receipts_the_log_the_checker_and_reasons_all_follow_an_answers_revision
     let pairs: Vec<_> =
         [(changed, risky), (added, risky), (other_added, erased)].into_iter().chain(others).collect();
     update(&scene, "bank", &pairs).await;
-    let early = scene.client().receipt_for(&client::Application::new(changed, true)).await.unwrap();
+    let early = scene.client().receipt(&client::Application::new(changed, true)).await.unwrap();
     let newcomer = scene.client().score(added, false).await.unwrap();
     assert!(newcomer.alerts.iter().any(|alert| alert.kind == AlertKind::NoRecord), "{newcomer:?}");
     let revision = update(&scene, "payroll", &pairs).await;
@@ -123,12 +123,7 @@ async fn apply(scene: &Scene, customer: CustomerId, application: &str) -> Answer
 /// `early` is a receipt for the first of them, from before payroll's update.
 async fn receipts_prove_only_their_own_customer(scene: &Scene, own: [CustomerId; 2], early: Value) {
     let receipts = success(scene.command(&["score", "--receipt", own[0].as_str(), own[1].as_str()]).await);
-    let [charter, heads, file] =
-        ["charter.toml", "heads", "receipts"].map(|name| scene.cluster.dir.join(name));
-    success(scene.command(&["heads", "--out", text(&heads)]).await);
-    fs::write(&file, format!("{receipts}{early}")).unwrap();
-    let verify = ["review", "verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)];
-    assert_eq!(success(tribunal(&verify).await).matches("verified").count(), 3);
+    assert_eq!(success(scene.verify(&format!("{receipts}{early}")).await).matches("verified").count(), 3);
 
     // The bank's own values are not rounded, so they tell one customer from another.
     let held = scene.operator.contributions(None, "bank").await.unwrap();
@@ -141,7 +136,8 @@ async fn receipts_prove_only_their_own_customer(scene: &Scene, own: [CustomerId;
         assert!(!receipts.contains(customer.as_str()) && !receipts.contains(&hex(&customer.key().0[..8])));
     }
 
-    let auditor = Auditor::new(scene.operator.charter.as_ref().clone(), &fs::read(&heads).unwrap()).unwrap();
+    let heads = scene.operator.heads(None).await.unwrap();
+    let auditor = Auditor::new(scene.operator.charter.as_ref().clone(), &heads).unwrap();
     let verify = |answer: &Value| auditor.verify(answer.as_object().unwrap().clone());
     for genuine in receipts.lines().map(|line| line.parse::<Value>().unwrap()) {
         assert!(genuine["receipt"]["contributions"][2]["changed"].is_object());

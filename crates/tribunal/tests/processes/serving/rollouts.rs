@@ -8,7 +8,7 @@ use std::{
 };
 
 use charter::Version;
-use cluster::{ledger::Ledger, wire};
+use cluster::wire;
 use commit::{Record, Stage, rollout::Registration};
 use control::operator::State;
 use lab::{campaign::disk::files, relay::Flow};
@@ -138,8 +138,7 @@ async fn a_roll_out_finishes_by_itself_after_its_coordinators_die_at_each_stage(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gateway_that_freezes_in_a_switch_does_not_leave_the_other_without_a_lease() {
     let mut scene = Scene::up().await;
-    let config = scene.cluster.operator_config().unwrap();
-    let ledger = Ledger::connect(&config.ledger, &config.identity.load().unwrap().1).unwrap();
+    let ledger = scene.ledger();
 
     // Both gateways get ready while there is no coordinator to begin the switch.
     scene.signal("gateway-1", Signal::STOP);

@@ -123,12 +123,6 @@ impl Scene {
         wiring
     }
 
-    pub async fn stop(&self, part: &str) {
-        self.signal(part, rustix::process::Signal::TERM);
-        eventually("the nodes drain", async || self.nodes(part).iter().all(|node| node.running().is_none()))
-            .await;
-    }
-
     /// Starts one more node like an existing one, on the same ports of another address.
     pub async fn add(&mut self, name: &str, like: &str) {
         let model = self.cluster.node(like).unwrap().clone();

@@ -152,8 +152,7 @@ async fn gateways_whose_clocks_are_a_year_out_roll_out_like_any_other() {
     scene.stop("gateway").await;
     for (name, shift_s) in [("bank-gateway-0", -YEAR_S), ("bank-gateway-1", YEAR_S)] {
         let preload = scene.preload(name, &format!("#define SHIFT_S {shift_s}{WRONG_CLOCK}"));
-        let node = scene.cluster.nodes.iter_mut().find(|node| node.name == name).unwrap();
-        node.command.splice(..0, ["env".into(), preload]);
+        scene.run_under(name, &["env", &preload]);
     }
     scene.start("gateway");
     scene.settle(BOTH).await;

@@ -28,11 +28,10 @@ async fn held(consortium: &Consortium, command: &[&str]) -> JoinHandle<std::proc
 
 #[tokio::test]
 async fn a_candidate_waits_for_approval_through_a_failover_and_gives_way_to_a_rollback() {
-    let mut consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
-        settings.replicas = 1;
-        let terms = ["privacy.label_epsilon = 4", "gates = { approval = true, max_changed_actions = 0.1 }"];
-        settings.amendments.extend(terms.map(Into::into));
-    })
+    let mut consortium = Consortium::under(
+        synth::Settings { members: 3, ..small_world() },
+        &["privacy.label_epsilon = 4", "gates = { approval = true, max_changed_actions = 0.1 }"],
+    )
     .await;
     assert_fails_naming(consortium.command(&["approve"]).await, &["no candidate"]);
     let train = held(&consortium, &["train"]).await;

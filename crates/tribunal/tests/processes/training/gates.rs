@@ -53,11 +53,7 @@ async fn crash_at_signing(
 
 #[tokio::test]
 async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_passes() {
-    let mut consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
-        settings.replicas = 1;
-        settings.amendments.extend(TERMS.map(Into::into));
-    })
-    .await;
+    let mut consortium = Consortium::under(synth::Settings { members: 3, ..small_world() }, &TERMS).await;
     let (world, stores) = (&consortium.world, consortium.cluster.dir.join("stores"));
     let reports = consortium.operator().reports();
     let trained = consortium.train().await;
@@ -157,10 +153,10 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
 
 #[tokio::test]
 async fn a_cutoff_that_approves_almost_nobody_draws_a_warning() {
-    let consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
-        settings.replicas = 1;
-        settings.amendments.extend(["held_out = 0.2", "cutoff = 0.0001"].map(Into::into));
-    })
+    let consortium = Consortium::under(
+        synth::Settings { members: 3, ..small_world() },
+        &["held_out = 0.2", "cutoff = 0.0001"],
+    )
     .await;
     let warning = consortium.train().await.warning.unwrap();
     assert!(warning.contains("the cut-off of 0.0001 approves only"), "{warning}");

@@ -143,10 +143,10 @@ async fn the_exported_labels_are_those_that_a_later_training_discloses() {
 
 #[tokio::test]
 async fn true_labels_are_never_exported() {
-    let consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
-        settings.replicas = 1;
-        settings.amendments.push("privacy.label_epsilon = 'off'".into());
-    })
+    let consortium = Consortium::under(
+        synth::Settings { members: 3, ..small_world() },
+        &["privacy.label_epsilon = 'off'"],
+    )
     .await;
     let file = consortium.cluster.dir.join("labels.parquet");
     assert_fails_naming(

@@ -148,11 +148,8 @@ async fn a_trainer_that_dawdles_past_the_deadline_cannot_leave_the_blame_to_anot
 /// The others repeat their first step meanwhile, and the coordinator then reads all of that at once.
 #[tokio::test]
 async fn a_trainer_that_is_late_to_begin_gets_nobody_else_named() {
-    let mut consortium = Consortium::up_with(small_world(), |settings| {
-        settings.replicas = 1;
-        settings.amendments.extend(["learning.step_rows = 256", "learning.batch_rows = 1"].map(String::from));
-    })
-    .await;
+    let mut consortium =
+        Consortium::under(small_world(), &["learning.step_rows = 256", "learning.batch_rows = 1"]).await;
     consortium.flooder = Some("telecom");
     let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
     let mut asked = None;

@@ -6,7 +6,7 @@ use charter::{RunId, Version};
 use commit::{Job, Outcome, Record};
 use control::operator::Operator;
 use data::synth;
-use local::{LocalNode, Records};
+use local::Records;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
@@ -49,15 +49,6 @@ impl Calendar {
             (run, Job::Train { epochs: None }, Some(Outcome::Served))
         );
     }
-
-    async fn leader(&self) -> LocalNode {
-        for node in self.consortium.nodes("coordinator") {
-            if node.metric("tribunal_coordinator_leading").await == Some(1.0) {
-                return node;
-            }
-        }
-        panic!("no coordinator leads");
-    }
 }
 
 #[tokio::test]
@@ -70,7 +61,7 @@ async fn each_night_has_one_run_through_failovers_outages_and_jumps_of_the_clock
     calendar.consortium.signal("bank-trainer", Signal::STOP);
     calendar.consortium.go_to_day(1);
     calendar.until("the first night's run begins", |record| record.last_run() == RunId(1)).await;
-    let leader = calendar.leader().await;
+    let leader = calendar.consortium.leader().await;
     calendar.consortium.kill(&leader.name).await;
     empty(&leader.data_dir);
     calendar.consortium.start(&leader.name);
@@ -103,7 +94,7 @@ async fn each_night_has_one_run_through_failovers_outages_and_jumps_of_the_clock
     sleep(REST).await;
 
     // The leader freezes as a night begins, and wakes to find it still due in its own memory.
-    let leader = calendar.leader().await;
+    let leader = calendar.consortium.leader().await;
     leader.signal(Signal::STOP);
     calendar.consortium.go_to_day(6);
     calendar.has_trained(6).await;

@@ -11,10 +11,10 @@ use super::damage::files;
 use crate::support::*;
 
 async fn trained() -> Consortium {
-    let consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
-        settings.replicas = 1;
-        settings.amendments.extend(["keep_versions = 2", "explain_days = 0"].map(String::from));
-    })
+    let consortium = Consortium::under(
+        synth::Settings { members: 3, ..small_world() },
+        &["keep_versions = 2", "explain_days = 0"],
+    )
     .await;
     consortium.train().await;
     consortium

@@ -21,7 +21,7 @@ use crate::support::*;
 /// Three members, with a go-between before the telecom's only trainer.
 async fn up() -> (Consortium, GoBetween) {
     let world = synth::Settings { members: 3, ..small_world() };
-    let mut consortium = Consortium::up_with(world, |settings| settings.replicas = 1).await;
+    let mut consortium = Consortium::under(world, &[]).await;
     let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
     (consortium, telecom)
 }

@@ -224,21 +224,6 @@ impl Trial {
         record.unwrap()
     }
 
-    pub async fn leader(&self) -> LocalNode {
-        let mut leaders = Vec::new();
-        let one_leads = async || {
-            leaders.clear();
-            for node in self.nodes("coordinator") {
-                if node.metric("tribunal_coordinator_leading").await == Some(1.0) {
-                    leaders.push(node);
-                }
-            }
-            leaders.len() == 1
-        };
-        eventually("one coordinator leads", one_leads).await;
-        leaders.remove(0)
-    }
-
     /// Kills the nodes with any of these in their names, so that none sees another die.
     pub async fn crash(&self, parts: &[&str]) {
         parts.iter().for_each(|part| self.signal(part, Signal::STOP));
@@ -254,12 +239,9 @@ impl Trial {
         }
     }
 
-    /// Restarts nodes under a program that sets their scene and then becomes them, such as `env`.
     pub async fn restart_under(&mut self, part: &str, wrapper: &[&str]) {
         self.crash(&[part]).await;
-        for node in self.cluster.nodes.iter_mut().filter(|node| node.name.contains(part)) {
-            node.command.splice(..0, wrapper.iter().map(|&word| word.to_owned()));
-        }
+        self.run_under(part, wrapper);
         self.revive(&[part]).await;
     }
 
