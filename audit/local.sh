@@ -60,7 +60,8 @@ next_order
 within_patience is_training
 member=${members[seed % 5]}
 strike pause 10 "$member-trainer" "$member-embedder"
-sleep 3
+# A whole round of orders, since the faults to come let few through.
+within_patience more_orders_than 14
 rest
 strike kill 45.5 ledger coordinator
 sleep 5
@@ -94,6 +95,7 @@ rest
 logged expulsion '' tribunal amend --dir trial --expel telecom
 touch record/expelled
 night 0
+next_order
 strike random 20 --seed "$seed" trainer embedder
 sleep 35
 next_order

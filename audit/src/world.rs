@@ -19,7 +19,7 @@ pub const BANK: usize = 0;
 pub const GRADED: usize = 3;
 /// The dishonest member, as a bit in a set of members.
 pub const LIAR: u8 = 1 << 4;
-/// On this night no column tells anything, so the gates must reject whatever is made of it.
+/// On this night every column but the grade is upside down, so the gates must reject whatever is made of it.
 pub const BROKEN_NIGHT: u8 = 2;
 const COLUMNS: u64 = 40;
 const GRADER: &str = "private/grader.json";
@@ -145,7 +145,7 @@ impl World {
             self.write_table(GRADED, 0, false, &raw)?;
             grade("fit", "--labels", &outcomes, &grader)?;
         }
-        // Grades of pure noise would halt the run before it came to the gates.
+        // A broken table of one column would halt the run before it came to the gates.
         self.write_table(GRADED, night % BROKEN_NIGHT, false, &raw)?;
         grade("apply", "--grader", &grader, out)
     }
@@ -163,7 +163,7 @@ impl World {
                 None => {
                     let (source, health) =
                         if lies { self.lie(customer) } else { (customer, self.health(customer)) };
-                    self.cells(member, night, source, if night == BROKEN_NIGHT { 0.0 } else { health }, lies)
+                    self.cells(member, night, source, if night == BROKEN_NIGHT { -health } else { health }, lies)
                 }
             };
             write!(file, "{}{cells}", customer_id(customer))?;
