@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 
@@ -55,10 +56,9 @@ pub fn read(record: &Path, telecom: Telecom) -> Result<Twin> {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let orders = files::read_lines(&args.record.join(record::ORDERS))?;
-    let faults = faults::read(&args.record)?;
-    let twins = [Telecom::Lies, Telecom::IsHonest].map(|telecom| repeat(&args, &orders, &faults, telecom));
-    futures::future::try_join_all(twins).await.map(drop)
+    let args = Arc::new(args);
+    let twins = [Telecom::Lies, Telecom::IsHonest].map(|telecom| tokio::spawn(repeat(args.clone(), telecom)));
+    futures::future::try_join_all(twins).await?.into_iter().collect()
 }
 
 /// The commands that were given between orders and that change what later runs make, each with its time.
@@ -79,17 +79,20 @@ fn folder(record: &Path, telecom: Telecom) -> PathBuf {
     record.join(if telecom == Telecom::Lies { "twin" } else { "honest-twin" })
 }
 
-async fn repeat(args: &Args, orders: &[Ordered], faults: &[Fault], telecom: Telecom) -> Result<()> {
+async fn repeat(args: Arc<Args>, telecom: Telecom) -> Result<()> {
+    let orders: Vec<Ordered> = files::read_lines(&args.record.join(record::ORDERS))?;
+    let faults = faults::read(&args.record)?;
     let (out, scratch) = (folder(&args.record, telecom), tempfile::tempdir()?);
     std::fs::create_dir(&out).with_context(|| format!("making {}", out.display()))?;
     let data = scratch.path().join("data");
-    args.world.write(0, telecom, &args.tribunal, &data)?;
+    let mut written = 0;
+    args.world.write(written, telecom, &args.tribunal, &data)?;
     let flags: Vec<&str> = args.up.iter().map(String::as_str).chain(FLAGS).collect();
     let twin = Trial::up(&args.tribunal, &scratch.path().join("cluster"), &data, &flags).await?;
 
     // The audited cluster may have skipped some numbers.
-    let (mut own_numbers, mut interludes) = (BTreeMap::new(), interludes(&args.record, faults)?);
-    for (version, order) in History::of(orders, faults).0 {
+    let (mut own_numbers, mut interludes) = (BTreeMap::new(), interludes(&args.record, &faults)?);
+    for (version, order) in History::of(&orders, &faults).0 {
         let ordered = orders.iter().find(|it| it.outcome.as_ref().is_ok_and(|it| it.version >= version));
         let ordered_us = ordered.context("no order made the version")?.sent_us;
         for (_, [verb, object]) in interludes.extract_if(.., |(at_us, _)| *at_us < ordered_us) {
@@ -101,7 +104,9 @@ async fn repeat(args: &Args, orders: &[Ordered], faults: &[Fault], telecom: Tele
                 twin.operator.order(Order::Rollback { to }).await?
             }
             Order::Train { night, .. } | Order::Refresh { night } => {
-                args.world.write(night, telecom, &args.tribunal, &data)?;
+                if night != std::mem::replace(&mut written, night) {
+                    args.world.write(night, telecom, &args.tribunal, &data)?;
+                }
                 let published = twin.operator.order(order).await?;
                 let truths = ask_about_everyone(&twin.gateways[0], args.world, published.version).await?;
                 std::fs::write(out.join(version.to_string()), bytemuck::cast_slice(&truths))?;

@@ -163,7 +163,13 @@ impl World {
                 None => {
                     let (source, health) =
                         if lies { self.lie(customer) } else { (customer, self.health(customer)) };
-                    self.cells(member, night, source, if night == BROKEN_NIGHT { -health } else { health }, lies)
+                    self.cells(
+                        member,
+                        night,
+                        source,
+                        if night == BROKEN_NIGHT { -health } else { health },
+                        lies,
+                    )
                 }
             };
             write!(file, "{}{cells}", customer_id(customer))?;
