@@ -123,12 +123,7 @@ fn merge(terms: &mut toml::Table, changes: toml::Table) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{PublicKey, Secret, Version};
-
-    fn card(name: &str, seed: u64) -> Member {
-        let public_key = PublicKey::of(&Secret::of_trial(seed, name));
-        Member { name: name.into(), public_key, authority: format!("{name}'s certificate") }
-    }
+    use crate::{Secret, Version, charter::tests::card};
 
     fn founded(names: &[&str]) -> Charter {
         Charter::new(names.iter().map(|name| card(name, 1)).collect(), "bank", 1)

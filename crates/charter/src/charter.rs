@@ -354,17 +354,17 @@ impl fmt::Display for Epsilon {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use crate::Secret;
 
+    pub fn card(name: &str, seed: u64) -> Member {
+        let public_key = PublicKey::of(&Secret::of_trial(seed, name));
+        Member { name: name.into(), public_key, authority: format!("{name}'s certificate") }
+    }
+
     fn sample() -> Charter {
-        let member = |name: &str| Member {
-            name: name.to_owned(),
-            public_key: PublicKey::of(&Secret::new([0; 32]).derive(name)),
-            authority: format!("{name}'s certificate"),
-        };
-        Charter::new(["bank", "insurer", "telecom"].map(member).into(), "bank", u64::MAX)
+        Charter::new(["bank", "insurer", "telecom"].map(|name| card(name, 1)).into(), "bank", u64::MAX)
     }
 
     #[test]

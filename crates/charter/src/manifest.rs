@@ -216,18 +216,13 @@ impl Publication {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Member;
+    use crate::charter::tests::card;
 
     /// Whether version 5 stands if the bank, the insurer and the telecom have signed it under these numbers.
     fn stands(numbers: [u64; 3], carried_over: Option<u8>) -> bool {
         let names = ["bank", "insurer", "telecom"];
         let secrets = names.map(|name| Secret::of_trial(1, name));
-        let member = |(name, secret): (&str, _)| Member {
-            name: name.into(),
-            public_key: PublicKey::of(secret),
-            authority: String::new(),
-        };
-        let charter = Charter::new(names.into_iter().zip(&secrets).map(member).collect(), "bank", 1);
+        let charter = Charter::new(names.map(|name| card(name, 1)).into(), "bank", 1);
         let mut publication = Publication { version: Version(5), ..Publication::default() };
         publication.manifest.contents.members = charter.member_names();
         publication.manifest.contents.heads_commitment = publication.heads.commitment();

@@ -14,7 +14,7 @@ pub fn now() -> Moment {
 
 /// For people and for calendars. No promise rests on it.
 pub fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+    unix_us() as u64 / 1000
 }
 
 pub fn unix_us() -> i64 {

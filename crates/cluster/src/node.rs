@@ -21,7 +21,7 @@ use crate::{
     cache::Cache,
     config::{HttpsConfig, NodeConfig},
     identity::{Identity, Key, Peer},
-    metrics,
+    metrics::{self, Reading},
     net::PublicListener,
     store::{Store, StoreConfig},
 };
@@ -42,7 +42,6 @@ pub struct Node {
     ready: Mutex<Box<dyn Fn() -> bool + Send>>,
     conditions: Mutex<Vec<Box<dyn Fn() -> bool + Send>>>,
     ready_gauge: Gauge,
-    certificate_expiry: Gauge,
     registry: Mutex<Registry>,
 }
 
@@ -72,32 +71,26 @@ impl Node {
             "Times that a member or a token was refused or slowed down for exceeding its quota",
             identity.accounts().counters.clone(),
         );
-        let certificate_expiry = Gauge::default();
+        let https = config.role.https().map(HttpsConfig::load).transpose()?;
+        let (own_key, https_key) = (identity.key.clone(), https.clone());
+        let first_expiry = move || https_key.iter().map(Key::expiry).fold(own_key.expiry(), Ord::min);
         registry.register(
             "tribunal_certificate_expiry_timestamp_seconds",
             "When the first of the certificates that the node is using expires",
-            certificate_expiry.clone(),
+            Reading::new(move || first_expiry().unix_seconds as f64),
         );
-        let node = Self {
+        Ok(Arc::new(Self {
             name: config.name.clone(),
             charter,
             identity,
-            https: config.role.https().map(HttpsConfig::load).transpose()?,
+            https,
             data_dir: config.data_dir.clone(),
             stopping: CancellationToken::new(),
             ready: Mutex::new(Box::new(|| false)),
             conditions: Mutex::default(),
             ready_gauge,
-            certificate_expiry,
             registry: Mutex::new(registry),
-        };
-        node.report_expiry();
-        Ok(Arc::new(node))
-    }
-
-    pub(crate) fn report_expiry(&self) {
-        let first = self.https.iter().map(Key::expiry).fold(self.identity.expiry(), Ord::min);
-        self.certificate_expiry.set(first.unix_seconds);
+        }))
     }
 
     /// The label holder's nodes of one role.

@@ -30,7 +30,7 @@ impl Node {
     fn renew(&self, config: &NodeConfig) -> anyhow::Result<()> {
         let own =
             Credentials::read(&config.identity.certificate, &config.identity.key).and_then(|credentials| {
-                self.adopt(&self.identity.key, Certified::new(&credentials)?, |renewed| {
+                adopt(&self.identity.key, Certified::new(&credentials)?, |renewed| {
                     let peer = self.identity.recognise(renewed.chain())?;
                     ensure!(
                         peer == self.identity.peer(),
@@ -41,30 +41,24 @@ impl Node {
                 })
             });
         if let (Some(key), Some(files)) = (&self.https, config.role.https()) {
-            self.adopt(
-                key,
-                Certified::new(&Credentials::read(&files.certificate, &files.key)?)?,
-                |renewed| {
-                    ensure!(!renewed.expiry.has_passed(), "the new one for HTTPS has expired");
-                    Ok(())
-                },
-            )?;
+            adopt(key, Certified::new(&Credentials::read(&files.certificate, &files.key)?)?, |renewed| {
+                ensure!(!renewed.expiry.has_passed(), "the new one for HTTPS has expired");
+                Ok(())
+            })?;
         }
         own
     }
+}
 
-    fn adopt(
-        &self,
-        key: &Key,
-        found: Certified,
-        check: impl FnOnce(&Certified) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        if found.chain() != key.current().chain() {
-            check(&found)?;
-            tracing::info!(expires = %found.expiry, "took up a new certificate");
-            key.replace(found);
-            self.report_expiry();
-        }
-        Ok(())
+fn adopt(
+    key: &Key,
+    found: Certified,
+    check: impl FnOnce(&Certified) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    if found.chain() != key.current().chain() {
+        check(&found)?;
+        tracing::info!(expires = %found.expiry, "took up a new certificate");
+        key.replace(found);
     }
+    Ok(())
 }

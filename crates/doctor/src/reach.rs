@@ -19,9 +19,9 @@ pub async fn watched(node: &WatchedNode, charter: &Charter) -> Finding {
     let look = async || {
         let metrics = metrics_page(&node.metrics, "/metrics").await?.unwrap_or_default();
         let expiry = metrics.lines().find_map(|line| {
-            line.strip_prefix("tribunal_certificate_expiry_timestamp_seconds ")?.parse().ok()
+            line.strip_prefix("tribunal_certificate_expiry_timestamp_seconds ")?.parse::<f64>().ok()
         });
-        let expiry = Expiry { unix_seconds: expiry.ok_or(io::Error::other("it is not a node"))? };
+        let expiry = Expiry { unix_seconds: expiry.ok_or(io::Error::other("it is not a node"))? as i64 };
         let release = metrics.split_once("release=\"").and_then(|(_, rest)| rest.split('"').next());
         let release: Release = release.unwrap_or_default().parse()?;
         if release.check().is_ok() && metrics_page(&node.metrics, "/readyz").await?.is_none() {

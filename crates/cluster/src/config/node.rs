@@ -18,7 +18,7 @@ pub struct NodeConfig {
     pub listen: SocketAddr,
     /// Serves `/metrics`, `/healthz` and `/readyz` in plain HTTP.
     pub metrics: SocketAddr,
-    /// The node's own disk. It is only a cache, and may be wiped while the node is down.
+    /// The node's own disk. Apart from a gateway's newest decisions it is a cache, and may be wiped while the node is down.
     pub data_dir: PathBuf,
     /// Holds the process ID, and is locked for as long as the node runs.
     pub pid_file: Option<PathBuf>,

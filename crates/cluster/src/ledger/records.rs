@@ -3,7 +3,7 @@
 use std::{fs, ops::Bound, path::Path};
 
 use bytes::Bytes;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use tempfile::NamedTempFile;
 
 use super::{
@@ -35,6 +35,7 @@ impl Records {
         let database = Database::create(draft.path())?;
         let transaction = database.begin_write()?;
         transaction.open_table(ENTRIES)?;
+        transaction.open_table(NEWEST)?;
         transaction.commit()?;
         draft.persist_noclobber(file).map_err(|failed| failed.error)?;
         // Sync each folder above the file. One that we cannot open existed before, and needs no sync.
@@ -43,10 +44,7 @@ impl Records {
     }
 
     pub fn newest_revision(&self) -> Result<i64, redb::Error> {
-        match self.0.begin_read()?.open_table(NEWEST) {
-            Err(TableError::TableDoesNotExist(_)) => Ok(0),
-            newest => Ok(newest?.get(())?.map_or(0, |found| found.value())),
-        }
+        Ok(self.0.begin_read()?.open_table(NEWEST)?.get(())?.map_or(0, |found| found.value()))
     }
 
     pub fn read(&self, request: &etcd::RangeRequest) -> Result<etcd::RangeResponse, redb::Error> {

@@ -51,7 +51,7 @@ use crate::{
     witness::Witness,
 };
 
-/// Fits a roster of 250 million customers.
+/// Fits a roster of about 130 million customers.
 const MAX_INPUT_BYTES: usize = 2 << 30;
 /// How many large replies may be in memory: the current term's, and one that a paused coordinator has left unread.
 const MAX_LONG_REPLIES: usize = 2;
