@@ -57,7 +57,6 @@ impl Node {
             charter.name(member),
             charter.label_holder,
         );
-        config.check_public_listener()?;
         let (mut registry, ready_gauge) = (metrics::registry(), Gauge::default());
         let who = [
             ("node", config.name.clone()),

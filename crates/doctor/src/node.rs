@@ -44,6 +44,7 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
     findings.extend(config.role.https().map(|https| identity::https(&config.name, https)));
     let startable = || {
         Node::new(&config)?;
+        config.check_public_listener()?;
         if let RoleConfig::Ledger { file } = &config.role {
             stores::can_write(&file.with_file_name("."))?;
         }

@@ -136,7 +136,7 @@ impl Default for Limits {
 
 impl NodeConfig {
     /// A gateway or an intake needs a valid file of tokens, and TLS unless only this machine can reach it.
-    pub(crate) fn check_public_listener(&self) -> anyhow::Result<()> {
+    pub fn check_public_listener(&self) -> anyhow::Result<()> {
         let (section, listen, tokens) = match &self.role {
             RoleConfig::Gateway(gateway) => ("gateway", self.listen, &gateway.tokens),
             RoleConfig::Embedder(EmbedderConfig { intake: Some(it), .. }) => {

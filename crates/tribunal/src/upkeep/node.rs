@@ -56,6 +56,7 @@ impl Run {
 
 async fn serve(config: NodeConfig) -> anyhow::Result<()> {
     let (node, interruption) = (Node::new(&config)?, crate::interruption()?);
+    config.check_public_listener()?;
     super::logs::start(&node);
     let data_dir = &config.data_dir;
     std::fs::create_dir_all(data_dir).with_context(|| format!("cannot make {}", data_dir.display()))?;
