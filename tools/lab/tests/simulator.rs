@@ -157,3 +157,13 @@ fn each_flaw_in_updates_is_caught() {
     assert!(matches!(catch(Flaw::UncheckedCursor), Broken::OutOfOrder { .. }));
     assert_eq!(catch(Flaw::SilenceVets), Broken::ErasureUndone);
 }
+
+#[test]
+fn reunions_keep_their_promises_and_each_flaw_in_them_is_caught() -> Result<(), Failure> {
+    let tally = run(simulation(Protocol::Reunions, None), 0..SCHEDULES)?;
+    assert_reached(&tally, &["replies held back", "requests while an acknowledged update was lacking"]);
+    for flaw in [Flaw::NoReunion, Flaw::SilenceBetweenReplies, Flaw::CurrentOnceApplied] {
+        assert!(matches!(catch(Protocol::Reunions, flaw), Broken::UpdateLost { .. }), "{flaw:?}");
+    }
+    Ok(())
+}

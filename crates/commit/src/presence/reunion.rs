@@ -31,7 +31,8 @@ impl Reunion {
         if now.since(sent) >= self.silence {
             return;
         }
-        if self.asked.is_some_and(|asked| now.since(asked) >= self.silence) {
+        // The first reply ends a silence too, since the gateway may have started while it was cut off.
+        if self.asked.is_none_or(|asked| now.since(asked) >= self.silence) {
             self.since = Some(now);
         }
         self.asked = self.asked.max(Some(sent));
@@ -55,6 +56,7 @@ mod tests {
             reunion.on_reply(Moment(ms(sent)), ms(waited), Moment(ms(now)));
             reunion.may_lack_updates(Moment(ms(current_at)))
         };
+        assert!(lacks(900, 800, 910, 0) && !lacks(930, 0, 940, 0), "it may have started in a silence");
         assert!(
             !lacks(1000, 900, 1010, 0) && !lacks(1030, 930, 1040, 0),
             "updates may lag while pings go on"

@@ -62,4 +62,10 @@ pub enum Flaw {
     SwitchBeforeCatchUp,
     /// The active version may run ahead of the next one during a switch.
     NoLockstep,
+    /// After a silence, a gateway takes a member's word at once.
+    NoReunion,
+    /// A gateway times a silence from when the last reply came, and not from when its ping was sent.
+    SilenceBetweenReplies,
+    /// A gateway takes itself to be current as of when it applied a head, and not when it read it.
+    CurrentOnceApplied,
 }

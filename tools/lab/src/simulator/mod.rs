@@ -12,6 +12,7 @@ mod flaw;
 mod ledger;
 mod presence;
 mod promise;
+mod reunions;
 mod rollout;
 mod training;
 mod updates;
@@ -31,6 +32,8 @@ pub enum Protocol {
     /// Roll-outs, while the ledger is restored from backups of any age.
     Restores,
     Updates,
+    /// A gateway comes back into touch with a member that has acknowledged updates without it.
+    Reunions,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +73,7 @@ fn run_one(simulation: Simulation, seed: u64) -> Result<Tally, Failure> {
         Protocol::Training => training::simulate(simulation, seed),
         Protocol::Updates => updates::simulate(simulation, seed),
         Protocol::Presence => presence::simulate(simulation, seed),
+        Protocol::Reunions => reunions::simulate(simulation, seed),
         Protocol::Rollout | Protocol::Restores => rollout::simulate(simulation, seed),
     };
     panic::catch_unwind(schedule).unwrap_or(Err(Broken::Assertion)).map_err(|broken| Failure { seed, broken })
