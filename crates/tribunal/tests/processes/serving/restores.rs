@@ -57,18 +57,18 @@ async fn a_lease_that_the_backup_lacks_is_waited_out() {
 
 /// A switch in which the coordinator has stopped, since it cannot copy the record. Both gateways have yielded.
 struct StalledSwitch {
-    refresh: JoinHandle<Output>,
+    command: JoinHandle<Output>,
     copies: StoreOutage,
     /// From when the version was only announced.
     earlier_backup: Vec<u8>,
 }
 
-async fn stall_a_switch(scene: &Scene) -> StalledSwitch {
+async fn stall_a_switch(scene: &Scene, job: &[&str]) -> StalledSwitch {
     let ledger = scene.ledger();
     let store = Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
 
     scene.signal("gateway-1", Signal::STOP);
-    let refresh = tokio::spawn(scene.command(&["refresh"]));
+    let command = tokio::spawn(scene.command(job));
     eventually("it is announced", async || mirror::newest(&store).await.unwrap().serving.next.is_some())
         .await;
     let earlier_backup = scene.back_up_ledger();
@@ -81,13 +81,15 @@ async fn stall_a_switch(scene: &Scene) -> StalledSwitch {
         record.is_ok_and(|it| it.is_switching() && yields.all(|at| at == Some(it.sequence)))
     })
     .await;
-    StalledSwitch { refresh, copies, earlier_backup }
+    StalledSwitch { command, copies, earlier_backup }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_roll_out_goes_on_after_a_restore_takes_back_a_switch_that_only_the_gateways_had_seen() {
     let mut scene = Scene::up().await;
-    let StalledSwitch { copies, earlier_backup, .. } = stall_a_switch(&scene).await;
+    // A rollback has no deadline, so nothing else would write the record again.
+    let StalledSwitch { copies, earlier_backup, .. } =
+        stall_a_switch(&scene, &["rollback", "--to", "1"]).await;
     scene.kill("coordinator").await;
     copies.end().unwrap();
     scene.put_ledger_back(earlier_backup).await;
@@ -101,7 +103,7 @@ async fn a_roll_out_goes_on_after_a_restore_takes_back_a_switch_that_only_the_ga
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gateway_that_slept_since_a_switch_does_not_believe_a_backup_of_that_switch() {
     let mut scene = Scene::up().await;
-    let StalledSwitch { refresh, copies, .. } = stall_a_switch(&scene).await;
+    let StalledSwitch { command: refresh, copies, .. } = stall_a_switch(&scene, &["refresh"]).await;
     let backup = scene.back_up_ledger();
     scene.signal("gateway-1", Signal::STOP);
     copies.end().unwrap();
