@@ -19,6 +19,7 @@ const MAX_WAIT_US: u64 = 61 * SECOND_US;
 struct Change {
     row: u8,
     sent_us: u64,
+    served_us: Option<u64>,
     /// From these two times on it must be served: because the member was told so, and because it has waited
     /// too long.
     promised_us: u64,
@@ -99,10 +100,11 @@ fn check_revisions(evidence: &Evidence, findings: &mut Findings) {
 
 /// A gateway that is cut off from the ledger and the bank's embedders cannot know, and names the bank as missing.
 fn check_erasure(evidence: &Evidence, reply: &Reply, at_bank: &[Change], findings: &mut Findings) {
-    let Some(erasure) = at_bank[1..].last().filter(|last| last.row == 0 && last.promised_us < reply.sent_us)
-    else {
-        return;
-    };
+    let is_told = |last: &&Change| last.row == 0 && last.served_us.is_some_and(|it| it < reply.sent_us);
+    let Some(erasure) = at_bank.last().filter(is_told) else { return };
+    if erasure.promised_us > reply.sent_us {
+        return findings.count("erased customers scored after a restore", reply.answer.status >= DEGRADED);
+    }
     let is_cut_off = || {
         let mut faults = evidence.faults.iter().filter(|fault| fault.gateways.contains(&reply.gateway));
         faults.any(|fault| {
@@ -192,7 +194,7 @@ fn combinations(possible: [u8; 5]) -> impl Iterator<Item = Rows> {
 fn filed(customer: u32) -> Changes {
     cast::filed(customer)
         .unwrap_or_default()
-        .map(|row| vec![Change { row, sent_us: 0, promised_us: 0, overdue_us: 0 }])
+        .map(|row| vec![Change { row, sent_us: 0, served_us: None, promised_us: 0, overdue_us: 0 }])
 }
 
 fn changes(evidence: &Evidence) -> HashMap<u32, Changes> {
@@ -206,7 +208,8 @@ fn changes(evidence: &Evidence) -> HashMap<u32, Changes> {
         let promised_us = unless_lost(update.served_us);
         let overdue_us = unless_lost(update.durable_us.map(|durable_us| durable_us + MAX_WAIT_US));
         for &(customer, row) in &update.rows {
-            let change = Change { row, sent_us: update.sent_us, promised_us, overdue_us };
+            let change =
+                Change { row, sent_us: update.sent_us, served_us: update.served_us, promised_us, overdue_us };
             changes.entry(customer).or_insert_with(|| filed(customer))[update.member].push(change);
         }
     }
