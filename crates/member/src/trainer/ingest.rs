@@ -120,13 +120,17 @@ impl Session {
         folders::scratch(self.run, HISTORY)
     }
 
+    /// This copy of the listing goes when the run ends, and so the table can no longer be opened. It stays for its
+    /// version's reasons, but may hold columns that the member has since stopped sharing.
+    fn listing_folder(&self) -> String {
+        folders::scratch(self.run, "listing")
+    }
+
     /// `None` if any part of a table is lost. The digests are the bank's word, so they are looked for only
     /// among the listings, and everything else is found through the listing.
     async fn load_tables(&self, ingested: Ingested, order: &Order) -> Result<Option<Loaded>, TrainerError> {
-        let load = async |kind, digest| {
-            unless_lost(self.store().load(&folders::sealed(self.run, kind), digest).await)
-        };
-        let Some(listing) = load("listing", ingested.table).await? else { return Ok(None) };
+        let load = async |folder: String, digest| unless_lost(self.store().load(&folder, digest).await);
+        let Some(listing) = load(self.listing_folder(), ingested.table).await? else { return Ok(None) };
         let Listing { preprocessing, current, history, position, .. } = wire::document(&listing)?;
         let rosters = (current.roster, history.as_ref().map(|history| history.roster));
         if (rosters, preprocessing, position)
@@ -134,7 +138,10 @@ impl Session {
         {
             return Err(TrainerError::OtherRoster);
         }
-        let Some(preprocessing) = load("preprocessing", preprocessing).await? else { return Ok(None) };
+        let Some(preprocessing) = load(folders::sealed(self.run, "preprocessing"), preprocessing).await?
+        else {
+            return Ok(None);
+        };
         let preprocessing: Preprocessing = wire::document(&preprocessing)?;
         let rows = async |Part { roster, shards, profile }, folder: String| {
             let shards = stream::iter(shards).map(|shard| self.home.cache.load(&folder, shard));
@@ -178,11 +185,10 @@ impl Session {
         };
         let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
-        let listing = Listing { preprocessing, current, history, position, salt };
-        Ok((
-            Ingested { preprocessing, table: save("listing", wire::json(&listing)).await?, position },
-            doubts,
-        ))
+        let listing = wire::json(&Listing { preprocessing, current, history, position, salt });
+        let table = save("listing", listing.clone()).await?;
+        self.store().save(&self.listing_folder(), listing).await?;
+        Ok((Ingested { preprocessing, table, position }, doubts))
     }
 
     /// Stores a file's rows in a roster's order.

@@ -159,6 +159,26 @@ async fn a_table_is_bound_to_its_roster_and_a_list_names_nobody_twice() {
     assert!(refusal.contains("twice"), "{refusal}");
 }
 
+/// The store keeps a version's table for its reasons. If the bank could open that again, a member that has
+/// since begun to grade would still have its raw columns trained on.
+#[tokio::test]
+async fn the_table_of_a_run_that_has_ended_cannot_be_opened_again() {
+    let (bank, lists) = (Bank::new().await, (&[0, 1][..], &[0][..]));
+    let pinned = bank.ingest("telecom", lists, None).await.unwrap().ingested;
+    let grades: String = (0..200).map(|id| format!("{id},{}\n", id % 2)).collect();
+    fs::write(bank.consortium.settings.data.join("telecom.csv"), format!("customer_id,grade\n{grades}"))
+        .unwrap();
+    assert_eq!(bank.ingest("telecom", lists, pinned.clone()).await.unwrap().columns, ["pay"]);
+
+    let chain_json = wire::json(&record(&bank.consortium).await.chain);
+    let (through_run, kept_runs) = (bank.run(), vec![bank.run()]);
+    let ended = wire::RetireRequest { through_run, kept_runs, chain_json, ..Default::default() };
+    bank.trainer("telecom").retire(ended).await.unwrap();
+    let refusal = bank.ingest("telecom", lists, pinned).await.unwrap_err();
+    assert!(refusal.contains("changed"), "{refusal}");
+    assert_eq!(bank.ingest("telecom", lists, None).await.unwrap().columns, ["grade"]);
+}
+
 /// A table of one customer has so few possible cells that the bank could try them all against a plain digest.
 #[tokio::test]
 async fn the_digest_of_a_table_can_be_neither_guessed_nor_watched() {
