@@ -38,3 +38,17 @@ a plain replay already gets nearly all that is to be had (44% against 46%, all r
 When alerts began to compare each version with the one before, the lab reported that 40% to 64% of attacked applications framed an honest member, even when the attack was only silence. The first attacker
 framed nobody, which gave the cause away. All five took turns on one cluster, so the alerts still remembered the last attacker's poisoned training, and went on naming it after it had become "honest". With a cluster
 for each attacker, the figure is at most 0.1%. The mistake does show something true of the product: a member that stops poisoning can draw alerts on many customers afterwards, unless the poisoned version is rolled back first.
+
+## A review from the code
+
+A reader who had not written it went through `tribunal.proto` and its handlers, as one dishonest member and then as a dishonest bank. That found no way to change a certified prediction,
+to take a version back, or to read a true label. It found two holes, both left by features that came after the code that they undermined.
+
+| what happened | why | now |
+|---|---|---|
+| After a member had begun to grade, the bank could still train on its raw columns, and so read them with crafted gradients. | A version's table stays in the store, for its reasons. `Begin` takes any run's number, and `Ingest` then opened that run's table by its digest. | A table is opened through a copy of its listing that is deleted when the run ends. Refusing old numbers would not do, since a restored ledger uses them again. |
+| A member kept two thirds of a core of the leader busy for ten minutes with frames that meant nothing, and was not named. | A coordinator read replies without limit, from when only runs had any. Since updates, it always has a line open to each member's embedder. | That line has a quota of 32 MiB a second. |
+
+Three smaller things were read from the code, and are documented but not mended. A trainer can pad its replies in the same way during a run. A bank can keep an embedder skipping positions in its log.
+And a thief of a member's secret can raise its floor to a position that it can never reach, since an embedder skips only 2^32 positions at a time. We thought of dropping a floor with its key,
+but an honest change of key would then let a version be served without that member's acknowledged updates.

@@ -35,6 +35,12 @@ const ENLIST: &str = "/tribunal.Directory/Enlist";
 const CLIENT_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const EMPTY_SETTINGS: &[u8] = b"\0\0\0\x04\0\0\0\0\0";
 const PING: &[u8] = b"\0\0\x08\x06\0\0\0\0\0flooding";
+/// The first three bytes give the length of what follows the header of nine, and the fourth gives the kind.
+static UNKNOWN_FRAME: [u8; 9 + (1 << 12)] = {
+    let mut frame = [0; _];
+    (frame[1], frame[3]) = (1 << 4, 0xfa);
+    frame
+};
 /// How long the attacker rests after a failure, so that it does not spin while its victim is away.
 const REST: Duration = Duration::from_millis(10);
 
@@ -56,6 +62,8 @@ pub enum Attack {
     Frames,
     /// Enlists an embedder that answers each gateway with endless HTTP/2 pings
     Replies,
+    /// Enlists an embedder that answers with endless HTTP/2 frames of an unknown kind, which are read and ignored
+    Padding,
 }
 
 /// An attack that goes on until this is dropped.
@@ -94,7 +102,7 @@ impl Flood {
             Attack::Sockets => (1000, 1),
             Attack::Connections => (4, 1),
             Attack::Handshakes | Attack::Frames => (32, 1),
-            Attack::Churn | Attack::Replies => (1, 1),
+            Attack::Churn | Attack::Replies | Attack::Padding => (1, 1),
         };
         let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let (handle, flood) =
@@ -143,9 +151,10 @@ impl Attacker {
             Attack::Frames => {
                 let mut stream = self.connect().await?;
                 stream.write_all(CLIENT_PREFACE).await?;
-                ping_for_ever(stream).await
+                send_for_ever(stream, PING).await
             }
-            Attack::Replies => self.answer_with_pings(channel).await,
+            Attack::Replies => self.answer_with(channel, PING).await,
+            Attack::Padding => self.answer_with(channel, &UNKNOWN_FRAME).await,
         }
     }
 
@@ -173,14 +182,14 @@ impl Attacker {
         Ok(connector.connect(name, TcpStream::connect(&self.address).await?).await?)
     }
 
-    async fn answer_with_pings(&self, coordinator: Channel) -> Result<()> {
+    async fn answer_with(&self, coordinator: Channel, frame: &'static [u8]) -> Result<()> {
         let listener = net::listen(([127, 0, 0, 1], 0).into())?;
         let acceptor = TlsAcceptor::from(Arc::new(self.identity.server_tls()?));
         enlist(coordinator, listener.local_addr()?.to_string(), false).await?;
         let mut connections = JoinSet::new();
         loop {
             let handshake = acceptor.accept(listener.accept().await?.0);
-            connections.spawn(async move { ping_for_ever(handshake.await?).await });
+            connections.spawn(async move { send_for_ever(handshake.await?, frame).await });
             while connections.try_join_next().is_some() {}
         }
     }
@@ -204,13 +213,13 @@ async fn send_all_but_one_byte(channel: Channel, method: &str, bytes: usize) -> 
     anyhow::bail!("the call was refused")
 }
 
-async fn ping_for_ever(stream: impl AsyncRead + AsyncWrite) -> Result<()> {
+async fn send_for_ever(stream: impl AsyncRead + AsyncWrite, frame: &[u8]) -> Result<()> {
     let (mut acknowledgements, mut out) = io::split(stream);
-    let (pings, mut sink) = (PING.repeat(1000), io::sink());
+    let (frames, mut sink) = (frame.repeat(1000), io::sink());
     let send = async {
         out.write_all(EMPTY_SETTINGS).await?;
         loop {
-            out.write_all(&pings).await?;
+            out.write_all(&frames).await?;
         }
     };
     tokio::select! {

@@ -39,7 +39,7 @@ pub(crate) struct Quota {
     pub window_bytes: u32,
     /// Everything that arrives on the member's connections, including frames that belong to no call.
     pub bytes: Rate,
-    /// The same, on the connections that this node opens to the member.
+    /// The same, on the connections that this node opens to the member, other than to its trainers.
     pub reply_bytes: Rate,
 }
 
@@ -98,8 +98,8 @@ impl Quota {
     /// What a node of this role allows the bank, or any other member.
     fn at(role: Role, for_the_bank: bool) -> Self {
         match role {
-            // A coordinator reads embeddings in its replies, which should come as fast as the line allows.
-            Role::Coordinator => Self { reply_bytes: Rate::UNLIMITED, ..Self::ENLISTING },
+            // This is a million changed rows a second under `rich`, which is more than a version can catch up by.
+            Role::Coordinator => Self { reply_bytes: Rate::per_second(32 << 20), ..Self::ENLISTING },
             Role::Trainer if for_the_bank => Self::TRAINING,
             Role::Embedder if for_the_bank => Self::SERVING,
             Role::Ledger if for_the_bank => Self::LEDGER,

@@ -112,6 +112,18 @@ async fn every_other_flood_is_bounded_and_named() {
     withstands(&mut consortium, Attack::Sockets, None).await;
 }
 
+/// The leader always has a line open to one embedder of each member, on which it expects embeddings.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_embedder_that_pads_its_replies_to_the_coordinator_is_slowed_and_named() {
+    let mut consortium = serving(|_| ()).await;
+    consortium.flooder = Some("telecom");
+    let [from, coordinator] = ["telecom-embedder", "coordinator"].map(|it| consortium.nodes(it).remove(0));
+    consortium.kill("telecom-embedder").await;
+    let _flood = Flood::start(Attack::Padding, &from, &coordinator).unwrap();
+    let breaches = r#"tribunal_quota_breaches_total{member="telecom",resource="reply_bytes_per_second"}"#;
+    eventually("the coordinator names it", async || coordinator.metric(breaches).await > Some(0.0)).await;
+}
+
 #[tokio::test]
 async fn strangers_cannot_fill_a_log() {
     let consortium = Consortium::without_standbys().await;
