@@ -17,6 +17,10 @@ Each version bins with its own preprocessing, so the log holds raw cells. They k
 bytes as a seal. Parquet was the first plan. It was not measured, but dropped because it has a footer entry and a page for each of 400 columns in every submission, however small.
 Each submission is compressed once as it arrives, and packing only joins them. A pack's index is also stored by itself, so an embedder that starts reads 32 bytes a row.
 
+**Packs that overlap.** Two embedders that pack at once can leave packs of 1 to 2 and of 2 to 3. A running embedder that then looked for a loose segment replaced its note of the first pack with the second,
+and passed over entry 1 in silence: an acknowledged update that it would never send. The test of concurrent packing had always allowed for this, but it took a machine at five times its load to show it.
+A pack now replaces only the objects that it wholly covers, a look-up takes an object that really holds the position, and a second test builds the overlap by hand.
+
 ## Roster changes without a history
 The first design had the bank's embedder derive "the k-th roster change" from its log. Compaction changes the log, and so would have renumbered them. Now the coordinator relays the
 committed changes to the bank's embedder as to any other, and that one proposes only the difference. An erasure travels as the hash of the ID, so its own record does not keep the ID.

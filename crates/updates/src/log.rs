@@ -86,8 +86,8 @@ struct Submissions {
 
 #[derive(Default)]
 struct Objects {
-    /// The object that holds each stretch of the log, by the stretch's last position.
-    places: BTreeMap<u64, Object>,
+    /// The objects that hold the log, by their last and first positions. They can overlap.
+    places: BTreeMap<(u64, u64), Object>,
     loose: VecDeque<(Object, Arc<Segment>)>,
     packs: VecDeque<(Object, Arc<Segment>)>,
 }
@@ -275,7 +275,11 @@ impl Log {
         let mut looks = 0;
         loop {
             let objects = self.objects.lock().await;
-            let Some((&last, &object)) = objects.places.range(position..).next() else { return Ok(None) };
+            let reaching = objects.places.range((position, 0)..);
+            let holding = reaching.clone().find(|(_, object)| object.first() <= position);
+            // If none holds it, the store has lost it.
+            let next = holding.or_else(|| reaching.min_by_key(|(_, object)| object.first()));
+            let Some((&place, &object)) = next else { return Ok(None) };
             if let Some((_, segment)) = objects.loose.iter().chain(&objects.packs).find(|it| it.0 == object) {
                 return Ok(Some(segment.clone()));
             }
@@ -291,13 +295,14 @@ impl Log {
             }
             let (packs, mut objects) = (shelf::packs(&self.store).await?, self.objects.lock().await);
             for pack in packs {
-                objects.places.extract_if(pack.first..=pack.last, |_, _| true).for_each(drop);
-                objects.places.insert(pack.last, Object::Pack(pack));
+                let is_covered = |_: &_, object: &mut Object| object.first() >= pack.first;
+                objects.places.extract_if((pack.first, 0)..(pack.last + 1, 0), is_covered).for_each(drop);
+                objects.places.insert((pack.last, pack.first), Object::Pack(pack));
             }
-            looks = if objects.places.get(&last) == Some(&object) { looks + 1 } else { 0 };
+            looks = if objects.places.get(&place) == Some(&object) { looks + 1 } else { 0 };
             if looks == LOOKS {
                 tracing::error!(object = object.name(), "the store has lost updates; submit them again");
-                objects.places.remove(&last);
+                objects.places.remove(&place);
             }
         }
     }
@@ -327,7 +332,7 @@ impl Log {
             index
         })
         .await;
-        self.objects.lock().await.places.insert(index.last, object);
+        self.objects.lock().await.places.insert((index.last, object.first()), object);
         index.entries.iter().for_each(|entry| known.note(entry));
         self.tip.send_modify(|tip| {
             index.entries.iter().for_each(|entry| tip.note(entry.position, arrived(entry)));

@@ -64,6 +64,11 @@ impl Pack {
 }
 
 impl Object {
+    pub fn first(self) -> u64 {
+        let (Self::Loose { first } | Self::Pack(Pack { first, .. })) = self;
+        first
+    }
+
     pub fn name(self) -> String {
         match self {
             Self::Loose { first } => format!("{LOOSE}/{first:020}"),

@@ -97,6 +97,24 @@ async fn embedders_that_append_and_pack_at_once_keep_each_submission_once() {
     }
 }
 
+/// Two embedders that pack at once can leave these: one began from the start, and the other after an earlier pack.
+#[tokio::test]
+async fn packs_that_overlap_hide_no_entry_from_an_embedder_that_knew_the_loose_segments() {
+    let member = Member::new();
+    let (writer, store) = (member.embedder().await, &member.store);
+    for number in 1..=3 {
+        append(&writer, member.rows(&number.to_string(), &[(7, number)])).await;
+    }
+    let reader = member.embedder().await;
+    for first in [1, 2] {
+        let mut pack = Segment::clone(&writer.segment(first).await.unwrap().unwrap());
+        pack.extend(Segment::clone(&writer.segment(first + 1).await.unwrap().unwrap()));
+        store.put(&shelf::Pack::of(&pack.index).name_in(shelf::PACKS), segment::encode(&pack)).await.unwrap();
+    }
+    store.put(&format!("{}/3", shelf::PACKED), Default::default()).await.unwrap();
+    assert_eq!(Vec::from_iter(member.read(&reader).await.into_keys()), [1, 2, 3]);
+}
+
 #[tokio::test]
 async fn an_embedder_that_slept_through_a_packing_does_not_take_a_freed_name() {
     let member = Member::new();

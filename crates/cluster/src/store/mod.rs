@@ -163,20 +163,25 @@ impl Store {
         if let Some(quota) = &self.quota {
             quota.reserve(self, name, bytes.len()).await?;
         }
-        let ours = bytes.clone();
-        let created = match &self.place {
-            Place::Folder(folder) => {
-                let create = move |folder: &Folder, name: &str| folder.create(name, &bytes);
-                folder.run(name, create).await.map_err(Failure::from)
+        // The object in the way may be deleted before it is read. S3 also refuses a write that overlaps another,
+        // which may then fail.
+        for _ in 0..3 {
+            let ours = bytes.clone();
+            let created = match &self.place {
+                Place::Folder(folder) => {
+                    let create = move |folder: &Folder, name: &str| folder.create(name, &ours);
+                    folder.run(name, create).await.map_err(Failure::from)
+                }
+                Place::Bucket(bucket) => bucket.create(name, ours).await,
+            };
+            if created.map_err(|failure| self.unwritten(name, &failure))? {
+                return Ok(true);
             }
-            Place::Bucket(bucket) => bucket.create(name, bytes).await,
-        };
-        if created.map_err(|failure| self.unwritten(name, &failure))? {
-            return Ok(true);
+            if let Some(found) = self.get(name).await? {
+                return Ok(found == bytes);
+            }
         }
-        // S3 also refuses a write that overlaps another, which may then fail.
-        let in_doubt = || self.unwritten(name, &"another write of it got in the way".into());
-        Ok(self.get(name).await?.ok_or_else(in_doubt)? == ours)
+        Err(self.unwritten(name, &"another write of it got in the way".into()))
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
