@@ -73,3 +73,5 @@ After a fault, every member loads and checks its table before the next step. Tha
 We took the hottest symbol of the trainer's profile that was not a matrix product for the bisection. It was as hot after the bisection had gone.
 
 We expected the upload to grow with the number of store servers. Three took 130 MB/s, five 125 to 160, and seven 160 to 180.
+
+`bench/night.sh` has since been deleted. Commit `4dc70e5` has it.

@@ -182,3 +182,5 @@ The last row is the worst of seven lies against each of the five members, on Tai
 Faster ageing gives more alerts: [ten times the rate](#alerts-that-end) gave 2.9%.
 
 After those changes of grader, a replay of grades by `refresh` was caught 92% and 84% of the time. One that hid in a change of grader was caught 47% and 38% of the time, and drew the warning.
+
+`bench/alerts.py` has since been deleted. Commit `4dc70e5` has it.

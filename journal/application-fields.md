@@ -50,3 +50,5 @@ does allocate, to repeating the terms in the answer, and to the log. Reading the
 
 With the same seed, the programs from before and after this change gave the same synthetic files, the same model digest, and the same 200 explained answers, under `scores` and under `rich`.
 The decision log gains an `application` column, which is null.
+
+`bench/application_fields.py` has since been deleted. Commit `4dc70e5` has it.

@@ -37,3 +37,5 @@ No comparison is now made on that night.
 ## What is left
 
 Every run reads both tables, also a `refresh` whose history has not changed. The report has no alerts for a history's rows, so its figures count no referrals for them. Nothing can check that a history is as old as its owner says.
+
+`bench/history.py` has since been deleted. Commit `4dc70e5` has it.

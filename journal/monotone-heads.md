@@ -78,3 +78,5 @@ On the planted data of `bench/reasons.py`, cut to 100,000 customers, on a real c
 |---|---|---|---|
 | before | 509 | 49% | .71 |
 | now | 0 | 53% | .73 |
+
+`bench/heads.py` has since been deleted. Commit `4dc70e5` has it.

@@ -165,3 +165,5 @@ The AUC at 4.2 million, **.8106** on 210,434 held-out customers, is the model "o
 other customers, and each number of members is another world. At 1M only 50,331 are held out, so its AUC is uncertain by about .004.
 
 The journal has the trade-offs: [the bundle](the-bundle.md), [presence](presence.md) and [step size](step-size.md).
+
+`bench/growth.sh` and `bench/rollout.sh` have since been deleted. Commit `4dc70e5` has them.

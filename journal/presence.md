@@ -76,3 +76,5 @@ It does not cover the dialling, or the members' memory of the ledger.
 The tests run with a presence limit of 2 s, so that a busy machine makes nobody absent. That nearly made several of them unable to fail: a test that kills one embedder and then watches 20 answers is over
 in 0.4 s, and the dead embedder's last ping would have kept its member present. Each now outlasts the limit before it looks.
 Two tests run on the shipped limit and deadline. They say only what must never be answered, and what must be answered in the end, since a busy machine can make a member really late.
+
+`bench/congestion.sh` has since been deleted. Commit `4dc70e5` has it.

@@ -58,3 +58,5 @@ shared the machine, so whether the remaining differences are its own use of the 
 
 **Not tested.** Three bounds at the trainer were found by reading and have no test of their own: on concurrent `Ingest` and `Seal` calls, which share the lock that the test of `Supply` exercises, on replies
 that the bank leaves unread, and on checkpoints that wait for the store. [The guide](../docs/quotas.md#what-quotas-do-not-cover) lists what is not covered at all.
+
+`bench/floods.sh` has since been deleted. Commit `4dc70e5` has it.

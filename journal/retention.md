@@ -96,3 +96,5 @@ Each night has a refit or a training, and 100 changed rows from one member. Ther
 
 Times are level, and memory is from about night 300. The stores are not: they grow by 37 kB a night. Over half of that is the heads and the manifest of every published version, which the bank keeps so that old decisions can be
 checked. We have not traced the rest. The ledger's size was not measured.
+
+`bench/archive.py` has since been deleted. Commit `4dc70e5` has it.

@@ -34,3 +34,5 @@ We sort by the hash and cut the order into equal steps, so every bound on a step
 
 We guessed that this was why new towers still change 5% of the actions, and tried the prototype's way in a scratch build, in one process, on `synth` with two seeds. It was no steadier: 6.3% and 6.1%, against 5.4% and 5.2%.
 So training itself magnifies a small change, even with the batches fixed, and it is keeping the towers that makes nights steady.
+
+`bench/heads.py` has since been deleted. Commit `4dc70e5` has it.
