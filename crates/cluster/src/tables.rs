@@ -37,9 +37,9 @@ pub fn open(table: Description) -> Result<Source, DataError> {
     let Some(location) = table.bucket() else { return table.open() };
     let S3Access { endpoints, region, credentials, authority } = table.s3.clone();
     let config = StoreConfig { url: format!("s3://{location}"), endpoints, region, credentials, authority };
-    let bucket = Bucket::open(location, &config);
+    let bucket = Bucket::open(location, &config, PERSISTENCE);
     let bucket = bucket.map_err(|failure| Problem::Refused(explain(&*failure)).at(&table.source))?;
-    table.open_in(Arc::new(Objects(Arc::new(bucket.persisting_for(PERSISTENCE)))))
+    table.open_in(Arc::new(Objects(Arc::new(bucket))))
 }
 
 /// One object, or all those below a prefix.

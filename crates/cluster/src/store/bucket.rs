@@ -22,7 +22,7 @@ const SILENCE: Duration = Duration::from_secs(10);
 const SLOWEST_UPLOAD_BYTES_PER_S: u64 = 2 << 20;
 /// For this long, a call that every server failed goes round again. SeaweedFS takes no writes for
 /// about 20 s after it loses its leading master.
-const PERSISTENCE: Duration = Duration::from_secs(45);
+pub const PERSISTENCE: Duration = Duration::from_secs(45);
 const ROUND_PAUSE: Duration = Duration::from_millis(250);
 
 pub type Failure = Box<dyn Error + Send + Sync>;
@@ -51,12 +51,14 @@ struct AccessKey {
 }
 
 impl Bucket {
-    /// `location` is `bucket` or `bucket/prefix`.
-    pub fn open(location: &str, config: &StoreConfig) -> Result<Self, Failure> {
+    /// `location` is `bucket` or `bucket/prefix`. A call that fails is retried for as long as `persistence`.
+    pub fn open(location: &str, config: &StoreConfig, persistence: Duration) -> Result<Self, Failure> {
         // The HTTP client takes its cryptography from this global. It is fine if it is already set.
         let _ = tls::provider().install_default();
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-        let builder = builder(config)?.with_bucket_name(bucket);
+        // Giving up early on a busy server is only of use to a caller that will try again.
+        let connect_timeout = if persistence.is_zero() { SILENCE } else { net::CONNECT_TIMEOUT };
+        let builder = builder(config, connect_timeout)?.with_bucket_name(bucket);
         let from_environment = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
             .iter()
             .find_map(|key| builder.get_config_value(key));
@@ -75,16 +77,8 @@ impl Bucket {
             Ok(Server { endpoint: endpoint.unwrap_or("Amazon S3").to_owned(), client: builder.build()? })
         };
         let servers = endpoints.into_iter().map(server).collect::<Result<_, Failure>>()?;
-        Ok(Self {
-            servers: FailoverList::new(servers).ok_or("there is no endpoint")?,
-            prefix: Key::parse(prefix)?,
-            persistence: PERSISTENCE,
-        })
-    }
-
-    /// Sets how long a failing call is retried. With zero, each call tries every server once.
-    pub fn persisting_for(self, persistence: Duration) -> Self {
-        Self { persistence, ..self }
+        let servers = FailoverList::new(servers).ok_or("there is no endpoint")?;
+        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence })
     }
 
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
@@ -229,9 +223,9 @@ async fn download(found: GetResult) -> Result<Bytes, Failure> {
     Ok(bytes.into())
 }
 
-fn builder(config: &StoreConfig) -> Result<AmazonS3Builder, Failure> {
+fn builder(config: &StoreConfig, connect_timeout: Duration) -> Result<AmazonS3Builder, Failure> {
     // We time calls ourselves, by their size and their progress.
-    let mut options = ClientOptions::new().with_timeout_disabled().with_connect_timeout(net::CONNECT_TIMEOUT);
+    let mut options = ClientOptions::new().with_timeout_disabled().with_connect_timeout(connect_timeout);
     if let Some(file) = &config.authority {
         let authorities = Certificate::from_pem_bundle(files::read(file)?.as_bytes())?;
         options = authorities.into_iter().fold(options, ClientOptions::with_root_certificate);

@@ -14,6 +14,7 @@ mod series;
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use bucket::{Bucket, Failure};
@@ -111,15 +112,13 @@ enum Place {
 impl Store {
     /// Makes a folder that is absent. A bucket must exist, but is not contacted yet.
     pub fn open(config: &StoreConfig) -> Result<Self, StoreError> {
-        Self::open_with(config, |bucket| bucket)
+        Self::open_with(config, bucket::PERSISTENCE)
     }
 
     /// The store as each of its servers alone offers it, with no retries to hide a fault. It is for diagnosis.
     pub fn open_each_server(config: &StoreConfig) -> Result<Vec<Self>, StoreError> {
         let alone = |endpoints: &[String]| {
-            Self::open_with(&StoreConfig { endpoints: endpoints.into(), ..config.clone() }, |bucket| {
-                bucket.persisting_for(std::time::Duration::ZERO)
-            })
+            Self::open_with(&StoreConfig { endpoints: endpoints.into(), ..config.clone() }, Duration::ZERO)
         };
         if config.endpoints.is_empty() {
             Ok(vec![alone(&[])?])
@@ -128,9 +127,9 @@ impl Store {
         }
     }
 
-    fn open_with(config: &StoreConfig, adjust: fn(Bucket) -> Bucket) -> Result<Self, StoreError> {
+    fn open_with(config: &StoreConfig, persistence: Duration) -> Result<Self, StoreError> {
         let url = &config.url;
-        let place = Place::open(config, adjust)
+        let place = Place::open(config, persistence)
             .map_err(|reason| StoreError::Config { store: url.clone(), reason: crate::explain(&*reason) })?;
         Ok(Self { url: url.as_str().into(), place, quota: None })
     }
@@ -284,14 +283,16 @@ fn without_body(failure: &str) -> String {
 }
 
 impl Place {
-    fn open(config: &StoreConfig, adjust: fn(Bucket) -> Bucket) -> Result<Self, Failure> {
+    fn open(config: &StoreConfig, persistence: Duration) -> Result<Self, Failure> {
         let url_alone = StoreConfig { url: config.url.clone(), ..StoreConfig::default() };
         match config.url.split_once("://") {
             Some(("file", _)) if *config != url_alone => Err("a folder takes no setting but `url`".into()),
             Some(("file", path)) if path.starts_with('/') => {
                 Ok(Self::Folder(Folder::open(Path::new(path), Durability::Synced)?))
             }
-            Some(("s3", location)) => Ok(Self::Bucket(Arc::new(adjust(Bucket::open(location, config)?)))),
+            Some(("s3", location)) => {
+                Ok(Self::Bucket(Arc::new(Bucket::open(location, config, persistence)?)))
+            }
             _ => Err("`url` must be file:///path or s3://bucket/prefix".into()),
         }
     }

@@ -230,3 +230,19 @@ async fn a_series_is_in_order_of_number_and_makes_no_folders() {
     assert_eq!(series.load(9, left[0].1).await.unwrap(), "nine");
     assert!(fs::read_dir(dir.path().join("ledger")).unwrap().all(|entry| entry.unwrap().path().is_file()));
 }
+
+#[tokio::test]
+async fn a_diagnosis_waits_for_a_server_that_is_slow_to_shake_hands() {
+    let (dir, (listener, address)) = (tempfile::tempdir().unwrap(), crate::consortium::listen_anywhere());
+    let credentials = dir.path().join("key.toml");
+    fs::write(&credentials, "access_key_id = 'a'\nsecret_access_key = 'b'").unwrap();
+    let (url, endpoints) = ("s3://bank".into(), vec![format!("https://{address}")]);
+    let config = StoreConfig { url, endpoints, credentials: Some(credentials), ..StoreConfig::default() };
+    let server = Store::open_each_server(&config).unwrap().remove(0);
+    let hang_up = async {
+        let _socket = listener.accept().await;
+        sleep(Duration::from_secs(3)).await;
+    };
+    let error = tokio::join!(server.get("heads"), hang_up).0.unwrap_err().to_string();
+    assert!(!error.contains("timed out"), "{error}");
+}
