@@ -55,6 +55,17 @@ impl Intake {
         self.call("/v1/erasures", Some((id, json!({ "customer_ids": customers }).to_string().into()))).await
     }
 
+    /// The first and the last position that the member's store has lost, unless that has been repaired.
+    pub async fn lost(&self) -> Result<Option<(u64, u64)>> {
+        let reply: Value = self.call("/v1/lost", None).await?;
+        Ok(reply["lost"]["first"].as_u64().zip(reply["lost"]["last"].as_u64()))
+    }
+
+    /// Says that whatever was lost has been handed in again, so that new versions may be served.
+    pub async fn repair(&self, id: &str) -> Result<Accepted> {
+        self.call("/v1/repairs", Some((id, Bytes::new()))).await
+    }
+
     /// Waits until every live gateway serves this position, and returns a revision that all have reached.
     pub async fn served(&self, position: u64) -> Result<u64> {
         loop {

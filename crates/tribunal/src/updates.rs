@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
     pin::pin,
     time::Duration,
 };
@@ -68,16 +68,27 @@ pub struct NewCustomers {
     member: String,
 }
 
+/// Give everything that was handed in since the store's backup was made. Whatever you leave out is given up for good.
+#[derive(Args)]
+pub struct LostUpdates {
+    /// The folder that `up` made, or the one that holds the member's updates.toml
+    #[arg(long)]
+    dir: PathBuf,
+    /// Whose store has lost them
+    #[arg(long)]
+    member: String,
+    /// At the bank: a customer who must stay erased. Repeat it for each
+    #[arg(long, value_name = "CUSTOMER", allow_negative_numbers = true)]
+    erase: Vec<CustomerId>,
+    /// The files of rows, oldest first
+    files: Vec<PathBuf>,
+}
+
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Update(Update { submitting, member, file }) => {
-                let (intake, rows) = (local::intake_in(&submitting.dir, &member)?, read_input(&file)?);
-                ensure!(
-                    rows.len() <= client::MAX_UPDATE_BYTES,
-                    "{} is too large for an update; split it, or refresh",
-                    file.display()
-                );
+                let (intake, rows) = (local::intake_in(&submitting.dir, &member)?, read_rows(&file)?);
                 submitting.submit(&intake, "updated", async |id| intake.update(id, rows.into()).await).await
             }
             Self::Erase(Erase { submitting, customers }) => {
@@ -97,9 +108,7 @@ impl Submitting {
         done: &str,
         send: impl AsyncFnOnce(&str) -> anyhow::Result<Accepted>,
     ) -> anyhow::Result<()> {
-        let id = self
-            .id
-            .map_or_else(|| local::random().map(|id| format!("{:032x}", u128::from_le_bytes(id))), Ok)?;
+        let id = self.id.map_or_else(random_id, Ok)?;
         let Accepted { rows, position } = send(&id).await?;
         let accepted =
             format!("it is durable at position {position} of the member's log, and need not be sent again");
@@ -119,10 +128,43 @@ impl Submitting {
     }
 }
 
+impl LostUpdates {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let Self { dir, member, erase, files } = self;
+        let intake = local::intake_in(&dir, &member)?;
+        let lost = intake.lost().await?;
+        let (first, last) = lost.with_context(|| format!("{member} has lost no updates that it knows of"))?;
+        for file in files {
+            intake.update(&random_id()?, read_rows(&file)?.into()).await?;
+        }
+        if !erase.is_empty() {
+            intake.erase(&random_id()?, &erase).await?;
+        }
+        intake.repair(&random_id()?).await?;
+        println!(
+            "Positions {first} to {last} of {member}'s log are replaced, and no version waits for them."
+        );
+        Ok(())
+    }
+}
+
 impl NewCustomers {
     pub async fn run(self) -> anyhow::Result<()> {
         let customers = local::intake_in(&self.dir, &self.member)?.new_customers().await?;
         let mut out = io::stdout().lock();
         Ok(customers.iter().try_for_each(|customer| writeln!(out, "{customer}"))?)
     }
+}
+
+fn read_rows(file: &Path) -> anyhow::Result<Vec<u8>> {
+    let (rows, name) = (read_input(file)?, file.display());
+    ensure!(
+        rows.len() <= client::MAX_UPDATE_BYTES,
+        "{name} is too large for an update; split it, or refresh"
+    );
+    Ok(rows)
+}
+
+fn random_id() -> anyhow::Result<String> {
+    Ok(format!("{:032x}", u128::from_le_bytes(local::random()?)))
 }

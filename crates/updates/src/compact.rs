@@ -191,7 +191,7 @@ impl Judge {
                     entry.keys().zip(&chosen).filter(|(_, chosen)| **chosen).flat_map(|(key, _)| key.0);
                 let entry = Entry { keys: keys.collect(), ..entry.clone() };
                 let cells = match entry.keys().len() {
-                    0 if is_kept && is_recent => Bytes::new(),
+                    0 if is_kept && (is_recent || entry.mark.is_some()) => Bytes::new(),
                     0 => continue,
                     all if all == fates.len() || entry.erases => whole.cells[at].clone(),
                     _ => compress(&whole.rows(at)?.filter(&chosen)),

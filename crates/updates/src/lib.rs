@@ -3,6 +3,9 @@
 //! The log lies in the member's own store, and each entry has a *position* that only rises. Members cannot
 //! reach the ledger, so their embedders agree on the order by writing numbered objects with put-if-absent.
 //! [`Log`] appends and follows, [`compact`] keeps the log small, and the functions here read it from outside.
+//!
+//! A store that is put back to an older copy loses entries. The log then keeps a [`Loss`] in their place, which no
+//! version may pass until the member's operator has handed the entries in again.
 
 pub mod compact;
 mod log;
@@ -20,15 +23,17 @@ use cluster::store::Store;
 use data::ContainsUpdates;
 
 pub use self::{
-    log::{Appended, Customers, Log, Submission},
-    segment::{ENTRY_ROWS, Entry, Segment},
+    log::{Appended, Customers, Log, Losses, Submission},
+    segment::{ENTRY_ROWS, Entry, Loss, Segment},
 };
 
-/// The customers whom the bank has erased, and has not added again.
+/// The customers whom the bank has erased, and has not added again. It fails if the log may have lost some.
 pub async fn erased(store: &Store) -> Result<HashSet<CustomerKey>> {
     let (mut walk, mut erased) = (shelf::Walk::after(store, 0), HashSet::new());
+    let mut losses = Losses::default();
     while let Some((_, index)) = walk.next().await? {
         for entry in &index.entries {
+            losses.note(entry);
             match entry.erases {
                 true => erased.extend(entry.keys()),
                 false if erased.is_empty() => {}
@@ -36,7 +41,7 @@ pub async fn erased(store: &Store) -> Result<HashSet<CustomerKey>> {
             }
         }
     }
-    Ok(erased)
+    losses.open.map_or(Ok(erased), |loss| Err(loss.into()))
 }
 
 /// The last position in the log that a member's files already contain. It is never beyond the log's end.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
+    mem,
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering::Relaxed},
@@ -20,7 +21,7 @@ use tokio::{
 };
 
 use crate::{
-    segment::{self, ENTRY_ROWS, Entry, Index, Segment},
+    segment::{self, ENTRY_ROWS, Entry, Index, Loss, Mark, Segment},
     shelf::{self, LOOKS, Object, Walk},
 };
 
@@ -72,6 +73,15 @@ pub struct Customers {
     /// Only half of each key is kept, to save memory. Whoever reads the row compares the whole key.
     rows: HashMap<[u8; 16], u64>,
     pub erasures: HashMap<CustomerKey, u64>,
+    pub losses: Losses,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Losses {
+    /// It spans all that has been lost since the latest repair.
+    pub open: Option<Loss>,
+    /// The position of the latest repair.
+    pub repaired: u64,
 }
 
 #[derive(Default)]
@@ -114,6 +124,12 @@ impl Submission {
         Self { id, body, entries: customers.chunks(ENTRY_ROWS).map(entry).collect() }
     }
 
+    /// The operator's word that all the lost entries have been handed in again.
+    pub fn of_repair(id: Digest) -> Self {
+        let entry = Entry { mark: Some(Mark::Repaired), ..Entry::default() };
+        Self { id, body: Digest::default(), entries: vec![(entry, Bytes::new())] }
+    }
+
     pub fn rows(&self) -> usize {
         self.entries.iter().map(|(entry, _)| entry.keys().len()).sum()
     }
@@ -129,9 +145,22 @@ impl Customers {
     }
 
     pub(crate) fn note(&mut self, entry: &Entry) {
+        self.losses.note(entry);
         match entry.erases {
             true => self.erasures.extend(entry.keys().map(|key| (key, entry.position))),
             false => self.rows.extend(entry.keys().map(|key| (half(&key), entry.position))),
+        }
+    }
+}
+
+impl Losses {
+    pub(crate) fn note(&mut self, entry: &Entry) {
+        match entry.mark {
+            Some(Mark::LostFrom(first)) => {
+                self.open = Some(Loss { first: self.open.map_or(first, |it| it.first), last: entry.position })
+            }
+            Some(Mark::Repaired) => *self = Self { open: None, repaired: entry.position },
+            None => {}
         }
     }
 }
@@ -198,9 +227,10 @@ impl Log {
         self.submissions.try_lock().map_or(true, |known| has_just_appended(&known))
     }
 
-    /// Reads what other embedders have appended.
+    /// Reads what other embedders have appended, or all of the log if the store has gone back to before the head.
     pub async fn catch_up(&self) -> Result<()> {
-        self.walk(&mut *self.submissions.lock().await, |_| steady_ms()).await
+        let has_head = self.walk(&mut *self.submissions.lock().await, |_| steady_ms()).await?;
+        if has_head { Ok(()) } else { self.reread().await }
     }
 
     /// A cheaper [`Self::catch_up`]: one call to the store if nothing is new. It misses news that is already packed.
@@ -211,28 +241,30 @@ impl Log {
         }
     }
 
-    /// Forgets the customers whose rows compaction has dropped.
-    pub async fn forget_dropped(&self) -> Result<()> {
+    /// Forgets the rows that compaction has dropped, and notes as a loss whatever else the store no longer has.
+    pub async fn reread(&self) -> Result<()> {
         let afresh = Self::open(self.store.clone()).await?;
-        let _turn = self.submissions.lock().await;
-        afresh.catch_up().await?;
-        let forgotten = std::mem::replace(
-            &mut *self.customers.write().await,
-            std::mem::take(&mut *afresh.customers.write().await),
-        );
-        blocking(|| drop(forgotten)).await;
+        let mut known = self.submissions.lock().await;
+        afresh.walk(&mut *afresh.submissions.lock().await, |_| steady_ms()).await?;
+        afresh.append(&[], self.head()).await?;
+        mem::swap(&mut *self.customers.write().await, &mut *afresh.customers.write().await);
+        mem::swap(&mut *self.objects.lock().await, &mut *afresh.objects.lock().await);
+        mem::swap(&mut *known, &mut *afresh.submissions.lock().await);
+        blocking(|| drop(afresh)).await;
         Ok(())
     }
 
     /// Stores these submissions as one object, leaving out repeats. New entries come after `served`, the highest
-    /// position that the bank has seen. That is beyond the head only if the store was restored from an older copy.
+    /// position that the bank has seen. That is beyond the head only if the store was restored from an older copy,
+    /// and the positions in between are then marked as lost.
     pub async fn append(&self, group: &[Submission], served: u64) -> Result<Vec<Appended>> {
         let mut known = self.submissions.lock().await;
         loop {
             let (began, head, accepted_ms) =
                 (steady_ms(), self.head(), clock::unix_ms().max(known.accepted_ms));
-            let (mut segment, mut fresh) = (Segment::default(), HashMap::new());
-            let mut position = served.clamp(head, head + LONGEST_SKIP);
+            let (mut position, mut fresh) = (served.clamp(head, head + LONGEST_SKIP), HashMap::new());
+            let lost = (position > head).then(|| Segment::lost(Loss { first: head + 1, last: position }));
+            let mut segment = lost.unwrap_or_default();
             let mut place = |Submission { id, body, entries }: &Submission| {
                 let append = || {
                     for (at, (entry, cells)) in entries.iter().enumerate() {
@@ -270,16 +302,14 @@ impl Log {
         }
     }
 
-    /// The first segment that reaches this position, if any does.
+    /// A segment that holds this position, or says that it is lost. There is none beyond the head.
     pub async fn segment(&self, position: u64) -> Result<Option<Arc<Segment>>> {
         let mut looks = 0;
         loop {
             let objects = self.objects.lock().await;
-            let reaching = objects.places.range((position, 0)..);
-            let holding = reaching.clone().find(|(_, object)| object.first() <= position);
-            // If none holds it, the store has lost it.
-            let next = holding.or_else(|| reaching.min_by_key(|(_, object)| object.first()));
-            let Some((&place, &object)) = next else { return Ok(None) };
+            let holding =
+                objects.places.range((position, 0)..).find(|(_, object)| object.first() <= position);
+            let Some((&place, &object)) = holding else { return Ok(None) };
             if let Some((_, segment)) = objects.loose.iter().chain(&objects.packs).find(|it| it.0 == object) {
                 return Ok(Some(segment.clone()));
             }
@@ -301,20 +331,19 @@ impl Log {
             }
             looks = if objects.places.get(&place) == Some(&object) { looks + 1 } else { 0 };
             if looks == LOOKS {
-                tracing::error!(object = object.name(), "the store has lost updates; submit them again");
-                objects.places.remove(&place);
+                objects.cache(object, Segment::lost(Loss { first: object.first(), last: place.0 }).into());
             }
         }
     }
 
-    async fn walk(&self, known: &mut Submissions, arrived: impl Fn(&Entry) -> i64) -> Result<()> {
+    /// Returns whether the store still has the object that holds the head.
+    async fn walk(&self, known: &mut Submissions, arrived: impl Fn(&Entry) -> i64) -> Result<bool> {
         let (began, mut walk) = (steady_ms(), Walk::after(&self.store, self.head()));
         while let Some((object, index)) = walk.next().await? {
             self.absorb(known, object, index, &arrived).await;
         }
-        self.tip.send_if_modified(|tip| std::mem::replace(&mut tip.head, walk.position) != walk.position);
         self.followed_ms.store(began, Relaxed);
-        Ok(())
+        Ok(self.objects.lock().await.places.values().next_back().is_none_or(|it| it.first() <= walk.newest))
     }
 
     /// Takes in one object's index. The head moves last, so a call that is cut short can simply be repeated.

@@ -5,6 +5,7 @@ use std::io::Write;
 use anyhow::Result;
 use bytes::Bytes;
 use charter::{CustomerKey, Digest};
+use cluster::clock;
 use data::Rows;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -22,9 +23,29 @@ pub struct Entry {
     pub accepted_ms: u64,
     /// Whether these customers are erased. Otherwise the entry has a row for each.
     pub erases: bool,
+    /// An entry with a mark has no customers.
+    pub(crate) mark: Option<Mark>,
     /// The last entry of a submission has the digests of its ID and of its body.
     pub(crate) submission: Option<(Digest, Digest)>,
     pub(crate) keys: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Mark {
+    /// The store has lost the entries from this position up to the marked one.
+    LostFrom(u64),
+    /// The member's operator has handed in again whatever was lost before.
+    Repaired,
+}
+
+/// Positions that were once in the log, and that the store no longer has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[error(
+    "its store has lost the updates at positions {first} to {last}; hand them in with `tribunal repair lost-updates`"
+)]
+pub struct Loss {
+    pub first: u64,
+    pub last: u64,
 }
 
 /// The entries from one position to another. Positions in between that have no entry hold nothing.
@@ -53,12 +74,24 @@ impl Entry {
         !self.erases && !self.keys.is_empty()
     }
 
+    pub fn loss(&self) -> Option<Loss> {
+        let Some(Mark::LostFrom(first)) = self.mark else { return None };
+        Some(Loss { first, last: self.position })
+    }
+
     pub(crate) fn of(keys: impl Iterator<Item = CustomerKey>, erases: bool) -> Self {
         Self { keys: keys.flat_map(|key| key.0).collect(), erases, ..Self::default() }
     }
 }
 
 impl Segment {
+    /// Takes the place of lost entries. It counts as accepted now, so only a file that is written later contains them.
+    pub(crate) fn lost(Loss { first, last }: Loss) -> Self {
+        let mark = Some(Mark::LostFrom(first));
+        let entry = Entry { position: last, accepted_ms: clock::unix_ms(), mark, ..Entry::default() };
+        Self { index: Index { first, last, entries: vec![entry] }, cells: vec![Bytes::new()] }
+    }
+
     pub fn last(&self) -> u64 {
         self.index.last
     }

@@ -17,7 +17,7 @@ use anyhow::{Context, Result};
 use cluster::{blocking, folders::number_at, store::Store};
 use serde::de::DeserializeOwned;
 
-use crate::segment::{Index, Segment, decode};
+use crate::segment::{Index, Loss, Segment, decode};
 
 pub const LOOSE: &str = "updates/log";
 pub const PACKS: &str = "updates/packs";
@@ -118,12 +118,14 @@ pub struct Walk<'a> {
     store: &'a Store,
     /// All up to here has been read.
     pub position: u64,
+    /// Once the walk has ended, no object in the store begins after this position.
+    pub newest: u64,
     packs: VecDeque<Pack>,
 }
 
 impl<'a> Walk<'a> {
     pub fn after(store: &'a Store, position: u64) -> Self {
-        Self { store, position, packs: VecDeque::new() }
+        Self { store, position, newest: 0, packs: VecDeque::new() }
     }
 
     /// The next object, with those of its entries that have not been seen. `None` at the head.
@@ -131,7 +133,7 @@ impl<'a> Walk<'a> {
         Ok(self.advance().await?.map(|(object, segment)| (object, segment.index)))
     }
 
-    /// The same, with the cells if the object is a loose segment.
+    /// The same, with the cells if the object is a loose segment. A hole comes as one that says what is lost.
     pub async fn advance(&mut self) -> Result<Option<(Object, Segment)>> {
         let (store, mut looks) = (self.store, 0);
         loop {
@@ -153,20 +155,23 @@ impl<'a> Walk<'a> {
                 self.packs.front().map_or(packed + 1, |pack| pack.first)
             } else {
                 self.packs.clear();
-                match numbers(store, LOOSE).await?.into_iter().find(|&first| first >= wanted) {
-                    Some(first) => first,
-                    None if packed_through(store).await? < wanted => return Ok(None),
-                    None => wanted,
+                let loose = numbers(store, LOOSE).await?;
+                match loose.iter().find(|&&first| first >= wanted) {
+                    Some(&first) => first,
+                    None => match packed_through(store).await? {
+                        packed if packed >= wanted => wanted,
+                        packed => {
+                            self.newest = loose.into_iter().fold(packed, u64::max);
+                            return Ok(None);
+                        }
+                    },
                 }
             };
             looks += usize::from(next > wanted);
             if looks == LOOKS {
-                tracing::error!(
-                    from = wanted,
-                    to = next - 1,
-                    "the store has lost updates; submit them again"
-                );
-                (self.position, looks) = (next - 1, 0);
+                self.position = next - 1;
+                let loss = Loss { first: wanted, last: self.position };
+                return Ok(Some((Object::Loose { first: wanted }, Segment::lost(loss))));
             }
         }
     }

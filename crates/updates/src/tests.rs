@@ -139,6 +139,14 @@ async fn a_log_that_has_lost_entries_gives_none_of_their_positions_again() {
     let log = member.embedder().await;
     assert_eq!(log.append(&[member.rows("5", &[(5, 0)])], 4).await.unwrap(), [Appended::At(5)]);
     assert_eq!(Vec::from_iter(member.read(&member.embedder().await).await.into_keys()), [1, 3, 5]);
+    for is_packed in [false, true] {
+        let open = member.embedder().await.customers().await.losses.open;
+        assert_eq!(open, Some(Loss { first: 2, last: 4 }), "packed: {is_packed}");
+        assert!(erased(&member.store).await.is_err());
+        compact::pack(&member.store, 1).await.unwrap();
+    }
+    append(&log, Submission::of_repair(Digest::default())).await;
+    assert_eq!(erased(&member.store).await.unwrap(), [].into());
     log.append(&[], u64::MAX).await.unwrap();
     assert!(log.head() < 1 << 33, "the bank cannot use up the positions");
 }

@@ -129,6 +129,8 @@ pub struct Members {
     pools: Vec<Pool>,
     /// While this is set, pings do not name the gateway, so that no member waits for it to serve an update.
     pub is_refusing: AtomicBool,
+    /// The members' floors, as the ledger last announced them.
+    pub floors: watch::Sender<BTreeMap<String, u64>>,
     /// The gateway serves every update that the ledger had announced by this moment.
     current_at: Mutex<Moment>,
     /// The bank may have acknowledged an erasure while it was out of touch with this gateway.
@@ -155,6 +157,7 @@ impl Members {
             machine: watch::Sender::new(presence::Presence::new(node.charter.members.len(), timers)),
             versions: Mutex::default(),
             is_refusing: AtomicBool::new(false),
+            floors: watch::Sender::default(),
             current_at: Mutex::default(),
             may_lack_erasures: Arc::default(),
             pools: node.charter.members.iter().map(pool).collect(),
@@ -260,7 +263,8 @@ impl Members {
         let is_unseated = versions.values().next().is_some_and(|it| !it.places.contains(&Some(member)));
         let is_nameless = is_unseated || self.is_refusing.load(Relaxed);
         let gateway = if is_nameless { String::new() } else { self.node.name.clone() };
-        let mut ping = wire::PresenceRequest { gateway, ..Default::default() };
+        let floor = self.floors.borrow().get(self.node.charter.name(member)).copied().unwrap_or(0);
+        let mut ping = wire::PresenceRequest { gateway, floor, ..Default::default() };
         let mut asked = Vec::new();
         for presence in versions.values() {
             let place = presence.places.iter().position(|&own| own == Some(member));

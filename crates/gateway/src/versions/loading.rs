@@ -111,6 +111,7 @@ impl Versions {
         let (head, _) = keys::overlay(&self.ledger).await?;
         // Reads overlap, so an older head may come second.
         if self.announced.borrow().revision < head.revision {
+            self.members.floors.send_replace(head.summary.floors.clone());
             self.announced.send_replace(head.clone());
         }
         Ok(head)

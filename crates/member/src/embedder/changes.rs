@@ -58,8 +58,8 @@ pub struct Followed {
     pub is_settled: bool,
     /// The head of the log when the previous question was answered.
     offered: u64,
-    /// Whether everyone whom the bank erased before the cursor is known to be off this roster.
-    has_no_erased: bool,
+    /// Set once everyone whom the bank erased before the cursor is off this roster, to the log's latest repair by then.
+    vetted_at: Option<u64>,
     /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
     loading: Option<Loading>,
 }
@@ -126,7 +126,7 @@ impl Home {
         ensure!(since.position <= head, "it has not read the member's log as far as the cursor");
         ensure!(held < MAX_ROSTER_CHANGES, "the version can take no more roster changes; run `refresh`");
         let Some(unanswered) = held.checked_sub(since.roster_changes as usize) else { return Ok(None) };
-        let may_have_erased = self.is_bank && head > 0 && !followed.has_no_erased;
+        let may_have_erased = self.is_bank && head > 0 && followed.vetted_at.is_none();
         if since.position >= head && unanswered == 0 && !may_have_erased {
             return Ok(None);
         }
@@ -138,14 +138,19 @@ impl Home {
         let (sealed, roster) = loaded??;
         ensure!(since.position >= sealed.start, "the cursor is before the version's start");
 
-        let mut draft = Draft::new(self, &sealed, &roster, followed);
+        let (losses, mut draft) =
+            (self.log.customers().await.losses, Draft::new(self, &sealed, &roster, followed));
         if self.is_bank {
             ensure!(unanswered == 0, "it was sent roster changes that the bank has yet to make");
-            draft.erase_stragglers().await;
+            // The bank's files may make up for lost rows, but never for lost erasures.
+            losses.open.filter(|loss| loss.first <= sealed.start).map_or(Ok(()), Err)?;
+            draft.erase_stragglers(losses.repaired).await;
         } else {
             draft.until.roster_changes += unanswered.min(draft.limit / 2) as u64;
         }
-        draft.take_entries(head).await?;
+        if draft.roster_changes.is_empty() {
+            draft.take_entries(head, losses.repaired).await?;
+        }
         if !self.is_bank {
             draft.answer_additions().await?;
         }
@@ -175,7 +180,7 @@ impl Told {
                 roster_changes: RosterChanges::default(),
                 is_settled: false,
                 offered: head,
-                has_no_erased: false,
+                vetted_at: None,
                 loading: None,
             });
             let (first, held) = (wanted.first_roster_change as usize, &mut followed.roster_changes);
@@ -193,7 +198,7 @@ impl Told {
             }
             followed.is_settled =
                 wanted.roster_changes.is_empty() && since.roster_changes == held.len() as u64;
-            followed.has_no_erased &= since.roster_changes >= followed.since.roster_changes;
+            followed.vetted_at.take_if(|_| since.roster_changes < followed.since.roster_changes);
             followed.since = since;
             self.versions.push(followed);
         }
@@ -241,28 +246,28 @@ impl<'a> Draft<'a> {
     }
 
     /// A roster is made without the customers who were erased before it. This catches any that slipped through.
-    async fn erase_stragglers(&mut self) {
-        if self.followed.has_no_erased {
+    /// Erasures that a repair has handed in again are made here too, before the version passes the loss.
+    async fn erase_stragglers(&mut self, repaired: u64) {
+        if self.followed.vetted_at == Some(repaired) {
             return;
         }
         let customers = self.home.log.customers().await;
         let stands = |&(key, &erased): &(&CustomerKey, &u64)| {
-            erased <= self.followed.since.position && customers.row(key).is_none_or(|added| added < erased)
+            erased <= self.followed.since.position.max(repaired)
+                && customers.row(key).is_none_or(|added| added < erased)
         };
         let erased = customers.erasures.iter().filter(stands).map(|(&key, _)| key);
         let stragglers: Vec<_> = erased.filter(|key| self.row(key).is_some()).take(self.limit / 2).collect();
-        self.followed.has_no_erased = stragglers.is_empty();
+        self.followed.vetted_at = stragglers.is_empty().then_some(repaired);
         stragglers.into_iter().for_each(|key| self.change_roster(RosterChange::Erased(key)));
     }
 
-    /// Takes the entries after the cursor, in order, each whole or not at all.
-    async fn take_entries(&mut self, head: u64) -> Result<()> {
+    /// Takes the entries after the cursor, in order, each whole or not at all. It stops at a loss that is not repaired.
+    async fn take_entries(&mut self, head: u64, repaired: u64) -> Result<()> {
         let (began, mut rows, mut entries) = (Instant::now(), 0, 0);
         while self.until.position < head {
-            let Some(segment) = self.home.log.segment(self.until.position + 1).await? else {
-                self.until.position = head;
-                break;
-            };
+            let segment =
+                self.home.log.segment(self.until.position + 1).await?.context("its log ends early")?;
             for (at, entry) in segment.entries().iter().enumerate() {
                 if entry.position <= self.until.position {
                     continue;
@@ -278,6 +283,9 @@ impl<'a> Draft<'a> {
                 let is_full = rows >= self.limit || entries == REPLY_ENTRIES;
                 if entry.position > head || must_wait || is_full || (entries > 0 && began.elapsed() > TURN) {
                     return Ok(());
+                }
+                if let Some(loss) = entry.loss().filter(|loss| loss.last > repaired) {
+                    return if self.until == self.followed.since { Err(loss.into()) } else { Ok(()) };
                 }
                 self.take_entry(&segment, at).await?;
                 (rows, entries) = (rows + entry.keys().len(), entries + 1);

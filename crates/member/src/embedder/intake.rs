@@ -1,5 +1,5 @@
 //! Where a member hands in its updates: HTTP, on a listener that only the member's own tokens open.
-//! `docs/updates.md` describes the four calls.
+//! `docs/updates.md` describes the calls.
 
 use std::{
     path::{Path, PathBuf},
@@ -66,6 +66,13 @@ struct Intake {
     unnamed: AtomicU64,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Rows,
+    Erasures,
+    Repair,
+}
+
 struct Refusal(StatusCode, String);
 
 #[derive(Deserialize)]
@@ -125,8 +132,13 @@ impl Intake {
         let position =
             request.uri().path().strip_prefix("/v1/served/").and_then(|number| number.parse().ok());
         match (request.method().as_str(), request.uri().path(), position) {
-            ("POST", "/v1/updates", _) => self.submit(request, caller, false).await,
-            ("POST", "/v1/erasures", _) => self.submit(request, caller, true).await,
+            ("POST", "/v1/updates", _) => self.submit(request, caller, Kind::Rows).await,
+            ("POST", "/v1/erasures", _) => self.submit(request, caller, Kind::Erasures).await,
+            ("POST", "/v1/repairs", _) => self.submit(request, caller, Kind::Repair).await,
+            ("GET", "/v1/lost", _) => {
+                self.home.log.reread().await.map_err(unavailable)?;
+                Ok(json!({ "lost": self.home.log.customers().await.losses.open }))
+            }
             ("GET", "/v1/new-customers", _) => self.new_customers().await,
             ("GET", _, Some(position)) => Ok(json!({ "revision": self.served(position).await })),
             _ => Err(Refusal(StatusCode::NOT_FOUND, "there is no such call; see docs/updates.md".into())),
@@ -154,7 +166,7 @@ impl Intake {
         found.filter(|it| it.permissions.contains(&Permission::Update)).map(drop).ok_or_else(refusal)
     }
 
-    async fn submit(&self, request: Request<Body>, caller: &Caller, erases: bool) -> Result<Value, Refusal> {
+    async fn submit(&self, request: Request<Body>, caller: &Caller, kind: Kind) -> Result<Value, Refusal> {
         let id = match request.headers().get("idempotency-key") {
             Some(key) => Digest::of(key.as_bytes()),
             None => Digest::of_json(&(
@@ -164,7 +176,7 @@ impl Intake {
             )),
         };
         let (body, _room) = self.read(request, caller).await?;
-        if erases && !self.home.is_bank {
+        if kind == Kind::Erasures && !self.home.is_bank {
             return Err(Refusal(StatusCode::FORBIDDEN, "only the bank can erase a customer".into()));
         }
         let Some(version) = self.home.served_version() else {
@@ -176,20 +188,22 @@ impl Intake {
                 _ => unavailable("no gateway has told this embedder which version is served"),
             });
         };
-        let (sealed, home, data) = (
-            self.home.versions.get(&version).await.map_err(unavailable)?,
-            self.home.clone(),
-            self.data.clone(),
-        );
+        // Only rows need the version, which a store that is an old copy may lack.
+        let sealed = match kind {
+            Kind::Rows => Some(self.home.versions.get(&version).await.map_err(unavailable)?),
+            Kind::Erasures | Kind::Repair => None,
+        };
+        let (home, data) = (self.home.clone(), self.data.clone());
         let parser = self.parsers.clone().acquire_owned().await;
         let submission = blocking(move || {
             let (_parser, digest, node) = (parser, Digest::of(&body), &home.node);
-            if erases {
+            if kind == Kind::Erasures {
                 // Two clients may write the same list as different JSON.
                 let keys = parse_erasures(&body)?;
                 let digest = Digest::of(&Vec::from_iter(keys.iter().flat_map(|key| key.0)));
                 return Ok(Submission::of_erasures(id, digest, &keys));
             }
+            let Some(sealed) = sealed else { return Ok(Submission::of_repair(id)) };
             let source = description(&data, node.identity.name())?.open_rows(Path::new("the update"), body);
             let source =
                 source.map(|it| it.without(|column| is_left_out(&node.charter, home.is_bank, column)));

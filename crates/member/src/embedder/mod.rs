@@ -208,13 +208,14 @@ impl embedder_server::Embedder for Embedder {
     async fn ping(&self, request: Request<PresenceRequest>) -> Result<Response<PresenceReply>, Status> {
         let home = &self.0;
         home.admit(&request, Role::Gateway, request.get_ref().versions.len())?;
-        let PresenceRequest { versions, positions, revision, mut gateway } = request.into_inner();
+        let PresenceRequest { versions, positions, revision, mut gateway, floor } = request.into_inner();
         let mut reply =
             PresenceReply { head_json: wire::json(&*home.head.borrow()), ..PresenceReply::default() };
         for (at, version) in versions.iter().enumerate() {
             let (version, position) = (version.try_into()?, positions.get(at).copied().unwrap_or(0));
             let (has_signed, waited_ms) = (home.has_signed(&version), home.log.waited_ms(position));
             if has_signed && at == 0 && !gateway.is_empty() {
+                home.gateways().note_position(floor);
                 home.gateways().hear(std::mem::take(&mut gateway), &version, position, revision);
             }
             let is_fresh = Duration::from_millis(waited_ms) <= home.node.charter.serving.staleness();

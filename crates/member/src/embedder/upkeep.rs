@@ -32,7 +32,7 @@ const STRANGERS_KEPT_MS: u64 = 30 * 24 * 60 * 60 * 1000;
 
 impl Home {
     pub async fn follow_log(self: Arc<Self>) {
-        let (mut failing, mut loading) = (false, None);
+        let (mut failing, mut loading, mut reported) = (false, None, None);
         for turn in (0..POLLS_PER_CATCH_UP).cycle() {
             sleep(POLL_EVERY).await;
             let (began, is_moving) = (Instant::now(), self.log.is_moving());
@@ -48,6 +48,12 @@ impl Home {
                 && !std::mem::replace(&mut failing, true)
             {
                 tracing::warn!("cannot follow the log of updates: {error:#}");
+            }
+            let open = self.log.customers().await.losses.open;
+            if std::mem::replace(&mut reported, open) != open
+                && let Some(loss) = open
+            {
+                tracing::error!("{}: {loss}", self.node.identity.name());
             }
             self.metrics.position.set(self.log.head() as i64);
             // Load the served version now, so that this embedder is ready if the coordinator turns to it.
@@ -67,20 +73,11 @@ impl Home {
         if unseen > 5 * POLL_EVERY { unseen.as_millis() as u64 } else { 0 }
     }
 
-    /// Reads the log to its end, then skips any further positions that the bank has seen, so that none is used twice.
+    /// Reads the log to its end, then marks as lost any further positions that the bank has seen.
     async fn catch_up(&self) -> Result<()> {
         let served = self.gateways().highest_position;
         self.log.catch_up().await?;
-        let head = self.log.head();
-        if served > head {
-            tracing::error!(
-                head,
-                served,
-                "the store is an old copy; submit the updates that it has lost again"
-            );
-            self.log.append(&[], served).await?;
-        }
-        Ok(())
+        self.log.append(&[], served).await.map(drop)
     }
 
     /// Only the embedder that the coordinator is asking compacts the log, since only it knows the roster changes.
@@ -94,11 +91,11 @@ impl Home {
                     && let Some(version) = self.sweep(swept).await?
                 {
                     swept = Some((version, began));
-                    self.log.forget_dropped().await?;
+                    self.log.reread().await?;
                     (rested, indexed) = (Instant::now() + began.elapsed() * SWEEP_REST, began);
                 } else if began - indexed > SWEEP_EVERY {
                     indexed = began;
-                    self.log.forget_dropped().await?;
+                    self.log.reread().await?;
                 } else if self.log.head() > 0 && self.told.lock().await.active().is_some() {
                     compact::pack(self.log.store(), LOOSE_SEGMENTS).await?;
                 }

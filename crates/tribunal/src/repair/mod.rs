@@ -5,7 +5,7 @@ mod ledger;
 
 use clap::Subcommand;
 
-use crate::common::Target;
+use crate::{common::Target, updates::LostUpdates};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -18,6 +18,8 @@ pub enum Command {
     },
     /// Bring a lost or old ledger up to the copy in the bank's store
     RestoreLedger(Target),
+    /// Hand in again the updates and erasures that a member's store has lost
+    LostUpdates(LostUpdates),
     /// Give up noisy labels that are lost, and spend the label epsilon again on new ones
     RedrawLabels(Target),
     /// End alerts on a member that you have looked into, and publish a refresh without them
@@ -29,6 +31,7 @@ impl Command {
         match self {
             Self::Forget { target, address } => ledger::forget(&target, &address).await,
             Self::RestoreLedger(target) => ledger::restore_ledger(&target).await,
+            Self::LostUpdates(lost) => lost.run().await,
             Self::RedrawLabels(target) => ledger::redraw_labels(&target).await,
             Self::ClearAlerts(clear) => clear.run().await,
         }

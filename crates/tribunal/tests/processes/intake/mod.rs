@@ -1,6 +1,7 @@
 //! A member's side of updates: handing rows in, new customers, erasure, and faults on the way.
 
 mod faults;
+mod old_stores;
 mod stories;
 mod waking;
 mod worst_moments;

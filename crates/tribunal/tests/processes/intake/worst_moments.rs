@@ -114,6 +114,11 @@ async fn a_member_misses_a_busy_rollback_and_returns_from_an_old_store(
     // No gateway now serves a position that the old copy lacks, so no ping tells the member of its loss.
     fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
     consortium.start("payroll");
+    eventually("the loss is noticed", async || consortium.is_said_to_have_lost_updates("payroll").await)
+        .await;
+    assert!(consortium.ask_each(donor).await.iter().all(|it| it.missing == ["payroll"]));
+    let rows = consortium.lend("payroll", &[(donor, donor)]);
+    success(consortium.command(&["repair", "lost-updates", "--member", "payroll", text(&rows)]).await);
     let is_whole = async || consortium.ask_each(donor).await.iter().all(|it| it.status.is_full());
     eventually("payroll is back", is_whole).await;
 }

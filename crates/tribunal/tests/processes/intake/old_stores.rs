@@ -1,0 +1,101 @@
+//! A store is put back to a copy that lacks acknowledged updates.
+
+use client::Status;
+use lab::campaign::disk::{self, Damage};
+
+use super::*;
+
+impl Consortium {
+    pub(super) async fn is_said_to_have_lost_updates(&self, member: &str) -> bool {
+        self.status().await.lagging.get(member).is_some_and(|lag| lag.contains("repair lost-updates"))
+    }
+}
+
+#[tokio::test]
+async fn a_bank_that_has_forgotten_an_erasure_scores_nobody_until_it_is_made_again() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let [erased, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("bank", other, other).await;
+    let store = consortium.cluster.store("bank");
+    disk::snapshot(&store).unwrap();
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    let stays_erased = async |consortium: &Consortium| {
+        let answer = consortium.client().score(erased, false).await;
+        assert!(answer.as_ref().ok().is_none_or(|it| it.status == Status::Refused), "{answer:?}");
+    };
+
+    // Only the ledger is left to remember that there was more.
+    consortium.kill("").await;
+    Damage::Old.befall(&store).unwrap();
+    consortium.start("");
+    consortium.ready("ledger").await;
+    eventually("the loss is noticed", async || {
+        stays_erased(&consortium).await;
+        consortium.is_said_to_have_lost_updates("bank").await
+    })
+    .await;
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["repair lost-updates"]);
+    stays_erased(&consortium).await;
+
+    let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str()];
+    let repairing = tokio::spawn(consortium.command(&repair));
+    eventually("the others are scored again", async || {
+        stays_erased(&consortium).await;
+        consortium.client().score(other, false).await.is_ok_and(|it| it.status.is_full())
+    })
+    .await;
+    success(repairing.await.unwrap());
+    for order in ["refresh", "rollback"] {
+        success(consortium.command(&[order]).await);
+        assert!(consortium.ask_each(erased).await.iter().all(|it| it.status == Status::Refused), "{order}");
+    }
+}
+
+#[tokio::test]
+async fn no_new_version_does_without_a_members_lost_update() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let store = consortium.cluster.store("payroll");
+    let repair = ["repair", "lost-updates", "--member", "payroll"];
+
+    let sealed = consortium.held_from("payroll").await;
+    let differs = |it: &CustomerId| *it != safe && sealed[&it.key()] != sealed[&risky.key()];
+    let customers = consortium.customers().into_iter().filter(differs);
+    for (customer, is_restarted) in customers.zip([true, false]) {
+        let rows = consortium.lend("payroll", &[(customer, risky)]);
+        success(consortium.command(&["update", "--member", "payroll", text(&rows)]).await);
+        let notices = |consortium: &Consortium| {
+            let logs = consortium.nodes("payroll-embedder").into_iter().map(|node| node.log());
+            Vec::from_iter(logs.map(|log| log.matches("has lost").count()))
+        };
+        let before = notices(&consortium);
+        if is_restarted {
+            consortium.kill("payroll").await;
+        }
+        fs::rename(store.join("updates"), store.with_extension(customer.as_str())).unwrap();
+        if is_restarted {
+            consortium.start("payroll");
+        }
+        let has_the_update = async || {
+            let held = consortium.held_from("payroll").await;
+            assert_eq!(held[&customer.key()], held[&risky.key()], "restarted: {is_restarted}");
+        };
+        let both_notice = async || notices(&consortium).iter().zip(&before).all(|(now, before)| now > before);
+        eventually("both embedders notice", both_notice).await;
+
+        // The served version has the update, and goes on taking more.
+        consortium.update_with("payroll", safe, safe).await;
+        let refresh = tokio::spawn(consortium.command(&["refresh"]));
+        eventually("the next version waits", async || {
+            has_the_update().await;
+            consortium.is_said_to_have_lost_updates("payroll").await
+        })
+        .await;
+        success(consortium.command(&[&repair[..], &[text(&rows)]].concat()).await);
+        success(refresh.await.unwrap());
+        has_the_update().await;
+    }
+    assert_fails_naming(consortium.command(&repair).await, &["has lost no"]);
+}
