@@ -193,12 +193,12 @@ impl Log {
         self.tip.borrow().head
     }
 
-    /// Whether an append or [`Self::catch_up`] has lately succeeded.
+    /// Whether an append or a look at the store has lately succeeded.
     pub fn is_followed(&self) -> bool {
         self.unfollowed_for() < FOLLOWED_WITHIN
     }
 
-    /// The time since the last successful append or [`Self::catch_up`] began.
+    /// The time since the last successful append, [`Self::catch_up`] or [`Self::poll`] began.
     pub fn unfollowed_for(&self) -> Duration {
         Duration::from_millis((steady_ms() - self.followed_ms.load(Relaxed)).max(0) as u64)
     }
@@ -235,10 +235,12 @@ impl Log {
 
     /// A cheaper [`Self::catch_up`]: one call to the store if nothing is new. It misses news that is already packed.
     pub async fn poll(&self) -> Result<()> {
-        match self.store.get(&Object::Loose { first: self.head() + 1 }.name()).await? {
-            Some(_) => self.catch_up().await,
-            None => Ok(()),
+        let began = steady_ms();
+        if self.store.get(&Object::Loose { first: self.head() + 1 }.name()).await?.is_some() {
+            return self.catch_up().await;
         }
+        self.followed_ms.fetch_max(began, Relaxed);
+        Ok(())
     }
 
     /// Forgets the rows that compaction has dropped, and notes as a loss whatever else the store no longer has.

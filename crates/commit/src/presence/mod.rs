@@ -126,7 +126,7 @@ impl Presence {
     }
 
     pub fn on_reply(&mut self, member: MemberId, address: &str, reply: &Reply, now: Moment) {
-        let (took, until) = (now.since(reply.sent), reply.sent + self.timers.limit);
+        let took = now.since(reply.sent);
         let first = || Embedder { last_reply: now, round_trip: took, memory: Memory::default() };
         let embedder = self.embedders[member.index()].entry(address.to_owned()).or_insert_with(first);
         // The estimate rises by at most 10 ms a second, so it follows a longer route but not a growing queue.
@@ -135,12 +135,18 @@ impl Presence {
         embedder.memory.hear(reply, now);
         embedder.memory.compare_with(&self.ledger);
         self.doubt.on_reply(member, reply.sent, embedder.round_trip, now);
+        reply.stands_by.iter().for_each(|&version| self.stand_by(member, address, version, reply.sent, now));
+    }
 
+    /// Counts the word of an embedder that has just replied, as if it had been asked at `sent`.
+    pub fn stand_by(&mut self, member: MemberId, address: &str, version: Version, sent: Moment, now: Moment) {
+        let (embedder, until) = (&self.embedders[member.index()][address], sent + self.timers.limit);
         // A late reply makes its member present for no time at all, so it must not renew the grace either.
-        if now < until && embedder.memory.agrees_with_ledger(self.timers.lease, now) {
-            for (_, members) in self.versions.iter_mut().filter(|(it, _)| reply.stands_by.contains(it)) {
-                members[member.index()] = members[member.index()].max(Some(until));
-            }
+        if now < until
+            && embedder.memory.agrees_with_ledger(self.timers.lease, now)
+            && let Some(members) = self.versions.get_mut(&version)
+        {
+            members[member.index()] = members[member.index()].max(Some(until));
         }
     }
 

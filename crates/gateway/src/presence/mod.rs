@@ -143,6 +143,18 @@ struct Pool {
     pinging: Mutex<BTreeMap<String, AbortOnDropHandle<()>>>,
     allowance: Allowance,
     reunion: Mutex<Reunion>,
+    /// Each address's latest reply.
+    replies: Mutex<BTreeMap<String, Reply>>,
+}
+
+impl Pool {
+    /// If every embedder's latest reply stands by this version, when the oldest of those pings was sent.
+    fn all_stood_by(&self, version: Version) -> Option<Moment> {
+        let (pinging, replies) = (lock(&self.pinging), lock(&self.replies));
+        let sent =
+            |address| replies.get(address).filter(|it| it.stands_by.contains(&version)).map(|it| it.sent);
+        pinging.keys().map(sent).min().flatten()
+    }
 }
 
 impl Members {
@@ -152,6 +164,7 @@ impl Members {
             pinging: Mutex::default(),
             allowance: Allowance::new(timers),
             reunion: Reunion::new(&node.charter.serving).into(),
+            replies: Mutex::default(),
         };
         Self {
             machine: watch::Sender::new(presence::Presence::new(node.charter.members.len(), timers)),
@@ -242,6 +255,7 @@ impl Members {
                 || has_room && self.replied_within(member, address, limits::EMBEDDER_REMEMBERED_FOR)
         };
         pinging.retain(|address, _| is_kept(address));
+        lock(&self.pools[member.index()].replies).retain(|address, _| pinging.contains_key(address));
         self.machine.send_modify(|machine| machine.retain(member, |address| pinging.contains_key(address)));
         for address in listed {
             pinging.entry(address.clone()).or_insert_with(|| {
@@ -295,15 +309,23 @@ impl Members {
         may_lack
     }
 
-    /// Takes in a reply. `waited` is the age of the oldest of the member's updates that the gateway lacks.
-    fn hear(&self, member: MemberId, address: &str, mut reply: Reply, waited: Duration) {
+    /// Takes in a reply. `waited` is the age of the oldest of the member's updates that the gateway lacks, and
+    /// `unsure` lists the versions for which the embedder cannot rule out one that has waited too long.
+    fn hear(&self, member: MemberId, address: &str, mut reply: Reply, waited: Duration, unsure: &[Version]) {
         if self.may_lack_updates(member, |reunion| reunion.on_reply(reply.sent, waited, clock::now())) {
             reply.stands_by.clear();
         }
+        // An embedder that is cut off from its store knows only what it has accepted itself. But if none of
+        // them has accepted such an update, there is none, so an outage of the store need not make the member absent.
+        let pool = &self.pools[member.index()];
+        lock(&pool.replies).insert(address.to_owned(), reply.clone());
+        let doubtful = reply.stands_by.extract_if(.., |version| unsure.contains(version));
+        let agreed = Vec::from_iter(doubtful.filter_map(|it| Some((it, pool.all_stood_by(it)?))));
         let versions = lock(&self.versions);
         self.machine.send_if_modified(|machine| {
             let (now, mut is_whole_again) = (clock::now(), false);
             machine.on_reply(member, address, &reply, now);
+            agreed.iter().for_each(|&(version, sent)| machine.stand_by(member, address, version, sent, now));
             for presence in versions.values() {
                 let until = machine.all_present_until(presence.version, presence.needed);
                 let before = presence.all_present_until.swap(until.0.as_nanos() as u64, Relaxed);

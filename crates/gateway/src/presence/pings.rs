@@ -106,11 +106,14 @@ async fn ping(members: &Members, member: MemberId, address: &str, mut connection
     let ((request, asked), sent) = (members.ping_for(member), clock::now());
     let reply = connection.ping(request).await.ok()?.into_inner();
     let head = wire::document(&reply.head_json).ok()?;
+    let limit = members.node.charter.serving.staleness();
+    let waits = asked.iter().zip(&reply.waited_ms);
+    let unsure = Vec::from_iter(waits.filter(|&(_, &ms)| Duration::from_millis(ms) > limit).map(|it| *it.0));
     let stands_by =
         asked.into_iter().zip(reply.stands_by).filter_map(|(version, yes)| yes.then_some(version));
     let waited = Duration::from_millis(reply.waited_ms.first().copied().unwrap_or(0));
     members.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
-    members.hear(member, address, Reply { sent, stands_by: stands_by.collect(), head }, waited);
+    members.hear(member, address, Reply { sent, stands_by: stands_by.collect(), head }, waited, &unsure);
     Some(())
 }
 

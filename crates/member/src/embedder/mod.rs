@@ -30,11 +30,7 @@ use cluster::{
 };
 use commit::Link;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::{
-    net::TcpListener,
-    sync::watch,
-    time::{Instant, sleep},
-};
+use tokio::{net::TcpListener, sync::watch, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Response, Status, service::Routes};
 use updates::Log;
@@ -66,7 +62,6 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         verified: Mutex::default(),
         log,
         versions: Versions::new(cache, node.identity.name()),
-        followed: watch::Sender::new(Instant::now()),
         gateways: Gateways::new(&node.charter.serving).into(),
         told: Arc::default(),
         metrics: Metrics::of(&node),
@@ -142,8 +137,6 @@ struct Home {
     log: Log,
     versions: Versions,
     gateways: Mutex<Gateways>,
-    /// When the last successful check for other embedders' appends began.
-    followed: watch::Sender<Instant>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
     told: Arc<tokio::sync::Mutex<Told>>,
     metrics: Metrics,

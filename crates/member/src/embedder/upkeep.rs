@@ -35,15 +35,12 @@ impl Home {
         let (mut failing, mut loading, mut reported) = (false, None, None);
         for turn in (0..POLLS_PER_CATCH_UP).cycle() {
             sleep(POLL_EVERY).await;
-            let (began, is_moving) = (Instant::now(), self.log.is_moving());
             let followed = match turn {
-                _ if is_moving => Ok(()),
-                0 => self.catch_up().await,
-                _ => self.log.poll().await,
+                _ if self.log.is_moving() => Ok(()),
+                // A poll would miss what was packed while this embedder was out of touch.
+                1.. if !failing && self.unseen_ms() == 0 => self.log.poll().await,
+                _ => self.catch_up().await,
             };
-            if followed.is_ok() && !is_moving {
-                self.followed.send_replace(began);
-            }
             if let Err(error) = followed.as_ref().map(|()| failing = false)
                 && !std::mem::replace(&mut failing, true)
             {
@@ -69,7 +66,7 @@ impl Home {
 
     /// For how long another embedder's appends may have gone unseen, if this one is not keeping up with the store.
     pub fn unseen_ms(&self) -> u64 {
-        let unseen = self.followed.borrow().elapsed().min(self.log.unfollowed_for());
+        let unseen = self.log.unfollowed_for();
         if unseen > 5 * POLL_EVERY { unseen.as_millis() as u64 } else { 0 }
     }
 

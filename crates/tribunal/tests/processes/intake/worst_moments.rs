@@ -11,6 +11,7 @@ use cluster::{
     wire::{self, embedder_client::EmbedderClient},
 };
 use lab::{
+    campaign::disk::StoreOutage,
     forger::{Forger, Forgery},
     liar::Liar,
 };
@@ -30,6 +31,33 @@ async fn no_fault_at_the_worst_moment_loses_an_update_or_holds_one_up() {
     a_member_misses_a_busy_rollback_and_returns_from_an_old_store(&mut consortium, donors).await;
     a_member_that_has_not_answered_for_a_new_customer_is_missing(&mut consortium, donors).await;
     a_replayed_erasure_drops_no_row(&mut consortium, donors).await;
+}
+
+#[tokio::test]
+async fn an_embedder_that_is_cut_from_its_store_does_not_hide_the_updates_that_its_peer_took() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let customer = consortium.customers()[0];
+    let link = cut_off_the_one_in_use(&mut consortium, "payroll", customer).await;
+    consortium.kill("coordinator").await;
+    let rows = consortium.lent("payroll", &[(customer, customer)]);
+    consortium.intake("payroll").update("waiting", rows).await.unwrap();
+    sleep(LEASE).await;
+    for peer in ["answers", "is gone"] {
+        outlast_presence().await;
+        let answers = consortium.ask_each(customer).await;
+        assert!(answers.iter().all(|it| !it.status.is_full()), "while its peer {peer}: {answers:?}");
+        consortium.kill("payroll-embedder-1").await;
+    }
+    mend(&consortium, "payroll", link);
+    consortium.start("coordinator");
+    let is_whole = async || consortium.ask_each(customer).await.iter().all(|it| it.status.is_full());
+    eventually("payroll is back", is_whole).await;
+
+    // A store that no embedder can reach takes no update, so its member stays present.
+    let _outage = StoreOutage::begin(&consortium.cluster.store("telecom")).unwrap();
+    sleep(LEASE + 2 * PRESENCE).await;
+    assert!(is_whole().await);
 }
 
 /// Has the coordinator ask this member's first embedder, and then cuts that one off from the store. Returns
