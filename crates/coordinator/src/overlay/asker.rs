@@ -243,13 +243,18 @@ impl Embedder {
         let wanted = |(question, track): &(Question, Arc<Track>)| {
             let first = self.held.get(&question.version).map_or(0, |&held| held.min(question.roster_changes));
             let tally = track.tally();
-            let lacking = &tally.roster_changes[first as usize..question.roster_changes as usize];
+            let relayed =
+                first as usize..(question.roster_changes as usize).min(first as usize + RELAYED_AT_ONCE);
+            let member = &track.base.origin.members[question.member.index()];
             wire::ChangesWanted {
                 version: question.version.0,
                 signed: track.signed[question.member.index()].as_ref().map(Into::into),
                 since: Some(question.since.into()),
                 first_roster_change: first,
-                roster_changes: wire::RosterChange::list(&lacking[..lacking.len().min(RELAYED_AT_ONCE)]),
+                roster_changes: wire::RosterChange::list(&tally.roster_changes[relayed.clone()]),
+                positions_before: relayed
+                    .flat_map(|at| tally.position_before(at, member).to_le_bytes())
+                    .collect(),
                 floor: question.floor,
             }
         };

@@ -18,7 +18,7 @@ use charter::{
 use cluster::{blocking, cache::Cache, wire};
 use commit::{
     Record,
-    overlay::{Draft, Head},
+    overlay::{Draft, Head, Summary},
 };
 use futures::FutureExt;
 use model::alerts::Watch;
@@ -66,6 +66,16 @@ pub struct Tally {
     pub added: Vec<Fingerprint>,
     /// How many rows each member has sent.
     pub rows: BTreeMap<MemberId, u64>,
+    /// The members' floors at moments when no erasure from this index on had been acknowledged. Only a leader notes them.
+    floors_before: BTreeMap<usize, BTreeMap<String, u64>>,
+}
+
+impl Tally {
+    /// A position in the member's log that is known to have come before this roster change.
+    pub fn position_before(&self, change: usize, member: &str) -> u64 {
+        let floors = self.floors_before.range(..=change).next_back();
+        floors.and_then(|(_, floors)| floors.get(member)).copied().unwrap_or(0)
+    }
 }
 
 impl Replica {
@@ -137,15 +147,29 @@ impl Replica {
     }
 
     /// Puts the draft's changes through the alerts, and signs the entry. The replica is then of no more use,
-    /// unless it is told that the entry was written.
-    pub async fn examine(&mut self, draft: Draft<VerifiedChanges>, secret: Secret) -> Stored {
+    /// unless it is told that the entry was written. `before` is the summary of the entry before.
+    pub async fn examine(
+        &mut self,
+        draft: Draft<VerifiedChanges>,
+        before: &Summary,
+        secret: Secret,
+    ) -> Stored {
         let Draft { revision, previous, summary, offers } = draft;
         let mut batches = Vec::new();
         for (version, following) in &mut self.loaded {
             let offers = offers.iter().filter(|offer| offer.question.version == *version);
             let mut changes: Vec<_> =
                 offers.filter_map(|offer| Some((offer.question.member, offer.changes.clone()?))).collect();
-            changes.sort_by_key(|&(member, _)| member != following.track.base.origin.bank);
+            let Track { base, tally, .. } = &*following.track;
+            changes.sort_by_key(|&(member, _)| member != base.origin.bank);
+            // While the bank is behind, a version replays old erasures, which members' rows may have followed.
+            let mut roster_changes = changes.iter().flat_map(|(_, changes)| &changes.roster_changes);
+            if !before.behind(&base.origin).contains(base.origin.bank)
+                && roster_changes.any(|change| matches!(change, RosterChange::Erased(_)))
+            {
+                let tally = &mut *tally.write().unwrap_or_else(PoisonError::into_inner);
+                tally.floors_before.insert(tally.roster_changes.len(), summary.floors.clone());
+            }
             if !changes.is_empty() {
                 (following.applied, following.in_doubt) = (revision, true);
                 batches.push((following.track.clone(), changes));

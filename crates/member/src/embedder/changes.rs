@@ -43,7 +43,7 @@ pub struct Told {
     /// The versions of the latest question, the active one first.
     versions: Vec<Followed>,
     when: Option<Instant>,
-    /// Erased customers whose rows may still be in the log, each with the head at the time.
+    /// Erased customers whose rows may still be in the log, each with a position that came before the erasure.
     pub erased: HashMap<CustomerKey, u64>,
 }
 
@@ -187,11 +187,15 @@ impl Told {
             if first <= held.len() {
                 held.truncate(first);
                 let changes = wire::RosterChange::parse_list(wanted.roster_changes.clone(), MAX_ROWS)?;
+                let mut positions =
+                    wanted.positions_before.as_chunks().0.iter().copied().map(u64::from_le_bytes);
                 for change in changes.into_iter().take(MAX_ROSTER_CHANGES - first) {
                     held.push(&change);
+                    let before = positions.next().unwrap_or(0).min(head);
                     match change {
-                        RosterChange::Erased(_) if self.erased.len() == MAX_ROSTER_CHANGES => {}
-                        RosterChange::Erased(key) => _ = self.erased.entry(key).or_insert(head),
+                        RosterChange::Erased(_) if before == 0 || self.erased.len() == MAX_ROSTER_CHANGES => {
+                        }
+                        RosterChange::Erased(key) => _ = self.erased.insert(key, before),
                         RosterChange::Added(customer) => _ = self.erased.remove(&customer.key()),
                     }
                 }

@@ -60,6 +60,34 @@ async fn an_embedder_that_is_cut_from_its_store_does_not_hide_the_updates_that_i
     assert!(is_whole().await);
 }
 
+#[tokio::test]
+async fn a_row_that_is_sent_after_an_erasure_waits_for_its_customer() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [donor, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![donor, risky].contains(it));
+    let [returning, gone] = std::array::from_fn(|_| others.next().unwrap());
+    consortium.update_with("payroll", gone, donor).await;
+    success(consortium.command(&["erase", returning.as_str()]).await);
+    consortium.update_with("payroll", returning, donor).await;
+
+    // The embedder hears of the first erasure anew. The second shows when it has swept its log.
+    consortium.kill("payroll-embedder").await;
+    consortium.start("payroll-embedder");
+    consortium.update_with("payroll", risky, risky).await;
+    success(consortium.command(&["erase", gone.as_str()]).await);
+    let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("payroll"))).unwrap();
+    eventually("the row from before its erasure goes", async || {
+        Log::open(store.clone()).await.unwrap().customers().await.row(&gone.key()).is_none()
+    })
+    .await;
+
+    consortium.update_with("bank", returning, donor).await;
+    consortium.update_with("payroll", risky, risky).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&returning.key()], held[&donor.key()]);
+}
+
 /// Has the coordinator ask this member's first embedder, and then cuts that one off from the store. Returns
 /// the link to the store, which now leads nowhere.
 async fn cut_off_the_one_in_use(consortium: &mut Consortium, member: &str, donor: CustomerId) -> PathBuf {
@@ -204,6 +232,7 @@ async fn a_replayed_erasure_drops_no_row(consortium: &mut Consortium, [returned,
                 &[RosterChange::Erased(customer.key())][first as usize..],
             ),
             floor: 0,
+            positions_before: position.to_le_bytes().to_vec().into(),
         };
         let versions = [(0, erased), (1, returned)].map(wanted).into();
         client.changes(wire::ChangesRequest { versions }).await.unwrap();
