@@ -6,7 +6,7 @@
 
 use std::{borrow::Cow, io};
 
-use charter::{Charter, CustomerId, Fingerprint, MemberSet, Publication, Revision, Row, Unsigned};
+use charter::{Charter, CustomerId, Fingerprint, MemberSet, PublicKey, Publication, Revision, Row, Unsigned};
 use cluster::store::Store;
 use commit::overlay::{Head, Origin};
 use model::{Layout, alerts::Alerts};
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Snapshot, Subject,
     changes::ChangeOpening,
-    entries::{ReadError, Shelf, SignedHead, author},
+    entries::{ReadError, Shelf, SignedHead, authors},
     seal::Opening,
 };
 
@@ -62,7 +62,7 @@ pub struct Proven<'a> {
 pub enum Unproven {
     #[error(transparent)]
     Unsigned(#[from] Unsigned),
-    #[error("the bank has not signed its revision")]
+    #[error("the bank has not signed its revision, unless with a key from a later charter")]
     Revision,
     #[error("it must have one contribution for each member")]
     Contributions,
@@ -88,7 +88,7 @@ impl Snapshot {
         let mut revision = None;
         if self.revision > Revision(0) {
             let head = shelf.find(self.revision).await?.signed_head();
-            let head = head.filter(|it| it.is_by(&charter.members[charter.bank().index()].public_key));
+            let head = head.filter(|it| it.is_by(&self.bundle.bank_keys));
             revision = Some(head.ok_or(ReadError::Lost(self.revision))?);
         }
         let mut contributions = Vec::new();
@@ -116,21 +116,28 @@ impl Snapshot {
             return Ok(Proof::Sealed(sealed.open(&manifest.contents, subject, &bundle.roster, row)?));
         };
         let entry = shelf.find(revision).await?;
-        let author = author(&bundle.charter, &bundle.layout, (version, manifest.digest()), member);
+        let mut authors =
+            authors(&bundle.charter, &bundle.layout, &bundle.bank_keys, (version, manifest.digest()), member);
         let customers = |row| self.fingerprint(row);
         let signed = entry.changes(version, member).find(|it| it.changes.rows.binary_search(&row).is_ok());
-        let verified = signed.and_then(|it| it.verify(author, customers).ok());
+        let verified =
+            signed.and_then(|it| authors.find_map(|author| it.clone().verify(author, customers).ok()));
         let opening = verified.map(|it| it.open(row, customers)).transpose()?.flatten();
         Ok(Proof::Changed(opening.ok_or(ReadError::Lost(revision))?.into()))
     }
 }
 
 impl Receipt {
-    /// Follows every proof up to the signatures of this charter's members.
-    pub fn verify(&self, charter: &Charter, customer: CustomerId) -> Result<Proven<'_>, Unproven> {
+    /// Follows every proof up to the signatures of this charter's members. See [`crate::entries::bank_keys`].
+    pub fn verify(
+        &self,
+        charter: &Charter,
+        bank_keys: &[PublicKey],
+        customer: CustomerId,
+    ) -> Result<Proven<'_>, Unproven> {
         self.publication.verify(charter)?;
         let head = match &self.revision {
-            Some(signed) if signed.is_by(&charter.members[charter.bank().index()].public_key) => &signed.head,
+            Some(signed) if signed.is_by(bank_keys) => &signed.head,
             Some(_) => return Err(Unproven::Revision),
             None => &Head::default(),
         };
@@ -139,7 +146,7 @@ impl Receipt {
         }
         let customer = customer.key().fingerprint(&self.publication.manifest.contents.salt);
         let (origin, layout) = (Origin::of(&self.publication, &charter.label_holder), Layout::of(charter));
-        let claim = Claim { receipt: self, charter, layout, origin, head, customer };
+        let claim = Claim { receipt: self, charter, bank_keys, layout, origin, head, customer };
 
         let embeddings = charter.everyone().iter().zip(&self.contributions).map(|(member, proof)| {
             let embedding = claim.check(Subject::Embeddings(member), proof);
@@ -160,6 +167,7 @@ impl Receipt {
 struct Claim<'a> {
     receipt: &'a Receipt,
     charter: &'a Charter,
+    bank_keys: &'a [PublicKey],
     layout: Layout,
     origin: Origin,
     head: &'a Head,
@@ -182,8 +190,10 @@ impl Claim<'_> {
                     // Alerts are signed with their revision in the place of a position.
                     None => until.position <= self.head.revision.0,
                 };
-                let author = author(self.charter, &self.layout, (version, manifest.digest()), member);
-                opening.check(author, self.customer, row).filter(|_| is_in_time).map(Cow::from)
+                authors(self.charter, &self.layout, self.bank_keys, (version, manifest.digest()), member)
+                    .find_map(|author| opening.check(author, self.customer, row))
+                    .filter(|_| is_in_time)
+                    .map(Cow::from)
             }
             Proof::Awaited if row.0 < manifest.customers => None,
             Proof::Awaited => member.map(|member| vec![0; self.layout.embedding_bytes(member)].into()),

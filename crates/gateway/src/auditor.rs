@@ -1,7 +1,7 @@
 //! Working an answer out again from its receipt or from its record in the log.
 
-use bundle::{Proven, Receipt, Unproven};
-use charter::{Charter, CustomerId, Digest, FieldValues, MemberSet, Revision, Version};
+use bundle::{Proven, Receipt, Unproven, entries::bank_keys};
+use charter::{Charter, CustomerId, Digest, FieldValues, MemberSet, PublicKey, Revision, Version};
 use model::{
     Heads, Layout, WeightsError,
     alerts::Alerts,
@@ -15,6 +15,7 @@ use crate::answer::{Answer, Terms};
 /// Trusts one charter, and nothing else: the heads must be those that its members signed for.
 pub struct Auditor {
     charter: Charter,
+    bank_keys: Vec<PublicKey>,
     heads: Heads,
     heads_digest: Digest,
     layout: Layout,
@@ -46,9 +47,16 @@ impl Auditor {
         Ok(Self {
             heads: Heads::from_bytes(&layout, heads)?,
             heads_digest: Digest::of(heads),
+            bank_keys: bank_keys(&charter, &charter),
             charter,
             layout,
         })
+    }
+
+    /// Also trusts the bank's key in this charter, for updates that were served after the bank had replaced its own.
+    #[must_use]
+    pub fn with_later_charter(self, later: &Charter) -> Self {
+        Self { bank_keys: bank_keys(&self.charter, later), ..self }
     }
 
     /// Checks every field of an answer. Whether a member was present cannot be proved, so `missing` and
@@ -57,7 +65,7 @@ impl Auditor {
     pub fn verify(&self, mut stated: Map<String, Value>) -> Result<(), Forgery> {
         let receipt = Receipt::deserialize(stated.remove("receipt").unwrap_or_default())?;
         let Proven { revision, behind, embeddings, alerts } =
-            receipt.verify(&self.charter, customer(&stated)?)?;
+            receipt.verify(&self.charter, &self.bank_keys, customer(&stated)?)?;
         let (publication, manifest) = (&receipt.publication, &receipt.publication.manifest);
         if manifest.contents.charter != self.charter.digest() {
             return Err(Forgery::OtherCharter(manifest.contents.charter));

@@ -114,14 +114,11 @@ impl Base {
         added: &[Fingerprint],
     ) -> Result<VerifiedChanges, BadChanges> {
         let own: Vec<_> = self.additions(&signed.changes.roster_changes).collect();
-        let author = || author(&self.charter, &self.layout, (self.origin.version, self.manifest), member);
-        let customers = || self.customers([added, &own]);
-        if let (None, [_, replacement]) = (member, &self.bank_keys[..])
-            && let Ok(alerts) = signed.clone().verify(Author { key: replacement, ..author() }, customers())
-        {
-            return Ok(alerts);
-        }
-        signed.verify(author(), customers())
+        let version = (self.origin.version, self.manifest);
+        let verify = |author| signed.clone().verify(author, self.customers([added, &own]));
+        let mut results = authors(&self.charter, &self.layout, &self.bank_keys, version, member).map(verify);
+        let first = results.next().expect("somebody may sign");
+        first.or_else(|error| results.find(Result::is_ok).unwrap_or(Err(error)))
     }
 
     /// The parts of an entry that hold these rows' alerts. The rows must rise.
@@ -161,20 +158,22 @@ pub fn bank_keys(made_under: &Charter, present: &Charter) -> Vec<PublicKey> {
     keys
 }
 
-/// Who must sign this member's changes under this version and manifest, or the alerts if `member` is `None`.
-pub fn author<'a>(
+/// Who may sign this member's changes under this version and manifest, or the alerts if `member` is `None`.
+pub fn authors<'a>(
     charter: &'a Charter,
     layout: &Layout,
+    bank_keys: &'a [PublicKey],
     (version, manifest): (Version, Digest),
     member: Option<MemberId>,
-) -> Author<'a> {
-    Author {
+) -> impl Iterator<Item = Author<'a>> {
+    let keys = member.map_or(bank_keys, |it| std::slice::from_ref(&charter.members[it.index()].public_key));
+    keys.iter().map(move |key| Author {
         version,
         manifest: if member.is_some() { manifest } else { alerts_of(manifest) },
-        key: &charter.members[member.unwrap_or(charter.bank()).index()].public_key,
+        key,
         is_bank: member == Some(charter.bank()),
         embedding_bytes: member.map_or(Alerts::BYTES, |member| layout.embedding_bytes(member)),
-    }
+    })
 }
 
 /// Alerts are signed under this digest and not the manifest's, so that they cannot pass for the bank's embeddings.

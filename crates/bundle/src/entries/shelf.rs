@@ -71,7 +71,7 @@ impl Stored {
     }
 
     pub(super) fn is_by(&self, keys: &[PublicKey]) -> bool {
-        self.signed_head().is_some_and(|head| keys.iter().any(|key| head.is_by(key)))
+        self.signed_head().is_some_and(|head| head.is_by(keys))
     }
 
     pub(crate) fn signed_head(&self) -> Option<SignedHead> {
@@ -101,8 +101,8 @@ pub(crate) struct SignedHead {
 }
 
 impl SignedHead {
-    pub fn is_by(&self, key: &PublicKey) -> bool {
-        key.has_signed_entry(Digest::of_json(&self.head), &self.signature)
+    pub fn is_by(&self, keys: &[PublicKey]) -> bool {
+        keys.iter().any(|key| key.has_signed_entry(Digest::of_json(&self.head), &self.signature))
     }
 }
 

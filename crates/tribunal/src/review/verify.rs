@@ -19,6 +19,9 @@ pub struct Verify {
     /// The charter, from a source that you trust
     #[arg(long, value_name = "FILE")]
     charter: PathBuf,
+    /// The charter with the bank's new key, if it replaced its key while the answers' version was served
+    #[arg(long, value_name = "FILE")]
+    later_charter: Option<PathBuf>,
     /// What `tribunal heads` wrote for the answers' version
     #[arg(long, value_name = "FILE")]
     heads: PathBuf,
@@ -30,10 +33,15 @@ pub struct Verify {
 impl Verify {
     pub fn run(self) -> anyhow::Result<()> {
         let reading = |file: &PathBuf| format!("cannot read {}", file.display());
-        let charter = fs::read_to_string(&self.charter).with_context(|| reading(&self.charter))?;
-        let charter = Charter::from_toml(&charter).with_context(|| reading(&self.charter))?;
+        let read = |file: &PathBuf| {
+            Charter::from_toml(&fs::read_to_string(file).with_context(|| reading(file))?)
+                .with_context(|| reading(file))
+        };
+        let (charter, later) =
+            (read(&self.charter)?, read(self.later_charter.as_ref().unwrap_or(&self.charter))?);
         let heads = fs::read(&self.heads).with_context(|| reading(&self.heads))?;
-        let auditor = Auditor::new(charter, &heads).with_context(|| reading(&self.heads))?;
+        let auditor =
+            Auditor::new(charter, &heads).with_context(|| reading(&self.heads))?.with_later_charter(&later);
 
         let answers = BufReader::new(fs::File::open(&self.answers).with_context(|| reading(&self.answers))?);
         let (mut read, mut rejected) = (0, 0);

@@ -209,6 +209,8 @@ async fn updates_and_erasures_outlast_the_banks_signing_key() {
     }
     success(consortium.command(&["erase", erased.as_str()]).await);
 
+    let first = consortium.cluster.dir.join("first.toml");
+    fs::copy(consortium.cluster.dir.join("charter.toml"), &first).unwrap();
     consortium.kill("").await;
     let [folder, former] = ["keys/bank", "former"].map(|name| consortium.cluster.dir.join(name));
     fs::rename(&folder, &former).unwrap();
@@ -225,6 +227,16 @@ async fn updates_and_erasures_outlast_the_banks_signing_key() {
     consortium.ready("").await;
     let answers = consortium.ask_each(changed).await;
     assert!(answers.iter().all(|it| it.status == Status::Degraded && it.missing == ["bank"]), "{answers:?}");
+
+    // The new key signs this update's entry, and the receipt cites it.
+    consortium.update_with("payroll", changed, risky).await;
+    let [heads, answer, charter] =
+        ["heads", "answer", "charter.toml"].map(|name| consortium.cluster.dir.join(name));
+    success(consortium.command(&["heads", "--out", text(&heads)]).await);
+    fs::write(&answer, success(consortium.command(&["score", "--receipt", changed.as_str()]).await)).unwrap();
+    let verify = ["review", "verify", "--charter", text(&first), "--heads", text(&heads), text(&answer)];
+    assert_fails_naming(tribunal(&verify).await, &["rejected"]);
+    success(tribunal(&[&verify[..], &["--later-charter", text(&charter)]].concat()).await);
 
     // The gateway holds the next version for a lease before it serves it, and no erasure is confirmed meanwhile.
     let erase = async {
