@@ -60,6 +60,9 @@ So the doubt now lasts for 2 s after a slow reply, any of a member's embedders c
 The simple rule also let one member tip the count. Now a member is excused only by most of the *others*, and never if it was already absent while the gateway was well. Doubt leads to a refusal and
 never to a full answer, so there is nothing to gain by it. The refusal is a 429, which makes clients send less. Total silence is a 503 after half a second, which makes them go elsewhere.
 
+**A queue can form faster than a reply can be slow.** In seed 6,881 of the simulator it grew within two pings. The distant members' last replies were not quite slow, and had come only 110 ms before, when a silence counted from 125 ms.
+One of them ran out while half of the others still looked well. Now a reply counts as slow from the moment at which it is overdue, whether or not it comes. That moment is at most 206 ms after the last answered ping was sent, so it precedes any absence.
+
 What remains:
 
 - A member that fails within 2 s of congestion gives refusals until that time is up, where it would have given degraded answers.

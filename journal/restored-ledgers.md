@@ -56,6 +56,20 @@ With 5,000 schedules and 47,989 restores, no promise was broken.
 Its first failures were its own: the stand-in gateway went on writing to a ledger that it refused, which a real one does not, and so held up the roll-out.
 It did not find the deposed leader when that was planted, so only the process test covers that.
 
+## Writes that only the gateways saw
+
+Seed 73,599 restored the ledger twice. The second restore took back a repair which the gateways had read, and which no coordinator had yet copied to the bank's store. The ledger then agreed with the copy, so there was
+nothing to repair, but the gateways refused any record below the number that they had seen. They would have done so until the next run. One restore is enough for that, if the store was away for the ledger's last write.
+The simulator had hidden this, because its coordinators write the record whenever they take the lead, and real ones did not.
+
+| option | why not, or why |
+|---|---|
+| `restore-ledger` writes the store first. | It mends the seed, and not the case with one restore. |
+| Every new leader writes the record. | Any failover would make every backup stale, and turn a harmless restore into an outage. |
+| **A gateway takes an older record if the bank's store has none newer.** | Chosen. It is what a restarted gateway would do. |
+
+A gateway still believes no record below a switch to which it has yielded, since its yield could count for another switch of that number. So a new leader does write the record once if a version is announced.
+
 ## What is left
 
 A proxy that keeps its clients' connections open hides a restore, and two ledgers that run at once are not covered. A coordinator that is paused across a restore, between finding a lease expired and deleting it,

@@ -83,6 +83,10 @@ ledger was paused too. Embedders stop waiting for a silent gateway after 3 s, an
 
 A request that waited for the members' replies also has to take the snapshot that they stood by, and not the one that it had pinned before the wait.
 
+`tribunal-lab simulate --protocol reunions` came later, and failed at once: a gateway that *started* while it was cut off from a member did not take the first reply for the end of a silence. Now it does.
+It has one embedder. With two, a gateway that is cut off from only one is not waited for by that one, and hears of no silence, since the other keeps the member present. It cannot tell that from a dead embedder, which must change no answer,
+so [the documents](../docs/updates.md) state it as a limit.
+
 ## What more schedules found
 
 The first 20,000 schedules passed. Seeds 60,815 and 187,278 did not. Both lost an acknowledged update for a moment, and in both the next version had run ahead of the active one, which no floor recorded.
