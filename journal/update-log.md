@@ -28,6 +28,12 @@ committed changes to the bank's embedder as to any other, and that one proposes 
 One race remained. The bank adds a customer, and a member sends their row a moment later, while a question from before the addition is still waiting at its embedder. The embedder would pass over
 the stranger and move its cursor, and `update` would return before the row was served. So an entry with a stranger in it is held back for one more question.
 
+## The row as of a position
+An audit saw a rollback serve nulls, certified, for a new customer whose row had been acknowledged. To answer for an addition, the embedder looked up the customer's *latest* row. If that lay beyond the
+reply's cursor it sent nulls, and so passed over the row before it. Sending the later row early would have split a submission, and given reasons a row that the cursor does not name. Waiting for the cursor
+to reach it could starve a customer who changes all the time. So the index also remembers the last million replacements, and can give the row as of any position since. A version that is further behind
+than that takes entries first. The bank's embedder had the same fault: it left out the row of a customer who is erased later in the log, though a reply can end before the erasure.
+
 ## What may be dropped
 Keeping only each customer's latest row would make a member unable to explain last week's decision. Keeping everything for `explain_days` would make an embedder read 90 days of keys as it starts.
 So there are two tiers, and a row is in one of them: the log has what some kept version still needs, and the archive has the rest, filed under the version that was served when it was dropped.

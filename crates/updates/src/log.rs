@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
     mem,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering::Relaxed},
@@ -27,6 +28,8 @@ use crate::{
 
 /// How many of the newest submissions are recognised when they come again.
 const REMEMBERED_SUBMISSIONS: usize = 1 << 20;
+/// How many of the newest replacements of a row are remembered, at 32 bytes each.
+const REMEMBERED_REPLACEMENTS: usize = if cfg!(test) { 4 } else { 1 << 20 };
 /// The newest segments stay in memory, since the coordinator is about to ask for them.
 const CACHED_SEGMENTS: usize = 256;
 const CACHED_BYTES: usize = 128 << 20;
@@ -72,6 +75,10 @@ pub struct Log {
 pub struct Customers {
     /// Only half of each key is kept, to save memory. Whoever reads the row compares the whole key.
     rows: HashMap<[u8; 16], u64>,
+    /// Oldest first, each row that has lately been replaced: whose it is, and the positions for which it stood.
+    replaced: VecDeque<([u8; 16], Range<u64>)>,
+    /// The earliest position for which [`Self::rows_as_of`] has an answer.
+    pub horizon: u64,
     pub erasures: HashMap<CustomerKey, u64>,
     pub losses: Losses,
 }
@@ -140,15 +147,34 @@ impl Customers {
         self.rows.get(&half(customer)).copied()
     }
 
+    /// Where the row is that stood for each of these customers at this position, unless that is before the horizon.
+    pub fn rows_as_of(&self, customers: &[CustomerKey], position: u64) -> Option<Vec<Option<u64>>> {
+        let replaced = self.replaced.iter().rev().take_while(|(_, stood)| stood.end > position);
+        let earlier: HashMap<_, _> =
+            replaced.filter(|it| it.1.start <= position).map(|(key, stood)| (key, stood.start)).collect();
+        let row = |key| self.row(key).filter(|&it| it <= position).or(earlier.get(&half(key)).copied());
+        (position >= self.horizon).then(|| customers.iter().map(row).collect())
+    }
+
     pub fn is_erased_after(&self, customer: &CustomerKey, position: u64) -> bool {
         self.erasures.get(customer).is_some_and(|&erased| erased > position)
     }
 
     pub(crate) fn note(&mut self, entry: &Entry) {
         self.losses.note(entry);
-        match entry.erases {
-            true => self.erasures.extend(entry.keys().map(|key| (key, entry.position))),
-            false => self.rows.extend(entry.keys().map(|key| (half(&key), entry.position))),
+        if entry.erases {
+            return self.erasures.extend(entry.keys().map(|key| (key, entry.position)));
+        }
+        for key in entry.keys().map(|key| half(&key)) {
+            // An entry that is noted again changes nothing.
+            let latest = self.rows.entry(key).or_insert(entry.position);
+            if *latest < entry.position {
+                if self.replaced.len() == REMEMBERED_REPLACEMENTS {
+                    self.horizon = self.replaced.pop_front().map_or(0, |(_, stood)| stood.end);
+                }
+                self.replaced.push_back((key, *latest..entry.position));
+                *latest = entry.position;
+            }
         }
     }
 }

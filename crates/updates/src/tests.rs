@@ -97,6 +97,23 @@ async fn embedders_that_append_and_pack_at_once_keep_each_submission_once() {
     }
 }
 
+#[tokio::test]
+async fn the_row_as_of_a_position_is_the_right_one_or_is_not_given() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    let customers = [1, 1, 2, 1, 2, 3, 1, 1, 2];
+    for (number, customer) in customers.into_iter().enumerate() {
+        append(&log, member.rows(&number.to_string(), &[(customer, 0)])).await;
+    }
+    for log in [log, member.embedder().await] {
+        for position in 0..=customers.len() {
+            let row = |it| customers[..position].iter().rposition(|&of| of == it).map(|at| at as u64 + 1);
+            let given = log.customers().await.rows_as_of(&[1, 2, 3].map(key), position as u64);
+            assert_eq!(given, (position >= 4).then(|| [1, 2, 3].map(row).to_vec()), "at {position}");
+        }
+    }
+}
+
 /// Two embedders that pack at once can leave these: one began from the start, and the other after an earlier pack.
 #[tokio::test]
 async fn packs_that_overlap_hide_no_entry_from_an_embedder_that_knew_the_loose_segments() {

@@ -145,7 +145,8 @@ impl Home {
             // The bank's files may make up for lost rows, but never for lost erasures.
             losses.open.filter(|loss| loss.first <= sealed.start).map_or(Ok(()), Err)?;
             draft.erase_stragglers(losses.repaired).await;
-        } else {
+        } else if since.position >= self.log.customers().await.horizon {
+            // A version that is further behind takes entries first, and answers for new customers once it is near.
             draft.until.roster_changes += unanswered.min(draft.limit / 2) as u64;
         }
         if draft.roster_changes.is_empty() {
@@ -314,11 +315,11 @@ impl<'a> Draft<'a> {
         let rows = segment.rows(at)?;
         let (cells, customers) = (self.sealed.binner.bin(&rows), self.home.log.customers().await);
         for (within, (key, customer)) in entry.keys().zip(rows.customers()).enumerate() {
-            // Skip a customer who was erased later, or a version that replays the log would learn their ID.
-            if customers.is_erased_after(&key, entry.position) {
-                continue;
-            }
-            if self.home.is_bank && self.row(&key).is_none() {
+            // Add no customer who was erased later, or a version that replays the log would learn their ID.
+            if self.home.is_bank
+                && self.row(&key).is_none()
+                && !customers.is_erased_after(&key, entry.position)
+            {
                 self.change_roster(RosterChange::Added(customer));
             }
             if let Some(row) = self.row(&key) {
@@ -328,21 +329,24 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Gives each customer who was added the row that is waiting for them in the log, or else a row of nulls.
+    /// Gives each customer who was added the row that stood for them at the new cursor, or else a row of nulls.
     async fn answer_additions(&mut self) -> Result<()> {
         let places = self.followed.since.roster_changes as usize..self.until.roster_changes as usize;
-        let (customers, mut waiting) = (self.home.log.customers().await, BTreeMap::<_, HashMap<_, _>>::new());
-        for key in self.followed.roster_changes.additions(places).map(|addition| addition.key) {
+        let keys: Vec<_> = self.followed.roster_changes.additions(places).map(|it| it.key).collect();
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let positions = self.home.log.customers().await.rows_as_of(&keys, self.until.position);
+        let mut waiting = BTreeMap::<_, HashMap<_, _>>::new();
+        for (key, position) in keys.into_iter().zip(positions.context("it is far behind its log")?) {
             let row = self.row(&key).context("an added customer has no row")?;
             if !self.rows.contains_key(&row) {
                 self.rows.insert(row, vec![MISSING; self.columns()]);
-                // A row beyond the new cursor is left for a later reply.
-                if let Some(position) = customers.row(&key).filter(|&it| it <= self.until.position) {
+                if let Some(position) = position {
                     waiting.entry(position).or_default().insert(key, row);
                 }
             }
         }
-        drop(customers);
         for (position, wanted) in waiting {
             let Some(segment) = self.home.log.segment(position).await? else { continue };
             let Ok(at) = segment.entries().binary_search_by_key(&position, |entry| entry.position) else {
