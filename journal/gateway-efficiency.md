@@ -35,6 +35,9 @@ A second profile, of a release build on a busy Xeon, said the same: the kernel 2
 finding the customer 5%, and the allocator 4%. Keeping the columns in memory would avoid reading MessagePack back. But that saves 9% at most, and recovery would no longer take the path
 that runs every two seconds, so we did not build it. Do not profile a development build: it leaves the heads unvectorised, and they seem to take 18%. [The cost is now 3.35 µs](one-machine.md#what-an-answer-costs).
 
+A third profile put 8% in the kernel's zeroing of fresh pages, so we guessed that smaller segments would reuse warm memory. They did not help. With segments of 262,144 decisions, an applicant cost
+4.6, 4.0 and 4.1 µs in alternating runs on another machine, and with 65,536 it cost 4.3 in all three. Single requests got 36% to 53% of nginx in those eighteen runs, with a median of 46.6%. Five were under 45%.
+
 ## The tail on separate machines
 At 30,000 a second the p99 was 16 to 22 ms, where an earlier build had 6 ms over HTTP/1.1 on other machines. We suspected HTTP/2, and the conversion of the log. These runs lasted 12 to 20 s, with two gateways and no fault.
 
@@ -47,6 +50,9 @@ At 30,000 a second the p99 was 16 to 22 ms, where an earlier build had 6 ms over
 
 So it is not HTTP/2. Slow requests came at the same moments from both gateways, and not every two seconds as conversions do. The machines explain much, but we cannot say that they explain all:
 by its own clock, one gateway took over 10 ms for 3% of its requests, in minutes during which it sometimes served alone. None took over 75 ms. Nearly all that a request does there is wait for its sync. We changed nothing on this path.
+
+We next suspected the zeros that the writer puts ahead of the log, ten times a second. A sync that grows the file took 1.6 ms there, against 0.3 ms for a plain one. But in a model of the writer on those disks,
+preparing each file on another thread only took the p99 of the wait from 1.6 or 1.7 ms to between 0.7 and 1.4 ms, so we left it.
 
 ## The heads
 Scoring one customer first took 2.2 µs, about a tenth of a request. Each lane of a vector register was meant to hold another head. But the loop took eight hidden units at a time, and

@@ -54,31 +54,24 @@ pub struct Decision<'a> {
     pub no_record: bool,
     pub reason: Option<&'a str>,
     /// The offer's risk and its limit.
-    #[serde(default)]
     pub offer: Option<[f64; 2]>,
     /// Whether the charter's grace covered the missing member.
-    #[serde(default)]
     pub within_grace: bool,
     /// The application fields that the request gave, by name.
-    #[serde(default, borrow)]
+    #[serde(borrow)]
     pub application: Vec<(&'a str, f64)>,
     /// Whether the application left a field out, and whether one was out of range. These alerts name no member.
-    #[serde(default)]
     pub incomplete: bool,
-    #[serde(default)]
     pub out_of_range: bool,
-    #[serde(default)]
     pub withdrawn: MemberSet,
     /// The values that the answer was made from: each member's, in the charter's order. A refusal has none.
-    #[serde(default, borrow, with = "serde_bytes")]
+    #[serde(borrow, with = "serde_bytes")]
     pub contributions: &'a [u8],
-    #[serde(default)]
     pub revision: Revision,
     /// The names of the version's members, if an amendment has made them differ from the stream's [`Origin`].
-    #[serde(default, borrow)]
+    #[serde(borrow)]
     pub members: Vec<&'a str>,
     /// How far each member's log of updates had been applied. The entries that say so go when their version does.
-    #[serde(default)]
     pub positions: Cow<'a, [u64]>,
 }
 
