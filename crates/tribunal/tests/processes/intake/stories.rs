@@ -1,10 +1,8 @@
 use std::fmt::Write;
 
-use charter::Role;
 use client::{AlertKind, Status};
 use cluster::{
     config::ServersConfig,
-    identity::Keys,
     store::{Store, StoreConfig},
 };
 use lab::churn::Pace;
@@ -212,19 +210,7 @@ async fn updates_and_erasures_outlast_the_banks_signing_key() {
     let first = consortium.cluster.dir.join("first.toml");
     fs::copy(consortium.cluster.dir.join("charter.toml"), &first).unwrap();
     consortium.kill("").await;
-    let [folder, former] = ["keys/bank", "former"].map(|name| consortium.cluster.dir.join(name));
-    fs::rename(&folder, &former).unwrap();
-    success(tribunal(&["keys", "new", "--member", "bank", "--keys", text(&folder)]).await);
-    fs::copy(former.join("update-tokens.toml"), folder.join("update-tokens.toml")).unwrap();
-    rotation::amend(&consortium, &[]).await;
-    let (keys, operator) = (Keys::open(&folder).unwrap(), consortium.cluster.operator_config().unwrap());
-    rotation::install(&operator.identity.certificate, &keys.issue("operator", Role::Operator, 9).unwrap());
-    for node in consortium.nodes("bank-") {
-        let credentials = keys.issue(&node.name, node.role, 9).unwrap();
-        rotation::install(&config_of(&node).identity.certificate, &credentials);
-    }
-    consortium.start("");
-    consortium.ready("").await;
+    rotation::replace_secret(&mut consortium, "bank").await;
     let answers = consortium.ask_each(changed).await;
     assert!(answers.iter().all(|it| it.status == Status::Degraded && it.missing == ["bank"]), "{answers:?}");
 

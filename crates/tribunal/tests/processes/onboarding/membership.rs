@@ -7,9 +7,9 @@ use std::{
     time::Duration,
 };
 
-use charter::{Role, Secret};
+use charter::Role;
 use client::{Answer, Status};
-use cluster::{identity::Keys, net};
+use cluster::net;
 use control::operator::Published;
 use local::{Change, Lifetime, Records};
 use rustix::process::Signal;
@@ -18,7 +18,7 @@ use servers::Browser;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::rotation::{self, install};
+use super::rotation;
 use crate::{
     serving::scene::{BOTH, Scene},
     support::*,
@@ -135,36 +135,24 @@ async fn scoring_and_updates_go_on_when_the_bank_or_another_member_replaces_its_
     let mut scene = Scene::up().await;
     takes_an_update(&scene, "payroll", 1).await;
     for (version, member) in [(2, "bank"), (3, "telecom")] {
-        replace_secret(&mut scene, member).await;
+        scene.stop("").await;
+        rotation::replace_secret(&mut scene, member).await;
+        scene.reconnect();
         let (client, customer) = (scene.client(), scene.world.customer(0));
         let lacks_it = async || client.score(customer, false).await.is_ok_and(|it| it.missing == [member]);
         eventually("answers lack only that member", lacks_it).await;
         let updated = timeout(Duration::from_secs(60), takes_an_update(&scene, "payroll", version)).await;
         updated.expect("the update is served");
+        // No version from before the new key is published again, whether it is still served or already replaced.
+        let earlier = (version - 1).to_string();
+        let (rollback, refusal) =
+            (["rollback", "--to", &earlier], ["keys", &format!("since version {earlier}")]);
+        assert_fails_naming(scene.command(&rollback).await, &refusal);
         scene.publish(&["train", "--epochs", "2"]).await;
+        assert_fails_naming(scene.command(&rollback).await, &refusal);
         assert_panels(&scene, version, 10 + 1).await;
         takes_an_update(&scene, member, version + 2).await;
     }
-}
-
-async fn replace_secret(scene: &mut Scene, member: &str) {
-    scene.stop("").await;
-    let folder = scene.cluster.dir.join("keys").join(member);
-    for file in ["secret.toml", "authority.key", "authority.crt", "card.toml"] {
-        fs::remove_file(folder.join(file)).unwrap();
-    }
-    let keys = Keys::create(&folder, member, Secret::of_trial(99, member)).unwrap();
-    rotation::amend(scene, &["--card", text(&keys.card_file())]).await;
-    for node in scene.cluster.nodes.iter().filter(|node| node.member == member) {
-        install(&config_of(node).identity.certificate, &keys.issue(&node.name, node.role, 100).unwrap());
-    }
-    if member == "bank" {
-        let operator = scene.cluster.operator_config().unwrap().identity;
-        install(&operator.certificate, &keys.issue("operator", Role::Operator, 100).unwrap());
-    }
-    scene.start("");
-    scene.ready("").await;
-    scene.reconnect();
 }
 
 /// A client that fails over between the gateways, as a lender's does.

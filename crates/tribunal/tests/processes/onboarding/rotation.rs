@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use charter::Role;
+use charter::{Role, Secret};
 use client::{Client, Prediction};
 use cluster::{
     identity::{Credentials, Expiry, Keys},
@@ -117,6 +117,25 @@ pub async fn amend(consortium: &Consortium, changes: &[&str]) {
     for kind in ["toml", "signatures"] {
         fs::rename(next.with_extension(kind), charter.with_extension(kind)).unwrap();
     }
+}
+
+/// Gives a member new keys, as the runbook says, and starts every node, which must all be down.
+pub async fn replace_secret(consortium: &mut Consortium, member: &str) {
+    let folder = consortium.cluster.dir.join("keys").join(member);
+    for file in ["secret.toml", "authority.key", "authority.crt", "card.toml"] {
+        fs::remove_file(folder.join(file)).unwrap();
+    }
+    let keys = Keys::create(&folder, member, Secret::of_trial(99, member)).unwrap();
+    amend(consortium, &["--card", text(&keys.card_file())]).await;
+    for node in consortium.cluster.nodes.iter().filter(|node| node.member == member) {
+        install(&config_of(node).identity.certificate, &keys.issue(&node.name, node.role, 100).unwrap());
+    }
+    if member == "bank" {
+        let operator = consortium.cluster.operator_config().unwrap().identity;
+        install(&operator.certificate, &keys.issue("operator", Role::Operator, 100).unwrap());
+    }
+    consortium.start("");
+    consortium.ready("").await;
 }
 
 /// Restarts one replica of everything. Every gateway that is not itself restarting must answer in full.
