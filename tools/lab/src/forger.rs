@@ -20,6 +20,8 @@ pub enum Forgery {
     Equivocation,
     /// A new embedding for every customer, as often as it is asked.
     Flood,
+    /// No changes, and the claim that it holds no roster changes, so that all are sent again.
+    Amnesia,
 }
 
 /// It forges under the version that was served when it was made.
@@ -49,6 +51,9 @@ impl Forger {
 
     pub fn reply(&self, forgery: Forgery, request: &wire::ChangesRequest) -> wire::ChangesReply {
         let found = |wanted: &wire::ChangesWanted| {
+            if forgery == Forgery::Amnesia {
+                return wire::ChangesFound::default();
+            }
             let since: Cursor = wanted.since.unwrap_or_default().into();
             let changes = (wanted.version == self.bundle.version().0).then(|| self.forge(forgery, since));
             wire::ChangesFound { changes, roster_changes_held: since.roster_changes, problem: String::new() }
@@ -62,7 +67,7 @@ impl Forger {
         let (since, until) = match forgery {
             Forgery::Replay => (Cursor::at_start(&publication.manifest.contents, self.member), later),
             Forgery::Equivocation => (asked, asked),
-            Forgery::Flood => (asked, later),
+            Forgery::Flood | Forgery::Amnesia => (asked, later),
         };
         let (rows, width) = (roster.len(), self.bundle.layout.embedding_bytes(self.member));
         let changes = Changes {

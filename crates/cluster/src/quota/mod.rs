@@ -128,6 +128,10 @@ pub const CHANGED_ROWS_PER_VERSION: u64 = 10_000_000;
 /// Beyond that it gets this many a second, so that its data stays fresh under a version that cannot be replaced.
 pub const CHANGED_ROWS_TRICKLE: u32 = 200;
 
+/// The roster changes that a coordinator sends to one member, whose embedders ask for them anew when they restart.
+/// The burst covers all that two versions can have.
+pub const RELAYED_CHANGES: Rate = Rate::per_second(50_000).with_burst(10_000_000);
+
 /// The TLS handshakes that this node begins with one member's addresses, whatever those turn out to be.
 /// Exceeding it is no breach, because a proxy in front of an honest member's dead nodes has the same effect.
 const DIALS: Rate = Rate::per_second(100).with_burst(256);
@@ -155,7 +159,8 @@ pub enum Resource {
     StoreSpace,
     /// How long a run waits for one member after all the others have answered.
     Time,
-    /// The rows that a member's updates add to the overlay, by the second or under one version.
+    /// The rows that a member's updates add to the overlay, by the second or under one version, and the roster
+    /// changes that it has the coordinator send it.
     ChangedRows,
     /// Changes that are forged, malformed, replayed or ambiguous, of which a member may send none.
     BadChanges,

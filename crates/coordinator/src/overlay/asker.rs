@@ -1,6 +1,15 @@
 //! Asking one member for its changes. Each has an asker and quotas of its own, so none can hold up another's.
 
-use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bundle::changes::{BadChanges, MAX_ROWS, SignedChanges, VerifiedChanges};
 use charter::{MemberId, Role, RosterChange, Version};
@@ -8,7 +17,9 @@ use cluster::{
     blocking, explain,
     identity::Peer,
     net,
-    quota::{CHANGED_ROWS, CHANGED_ROWS_PER_VERSION, CHANGED_ROWS_TRICKLE, Resource, TokenBucket},
+    quota::{
+        CHANGED_ROWS, CHANGED_ROWS_PER_VERSION, CHANGED_ROWS_TRICKLE, RELAYED_CHANGES, Resource, TokenBucket,
+    },
     wire::{self, embedder_client::EmbedderClient},
 };
 use commit::overlay::{Misconduct, Offer, Question};
@@ -42,6 +53,9 @@ pub(super) struct Asker<'a> {
     tried: usize,
     patience: Duration,
     rows: TokenBucket,
+    relays: TokenBucket,
+    /// The roster changes that have been sent and not yet charged, whether or not their calls were answered.
+    relayed: AtomicUsize,
     /// The versions in which the member is over its quota, and when it may next be asked about them.
     resting: BTreeMap<Version, Instant>,
     had_no_backlog: Instant,
@@ -76,6 +90,8 @@ impl<'a> Asker<'a> {
             tried: 0,
             patience: PATIENCE[0],
             rows: TokenBucket::new(CHANGED_ROWS),
+            relays: TokenBucket::new(RELAYED_CHANGES),
+            relayed: AtomicUsize::new(0),
             resting: BTreeMap::new(),
             had_no_backlog: Instant::now(),
         }
@@ -84,6 +100,10 @@ impl<'a> Asker<'a> {
     pub async fn run(mut self) -> Infallible {
         let mut failing_since = None;
         loop {
+            if let Some(rest) = self.relays.charge(self.relayed.swap(0, Relaxed)) {
+                self.breach(Resource::ChangedRows);
+                sleep(rest).await;
+            }
             let (asked, began) = (self.questions_other_than(&[]).await, Instant::now());
             let Err(trouble) = self.ask(asked).await else {
                 failing_since = None;
@@ -186,7 +206,8 @@ impl<'a> Asker<'a> {
         embedder: &Embedder,
         mut asked: Asked,
     ) -> Result<(Asked, wire::ChangesReply), Trouble> {
-        let (mut first, mut latest) = (pin!(embedder.call(asked.clone())), pin!(Fuse::terminated()));
+        let (mut first, mut latest) =
+            (pin!(embedder.call(asked.clone(), &self.relayed)), pin!(Fuse::terminated()));
         loop {
             tokio::select! {
                 biased;
@@ -194,7 +215,7 @@ impl<'a> Asker<'a> {
                 answered = &mut first => return answered,
                 changed = self.questions_other_than(&asked) => asked = changed,
             }
-            latest.set(embedder.call(asked.clone()).fuse());
+            latest.set(embedder.call(asked.clone(), &self.relayed).fuse());
         }
     }
 
@@ -239,13 +260,14 @@ impl<'a> Asker<'a> {
 }
 
 impl Embedder {
-    async fn call(&self, asked: Asked) -> Result<(Asked, wire::ChangesReply), Trouble> {
+    async fn call(&self, asked: Asked, sent: &AtomicUsize) -> Result<(Asked, wire::ChangesReply), Trouble> {
         let wanted = |(question, track): &(Question, Arc<Track>)| {
             let first = self.held.get(&question.version).map_or(0, |&held| held.min(question.roster_changes));
             let tally = track.tally();
             let relayed =
                 first as usize..(question.roster_changes as usize).min(first as usize + RELAYED_AT_ONCE);
             let member = &track.base.origin.members[question.member.index()];
+            sent.fetch_add(relayed.len(), Relaxed);
             wire::ChangesWanted {
                 version: question.version.0,
                 signed: track.signed[question.member.index()].as_ref().map(Into::into),

@@ -7,6 +7,7 @@ use client::Status;
 use cluster::{
     config::RoleConfig,
     net,
+    quota::{Resource, Spender},
     store::{Store, StoreConfig},
     wire::{self, embedder_client::EmbedderClient},
 };
@@ -241,4 +242,23 @@ async fn a_replayed_erasure_drops_no_row(consortium: &mut Consortium, [returned,
     })
     .await;
     assert!(has_row(returned).await, "the served version still has this customer");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_keeps_asking_for_the_roster_changes_is_named() {
+    let world = synth::Settings { customers: 30_000, ..world() };
+    let mut consortium = Consortium::up_with(world, |settings| settings.replicas = 1).await;
+    success(consortium.command(&["train", "--epochs", "1"]).await);
+    let (bank, customers) = (consortium.intake("bank"), consortium.customers());
+    bank.served(bank.erase("most", &customers[1..]).await.unwrap().position).await.unwrap();
+    consortium.flooder = Some("telecom");
+    let liar = Liar::stand_before(&mut consortium.cluster, "telecom-embedder-0").await.unwrap();
+    liar.forge(Forgery::Amnesia, Forger::new(&consortium.cluster, "telecom-trainer-0").await.unwrap());
+    eventually("it is named", async || {
+        let named = (Spender::Member("telecom".into()), Resource::ChangedRows);
+        let breaches = consortium.status().await.quota_breaches;
+        breaches.into_iter().any(|it| (it.breach.spender, it.breach.resource) == named)
+    })
+    .await;
+    consortium.update_with("payroll", customers[0], customers[1]).await;
 }
