@@ -33,11 +33,14 @@ pub struct Intake {
 }
 
 /// A submission that is durable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Accepted {
     pub rows: u64,
     /// Where it ends in the member's log.
     pub position: u64,
+    /// Of an erasure, the IDs that are no customer's in the served version.
+    #[serde(default)]
+    pub unknown: Vec<CustomerId>,
 }
 
 impl Intake {

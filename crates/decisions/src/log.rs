@@ -46,8 +46,8 @@ impl Log {
     /// Starts the writer. Nothing reaches the store unless [`Self::ship`] is running.
     pub async fn open(settings: Settings, store: Store) -> anyhow::Result<Self> {
         let outbox = Outbox::open(&settings.outbox, store, settings.counts.clone()).await?;
-        let (writable, stream, segment_finished, stopped) = Default::default();
-        let shared = Arc::new(Shared { settings, writable, stream, segment_finished, stopped });
+        let (writable, stream, logged, segment_finished, stopped) = Default::default();
+        let shared = Arc::new(Shared { settings, writable, stream, logged, segment_finished, stopped });
         let (requests, received) = mpsc::channel();
         let (writer, stopped) = (Writer::new(shared.clone()), shared.stopped.clone());
         thread::Builder::new().name("decision-log".into()).spawn(move || {
@@ -107,6 +107,11 @@ impl Log {
     /// The stream that was begun last.
     pub fn stream(&self) -> watch::Receiver<Option<Stream>> {
         self.shared.stream.subscribe()
+    }
+
+    /// How many decisions the stream that was begun last has on the disk.
+    pub fn logged(&self) -> u64 {
+        self.shared.logged.load(Relaxed)
     }
 
     /// How far into a stream the store has been given its decisions.

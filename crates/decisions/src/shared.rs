@@ -2,7 +2,10 @@
 
 use std::{
     path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard, PoisonError, atomic::AtomicBool},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, AtomicU64},
+    },
     time::Duration,
 };
 
@@ -38,6 +41,8 @@ pub struct Shared {
     pub settings: Settings,
     pub writable: AtomicBool,
     pub stream: watch::Sender<Option<Stream>>,
+    /// How many decisions that stream has.
+    pub logged: AtomicU64,
     pub segment_finished: Notify,
     pub stopped: CancellationToken,
 }

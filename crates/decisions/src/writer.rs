@@ -87,7 +87,7 @@ impl Writer {
             self.retry_at = Instant::now() + RETRY;
             self.shared.segment_finished.notify_one();
         });
-        self.open = written.ok();
+        self.open = written.inspect(|open| self.shared.logged.store(open.next, Relaxed)).ok();
         self.shared.writable.store(self.open.is_some(), Relaxed);
         self.open.is_some()
     }

@@ -20,7 +20,9 @@ pub async fn table(path: &Path) -> Report {
     let (name, path) = (path.file_stem().unwrap_or_default().to_string_lossy(), path.to_owned());
     let read = move || {
         let source = cluster::tables::at(&path)?;
-        source.survey(source.has_labels(), Instant::now() + READING)
+        // Only beside a history may a table do without the label that its description names.
+        let needs_labels = source.names_a_label() && path.parent().and_then(history_in).is_none();
+        source.survey(source.has_labels() || needs_labels, Instant::now() + READING)
     };
     Report::new(findings_of(&name, &timeout(PATIENCE, cluster::blocking(read)).await, None))
 }

@@ -72,23 +72,22 @@ impl Log {
     /// shows as a gap. That is repeated now and then, since a restored ledger or store has forgotten it.
     pub async fn keep_announcing(&self, ledger: &Ledger) -> Infallible {
         let (mut streams, mut last) = (self.log.stream(), None::<(Stream, Instant)>);
-        let mut noted = 0;
+        let mut noted = Note::default();
         loop {
             let stream = streams.borrow_and_update().clone();
             if let Some(stream) = stream {
-                let note = Note { gateway: self.gateway.clone(), stored: self.log.stored(&stream).await };
+                let (logged, stored) = (self.log.logged(), self.log.stored(&stream).await);
+                let note = Note { gateway: self.gateway.clone(), logged, stored };
                 if last.as_ref().is_none_or(|(it, at)| *it != stream || at.elapsed() > limits::ANNOUNCE_EVERY)
                 {
                     match self.announce(ledger, &stream, &note).await {
-                        Ok(()) => (last, noted) = (Some((stream, Instant::now())), note.stored),
+                        Ok(()) => (last, noted) = (Some((stream, Instant::now())), note),
                         Err(error) => {
                             tracing::warn!(%stream, "cannot announce the log's stream yet: {error:#}")
                         }
                     }
-                } else if note.stored != noted
-                    && streams::enter(ledger, &stream.to_string(), &note).await.is_ok()
-                {
-                    noted = note.stored;
+                } else if note != noted && streams::enter(ledger, &stream.to_string(), &note).await.is_ok() {
+                    noted = note;
                 }
             }
             timeout(limits::ANNOUNCE_RETRY, streams.changed()).await.ok();

@@ -109,7 +109,13 @@ impl Submitting {
         send: impl AsyncFnOnce(&str) -> anyhow::Result<Accepted>,
     ) -> anyhow::Result<()> {
         let id = self.id.map_or_else(random_id, Ok)?;
-        let Accepted { rows, position } = send(&id).await?;
+        let Accepted { rows, position, unknown } = send(&id).await?;
+        for customer in &unknown {
+            eprintln!(
+                "warning: the served version has no customer {customer}; the ID is kept off later versions"
+            );
+        }
+        let rows = rows - unknown.len() as u64;
         let accepted =
             format!("it is durable at position {position} of the member's log, and need not be sent again");
         let mut served = pin!(intake.served(position));
@@ -124,7 +130,11 @@ impl Submitting {
         let customers = if rows == 1 { "customer" } else { "customers" };
         let in_words =
             format!("{rows} {customers} {done}, as every live gateway shows from revision {revision} on");
-        print(self.json, &json!({ "revision": revision, "rows": rows, "position": position }), in_words)
+        print(
+            self.json,
+            &json!({ "revision": revision, "rows": rows, "position": position, "unknown": unknown }),
+            in_words,
+        )
     }
 }
 

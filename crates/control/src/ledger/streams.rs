@@ -28,14 +28,16 @@ pub struct Listed {
     pub stream: String,
     /// It is the latest stream of a gateway that is running.
     pub open: bool,
+    pub logged: u64,
     pub stored: u64,
 }
 
 /// What a gateway says of its latest stream.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Note {
     pub gateway: String,
-    /// How many decisions the store has taken.
+    /// How many decisions it has on its disk, and how many of those the store has taken.
+    pub logged: u64,
     pub stored: u64,
 }
 
@@ -56,9 +58,14 @@ pub async fn trim(ledger: &Ledger) -> Result<Vec<String>, LedgerError> {
 pub async fn list(ledger: &Ledger) -> Result<Vec<Listed>, LedgerError> {
     let mut running = running_gateways(ledger).await?;
     let listed = |entry: &Entry| {
-        let Note { gateway, stored } = wire::document(&entry.value).unwrap_or_default();
+        let Note { gateway, logged, stored } = wire::document(&entry.value).unwrap_or_default();
         let gateway = running.iter().position(|beat| gateway == beat.name);
-        Listed { stream: name(entry), open: gateway.map(|at| running.swap_remove(at)).is_some(), stored }
+        Listed {
+            stream: name(entry),
+            open: gateway.map(|at| running.swap_remove(at)).is_some(),
+            logged,
+            stored,
+        }
     };
     Ok(newest_first(ledger).await?.iter().map(listed).collect())
 }

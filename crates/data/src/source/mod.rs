@@ -169,6 +169,10 @@ impl Source {
         self.columns.contains_key(LABEL_COLUMN)
     }
 
+    pub fn names_a_label(&self) -> bool {
+        self.description.label.is_some()
+    }
+
     pub(crate) fn require_labels(&self) -> Result<(), DataError> {
         let lacking = || self.error(Problem::NoLabels(self.description.label_column().into()));
         self.has_labels().then_some(()).ok_or_else(lacking)

@@ -194,12 +194,13 @@ impl Intake {
             Kind::Erasures | Kind::Repair => None,
         };
         let (home, data) = (self.home.clone(), self.data.clone());
+        let erasures = (kind == Kind::Erasures).then(|| body.clone());
         let parser = self.parsers.clone().acquire_owned().await;
         let submission = blocking(move || {
             let (_parser, digest, node) = (parser, Digest::of(&body), &home.node);
             if kind == Kind::Erasures {
                 // Two clients may write the same list as different JSON.
-                let keys = parse_erasures(&body)?;
+                let keys = Vec::from_iter(parse_erasures(&body)?.iter().map(CustomerId::key));
                 let digest = Digest::of(&Vec::from_iter(keys.iter().flat_map(|key| key.0)));
                 return Ok(Submission::of_erasures(id, digest, &keys));
             }
@@ -216,7 +217,21 @@ impl Intake {
         match appended.await.map_err(unavailable)?.map_err(unavailable)? {
             Appended::At(position) => {
                 self.home.metrics.rows_accepted.inc_by(rows as u64);
-                Ok(json!({ "rows": rows, "position": position }))
+                let mut reply = json!({ "rows": rows, "position": position });
+                // An erasure stands even so, since an older version or a later file may have the customer.
+                if let Some(body) = erasures
+                    && let Ok((_, roster)) = self.home.versions.with_roster(&version).await
+                {
+                    let customers = self.home.log.customers().await;
+                    let is_unknown =
+                        move |key| roster.row_of_key(&key).is_none() && customers.row(&key).is_none();
+                    let unknown = move || {
+                        parse_erasures(&body)
+                            .map(|ids| Vec::from_iter(ids.into_iter().filter(|it| is_unknown(it.key()))))
+                    };
+                    reply["unknown"] = json!(blocking(unknown).await?);
+                }
+                Ok(reply)
             }
             Appended::IdTaken => Err(Refusal(
                 StatusCode::UNPROCESSABLE_ENTITY,
@@ -292,10 +307,9 @@ fn description(data: &Path, member: &str) -> Result<Description, Refusal> {
     if file.exists() { Description::at(&file).map_err(described) } else { Ok(Description::default()) }
 }
 
-fn parse_erasures(body: &[u8]) -> Result<Vec<charter::CustomerKey>, Refusal> {
+fn parse_erasures(body: &[u8]) -> Result<Vec<CustomerId>, Refusal> {
     let Erasures { customer_ids } = serde_json::from_slice(body).map_err(malformed)?;
-    let keys = Vec::from_iter(customer_ids.iter().map(CustomerId::key));
-    if keys.is_empty() { Err(malformed("name at least one customer")) } else { Ok(keys) }
+    if customer_ids.is_empty() { Err(malformed("name at least one customer")) } else { Ok(customer_ids) }
 }
 
 fn malformed(error: impl ToString) -> Refusal {

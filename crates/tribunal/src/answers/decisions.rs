@@ -8,13 +8,16 @@ use clap::Args;
 use cluster::files::Readers;
 use decisions::{Day, Search, Stream, Witnessed};
 use model::offer::Action;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::common::{Target, write_whole};
 
-pub const NO_APPLICATIONS: &str = "the decision log has no application yet. They reach it a few seconds after they \
-    are answered, and what was asked with the operator's token, as by `score` and `load`, does not count";
+pub const NO_APPLICATIONS: &str = "the decision log has no application yet. \
+    What was asked with the operator's token, as by `score` and `load`, does not count";
 const LEDGER_PATIENCE: Duration = Duration::from_secs(10);
+/// A gateway tells the ledger within this time how many decisions it has logged.
+const NOTED_WITHIN: Duration = Duration::from_millis(1500);
+const STORE_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Args)]
 pub struct Decisions {
@@ -86,6 +89,27 @@ pub async fn witnessed(cluster: &Target) -> Witnessed {
         eprintln!("warning: without the ledger, streams that are still open will show as gaps: {error:#}");
         Witnessed::default()
     })
+}
+
+/// The same, once the store has what the running gateways had answered before this call.
+pub async fn witnessed_up_to_now(cluster: &Target) -> Witnessed {
+    let wait = async {
+        sleep(NOTED_WITHIN).await;
+        let operator = cluster.operator()?;
+        let mut due = operator.log_streams().await?;
+        due.retain(|it| it.open && it.stored < it.logged);
+        while !due.is_empty() {
+            let now = operator.log_streams().await?;
+            due.retain(|due| {
+                now.iter().any(|it| it.stream == due.stream && it.open && it.stored < due.logged)
+            });
+        }
+        anyhow::Ok(())
+    };
+    if !matches!(timeout(STORE_PATIENCE, wait).await, Ok(Ok(()))) {
+        eprintln!("warning: the latest answers may not have reached the store, and are then left out");
+    }
+    witnessed(cluster).await
 }
 
 pub fn action_named(name: &str) -> anyhow::Result<Action> {

@@ -14,7 +14,7 @@ use model::offer::Action;
 use serde::Serialize;
 
 use crate::{
-    answers::decisions::{NO_APPLICATIONS, action_named, witnessed},
+    answers::decisions::{NO_APPLICATIONS, action_named, witnessed_up_to_now},
     common::Reporting,
 };
 
@@ -110,7 +110,7 @@ impl Fairness {
     /// A refusal is left out, since it says nothing of how the model treats a customer.
     async fn logged_actions(&self) -> anyhow::Result<HashMap<CustomerKey, Counts>> {
         let store = self.target.cluster.store()?;
-        let witnessed = witnessed(&self.target.cluster).await;
+        let witnessed = witnessed_up_to_now(&self.target.cluster).await;
         let search = Search { day: self.day, token: self.token.clone(), witnessed, ..Search::default() };
         let mut by_customer = HashMap::<_, Counts>::new();
         let count = |Logged { customer_id, action, risk, .. }: Logged<'_>| {

@@ -12,7 +12,7 @@ use decisions::{Day, Logged, Search};
 use report::{Served, Tallies};
 
 use crate::{
-    answers::decisions::{NO_APPLICATIONS, action_named, witnessed},
+    answers::decisions::{NO_APPLICATIONS, action_named, witnessed_up_to_now},
     common::Reporting,
 };
 
@@ -49,7 +49,7 @@ impl Monitor {
                 tallies.add(Served { unix_us, version, action: action_named(action)?, risk, outcome });
                 Ok(())
             };
-        let witnessed = witnessed(&self.target.cluster).await;
+        let witnessed = witnessed_up_to_now(&self.target.cluster).await;
         let search = Search { since: self.since, token: self.token, witnessed, ..Search::default() };
         let coverage = search.for_each_application(&store, add).await?;
 

@@ -33,13 +33,8 @@ async fn the_page_counts_real_applications_and_none_of_the_operators_questions()
         .unwrap();
 
     let command = ["monitor", "--outcomes", text(&file), "--out", text(&page), "--json"];
-    let monitor =
-        async || serde_json::from_slice::<Monitoring>(&consortium.command(&command).await.stdout).ok();
-    eventually("the decisions are in the store", async || {
-        monitor().await.is_some_and(|it| it.unmatched_outcomes == 1 && count(&it, None) >= 2000)
-    })
-    .await;
-    let monitoring = monitor().await.unwrap();
+    let monitoring: Monitoring = serde_json::from_str(&success(consortium.command(&command).await)).unwrap();
+    assert_eq!(monitoring.unmatched_outcomes, 1);
     assert_eq!(count(&monitoring, None), 2000);
     assert_eq!(
         count(&monitoring, Some("refer")),

@@ -106,3 +106,19 @@ async fn described_tables_train_the_same_model_as_plain_ones_and_outlast_an_outa
     };
     assert_eq!(tokio::join!(consortium.train(), mend).0.model_digest, expected);
 }
+
+#[tokio::test]
+async fn a_table_must_have_the_label_that_its_description_names_unless_there_is_a_history() {
+    let folder = tempfile::tempdir().unwrap();
+    let [table, description] = ["loans.csv", "bank.toml"].map(|name| folder.path().join(name));
+    write(&table, "customer_id,debt,outcome", |id| format!("{id},{},{}", id % 97, id % 2));
+    let doctor = async |column: &str| {
+        fs::write(&description, format!("source = 'loans.csv'\nlabel = {{ column = '{column}' }}")).unwrap();
+        tribunal(&["doctor", "--table", text(&description)]).await
+    };
+    success(doctor("outcome").await);
+    let misspelled = doctor("outcoem").await;
+    assert!(!misspelled.status.success() && String::from_utf8_lossy(&misspelled.stdout).contains("outcoem"));
+    fs::create_dir(folder.path().join("history")).unwrap();
+    success(doctor("outcoem").await);
+}

@@ -41,7 +41,10 @@ async fn rows_change_customers_come_and_go_and_every_version_follows() {
     let newcomer = a_customer_is_added(&consortium, safe).await;
 
     consortium.update_with("payroll", erased, safe).await;
-    success(consortium.command(&["erase", erased.as_str()]).await);
+    let output = consortium.command(&["erase", erased.as_str(), "mistyped"]).await;
+    let warning = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert!(warning.contains("mistyped") && !warning.contains(erased.as_str()), "{warning}");
+    assert!(success(output).starts_with("1 customer erased"));
     let all_holds = async |when: &str| {
         let answers = consortium.ask_each(erased).await;
         assert!(answers.iter().all(|it| it.status == Status::Refused), "{when}: {answers:?}");
