@@ -12,6 +12,20 @@ says that the packs do not reach it. That costs one listing of a tiny folder for
 A store that is restored from a backup has the opposite fault: it would give out positions that the gateways already report as served, and `update` would return at once for a row that
 is never asked for. Pings say how far the bank has come, so the log skips ahead. One skip is at most 2³², since it is the bank that names the distance.
 
+## A store that has lost entries
+At first the skip was all that happened, with a line in the embedder's log. The next version then passed over the hole as if it were empty. It certified answers on rows that had been replaced, and at the bank it scored customers who had been erased.
+
+| option | why not, or why |
+|---|---|
+| Members keep the erasures that they are told of, and hand them back. | Each would hold a list of erased customers for good, and the bank's signature would have to be checked on it. It would bring back no row. |
+| The ledger keeps the erasures. | Every list in the ledger has a bound, and this one has none. It would bring back no row either. |
+| **The log keeps a mark in the place of the lost entries, which no version passes until the operator has handed them in again.** | Chosen. A version that stops at the mark is below its member's floor, and the overlay already keeps such a version from being served. |
+
+The price is that a restore now needs an operator, and that nothing checks the list of erasures that the operator gives. A bank that lies about a floor can make a member see a loss, but it can already leave that member out.
+
+An embedder that is cut off from its store cannot see what its peers have accepted. Making it absent after 60 s would have turned any long outage of a store into degraded answers. But an update is accepted by some embedder,
+and that one knows. So a gateway counts such an embedder only together with all the others, and only for as long as the oldest of their replies lasts.
+
 ## Raw rows, in Arrow
 Each version bins with its own preprocessing, so the log holds raw cells. They keep their Arrow types, and CSV stays text, so that an update passes through the same code as a file and gives the same
 bytes as a seal. Parquet was the first plan. It was not measured, but dropped because it has a footer entry and a page for each of 400 columns in every submission, however small.
@@ -40,6 +54,9 @@ So there are two tiers, and a row is in one of them: the log has what some kept 
 
 Dropping a row because its customer is off the served roster was rejected. A bank whose export was cut short would then destroy members' rows, just when it needed a rollback.
 A row goes early only for an erasure that was relayed, and otherwise when no kept version has its customer and it is 30 days old.
+
+An erasure used to drop every row that was in the log when the embedder heard of it. But an embedder hears of it again after a restart or a rollback, and then dropped rows that had been sent for the customer's return.
+The member's log and the bank's have no common order. So the coordinator now notes the members' floors as it writes an erasure that is new, and only rows up to those are dropped. With no such note, the row waits its 30 days.
 
 ## What it costs
 On one shared machine, in the tests' build, with 100,000 customers and about 400 columns a member, `tribunal-lab churn` gave:
