@@ -9,7 +9,7 @@ mod replica;
 use std::{
     collections::BTreeMap,
     convert::Infallible,
-    sync::{self, Arc, PoisonError},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -55,7 +55,7 @@ const TIDY_EVERY: Duration = Duration::from_secs(5);
 pub struct Overlay {
     /// The leader holds the lock for as long as it leads.
     replica: Mutex<Replica>,
-    stint: sync::Mutex<sync::Weak<Stint>>,
+    stint: parking_lot::Mutex<Weak<Stint>>,
 }
 
 /// A leader's work on the overlay, until something makes it read the store afresh.
@@ -85,7 +85,7 @@ impl Overlay {
     pub fn new(node: &Node, store: &Store) -> std::io::Result<Self> {
         // The runs' cache is emptied as each run ends, and a standby's never is.
         let cache = Cache::open(&node.data_dir.join("versions"), store.clone())?;
-        Ok(Self { replica: Replica::new(cache, node.charter.clone()).into(), stint: sync::Mutex::default() })
+        Ok(Self { replica: Replica::new(cache, node.charter.clone()).into(), stint: Weak::new().into() })
     }
 
     pub fn lagging(&self) -> BTreeMap<String, String> {
@@ -93,7 +93,7 @@ impl Overlay {
     }
 
     fn stint(&self) -> Option<Arc<Stint>> {
-        self.stint.lock().unwrap_or_else(PoisonError::into_inner).upgrade()
+        self.stint.lock().upgrade()
     }
 }
 
@@ -160,7 +160,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         let sequencer = Sequencer::new(head, announced, is_lost);
         let state = watch::Sender::new(State { sequencer, tracks: Vec::new(), lagging: BTreeMap::new() });
         let stint = Arc::new(Stint { leader: leader.clone(), state });
-        *hub.overlay.stint.lock().unwrap_or_else(PoisonError::into_inner) = Arc::downgrade(&stint);
+        *hub.overlay.stint.lock() = Arc::downgrade(&stint);
 
         let askers = hub.charter().everyone().iter().map(|member| Box::pin(Asker::new(&stint, member).run()));
         let setback = tokio::select! {

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     mem,
-    sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard},
+    sync::{Arc, LazyLock},
     time::Duration,
 };
 
@@ -22,6 +22,7 @@ use commit::{
 };
 use futures::FutureExt;
 use model::alerts::Watch;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -167,7 +168,7 @@ impl Replica {
             if !before.behind(&base.origin).contains(base.origin.bank)
                 && roster_changes.any(|change| matches!(change, RosterChange::Erased(_)))
             {
-                let tally = &mut *tally.write().unwrap_or_else(PoisonError::into_inner);
+                let tally = &mut *tally.write();
                 tally.floors_before.insert(tally.roster_changes.len(), summary.floors.clone());
             }
             if !changes.is_empty() {
@@ -215,16 +216,12 @@ impl Track {
     }
 
     pub fn tally(&self) -> RwLockReadGuard<'_, Tally> {
-        self.tally.read().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn watch(&self) -> MutexGuard<'_, Watch> {
-        self.watch.lock().unwrap_or_else(PoisonError::into_inner)
+        self.tally.read()
     }
 
     /// Takes in one entry's changes, the bank's first. Returns the rows that they add or change.
     fn apply(&self, changes: &[(MemberId, VerifiedChanges)]) -> Vec<Row> {
-        let (mut watch, mut touched) = (self.watch(), Vec::new());
+        let (mut watch, mut touched) = (self.watch.lock(), Vec::new());
         for (member, changes) in changes {
             let added: Vec<_> = self.base.additions(&changes.roster_changes).collect();
             for _ in &added {
@@ -237,7 +234,7 @@ impl Track {
             }
             touched.extend(&changes.rows);
 
-            let mut tally = self.tally.write().unwrap_or_else(PoisonError::into_inner);
+            let mut tally = self.tally.write();
             tally.roster_changes.extend(&changes.roster_changes);
             tally.added.extend(added);
             *tally.rows.entry(*member).or_default() += changes.rows.len() as u64;
@@ -255,7 +252,7 @@ impl Track {
         let mut touched = self.apply(changes);
         touched.sort_unstable();
         touched.dedup();
-        let (watch, tally) = (self.watch(), self.tally());
+        let (watch, tally) = (self.watch.lock(), self.tally());
         let alerts: Vec<_> = touched.into_iter().map(|row| (row, watch.alerts(row))).collect();
         let alerts =
             self.base.sign_alerts(revision, &alerts, self.base.customers([&tally.added, &[]]), secret);

@@ -13,11 +13,7 @@ mod roster_changes;
 mod sealed;
 mod upkeep;
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use charter::{PublicKey, Role, Secret, SignedVersion};
 use cluster::{
@@ -29,6 +25,7 @@ use cluster::{
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
 use commit::Link;
+use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{net::TcpListener, sync::watch, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -165,7 +162,7 @@ impl Metrics {
 
 impl Home {
     fn gateways(&self) -> MutexGuard<'_, Gateways> {
-        self.gateways.lock().unwrap_or_else(PoisonError::into_inner)
+        self.gateways.lock()
     }
 
     fn served_version(&self) -> Option<SignedVersion> {
@@ -174,7 +171,7 @@ impl Home {
 
     /// The member's signature is the proof, so the answer needs no store, and no old disk can change it.
     fn has_signed(&self, version: &SignedVersion) -> bool {
-        let mut verified = self.verified.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut verified = self.verified.lock();
         if !verified.contains(version) {
             if !version.is_by(&self.key) {
                 return false;

@@ -1,15 +1,13 @@
 //! What it takes to embed a row under one version: its preprocessing, its towers and its roster.
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, Mutex, PoisonError},
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use anyhow::{Context, Result};
 use charter::{Charter, Contents, Cursor, Digest, SignedVersion};
 use cluster::{blocking, cache::Cache, folders, on_own_thread, wire};
 use data::{Roster, RowBinner};
 use model::{Layout, Towers};
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::signed;
@@ -45,7 +43,7 @@ impl Versions {
 
     pub async fn get(&self, version: &SignedVersion) -> Result<Arc<Sealed>> {
         let cell = {
-            let mut loaded = self.loaded.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut loaded = self.loaded.lock();
             let held = loaded.iter().position(|(manifest, _)| *manifest == version.manifest);
             let (_, cell) = held.and_then(|at| loaded.remove(at)).unwrap_or_default();
             loaded.push_front((version.manifest, cell.clone()));
@@ -75,7 +73,7 @@ impl Versions {
 
     /// Deletes the copies of rosters that are not in use.
     pub fn clear_disk(&self) {
-        let loaded = self.loaded.lock().unwrap_or_else(PoisonError::into_inner);
+        let loaded = self.loaded.lock();
         let runs = loaded.iter().filter_map(|(_, cell)| Some(cell.get()?.contents.run));
         self.cache.keep_only(runs.map(|run| folders::sealed(run, "roster")).collect());
     }
