@@ -52,7 +52,7 @@ async fn a_token_that_logs_more_than_an_honest_day_is_named_before_it_is_refused
     let breaches = r#"tribunal_quota_breaches_total{token="decisions greedy",resource="decisions"}"#;
     for is_named in [false, true] {
         for _ in 0..4 {
-            assert_eq!(status(&greedy, "/v1/score/batch", batch(&[customer; 10_000], false)).await, 200);
+            assert_eq!(status(&greedy, "/v1/score/batch", batch(&vec![customer; 10_000], false)).await, 200);
         }
         assert_eq!(gateway.metric(breaches).await > Some(0.0), is_named);
     }
