@@ -13,11 +13,11 @@ charter=(--seed "$seed" --set learning.step_rows=32 --set learning.commit_steps=
 members=(bank insurer payroll retailer telecom)
 
 strike() { tribunal-lab strike --dir trial "$@" >>faults.jsonl; }
-# Runs a command as a fault of this kind, with these further fields in the log.
+# Runs a command, and logs it as a fault of this kind.
 logged() {
   local from=${EPOCHREALTIME/[.,]/}
-  "${@:3}"
-  echo "{\"kind\": \"$1\", $2\"from_us\": $from, \"to_us\": ${EPOCHREALTIME/[.,]/}}" >>faults.jsonl
+  "${@:2}"
+  echo "{\"kind\": \"$1\", \"from_us\": $from, \"to_us\": ${EPOCHREALTIME/[.,]/}}" >>faults.jsonl
 }
 await() { until "$@"; do sleep 0.05; done; }
 # A roll-out may have to wait for the lease of a gateway that was killed.
@@ -67,14 +67,18 @@ strike kill 45.5 ledger coordinator
 sleep 5
 # Longer than an update may wait.
 strike kill 70 coordinator
-logged 'old ledger' '' lose_ledger
-logged flood '' audit flood --dir trial --token $token --seconds 10
-for owner in "${members[seed % 4 + 1]}" bank; do
-  logged 'old store' "\"member\": \"$owner\", " put_back_store "$owner"
-  sleep 5
-done
+logged 'old ledger' lose_ledger
+logged flood audit flood --dir trial --token $token --seconds 10
 night 2
 next_order
+next_order
+for owner in "${members[seed % 4 + 1]}" bank; do
+  rest
+  logged 'old store' put_back_store "$owner"
+  night 0
+  strike terminate 1 gateway-0
+  next_order
+done
 
 RANDOM=$seed
 everything=(kill wipe old-disk) kinds=(kill terminate pause wipe old-disk corrupt)
@@ -92,7 +96,7 @@ for ((round = 0; round < rounds; round++)); do
   strike random 20 --seed $((seed * 100 + 50 + round)) gateway coordinator ledger
 done
 rest
-logged expulsion '' tribunal amend --dir trial --expel telecom
+logged expulsion tribunal amend --dir trial --expel telecom
 touch record/expelled
 night 0
 next_order

@@ -10,7 +10,6 @@ use crate::files;
 /// The kinds of fault that the checks know by name.
 pub const FLOOD: &str = "flood";
 pub const EXPULSION: &str = "expulsion";
-pub const OLD_STORE: &str = "old store";
 
 /// One line of the log. The fault was surely in force between the two times.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,8 +28,6 @@ pub struct Fault {
     /// Whether those gateways' disks were wiped, damaged or replaced by old copies.
     #[serde(default)]
     pub lost_disks: bool,
-    /// Whose store was put back, for an `old store`. That fault begins before the backup is made.
-    pub member: Option<String>,
 }
 
 impl Fault {

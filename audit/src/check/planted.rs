@@ -8,7 +8,7 @@ use crate::answer::{
 };
 use crate::cast::{self, FIRST_NEWCOMER, LEAVERS, REGULARS, Rows};
 use crate::decisions::{Gap, Log};
-use crate::faults::{EXPULSION, FLOOD, OLD_STORE};
+use crate::faults::{EXPULSION, FLOOD};
 use crate::operator::{Breach, Order, Published, Status, Training};
 use crate::record::{NOT_LOAD, Ordered, Poll, Record, Reply, SECOND_US, Update};
 use crate::twin::{Known, Twin};
@@ -305,18 +305,6 @@ fn every_plant_is_caught_by_its_own_check() {
         plant(&mut evidence);
         assert!(examine(&evidence).promises[promise].broken > 0, "plant {place} of {promise:?} was missed");
     }
-}
-
-#[test]
-fn a_restored_store_excuses_only_what_it_took_since_the_backup() {
-    let lost = |member: &str, from_s: u64| {
-        let mut evidence = faithful();
-        *answer(&mut evidence, UPDATED) = with_rows([1, 1, 0, 0, 3]);
-        let (kind, member, from_us) = (OLD_STORE.into(), Some(member.into()), from_s * SECOND_US);
-        evidence.faults.push(Fault { kind, member, from_us, to_us: 15 * SECOND_US, ..Fault::default() });
-        examine(&evidence).promises[&AcknowledgedUpdatesAreServed].broken
-    };
-    assert_eq!([lost("insurer", 11), lost("insurer", 13), lost("payroll", 11)], [0, 1, 1]);
 }
 
 #[test]

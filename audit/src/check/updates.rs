@@ -6,10 +6,10 @@ use super::answers::against_honest_twin;
 use super::{Evidence, Findings, Promise::*};
 use crate::answer::{Answer, DEGRADED, REFER, REFUSED};
 use crate::cast::{self, Rows};
-use crate::faults::{OLD_STORE, expulsion};
+use crate::faults::expulsion;
 use crate::history::History;
 use crate::record::{Reply, SECOND_US, Update};
-use crate::world::{BANK, LIAR, MEMBERS};
+use crate::world::{BANK, LIAR};
 
 /// An update may wait for a gateway for 60 s, and a ping that was answered just before counts a little longer.
 const MAX_WAIT_US: u64 = 61 * SECOND_US;
@@ -19,7 +19,6 @@ const MAX_WAIT_US: u64 = 61 * SECOND_US;
 struct Change {
     row: u8,
     sent_us: u64,
-    served_us: Option<u64>,
     /// From these two times on it must be served: because the member was told so, and because it has waited
     /// too long.
     promised_us: u64,
@@ -77,7 +76,7 @@ fn check_submissions(evidence: &Evidence, findings: &mut Findings) {
     }
     for update in &evidence.record.updates {
         findings.count(if update.rows[0].1 == 0 { "erasures" } else { "updates" }, true);
-        findings.count("updates that a restored store may have lost", may_be_lost(evidence, update));
+        findings.count("repairs of lost updates", update.met_a_loss);
     }
 }
 
@@ -100,11 +99,8 @@ fn check_revisions(evidence: &Evidence, findings: &mut Findings) {
 
 /// A gateway that is cut off from the ledger and the bank's embedders cannot know, and names the bank as missing.
 fn check_erasure(evidence: &Evidence, reply: &Reply, at_bank: &[Change], findings: &mut Findings) {
-    let is_told = |last: &&Change| last.row == 0 && last.served_us.is_some_and(|it| it < reply.sent_us);
-    let Some(erasure) = at_bank.last().filter(is_told) else { return };
-    if erasure.promised_us > reply.sent_us {
-        return findings.count("erased customers scored after a restore", reply.answer.status >= DEGRADED);
-    }
+    let is_due = |last: &&Change| last.row == 0 && last.promised_us < reply.sent_us;
+    let Some(erasure) = at_bank[1..].last().filter(is_due) else { return };
     let is_cut_off = || {
         let mut faults = evidence.faults.iter().filter(|fault| fault.gateways.contains(&reply.gateway));
         faults.any(|fault| {
@@ -194,22 +190,18 @@ fn combinations(possible: [u8; 5]) -> impl Iterator<Item = Rows> {
 fn filed(customer: u32) -> Changes {
     cast::filed(customer)
         .unwrap_or_default()
-        .map(|row| vec![Change { row, sent_us: 0, served_us: None, promised_us: 0, overdue_us: 0 }])
+        .map(|row| vec![Change { row, sent_us: 0, promised_us: 0, overdue_us: 0 }])
 }
 
 fn changes(evidence: &Evidence) -> HashMap<u32, Changes> {
     let mut changes = HashMap::new();
-    for update in evidence.record.updates.iter().filter(|update| update.refusal.is_none()) {
-        let unless_lost = |time_us: Option<u64>| {
-            time_us
-                .filter(|_| !may_be_lost(evidence, update) && !is_too_late(evidence, update))
-                .unwrap_or(u64::MAX)
-        };
-        let promised_us = unless_lost(update.served_us);
-        let overdue_us = unless_lost(update.durable_us.map(|durable_us| durable_us + MAX_WAIT_US));
+    for update in &evidence.record.updates {
+        let if_owed =
+            |time_us: Option<u64>| time_us.filter(|_| !is_too_late(evidence, update)).unwrap_or(u64::MAX);
+        let promised_us = if_owed(update.served_us);
+        let overdue_us = if_owed(update.durable_us.map(|durable_us| durable_us + MAX_WAIT_US));
         for &(customer, row) in &update.rows {
-            let change =
-                Change { row, sent_us: update.sent_us, served_us: update.served_us, promised_us, overdue_us };
+            let change = Change { row, sent_us: update.sent_us, promised_us, overdue_us };
             changes.entry(customer).or_insert_with(|| filed(customer))[update.member].push(change);
         }
     }
@@ -220,14 +212,4 @@ fn changes(evidence: &Evidence) -> HashMap<u32, Changes> {
 fn is_too_late(evidence: &Evidence, update: &Update) -> bool {
     let served_us = update.served_us.unwrap_or(u64::MAX);
     1 << update.member == LIAR && expulsion(&evidence.faults).is_some_and(|it| it.from_us < served_us)
-}
-
-/// A store that is put back forgets what it took since the backup, and so also takes a repeat for a new submission.
-fn may_be_lost(evidence: &Evidence, update: &Update) -> bool {
-    evidence.faults.iter().any(|fault| {
-        fault.kind == OLD_STORE
-            && fault.member.as_deref() == Some(MEMBERS[update.member])
-            && fault
-                .overlaps(update.repeats_us.unwrap_or(update.sent_us), update.durable_us.unwrap_or(u64::MAX))
-    })
 }

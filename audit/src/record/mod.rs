@@ -16,8 +16,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::task::JoinSet;
+use tokio::{sync::Mutex, task::JoinSet};
 
+use self::updates::Member;
 pub use self::updates::Update;
 pub use crate::answer::NOT_LOAD;
 use crate::answer::{Answer, GARBLED, SILENCE, Written};
@@ -110,6 +111,7 @@ struct Recorder {
     ending: AtomicBool,
     /// How many customers the bank has begun to add.
     newcomers: AtomicU32,
+    members: Vec<Mutex<Member>>,
     replies: mpsc::SyncSender<Reply>,
 }
 
@@ -167,7 +169,10 @@ pub async fn run(args: Args, clock: Clock, end: impl Future<Output = ()>) -> Res
     let (replies, unwritten) = mpsc::sync_channel(MAX_UNWRITTEN_REPLIES);
     let socket = timing::listen(&args.clock)?;
     std::thread::spawn(move || clock.tell(socket));
-    let recorder = Arc::new(Recorder { args, clock, ending: false.into(), newcomers: 0.into(), replies });
+    let members = (0..MEMBERS.len()).map(|index| Member::new(&args.operator.dir, index).map(Mutex::new));
+    let members = members.collect::<Result<_>>()?;
+    let recorder =
+        Arc::new(Recorder { args, clock, ending: false.into(), newcomers: 0.into(), members, replies });
 
     let mut tasks = JoinSet::new();
     tasks.spawn_blocking(move || {

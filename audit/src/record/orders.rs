@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::time::{sleep, timeout};
 
-use super::updates::Member;
 use super::{EXPELLED, ORDERS, Ordered, POLLS, Poll, RESTING, Recorder};
 use crate::cast::LEAVERS;
 use crate::files;
@@ -20,7 +19,7 @@ const ORDERS_PER_ROUND: usize = 12;
 pub async fn order(recorder: Arc<Recorder>) -> Result<()> {
     let mut versions: Vec<u64> = Vec::new();
     let (mut trainings, mut last_night) = (0, None);
-    let (mut bank, mut leavers, mut was_expelled) = (Member::new(recorder.clone(), BANK)?, LEAVERS, false);
+    let (mut leavers, mut was_expelled) = (LEAVERS, false);
     while !recorder.ending.load(Relaxed) {
         let night = std::fs::read_to_string(&recorder.args.night)?.trim().parse().ok();
         let resting = recorder.args.out.join(RESTING);
@@ -46,7 +45,7 @@ pub async fn order(recorder: Arc<Recorder>) -> Result<()> {
             (Some(night), turn, Some(_)) if turn == 0 || Some(night) != last_night => {
                 // Later runs leave this customer out, so the twins must know which runs those are.
                 if let Some(leaver) = leavers.next() {
-                    bank.submit(vec![(leaver, 0)]).await?;
+                    recorder.members[BANK].lock().await.submit(&recorder, vec![(leaver, 0)]).await?;
                 }
                 Order::Refresh { night }
             }

@@ -1,6 +1,7 @@
 //! Members who never stop handing in rows, and a bank that also adds and erases customers.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::{Recorder, UPDATES, clients::in_origin_form};
+use super::{Args, RESTING, Recorder, UPDATES, clients::in_origin_form};
 use crate::cast::{self, FIRST_NEWCOMER, LEAVERS, REGULARS};
 use crate::files;
 use crate::gateway::{Body, Gateway, hear};
@@ -20,6 +21,8 @@ use crate::world::{BANK, MEMBERS, customer_id};
 const PAUSE: Duration = Duration::from_millis(400);
 /// Shorter than many faults, so that a frozen embedder wakes to a submission that the other has taken since.
 const TRY_THE_OTHER_AFTER: Duration = Duration::from_secs(3);
+/// Long enough for an order to be given, and to be wrongly served, without the updates that a store has lost.
+const REPAIR_AFTER: Duration = Duration::from_secs(15);
 
 /// One submission. It is written to the record again at each stage, and the last line counts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,26 +31,28 @@ pub struct Update {
     /// Customers, each with a stock row. Row 0 is an erasure.
     pub rows: Vec<(u32, u8)>,
     pub sent_us: u64,
-    /// When the submission before it was sent, if that one is sent a second time after this.
-    pub repeats_us: Option<u64>,
     pub durable_us: Option<u64>,
     /// When the member was told that every live gateway serves it, and at which revision.
     pub served_us: Option<u64>,
     pub revision: u64,
     pub refusal: Option<String>,
+    /// Whether the member had to hand in again, meanwhile, what a restored store had lost.
+    #[serde(default)]
+    pub met_a_loss: bool,
 }
 
 #[derive(Clone)]
 struct Submission {
-    sent_us: u64,
+    id: u64,
     path: &'static str,
     body: Bytes,
 }
 
 pub struct Member {
-    recorder: Arc<Recorder>,
     index: usize,
     embedders: Vec<Arc<Gateway>>,
+    /// The last row that it has handed in for each customer.
+    held: BTreeMap<u32, u8>,
     last: Option<Submission>,
 }
 
@@ -55,8 +60,9 @@ pub struct Member {
 /// they had. So it shows if one is lost, applied twice or applied out of turn.
 pub async fn hand_in(recorder: Arc<Recorder>, index: usize) -> Result<()> {
     recorder.first_version().await?;
-    let (mut member, mut held) = (Member::new(recorder.clone(), index)?, HashMap::new());
     for turn in 0.. {
+        sleep(PAUSE).await;
+        let mut member = recorder.members[index].lock().await;
         let newest = FIRST_NEWCOMER + recorder.newcomers.fetch_add(u32::from(index == BANK), Relaxed);
         let regulars = (0..16).map(|place| REGULARS.start + (8 * turn + place) % REGULARS.len() as u32);
         // The others also send rows for customers who have yet to be added, and for some who are erased.
@@ -65,55 +71,53 @@ pub async fn hand_in(recorder: Arc<Recorder>, index: usize) -> Result<()> {
             _ => vec![newest + 2, newest - 3, newest - 16, LEAVERS.start + turn % 64],
         };
         let next_row = |customer| {
-            let row = held.entry(customer).or_insert(cast::filed(customer)?[index]);
-            *row = *row % 3 + 1;
-            Some((customer, *row))
+            let filed = cast::filed(customer)?[index];
+            Some((customer, member.held.get(&customer).unwrap_or(&filed) % 3 + 1))
         };
-        member.submit(regulars.chain(others).filter_map(next_row).collect()).await?;
+        let rows = regulars.chain(others).filter_map(next_row).collect();
+        member.submit(&recorder, rows).await?;
         if index == BANK && turn >= 10 && turn % 2 == 0 {
-            member.submit(vec![(newest - 10, 0)]).await?;
+            member.submit(&recorder, vec![(newest - 10, 0)]).await?;
         }
-        sleep(PAUSE).await;
     }
     Ok(())
 }
 
 impl Member {
-    pub fn new(recorder: Arc<Recorder>, index: usize) -> Result<Self> {
-        let embedders = Gateway::intakes(&recorder.args.operator.dir, MEMBERS[index])?;
-        Ok(Self { recorder, index, embedders, last: None })
+    pub fn new(dir: &Path, index: usize) -> Result<Self> {
+        Ok(Self {
+            index,
+            embedders: Gateway::intakes(dir, MEMBERS[index])?,
+            held: BTreeMap::new(),
+            last: None,
+        })
     }
 
     /// Returns once it is served. On the way it sends the last submission again, which must change nothing.
-    pub async fn submit(&mut self, rows: Vec<(u32, u8)>) -> Result<()> {
-        let recorder = self.recorder.clone();
-        let args = &recorder.args;
-        let (path, body) = match rows[..] {
-            [(customer, 0)] => {
-                ("/v1/erasures", json!({"customer_ids": [customer_id(customer)]}).to_string().into())
-            }
-            _ => (
-                "/v1/updates",
-                args.world.update(self.index, &rows, &args.operator.tribunal, &args.data).await?,
-            ),
-        };
-        let submission = Submission { sent_us: recorder.now_us(), path, body: body.into() };
-        let last = self.last.replace(submission.clone());
-        let (sent_us, repeats_us) = (submission.sent_us, last.as_ref().map(|last| last.sent_us));
-        let mut update = Update { member: self.index, rows, sent_us, repeats_us, ..Update::default() };
-        let note = |update: &Update| files::append_line(&args.out.join(UPDATES), update);
+    pub async fn submit(&mut self, recorder: &Recorder, rows: Vec<(u32, u8)>) -> Result<()> {
+        let note = |update: &Update| files::append_line(&recorder.args.out.join(UPDATES), update);
+        let submission = self.prepare(recorder, &rows).await?;
+        self.held.extend(rows.iter().copied());
+        let mut update = Update { member: self.index, rows, sent_us: recorder.now_us(), ..Update::default() };
         note(&update)?;
-
         let accepted = self.send(&submission).await?;
         let Some(position) = accepted["position"].as_u64() else {
             return note(&Update { refusal: Some(accepted.to_string()), ..update });
         };
         update.durable_us = Some(recorder.now_us());
         note(&update)?;
-        if let Some(last) = last {
+
+        // While the operator rests a store may be put back, which would then take a repeat for a new submission.
+        let repeatable = (!recorder.args.out.join(RESTING).exists()).then_some(submission);
+        if let Some(last) = std::mem::replace(&mut self.last, repeatable) {
             self.send(&last).await?;
         }
         while update.served_us.is_none() {
+            if !self.call(|embedder| embedder.get("/v1/lost")).await?["lost"].is_null() {
+                sleep(REPAIR_AFTER).await;
+                update.refusal = self.repair(recorder).await?;
+                update.met_a_loss = true;
+            }
             let served = self.call(|embedder| embedder.get(&format!("/v1/served/{position}"))).await?;
             match served["revision"].as_u64() {
                 Some(revision) => (update.served_us, update.revision) = (Some(recorder.now_us()), revision),
@@ -123,10 +127,39 @@ impl Member {
         note(&update)
     }
 
+    /// Hands in every customer's last row or erasure again, which changes no answer. Returns any refusal.
+    async fn repair(&mut self, recorder: &Recorder) -> Result<Option<String>> {
+        let (erased, kept): (Vec<_>, Vec<_>) = self.held.clone().into_iter().partition(|(_, row)| *row == 0);
+        let mut submissions = Vec::new();
+        for rows in [kept, erased].iter().filter(|rows| !rows.is_empty()) {
+            submissions.push(self.prepare(recorder, rows).await?);
+        }
+        submissions.push(Submission { id: recorder.now_us() + 1, path: "/v1/repairs", body: Bytes::new() });
+        for submission in submissions {
+            let accepted = self.send(&submission).await?;
+            if accepted["position"].is_null() {
+                return Ok(Some(format!("{}: {accepted}", submission.path)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The rows are all erasures, or none is.
+    async fn prepare(&self, recorder: &Recorder, rows: &[(u32, u8)]) -> Result<Submission> {
+        let Args { world, operator, data, .. } = &recorder.args;
+        let (path, body) = if rows[0].1 == 0 {
+            let ids: Vec<String> = rows.iter().map(|(customer, _)| customer_id(*customer)).collect();
+            ("/v1/erasures", json!({"customer_ids": ids}).to_string().into())
+        } else {
+            ("/v1/updates", world.update(self.index, rows, &operator.tribunal, data).await?)
+        };
+        Ok(Submission { id: recorder.now_us(), path, body: Vec::into(body) })
+    }
+
     async fn send(&mut self, submission: &Submission) -> Result<Value> {
         self.call(|embedder| {
             let mut request = embedder.post(submission.path, submission.body.clone())?;
-            request.headers_mut().insert("idempotency-key", submission.sent_us.into());
+            request.headers_mut().insert("idempotency-key", submission.id.into());
             Ok(request)
         })
         .await
