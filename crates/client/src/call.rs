@@ -4,13 +4,14 @@
 //! silent, as a gateway does when it is paused, is cut off or loses power.
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use http::{Method, StatusCode, uri::PathAndQuery};
+use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{sleep, sleep_until, timeout, timeout_at},
@@ -148,7 +149,7 @@ impl Shared {
             pool.close_idle();
         }
         let is_ready = reply.map(|(status, _)| status == StatusCode::OK);
-        self.balancer().probed(gateway, matches!(is_ready, Ok(true)), Instant::now());
+        self.balancer.lock().probed(gateway, matches!(is_ready, Ok(true)), Instant::now());
         self.room.notify_last();
         is_ready
     }
@@ -158,7 +159,7 @@ impl Shared {
         loop {
             sleep(REWARM_EVERY).await;
             let Some(shared) = client.upgrade() else { return };
-            if shared.balancer().is_healthy(gateway, Instant::now()) {
+            if shared.balancer.lock().is_healthy(gateway, Instant::now()) {
                 shared.pools[gateway].warm(lanes).await.ok();
             }
         }
@@ -181,7 +182,7 @@ impl Shared {
     }
 
     fn first_slot(self: &Arc<Self>, now: Instant) -> Option<Slot> {
-        let mut balancer = self.balancer();
+        let mut balancer = self.balancer.lock();
         let (to_probe, chosen) = (balancer.take_probe(now), balancer.begin(now));
         drop(balancer);
         if let Some(gateway) = to_probe {
@@ -197,12 +198,9 @@ impl Shared {
         choose: fn(&mut Balancer, &[usize], Instant) -> Option<usize>,
     ) -> Option<Slot> {
         let sent = Instant::now();
-        let gateway = (tried.len() < MAX_ATTEMPTS).then(|| choose(&mut self.balancer(), tried, sent))??;
+        let gateway =
+            (tried.len() < MAX_ATTEMPTS).then(|| choose(&mut self.balancer.lock(), tried, sent))??;
         Some(Slot { shared: self.clone(), gateway, sent, has_ended: false })
-    }
-
-    fn balancer(&self) -> MutexGuard<'_, Balancer> {
-        self.balancer.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -233,7 +231,7 @@ impl Slot {
 
     fn end(&mut self, ending: Ending) {
         self.has_ended = true;
-        self.shared.balancer().observe(self.gateway, ending, self.sent, Instant::now());
+        self.shared.balancer.lock().observe(self.gateway, ending, self.sent, Instant::now());
     }
 }
 
@@ -242,7 +240,7 @@ impl Drop for Slot {
         if !self.has_ended {
             self.end(Ending::Abandoned);
         }
-        self.shared.balancer().release(self.gateway);
+        self.shared.balancer.lock().release(self.gateway);
         self.shared.room.notify_last();
     }
 }

@@ -8,10 +8,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    sync::{
-        Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -19,6 +16,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use http::{Method, Request, StatusCode, uri::PathAndQuery};
 use http_body_util::{BodyExt, Full, Limited};
+use parking_lot::Mutex;
 use tokio::{
     sync::{AcquireError, Semaphore, SemaphorePermit},
     time::timeout,
@@ -109,7 +107,7 @@ impl Pool {
 
     pub fn close_idle(&self) {
         for _ in 0..self.available.forget_permits(usize::MAX) {
-            self.idle().pop_last();
+            self.idle.lock().pop_last();
         }
     }
 
@@ -127,7 +125,7 @@ impl Pool {
 
     fn forget_closed(&self) {
         // A lane whose permit has gone belongs to the request that is about to take it.
-        self.idle().retain(|_, lane| !lane.is_closed() || self.available.forget_permits(1) == 0);
+        self.idle.lock().retain(|_, lane| !lane.is_closed() || self.available.forget_permits(1) == 0);
     }
 
     fn under_way(&self) -> usize {
@@ -136,7 +134,7 @@ impl Pool {
 
     /// Returns one lane of a new connection, and leaves any others idle.
     async fn open(&self, _turn: Result<SemaphorePermit<'_>, AcquireError>) -> io::Result<Numbered> {
-        let last_failure = || self.last_failure.lock().unwrap_or_else(PoisonError::into_inner);
+        let last_failure = || self.last_failure.lock();
         if let Some((_, cause)) = last_failure().as_ref().filter(|(at, _)| at.elapsed() < RECONNECT_PAUSE) {
             return Err(io::Error::other(cause.clone()));
         }
@@ -163,7 +161,7 @@ impl Pool {
     async fn take_idle(&self) -> Numbered {
         loop {
             self.available.acquire().await.map(SemaphorePermit::forget).ok();
-            let mut idle = self.idle();
+            let mut idle = self.idle.lock();
             let next = idle.range(self.next.load(Relaxed)..).chain(&*idle).next().map(|(&number, _)| number);
             match next.and_then(|number| idle.remove_entry(&number)) {
                 Some((number, lane)) if !lane.is_closed() => {
@@ -178,11 +176,7 @@ impl Pool {
     }
 
     fn give_back(&self, (number, lane): Numbered) {
-        self.idle().insert(number, lane);
+        self.idle.lock().insert(number, lane);
         self.available.add_permits(1);
-    }
-
-    fn idle(&self) -> MutexGuard<'_, BTreeMap<u64, Lane>> {
-        self.idle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -3,13 +3,14 @@
 use std::{
     path::PathBuf,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc,
         atomic::{AtomicBool, AtomicU64},
     },
     time::Duration,
 };
 
 use chrono::{DateTime, Utc};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, SetOnce, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -68,7 +69,7 @@ impl Lane {
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Option<Group>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock()
     }
 }
 

@@ -13,12 +13,9 @@
 //! Each token has a queue of its own. A token that is alone may take every place, but any other may then
 //! take its even share at once, and the first gets no more until the thread has room again.
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use thread_local::ThreadLocal;
 use tokio::{
     sync::oneshot,
@@ -82,7 +79,7 @@ impl Admission {
             Arc::new(Room { places, short_wait: self.deadline / 2, queues: Mutex::default() })
         });
         let granted = {
-            let mut queues = room.queues();
+            let mut queues = room.queues.lock();
             if queues.len() <= account {
                 queues.resize_with(account + 1, Queue::default);
             }
@@ -106,7 +103,7 @@ impl Admission {
 impl Drop for Permit {
     fn drop(&mut self) {
         let Self { room, account, applications } = self;
-        room.queues()[*account].taken -= *applications;
+        room.queues.lock()[*account].taken -= *applications;
         while let Some(Waiter { applications, turn, .. }) = room.admit_next(*account) {
             turn.send(Self { room: room.clone(), account: *account, applications }).ok();
         }
@@ -124,7 +121,7 @@ impl Room {
 
     /// Gives places to the account's call whose turn it is, if there is room.
     fn admit_next(&self, account: usize) -> Option<Waiter> {
-        let mut queues = self.queues();
+        let mut queues = self.queues.lock();
         while !queues[account].waiting.is_empty() && self.has_place_for(account, &queues) {
             let queue = &mut queues[account];
             queue.forget_departed();
@@ -136,10 +133,6 @@ impl Room {
             }
         }
         None
-    }
-
-    fn queues(&self) -> MutexGuard<'_, Vec<Queue>> {
-        self.queues.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

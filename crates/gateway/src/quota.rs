@@ -3,15 +3,13 @@
 //! The processor has no fixed quota, because a lender that is alone may use all of it. It is shared instead:
 //! small calls by [`crate::admission`], and large ones by [`Account::work`].
 
-use std::{
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use cluster::{
     net::Owner,
     quota::{Breaches, Exceeded, Rate, Resource, TokenBucket},
 };
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::limits::{
@@ -57,7 +55,7 @@ impl Account {
     }
 
     pub fn set_factor(&self, factor: f64) {
-        let mut buckets = self.buckets();
+        let mut buckets = self.buckets.lock();
         if buckets.factor != factor {
             *buckets = Buckets::new(factor);
         }
@@ -65,13 +63,13 @@ impl Account {
 
     /// Spends the amount, unless the account is already in debt for this resource. To spend 0 only asks.
     pub fn spend(&self, resource: Resource, amount: usize) -> Result<(), Exceeded> {
-        let allowed = self.buckets().of(resource).spend(amount);
+        let allowed = self.buckets.lock().of(resource).spend(amount);
         if allowed { Ok(()) } else { Err(self.owner.breaches.record(resource)) }
     }
 
     /// For a cost that has already been incurred. If it leaves a debt, returns how long that will last.
     pub fn charge(&self, resource: Resource, amount: usize) -> Option<Duration> {
-        let debt = (amount > 0).then(|| self.buckets().of(resource).charge(amount)).flatten();
+        let debt = (amount > 0).then(|| self.buckets.lock().of(resource).charge(amount)).flatten();
         debt.inspect(|_| drop(self.owner.breaches.record(resource)))
     }
 
@@ -92,10 +90,6 @@ impl Account {
             job()
         })
         .await
-    }
-
-    fn buckets(&self) -> MutexGuard<'_, Buckets> {
-        self.buckets.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

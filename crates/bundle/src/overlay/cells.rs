@@ -5,9 +5,8 @@
 //! almost never. A reader ignores the cells that are newer than its revision, which is how an entry appears
 //! whole although it is written a cell at a time. `journal/the-overlay-in-memory.md` has the alternatives.
 
-use std::sync::{PoisonError, RwLock};
-
 use charter::{Revision, Row};
+use parking_lot::RwLock;
 
 const ROWS_PER_PAGE: usize = 256;
 /// With at least this many pages, any row's place within its page fits in a [`Key`].
@@ -63,7 +62,7 @@ impl Cells {
     /// Shows the cells of a row that were written up to a revision. Within a column, the newest comes last.
     pub fn read(&self, row: Row, at: Revision, mut show: impl FnMut(Column, Revision, &[u8])) {
         let (page, slot) = self.place(row);
-        let page = page.read().unwrap_or_else(PoisonError::into_inner);
+        let page = page.read();
         let first = self.seek(&page, Key::new(slot, 0, Revision(0)));
         let cells = page[first..].chunks_exact(self.cell_bytes()).map(|cell| (Key::of(cell), cell));
         for (key, cell) in cells.take_while(|(key, _)| key.slot() == slot) {
@@ -77,7 +76,7 @@ impl Cells {
     /// `oldest_read` or later can see, so a row that changes all day takes no more room than one that changes twice.
     pub fn write(&self, (row, column): (Row, Column), at: Revision, value: &[u8], oldest_read: Revision) {
         let ((page, slot), bytes) = (self.place(row), self.cell_bytes());
-        let mut page = page.write().unwrap_or_else(PoisonError::into_inner);
+        let mut page = page.write();
         let key = Key::new(slot, column, at);
         let first = self.seek(&page, Key::new(slot, column, Revision(0)));
         let count_until = |page: &[u8], last: Key| {

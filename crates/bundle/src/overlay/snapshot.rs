@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    sync::{Arc, PoisonError, RwLock, Weak},
+    sync::{Arc, Weak},
 };
 
 use arrayvec::ArrayVec;
@@ -11,6 +11,7 @@ use charter::{
     Row,
 };
 use model::alerts::Alerts;
+use parking_lot::RwLock;
 
 use super::cells::{Cells, Column};
 use crate::{Bundle, Subject, changes::Change, entries::Entry};
@@ -77,7 +78,7 @@ impl Snapshot {
         let roster = &self.bundle.roster;
         (row.0 < self.rows).then(|| match (row.0 as usize).checked_sub(roster.len()) {
             None => roster.fingerprint(row),
-            Some(nth) => self.changes.fingerprints.read().unwrap_or_else(PoisonError::into_inner)[nth],
+            Some(nth) => self.changes.fingerprints.read()[nth],
         })
     }
 
@@ -120,7 +121,7 @@ impl Snapshot {
 
     fn row_of_key(&self, key: CustomerKey) -> Option<Row> {
         let added = || {
-            let shard = self.changes.shard(key).read().unwrap_or_else(PoisonError::into_inner);
+            let shard = self.changes.shard(key).read();
             shard.range((key, Row(0))..(key, Row(self.rows))).next_back().map(|&(_, row)| row)
         };
         let is_live = |&row: &Row| self.newest((row, ERASED), |_, _| ()).is_none();
@@ -177,12 +178,8 @@ impl Snapshot {
     fn add(&mut self, customer: CustomerKey) {
         let Self { bundle, rows, changes, .. } = self;
         let fingerprint = customer.fingerprint(&bundle.roster.salt());
-        changes.fingerprints.write().unwrap_or_else(PoisonError::into_inner).push(fingerprint);
-        changes
-            .shard(customer)
-            .write()
-            .unwrap_or_else(PoisonError::into_inner)
-            .insert((customer, Row(*rows)));
+        changes.fingerprints.write().push(fingerprint);
+        changes.shard(customer).write().insert((customer, Row(*rows)));
         *rows += 1;
     }
 }

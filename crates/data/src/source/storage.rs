@@ -6,11 +6,12 @@ use std::{
     ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, PoisonError},
+    sync::Arc,
     time::SystemTime,
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use parquet::{
     errors::ParquetError,
     file::reader::{ChunkReader, Length},
@@ -171,7 +172,7 @@ impl Window {
 
     /// What lies behind a parser's complaint.
     pub fn blame(&self, complaint: Problem) -> Problem {
-        self.failure.lock().unwrap_or_else(PoisonError::into_inner).take().unwrap_or(complaint)
+        self.failure.lock().take().unwrap_or(complaint)
     }
 
     /// The bytes from `start` on: at least `least` of them, and `wanted` if they have to be fetched.
@@ -179,13 +180,13 @@ impl Window {
         // Checked before allocating, because the range comes from the file.
         let end = start.checked_add(least as u64).filter(|&end| end <= self.len());
         let end = end.ok_or(io::ErrorKind::UnexpectedEof)?;
-        let mut held = self.held.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut held = self.held.lock();
         if start < held.0 || end > held.0 + held.1.len() as u64 {
             let stop = self.stops.get(self.stops.partition_point(|&stop| stop < end));
             let ahead = start + READ_AHEAD[usize::from(self.storage.is_remote())].max(wanted as u64);
             let range = start..ahead.min(*stop.unwrap_or(&u64::MAX)).min(self.len());
             let bytes = self.storage.read(&self.file, range).map_err(|problem| {
-                *self.failure.lock().unwrap_or_else(PoisonError::into_inner) = Some(problem);
+                *self.failure.lock() = Some(problem);
                 io::ErrorKind::Other
             })?;
             *held = (start, bytes);

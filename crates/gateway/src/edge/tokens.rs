@@ -1,15 +1,12 @@
 //! Who may do what. The file is read again each second, so tokens rotate without a restart.
 
-use std::{
-    convert::Infallible,
-    path::PathBuf,
-    sync::{Arc, PoisonError, RwLock},
-};
+use std::{convert::Infallible, path::PathBuf, sync::Arc};
 
 use cluster::{
     Node,
     config::{self, NO_TOKEN, Token},
 };
+use parking_lot::RwLock;
 use tokio::runtime::Handle;
 
 use super::request::Permissions;
@@ -48,7 +45,7 @@ impl Tokens {
 
     pub fn holder(&self, token: &[u8]) -> Option<Holder> {
         let hash = blake3::hash(token);
-        let known = self.known.read().unwrap_or_else(PoisonError::into_inner);
+        let known = self.known.read();
         known.holders.iter().find(|(known, _)| *known == hash).map(|&(_, holder)| holder)
     }
 
@@ -57,9 +54,7 @@ impl Tokens {
             tokio::time::sleep(TOKENS_REFRESH).await;
             let file = self.file.clone();
             match cluster::blocking(move || config::Tokens::read(&file)).await {
-                Ok(read) => {
-                    self.known.write().unwrap_or_else(PoisonError::into_inner).replace(&self.node, read)
-                }
+                Ok(read) => self.known.write().replace(&self.node, read),
                 Err(error) => tracing::warn!("keeping the old tokens: {error:#}"),
             }
         }

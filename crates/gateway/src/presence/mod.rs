@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc,
         atomic::{
             AtomicBool, AtomicU64,
             Ordering::{Relaxed, SeqCst},
@@ -24,6 +24,7 @@ use commit::{
     presence::{self, Absence, Reply, Reunion, Timers},
 };
 use control::{clock, ledger::directory::Directory};
+use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -150,7 +151,7 @@ struct Pool {
 impl Pool {
     /// If every embedder's latest reply stands by this version, when the oldest of those pings was sent.
     fn all_stood_by(&self, version: Version) -> Option<Moment> {
-        let (pinging, replies) = (lock(&self.pinging), lock(&self.replies));
+        let (pinging, replies) = (self.pinging.lock(), self.replies.lock());
         let sent =
             |address| replies.get(address).filter(|it| it.stands_by.contains(&version)).map(|it| it.sent);
         pinging.keys().map(sent).min().flatten()
@@ -196,7 +197,7 @@ impl Members {
                 may_lack_erasures: self.may_lack_erasures.clone(),
             }
         };
-        let mut versions = lock(&self.versions);
+        let mut versions = self.versions.lock();
         let wanted: Vec<_> = record.serving.wanted().map(|publication| publication.version).collect();
         versions.retain(|version, _| wanted.contains(version));
         for publication in record.serving.wanted() {
@@ -213,7 +214,7 @@ impl Members {
 
     /// Whether this embedder is answering, or `None` if the gateway has yet to hear of it.
     pub fn is_up(&self, member: MemberId, address: &str) -> Option<bool> {
-        let is_known = lock(&self.pools[member.index()].pinging).contains_key(address);
+        let is_known = self.pools[member.index()].pinging.lock().contains_key(address);
         is_known.then(|| self.replied_within(member, address, self.timers.silence))
     }
 
@@ -244,7 +245,7 @@ impl Members {
     }
 
     fn discover(self: &Arc<Self>, member: MemberId, listed: &[String]) {
-        let mut pinging = lock(&self.pools[member.index()].pinging);
+        let mut pinging = self.pools[member.index()].pinging.lock();
         let count =
             |span| pinging.keys().filter(|address| self.replied_within(member, address, span)).count();
         self.metrics.of(member).embedders_up.set(count(self.timers.silence) as i64);
@@ -255,7 +256,7 @@ impl Members {
                 || has_room && self.replied_within(member, address, limits::EMBEDDER_REMEMBERED_FOR)
         };
         pinging.retain(|address, _| is_kept(address));
-        lock(&self.pools[member.index()].replies).retain(|address, _| pinging.contains_key(address));
+        self.pools[member.index()].replies.lock().retain(|address, _| pinging.contains_key(address));
         self.machine.send_modify(|machine| machine.retain(member, |address| pinging.contains_key(address)));
         for address in listed {
             pinging.entry(address.clone()).or_insert_with(|| {
@@ -271,7 +272,7 @@ impl Members {
     /// A ping to this member, and the versions that it asks about. The ping names each by the member's own signature,
     /// which is for an earlier number if a rollback did without this member.
     fn ping_for(&self, member: MemberId) -> (wire::PresenceRequest, Vec<Version>) {
-        let versions = lock(&self.versions);
+        let versions = self.versions.lock();
         // By giving its name, the gateway says that it serves the first version in the ping. A member with a new key is
         // asked only about the next version, so it gets no name, or it would acknowledge updates too soon.
         let is_unseated = versions.values().next().is_some_and(|it| !it.places.contains(&Some(member)));
@@ -295,14 +296,14 @@ impl Members {
 
     /// Notes that the gateway serves every update found by the read of the ledger that began at `read_at`.
     pub fn note_current(&self, read_at: Moment) {
-        *lock(&self.current_at) = read_at;
+        *self.current_at.lock() = read_at;
         self.may_lack_updates(self.node.charter.bank(), |_| ());
     }
 
     fn may_lack_updates(&self, member: MemberId, note: impl FnOnce(&mut Reunion)) -> bool {
-        let mut reunion = lock(&self.pools[member.index()].reunion);
+        let mut reunion = self.pools[member.index()].reunion.lock();
         note(&mut reunion);
-        let may_lack = reunion.may_lack_updates(*lock(&self.current_at));
+        let may_lack = reunion.may_lack_updates(*self.current_at.lock());
         if member == self.node.charter.bank() {
             self.may_lack_erasures.store(may_lack, SeqCst);
         }
@@ -318,10 +319,10 @@ impl Members {
         // An embedder that is cut off from its store knows only what it has accepted itself. But if none of
         // them has accepted such an update, there is none, so an outage of the store need not make the member absent.
         let pool = &self.pools[member.index()];
-        lock(&pool.replies).insert(address.to_owned(), reply.clone());
+        pool.replies.lock().insert(address.to_owned(), reply.clone());
         let doubtful = reply.stands_by.extract_if(.., |version| unsure.contains(version));
         let agreed = Vec::from_iter(doubtful.filter_map(|it| Some((it, pool.all_stood_by(it)?))));
-        let versions = lock(&self.versions);
+        let versions = self.versions.lock();
         self.machine.send_if_modified(|machine| {
             let (now, mut is_whole_again) = (clock::now(), false);
             machine.on_reply(member, address, &reply, now);
@@ -338,8 +339,4 @@ impl Members {
     fn replied_within(&self, member: MemberId, address: &str, span: Duration) -> bool {
         self.machine.borrow().replied_within(member, address, span, clock::now())
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -4,7 +4,6 @@ use std::{
     collections::HashMap,
     fmt,
     io::{self, IsTerminal},
-    sync::{Mutex, PoisonError},
 };
 
 use charter::Role;
@@ -12,6 +11,7 @@ use cluster::{
     Node,
     quota::{Rate, TokenBucket},
 };
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use serde::Serialize;
 use serde_json::{Map, Value};
@@ -74,7 +74,7 @@ struct RateLimit {
 
 impl<S: Subscriber> Layer<S> for RateLimit {
     fn event_enabled(&self, event: &Event<'_>, _: Context<'_, S>) -> bool {
-        let mut buckets = self.buckets.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut buckets = self.buckets.lock();
         let bucket = buckets.entry(event.metadata().callsite()).or_insert_with(|| TokenBucket::new(LINES));
         let allowed = *event.metadata().level() > Level::INFO || bucket.take();
         self.dropped.inc_by((!allowed).into());
