@@ -176,7 +176,7 @@ async fn a_member_that_is_still_reading_long_after_the_others_is_no_pause() {
 async fn a_run_that_is_reloading_its_tables_says_so() {
     let mut trial = Trial::up().await;
     let train = trial.order_until(50).await;
-    let hang = |member| Hang::of(files(&trial.store(member).join("sealed/1/listing")).remove(0));
+    let hang = |member| Hang::of(files(&trial.store(member).join("scratch/1/listing")).remove(0));
     let hangs: Vec<_> = trial.world.members().map(hang).collect();
     trial.crash(&[&trial.leader().await.name]).await;
     let is_resuming = async || success(trial.command(&["status"]).await).contains("resuming after a fault");
