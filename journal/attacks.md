@@ -52,3 +52,16 @@ to take a version back, or to read a true label. It found two holes, both left b
 Three smaller things were read from the code, and are documented but not mended. A trainer can pad its replies in the same way during a run. A bank can keep an embedder skipping positions in its log.
 And a thief of a member's secret can raise its floor to a position that it can never reach, since an embedder skips only 2^32 positions at a time. We thought of dropping a floor with its key,
 but an honest change of key would then let a version be served without that member's acknowledged updates.
+
+## A second review from the code
+
+Another reader did the same, and saw the first review's findings only afterwards. It came upon the reopened table too, and found nothing more against a prediction, a version or a label.
+It did find two ways for a member to hold a run up until its deadline, and have the veto recorded against an honest one. In both, the run waited for something that its account of waiting left out.
+
+| what the member did | who was blamed | now |
+|---|---|---|
+| It answered `Ingest` at once, dropped its connection while another was still reading, and then hung in `Begin`. | The slowest honest reader. The liar had answered, and its pause ended after 10 s, so for the rest of the stage the run seemed to wait for nobody. | A member that loses its seat is waited for again. |
+| It answered each ping after 3.3 s. That is too late for a commit, and too soon to end the term. | The bank, which was taken to hold up any commit for which no checkpoint was lacking. | A commit waits for whoever has not been heard from. |
+
+The first review's advice to a member that begins to grade was also too weak. A trainer keeps what `Prepare` or an open term has read, and its store shows neither, so it must be restarted.
+We left that to the documents, because a bank that cheats before the member grades could as well have read the columns then.

@@ -115,6 +115,11 @@ impl Progress {
         self.state.lock().unheard(self.bank).is_none()
     }
 
+    /// Whom a commit that is due waits for: the members that have not been heard from lately, or else the bank.
+    pub fn holding_up_commits(&self) -> MemberSet {
+        self.state.lock().unheard(self.bank).map_or(MemberSet::only(self.bank), |pause| pause.members)
+    }
+
     pub fn reach(&self, step: Step) {
         self.state.lock().step = step;
     }

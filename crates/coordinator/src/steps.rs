@@ -231,7 +231,7 @@ impl Driver {
                     stop_waiting();
                     if last_seen.replace(machine.step()) == Some(machine.step()) {
                         let late = Some(machine.waiting_for()).filter(|late| !late.is_empty());
-                        let late = late.unwrap_or(MemberSet::only(leader.hub.charter().bank()));
+                        let late = late.unwrap_or_else(|| leader.progress.holding_up_commits());
                         let reason = format!("step {} waits for embeddings, or for a commit", machine.step());
                         leader.progress.keep_holding(&mut stall, late, reason);
                     }

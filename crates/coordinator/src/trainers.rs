@@ -198,6 +198,8 @@ impl<'a> Trainers<'a> {
             }
             self.seated.send_modify(|seated| _ = seated.remove(&member));
             set(&self.delayed, member, true);
+            // It may have answered already. If it hung in its next try, the run would then seem to wait for nobody.
+            self.set_working(member, true);
             let (late, reason) = (MemberSet::only(member), error.blame(leader.hub.charter()).1);
             tracing::warn!(reason, "a trainer has lost its seat");
             leader.progress.keep_holding(&mut pause, late, reason);
@@ -255,7 +257,11 @@ impl<'a> Trainers<'a> {
 
     /// Whatever else is done with the member's answer is the bank's work, and takes the bank's time.
     pub fn has_answered(&self, member: MemberId) {
-        self.working.send_if_modified(|working| mem::replace(working, working.without(member)) != *working);
+        self.set_working(member, false);
+    }
+
+    fn set_working(&self, member: MemberId, is_working: bool) {
+        set(&self.working, member, is_working);
         self.leader.progress.set_working(*self.working.borrow());
     }
 
@@ -345,7 +351,8 @@ async fn watch(
 }
 
 fn set(members: &watch::Sender<MemberSet>, member: MemberId, is_among: bool) {
-    members.send_modify(|it| *it = it.without(member).iter().chain(is_among.then_some(member)).collect());
+    let changed = |it: MemberSet| if is_among { it.with(member) } else { it.without(member) };
+    members.send_if_modified(|it| mem::replace(it, changed(*it)) != *it);
 }
 
 fn silence(leader: &Leader, member: MemberId) -> Hold {

@@ -145,6 +145,44 @@ async fn a_trainer_that_dawdles_past_the_deadline_cannot_leave_the_blame_to_anot
     halts_under_its_name(&trial, trial.order(), "`training` has missed its deadline").await;
 }
 
+/// Nothing is committed unless every member has answered a ping of the last 3 s. The term ends only after 4.4 s.
+#[tokio::test]
+async fn a_trainer_that_stops_the_commits_with_late_pings_cannot_leave_the_blame_to_the_bank() {
+    let deadline = |settings: &mut Settings| settings.amendments.push("stage_deadline_seconds = 30".into());
+    let trial = Trial::up_with(Shape::default(), 10, deadline).await;
+    let mut began = None;
+    trial.meddle(move |message| {
+        let is_ingested = message == Message::Reply(Call::Ingest);
+        began = began.or(is_ingested.then(Instant::now));
+        let is_held = began.map(|began| began.elapsed().as_millis()).is_some_and(|ms| {
+            is_ingested && ms < 3500 || message == Message::Reply(Call::Ping) && ms % 3500 < 3300
+        });
+        if is_held { Vec::new() } else { vec![message] }
+    });
+    halts_under_its_name(&trial, trial.order(), "`training` has missed its deadline").await;
+}
+
+/// It answers at once, gives its seat up while an honest member is still reading, and never takes it again.
+#[tokio::test]
+async fn a_trainer_that_answers_and_then_hangs_cannot_leave_the_blame_to_a_slow_reader() {
+    let mut consortium = Consortium::under(small_world(), &["stage_deadline_seconds = 45"]).await;
+    let insurer = GoBetween::stand_before(&mut consortium.cluster, "insurer-trainer-0").await.unwrap();
+    let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
+    let hold = |held| move |message| if message == held { Vec::new() } else { vec![message] };
+    insurer.meddle(hold(Message::Reply(Call::Ingest)));
+    let train = tokio::spawn(consortium.command(&["train"]));
+    eventually("only it is left", async || consortium.status().await.training.working == ["insurer"]).await;
+
+    telecom.meddle(hold(Message::Call(Call::Begin)));
+    consortium.kill("telecom-trainer").await;
+    let is_unseated = async || consortium.status().await.training.waiting_for.contains(&"telecom".into());
+    eventually("it has lost its seat", is_unseated).await;
+    consortium.start("telecom-trainer");
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    insurer.stop_meddling();
+    assert_fails_naming(train.await.unwrap(), &["telecom: the stage `ingest` has missed its deadline"]);
+}
+
 /// The others repeat their first step meanwhile, and the coordinator then reads all of that at once.
 #[tokio::test]
 async fn a_trainer_that_is_late_to_begin_gets_nobody_else_named() {
