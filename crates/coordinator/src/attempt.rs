@@ -77,12 +77,18 @@ impl Attempt<'_> {
         let request = wire::EmbedRequest { term: self.term.0, rows: rows.iter().map(|row| row.0).collect() };
         let embed = self.trainers.each(async |member, mut trainer| {
             let chunks = trainer.embed(request.clone()).await?.into_inner();
-            let sent =
-                collect(chunks, |chunk| chunk.data, count * self.layout.embedding_bytes(member)).await?;
+            let piece = |chunk: wire::Chunk| self.refund(member, chunk.data);
+            let sent = collect(chunks, piece, count * self.layout.embedding_bytes(member)).await?;
             let (digest, sent) = blocking(|| (Digest::of(&sent), sent)).await;
             self.pin(member, reply, digest).await.map(|()| sent)
         });
         embed.await
+    }
+
+    /// Takes a piece of embeddings that is about to be collected off the member's quota.
+    pub fn refund(&self, member: MemberId, piece: Bytes) -> Bytes {
+        self.leader.hub.node.identity.accounts().of(member).refund_embeddings(piece.len());
+        piece
     }
 
     /// Some part of what the ledger holds of this run.

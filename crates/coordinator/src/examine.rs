@@ -42,7 +42,7 @@ impl Attempt<'_> {
                 if records.len() <= Records::bytes(rows) {
                     records.extend_from_slice(&reply.records);
                 }
-                reply.embeddings
+                self.refund(member, reply.embeddings)
             };
             let embeddings = collect(replies, piece, rows * self.layout.embedding_bytes(member)).await?;
             let records_digest = Digest::of(&records);

@@ -13,7 +13,7 @@ use cluster::{
     on_own_thread,
     quota::Resource,
     store::{Series, StoreError, unless_lost},
-    wire,
+    wire::{self, from_trainer::Body},
 };
 use commit::{
     Commit, Record,
@@ -201,7 +201,7 @@ impl Driver {
     ) -> Result<(), RunError> {
         let mut inbox = stream::select_all((0..).map(MemberId).zip(inboxes).map(|(member, messages)| {
             let closed = stream::iter([Err(Status::unavailable("its trainer has left the term"))]);
-            messages.chain(closed).map(move |message| (member, message.and_then(TryInto::try_into)))
+            messages.chain(closed).map(move |message| (member, message))
         }));
         let (leader, mut stall, mut last_seen) = (self.leader.clone(), None, None);
         let mut checks = interval(STALL);
@@ -218,6 +218,10 @@ impl Driver {
                     account
                         .require(self.allowance.admits(member, step), Resource::TrainingMessages)
                         .map_err(|exceeded| RunError::of(member, Status::from(exceeded)))?;
+                    if let Ok(wire::FromTrainer { body: Some(Body::Embeddings(batch)), .. }) = &message {
+                        account.refund_embeddings(batch.values.len());
+                    }
+                    let message = message.and_then(TryInto::try_into);
                     machine.receive(member, message.map_err(|status| RunError::of(member, status))?)
                 }
                 Some(written) = self.writes.join_next() => {

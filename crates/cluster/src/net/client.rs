@@ -60,8 +60,7 @@ pub(crate) fn endpoint(address: &str) -> Result<Endpoint, NetError> {
 }
 
 /// Connects lazily to a server whose certificate is valid for `name`. The name look-ups, the
-/// handshakes and all that the server sends are charged to `account`. A trainer's bytes are not, since it is
-/// called only for a run, whose embeddings should come as fast as the line allows.
+/// handshakes and all that the server sends are charged to `account`.
 pub(crate) fn over_tls(
     endpoint: Endpoint,
     tls: ClientConfig,
@@ -69,6 +68,7 @@ pub(crate) fn over_tls(
     account: Option<Arc<Account>>,
 ) -> Result<Watched, NetError> {
     let [is_for_pings, is_for_runs] = [Role::Embedder, Role::Trainer].map(|role| name == role_name(role));
+    let opener = if is_for_runs { Opener::ThisNodeToATrainer } else { Opener::ThisNode };
     let name = ServerName::try_from(name.to_owned()).map_err(|_| NetError::Address(name.to_owned()))?;
     let connector = TlsConnector::from(Arc::new(tls));
     let connect = tower::service_fn(move |uri: http::Uri| {
@@ -94,8 +94,8 @@ pub(crate) fn over_tls(
                     sleep(REFUSAL_PAUSE).await;
                     return Err(io::Error::other(refusal));
                 }
-                if let Some(account) = account.filter(|_| !is_for_runs) {
-                    stream.get_mut().0.charge_to(account, Opener::ThisNode);
+                if let Some(account) = account {
+                    stream.get_mut().0.charge_to(account, opener);
                 }
                 Ok(TokioIo::new(stream))
             });

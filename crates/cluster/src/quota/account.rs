@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
-    ADDRESS_CHANGES, DIALS, NAME_LOOKUPS, OVERRUN_MS, Quota, Resource, TokenBucket,
+    ADDRESS_CHANGES, DIALS, NAME_LOOKUPS, OVERRUN_MS, Quota, Resource, TRAINER_REPLY_BYTES, TokenBucket,
     breaches::{Breach, Breaches, Counters, Exceeded, Spender},
 };
 use crate::identity::Peer;
@@ -79,6 +79,7 @@ pub struct Account {
     calls: Mutex<TokenBucket>,
     bytes: Mutex<TokenBucket>,
     reply_bytes: Mutex<TokenBucket>,
+    trainer_reply_bytes: Mutex<TokenBucket>,
     dials: Mutex<TokenBucket>,
     address_changes: Mutex<TokenBucket>,
     overrun_ms: Mutex<TokenBucket>,
@@ -90,6 +91,7 @@ pub struct Account {
 pub(crate) enum Opener {
     Member,
     ThisNode,
+    ThisNodeToATrainer,
 }
 
 impl Account {
@@ -104,6 +106,7 @@ impl Account {
             calls: bucket(quota.calls),
             bytes: bucket(quota.bytes),
             reply_bytes: bucket(quota.reply_bytes),
+            trainer_reply_bytes: bucket(TRAINER_REPLY_BYTES),
             dials: bucket(DIALS),
             address_changes: bucket(ADDRESS_CHANGES),
             overrun_ms: bucket(OVERRUN_MS),
@@ -148,8 +151,14 @@ impl Account {
         let (bucket, resource) = match opener {
             Opener::Member => (&self.bytes, Resource::BytesPerSecond),
             Opener::ThisNode => (&self.reply_bytes, Resource::ReplyBytesPerSecond),
+            Opener::ThisNodeToATrainer => (&self.trainer_reply_bytes, Resource::ReplyBytesPerSecond),
         };
         bucket.lock().charge(bytes).inspect(|_| drop(self.breach(resource)))
+    }
+
+    /// These bytes from a trainer were due, so neither they nor their framing count. The caller must bound their sum.
+    pub fn refund_embeddings(&self, bytes: usize) {
+        self.trainer_reply_bytes.lock().refund(bytes + bytes / 4);
     }
 
     /// Checks the quota without spending it, so that retries during an outage of the ledger are not blamed.
@@ -195,6 +204,18 @@ mod tests {
         advance(Duration::from_secs(6)).await;
         let backlog: Result<Vec<_>, _> = (0..64 * 16).map(|_| account.admit_call()).collect();
         assert!(backlog.is_ok() && account.breaches.recent().is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn embeddings_that_were_due_come_at_any_speed_and_earn_no_room_for_padding() {
+        let account = Account::new("telecom", Quota::ENLISTING, &Counters::default());
+        let is_slowed = |bytes| account.charge_bytes(Opener::ThisNodeToATrainer, bytes).is_some();
+        // A connection's whole window is read before any of it is decoded.
+        for _ in 0..1000 {
+            assert!(!is_slowed(72 << 20));
+            account.refund_embeddings(64 << 20);
+        }
+        assert!(account.breaches.recent().is_empty() && is_slowed(257 << 20));
     }
 
     #[tokio::test(start_paused = true)]

@@ -117,6 +117,10 @@ const ADDRESS_CHANGES: Rate = Rate::per_second(4).with_burst(8 * MAX_ADDRESSES a
 /// The milliseconds for which training may wait for one member alone, beyond what each step allows it.
 const OVERRUN_MS: Rate = Rate::per_second(100).with_burst(8000);
 
+/// What a member's trainers may send beyond the embeddings that a run asks for, which come as fast as the line allows.
+/// Those are refunded only once they are decoded, so the burst must cover what flow control lets through before that.
+const TRAINER_REPLY_BYTES: Rate = Rate::per_second(4 << 20).with_burst(256 << 20);
+
 /// The changed rows that a coordinator takes from one member, other than to catch a version up. The burst
 /// takes what a busy member has collected while no coordinator led for some minutes.
 pub const CHANGED_ROWS: Rate = Rate::per_second(50_000).with_burst(2_000_000);

@@ -67,6 +67,12 @@ impl TokenBucket {
         (self.tokens < 0.0).then(|| Duration::from_secs_f64(-self.tokens / self.rate.per_second as f64))
     }
 
+    /// Gives tokens back, but never beyond the burst.
+    pub(super) fn refund(&mut self, tokens: usize) {
+        self.tokens += tokens as f64;
+        self.refill();
+    }
+
     fn refill(&mut self) {
         let now = Instant::now();
         let earned = (now - self.refilled).as_secs_f64() * self.rate.per_second as f64;

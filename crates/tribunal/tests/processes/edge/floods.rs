@@ -124,6 +124,21 @@ async fn an_embedder_that_pads_its_replies_to_the_coordinator_is_slowed_and_name
     eventually("the coordinator names it", async || coordinator.metric(breaches).await > Some(0.0)).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_trainer_that_pads_its_replies_during_a_run_is_slowed_and_named() {
+    let mut consortium = serving(|_| ()).await;
+    consortium.flooder = Some("telecom");
+    let [from, coordinator] = ["telecom-trainer", "coordinator"].map(|it| consortium.nodes(it).remove(0));
+    consortium.kill("telecom-trainer").await;
+    let flood = Flood::start(Attack::Padding, &from, &coordinator).unwrap();
+    let run = tokio::spawn(consortium.command(&["refresh"]));
+    let breaches = r#"tribunal_quota_breaches_total{member="telecom",resource="reply_bytes_per_second"}"#;
+    eventually("the coordinator names it", async || coordinator.metric(breaches).await > Some(0.0)).await;
+    drop(flood);
+    consortium.start("telecom-trainer");
+    success(run.await.unwrap());
+}
+
 #[tokio::test]
 async fn strangers_cannot_fill_a_log() {
     let consortium = Consortium::without_standbys().await;
