@@ -49,8 +49,10 @@ to take a version back, or to read a true label. It found two holes, both left b
 | After a member had begun to grade, the bank could still train on its raw columns, and so read them with crafted gradients. | A version's table stays in the store, for its reasons. `Begin` takes any run's number, and `Ingest` then opened that run's table by its digest. | A table is opened through a copy of its listing that is deleted when the run ends. Refusing old numbers would not do, since a restored ledger uses them again. |
 | A member kept two thirds of a core of the leader busy for ten minutes with frames that meant nothing, and was not named. | A coordinator read replies without limit, from when only runs had any. Since updates, it always has a line open to each member's embedder. | That line has a quota of 32 MiB a second. |
 
-Three smaller things were read from the code, and are documented but not mended. A trainer can pad its replies in the same way during a run. A bank can keep an embedder skipping positions in its log.
-And a thief of a member's secret can raise its floor to a position that it can never reach, since an embedder skips only 2^32 positions at a time. We thought of dropping a floor with its key,
+A trainer could pad its replies in the same way during a run. No rate suits that line, since a seal should come as fast as it can, so the embeddings that were due are refunded, and only the rest has a rate.
+And one ping with a far-off position had an embedder store an object every 2 s for ever. Now it causes one skip, and skips have a quota.
+
+One thing is documented but not mended. A thief of a member's secret can raise its floor to a position that it can never reach, since an embedder skips only 2^32 positions at a time. We thought of dropping a floor with its key,
 but an honest change of key would then let a version be served without that member's acknowledged updates.
 
 ## A second review from the code

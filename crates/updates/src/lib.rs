@@ -23,7 +23,7 @@ use cluster::store::Store;
 use data::ContainsUpdates;
 
 pub use self::{
-    log::{Appended, Customers, Log, Losses, Submission},
+    log::{Appended, Customers, LONGEST_SKIP, Log, Losses, Submission},
     segment::{ENTRY_ROWS, Entry, Loss, Segment},
 };
 

@@ -36,7 +36,7 @@ const CACHED_BYTES: usize = 128 << 20;
 /// Packs have their own cache, or a version that is catching up would push out the newest segments.
 const CACHED_PACKS: usize = 2;
 /// The most positions that one append may skip. The bank's word decides the skip, and must not use them all up.
-const LONGEST_SKIP: u64 = 1 << 32;
+pub const LONGEST_SKIP: u64 = 1 << 32;
 /// How many arrival times are kept. Entries within a second of each other share one, so this covers over an hour.
 const ARRIVALS: usize = 4096;
 /// A log that has had no word from its store for this long may lack what other embedders have appended.

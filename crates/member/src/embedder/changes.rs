@@ -75,7 +75,7 @@ impl Home {
             if !self.has_signed(&signed) {
                 return Err(Status::invalid_argument("this member has not signed that version"));
             }
-            self.gateways().note_position(version.floor.max(version.since.unwrap_or_default().position));
+            self.note_position(version.floor.max(version.since.unwrap_or_default().position));
             wanted.push((signed, version));
         }
         let cursors: Vec<_> = wanted.iter().map(|(_, wanted)| wanted.since.unwrap_or_default()).collect();

@@ -43,17 +43,12 @@ impl Gateways {
         if self.version.as_ref() != Some(version) {
             self.version = Some(version.clone());
         }
-        self.note_position(position);
         if self.by_name.len() == MAX_GATEWAYS {
             self.by_name.retain(|_, progress| now - progress.heard < self.gone_after);
         }
         if self.by_name.len() < MAX_GATEWAYS || self.by_name.contains_key(&gateway) {
             self.by_name.insert(gateway, Progress { heard: now, position, revision });
         }
-    }
-
-    pub fn note_position(&mut self, position: u64) {
-        self.highest_position = self.highest_position.max(position);
     }
 
     /// If every live gateway serves this position, a revision that all of them have reached.

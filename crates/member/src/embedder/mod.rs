@@ -165,6 +165,13 @@ impl Home {
         self.gateways.lock()
     }
 
+    /// The bank has seen this position in the log. However far ahead it is, naming it once causes only one skip.
+    fn note_position(&self, position: u64) {
+        let position = position.min(self.log.head() + updates::LONGEST_SKIP);
+        let highest = &mut self.gateways().highest_position;
+        *highest = position.max(*highest);
+    }
+
     fn served_version(&self) -> Option<SignedVersion> {
         self.gateways().version.clone()
     }
@@ -205,7 +212,7 @@ impl embedder_server::Embedder for Embedder {
             let (version, position) = (version.try_into()?, positions.get(at).copied().unwrap_or(0));
             let (has_signed, waited_ms) = (home.has_signed(&version), home.log.waited_ms(position));
             if has_signed && at == 0 && !gateway.is_empty() {
-                home.gateways().note_position(floor);
+                home.note_position(floor.max(position));
                 home.gateways().hear(std::mem::take(&mut gateway), &version, position, revision);
             }
             let is_fresh = Duration::from_millis(waited_ms) <= home.node.charter.serving.staleness();

@@ -4,7 +4,10 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use charter::{Cursor, CustomerKey, Version};
-use cluster::{clock, folders};
+use cluster::{
+    clock, folders,
+    quota::{Rate, Resource, TokenBucket},
+};
 use tokio::{
     task::JoinHandle,
     time::{Instant, sleep},
@@ -29,17 +32,21 @@ const SWEEP_EVERY: Duration = Duration::from_hours(24);
 const SWEEP_REST: u32 = 20;
 /// How long a row waits for the bank to add its customer.
 const STRANGERS_KEPT_MS: u64 = 30 * 24 * 60 * 60 * 1000;
+/// Each skip that the bank causes stores an object. It may cause one in this many seconds, after a burst of eight.
+const SKIP_SECONDS: usize = 3600;
+const SKIPS: Rate = Rate::per_second(1).with_burst(7 * SKIP_SECONDS as u64);
 
 impl Home {
     pub async fn follow_log(self: Arc<Self>) {
         let (mut failing, mut loading, mut reported) = (false, None, None);
+        let mut skips = TokenBucket::new(SKIPS);
         for turn in (0..POLLS_PER_CATCH_UP).cycle() {
             sleep(POLL_EVERY).await;
             let followed = match turn {
                 _ if self.log.is_moving() => Ok(()),
                 // A poll would miss what was packed while this embedder was out of touch.
                 1.. if !failing && self.unseen_ms() == 0 => self.log.poll().await,
-                _ => self.catch_up().await,
+                _ => self.catch_up(&mut skips).await,
             };
             if let Err(error) = followed.as_ref().map(|()| failing = false)
                 && !std::mem::replace(&mut failing, true)
@@ -71,10 +78,16 @@ impl Home {
     }
 
     /// Reads the log to its end, then marks as lost any further positions that the bank has seen.
-    async fn catch_up(&self) -> Result<()> {
+    async fn catch_up(&self, skips: &mut TokenBucket) -> Result<()> {
         let served = self.gateways().highest_position;
         self.log.catch_up().await?;
-        self.log.append(&[], served).await.map(drop)
+        let bank = self.node.identity.accounts().of(self.node.charter.bank());
+        if served > self.log.head() && bank.require(skips.spend(0), Resource::StoreSpace).is_ok() {
+            self.log.append(&[], served).await?;
+            // A skip that the store has refused is not charged, since that is not the bank's fault.
+            skips.charge(SKIP_SECONDS);
+        }
+        Ok(())
     }
 
     /// Only the embedder that the coordinator is asking compacts the log, since only it knows the roster changes.

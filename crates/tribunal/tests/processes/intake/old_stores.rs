@@ -1,7 +1,15 @@
 //! A store is put back to a copy that lacks acknowledged updates.
 
+use std::time::Duration;
+
 use client::Status;
+use cluster::{
+    net,
+    store::{Store, StoreConfig},
+    wire::{self, embedder_client::EmbedderClient},
+};
 use lab::campaign::disk::{self, Damage};
+use updates::{LONGEST_SKIP, Log};
 
 use super::*;
 
@@ -98,4 +106,39 @@ async fn no_new_version_does_without_a_members_lost_update() {
         has_the_update().await;
     }
     assert_fails_naming(consortium.command(&repair).await, &["has lost no"]);
+}
+
+#[tokio::test]
+async fn a_bank_that_names_positions_far_ahead_cannot_fill_a_members_store() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    consortium.flooder = Some("bank");
+    let served = consortium.operator().record().await.unwrap().serving.active.unwrap();
+    let signed = served.signed_versions().nth(served.manifest.contents.place("payroll").unwrap().index());
+    let ping = wire::PresenceRequest {
+        versions: signed.iter().map(Into::into).collect(),
+        positions: vec![u64::MAX],
+        gateway: "liar".into(),
+        ..Default::default()
+    };
+    let [gateway, embedder] = ["gateway", "payroll-embedder"].map(|it| consortium.nodes(it).remove(0));
+    let peer = embedder.identity().unwrap().peer();
+    let mut client =
+        EmbedderClient::new(net::channel(&gateway.identity().unwrap(), &embedder.address, peer).unwrap());
+    let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("payroll"))).unwrap();
+    // Each skip stores an object, but those are soon packed, so it is the head that shows how many there were.
+    let skips = async || Log::open(store.clone()).await.unwrap().head().div_ceil(LONGEST_SKIP);
+
+    client.ping(ping.clone()).await.unwrap();
+    eventually("the log skips", async || skips().await > 0).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(skips().await, 1, "one ping causes one skip");
+
+    let breaches = r#"tribunal_quota_breaches_total{member="bank",resource="store_space"}"#;
+    eventually("the embedder names the bank", async || {
+        client.ping(ping.clone()).await.unwrap();
+        assert!(skips().await <= 8);
+        embedder.metric(breaches).await > Some(0.0)
+    })
+    .await;
 }
