@@ -43,6 +43,11 @@ impl Cache {
         &self.store
     }
 
+    /// See [`Store::for_shards`]. The copies on the disk are not packed, since they are read in place.
+    pub fn for_shards(&self, preprocessing: &data::Preprocessing) -> Self {
+        Self { disk: self.disk.clone(), store: self.store.for_shards(preprocessing) }
+    }
+
     /// The object, mapped into memory and so aligned to a page. One that is on the disk needs no store.
     pub async fn load(&self, folder: &str, digest: Digest) -> Result<Bytes, StoreError> {
         let name = name_by_digest(folder, digest)?;

@@ -20,6 +20,7 @@ use std::{
 use bucket::{Bucket, Failure};
 use bytes::Bytes;
 use charter::Digest;
+use data::{DataError, Packing, Preprocessing};
 use folder::{Durability, Folder};
 use quota::SpaceQuota;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -101,6 +102,7 @@ pub struct Store {
     url: Arc<str>,
     place: Place,
     quota: Option<Arc<SpaceQuota>>,
+    packing: Option<Arc<Packing>>,
 }
 
 #[derive(Clone)]
@@ -131,12 +133,17 @@ impl Store {
         let url = &config.url;
         let place = Place::open(config, persistence)
             .map_err(|reason| StoreError::Config { store: url.clone(), reason: crate::explain(&*reason) })?;
-        Ok(Self { url: url.as_str().into(), place, quota: None })
+        Ok(Self { url: url.as_str().into(), place, quota: None, packing: None })
     }
 
     /// The same store, which refuses to let runs keep more than this in it, and then names `account`'s member.
     pub fn with_quota(self, bytes: u64, account: Arc<Account>) -> Self {
         Self { quota: Some(Arc::new(SpaceQuota::new(bytes, account))), ..self }
+    }
+
+    /// The same store, for a table's shards. They are packed as they are saved, and unpacked as they are loaded.
+    pub fn for_shards(&self, preprocessing: &Preprocessing) -> Self {
+        Self { packing: Some(Packing::of(preprocessing).into()), ..self.clone() }
     }
 
     /// Replaces the object in one step. When this returns, it is durable.
@@ -238,7 +245,9 @@ impl Store {
     /// Puts the object at `<folder>/<its digest>`.
     pub async fn save(&self, folder: &str, bytes: Bytes) -> Result<Digest, StoreError> {
         let digest = digest(bytes.clone()).await;
-        self.put(&name_by_digest(folder, digest)?, bytes).await?;
+        let name = name_by_digest(folder, digest)?;
+        let stored = self.recode(bytes, Packing::pack).await;
+        self.put(&name, stored.map_err(|error| self.unwritten(&name, &error.into()))?).await?;
         Ok(digest)
     }
 
@@ -249,13 +258,24 @@ impl Store {
 
     async fn get_checked(&self, name: String, expected: Digest) -> Result<Bytes, StoreError> {
         let store = self.url.to_string();
-        match self.get(&name).await? {
-            Some(bytes) if digest(bytes.clone()).await == expected => Ok(bytes),
-            Some(_) => {
+        let Some(stored) = self.get(&name).await? else { return Err(StoreError::Absent { store, name }) };
+        match self.recode(stored, Packing::unpack).await {
+            Ok(bytes) if digest(bytes.clone()).await == expected => Ok(bytes),
+            _ => {
                 ERRORS.store.inc();
                 Err(StoreError::Corrupt { store, name })
             }
-            None => Err(StoreError::Absent { store, name }),
+        }
+    }
+
+    async fn recode(
+        &self,
+        bytes: Bytes,
+        how: fn(&Packing, &Bytes) -> Result<Bytes, DataError>,
+    ) -> Result<Bytes, DataError> {
+        match self.packing.clone() {
+            Some(packing) => blocking(move || how(&packing, &bytes)).await,
+            None => Ok(bytes),
         }
     }
 

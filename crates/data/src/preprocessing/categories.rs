@@ -35,8 +35,13 @@ impl CategoryBins {
     /// The bytes that have an input each. There are none if the column cannot tell customers apart.
     pub fn one_hot_bytes(&self) -> Range<u8> {
         let first = if self.other_is_common { OTHER } else { FIRST_FREQUENT };
-        let bytes = first..FIRST_FREQUENT + self.frequent.len().min(MAX_FREQUENT) as u8;
+        let bytes = first..self.bytes_end();
         if bytes.len() > 1 { bytes } else { 0..0 }
+    }
+
+    /// Every byte that these bins give is below this.
+    pub fn bytes_end(&self) -> u8 {
+        FIRST_FREQUENT + self.frequent.len().min(MAX_FREQUENT) as u8
     }
 
     pub fn bin(&self, categories: &[Option<Category>]) -> Vec<u8> {

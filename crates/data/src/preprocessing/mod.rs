@@ -132,6 +132,15 @@ impl Preprocessing {
         self.columns.iter().zip(row).map(cell).collect()
     }
 
+    /// For each column, every cell that it can hold.
+    pub(crate) fn possible_cells(&self) -> impl Iterator<Item = Vec<u8>> {
+        self.columns.iter().map(|column| match &column.bins {
+            Bins::Numbers(bins) => [MISSING].into_iter().chain(bins.bytes()).collect(),
+            Bins::Categories(bins) => (MISSING..bins.bytes_end()).collect(),
+            Bins::Nothing => vec![MISSING],
+        })
+    }
+
     /// All that a cell tells of the value that it was made from.
     pub(crate) fn describe(&self, column: usize, cell: u8) -> String {
         match &self.columns[column].bins {

@@ -37,6 +37,10 @@ impl NumberBins {
         self.0.len() > 1
     }
 
+    pub fn bytes(&self) -> impl Iterator<Item = u8> {
+        self.0.iter().map(|&(_, steps)| steps as u8)
+    }
+
     /// The numbers that get this byte.
     pub fn describe(&self, byte: u8) -> String {
         let below = self.0.iter().take_while(|&&(_, steps)| steps < byte as i8).count();

@@ -1,7 +1,7 @@
 //! What the towers see.
 
 use arrow_array::{Float64Array, Int32Array, NullArray, StringArray};
-use data::{Preprocessing, Table};
+use data::{Packing, Preprocessing, Table};
 use proptest::prelude::*;
 
 use crate::support::{Column, Export, assert_refused, column, ids, roster};
@@ -166,4 +166,26 @@ fn a_table_refuses_shards_that_do_not_fit() {
     assert_refused(Table::new(fitted.clone(), vec![shard.clone(), shard.clone()]), &["follows"]);
     assert_refused(Table::new(fitted.clone(), vec![shard.slice(..shard.len() - 1)]), &["damaged"]);
     assert_refused(Table::new(fitted, vec![roster.to_bytes()]), &["damaged"]);
+}
+
+#[test]
+fn a_packed_shard_comes_back_whole_and_its_size_says_nothing_of_its_customers() {
+    let rare = |row| (row % 7 > 0).then(|| format!("{}", if row % 2 == 0 { row % 6 } else { row }));
+    let mut columns = vec![strings("plan", rare), column("unused", NullArray::new(ROWS as usize))];
+    let amounts = ["a", "b", "c", "d", "e", "f", "g"].into_iter().zip([1, 2, 3, 9, 40, 100, ROWS]);
+    columns.extend(amounts.map(|(name, kinds)| numbers(name, |row| Some((row % kinds) as f64))));
+    let (member, nulls) = (
+        export(columns.clone()),
+        Export::parquet(columns.into_iter().chain([ids(ROWS..2 * ROWS)]).collect()),
+    );
+    let fitted = member.fit().unwrap();
+    let packing = Packing::of(&fitted);
+    let [full, absent] = [member, nulls].map(|it| it.shards(&roster(ROWS), &fitted).unwrap().remove(0));
+    let packed = [&full, &absent].map(|shard| packing.pack(shard).unwrap());
+    assert!(full != absent && packed[0].len() == packed[1].len() && packed[0].len() < full.len() * 2 / 3);
+    assert_eq!(packed.each_ref().map(|it| packing.unpack(it).unwrap()), [full.clone(), absent]);
+
+    let other = Packing::of(&export(vec![numbers("a", |_| Some(1.0))]).fit().unwrap());
+    assert_refused(other.pack(&full), &["binned otherwise"]);
+    assert_refused(other.unpack(&packed[0]), &["damaged"]);
 }

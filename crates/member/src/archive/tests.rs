@@ -42,9 +42,11 @@ impl Nights {
         let run = RunId(number);
         let save = async |kind, bytes| store.save(&folders::sealed(run, kind), bytes).await.unwrap();
         let preprocessing = save("preprocessing", wire::json(&bins)).await;
+        let (packed, folder) = (store.for_shards(&bins), folders::sealed(run, "table"));
+        let save_shard = async |shard: &bytes::Bytes| packed.save(&folder, shard.clone()).await.unwrap();
         let current = Part {
             roster: save("roster", roster.to_bytes()).await,
-            shards: futures::future::join_all(shards.iter().map(|shard| save("table", shard.clone()))).await,
+            shards: futures::future::join_all(shards.iter().map(save_shard)).await,
             profile,
         };
         let listing = Listing { position: 0, preprocessing, current, history: None, salt: Digest::default() };

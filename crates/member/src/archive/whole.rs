@@ -80,7 +80,10 @@ impl<'a> Whole<'a> {
         let table = match &self.loaded {
             Some((loaded, table)) if *loaded == shard => table,
             _ => {
-                let bytes = self.id.load(self.store, "table", self.shards[shard]).await?;
+                let bytes = self
+                    .id
+                    .load(&self.store.for_shards(&self.preprocessing), "table", self.shards[shard])
+                    .await?;
                 &self.loaded.insert((shard, Table::new(self.preprocessing.clone(), vec![bytes])?)).1
             }
         };

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use charter::{Digest, RunId};
-use cluster::{blocking, folders, store::unless_lost, wire};
+use cluster::{blocking, cache::Cache, folders, store::unless_lost, wire};
 use commit::Ingested;
 use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, SortedFile, Table};
 use futures::{
@@ -143,8 +143,9 @@ impl Session {
             return Ok(None);
         };
         let preprocessing: Preprocessing = wire::document(&preprocessing)?;
+        let cache = self.home.cache.for_shards(&preprocessing);
         let rows = async |Part { roster, shards, profile }, folder: String| {
-            let shards = stream::iter(shards).map(|shard| self.home.cache.load(&folder, shard));
+            let shards = stream::iter(shards).map(|shard| cache.load(&folder, shard));
             let shards = unless_lost(
                 shards.buffered(PARALLEL_SHARDS).inspect(|_| self.home.note_headway()).try_collect().await,
             )?;
@@ -168,15 +169,20 @@ impl Session {
 
         let wanted =
             Wanted { run: self.run, history: order.history.is_some(), preprocessing: order.preprocessing };
-        let Files { preprocessing, current, history, position } = self.home.read(wanted).await?;
-
         let save = async |kind, bytes| self.store().save(&folders::sealed(self.run, kind), bytes).await;
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
-        let ((current, mut doubts), _) =
-            tokio::try_join!(self.shard(current, order.roster, &folders[0]), roster)?;
+        let tables = async {
+            let Files { preprocessing, current, history, position } = self.home.read(wanted).await?;
+            let cache = self.home.cache.for_shards(&preprocessing);
+            let current = self.shard(current, order.roster, (&cache, &folders[0])).await?;
+            Ok::<_, TrainerError>((preprocessing, cache, current, history, position))
+        };
+        // The roster goes to the store while the files are still being read.
+        let ((preprocessing, cache, (current, mut doubts), history, position), _) =
+            tokio::try_join!(tables, roster)?;
         let history = match history.zip(order.history) {
             Some((file, roster)) => {
-                let (part, more) = self.shard(file, roster, &folders[1]).await?;
+                let (part, more) = self.shard(file, roster, (&cache, &folders[1])).await?;
                 doubts.retain(|doubt| !more.contains(doubt));
                 doubts.extend(more);
                 Some(part)
@@ -196,7 +202,7 @@ impl Session {
         &self,
         file: SortedFile,
         roster: Digest,
-        folder: &str,
+        (cache, folder): (&Cache, &str),
     ) -> Result<(Part, Vec<Doubt>), TrainerError> {
         let order = Roster::from_bytes(self.input(roster).await?)?;
         let (cancel, (sender, mut shards)) = (CancelOnDrop::default(), mpsc::channel(1));
@@ -208,7 +214,7 @@ impl Session {
         // In any order, so that a shard whose server is slow does not leave the other servers idle.
         let saved = stream::poll_fn(move |context| shards.poll_recv(context))
             .enumerate()
-            .map(|(at, shard)| self.home.cache.save(folder, shard).map_ok(move |digest| (at, digest)))
+            .map(|(at, shard)| cache.save(folder, shard).map_ok(move |digest| (at, digest)))
             .buffer_unordered(PARALLEL_SHARDS)
             .inspect(|_| self.home.note_headway())
             .err_into();

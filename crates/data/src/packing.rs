@@ -1,0 +1,81 @@
+//! Shards as a store holds them. Sending a table to its store is the longest part of a night, and most columns
+//! have far fewer than 256 bins, so there each cell takes only the bits that its column needs.
+//!
+//! Compression would save more. But the bank chooses a shard's customers, so its size would tell the bank about
+//! their cells. Here the size follows from the number of rows and the member's own bins.
+
+use bytes::Bytes;
+use safetensors::Dtype;
+
+use crate::{DataError, MISSING, Preprocessing, table::SHARD, tensor::Tensor};
+
+/// A row of whole bytes for each of the shard's, with the first column in the lowest bits.
+const PACKED: Tensor = Tensor { name: "packed shard", dtype: Dtype::U8 };
+
+pub struct Packing {
+    columns: Vec<Codes>,
+    row_bytes: usize,
+}
+
+/// Numbers the cells that one column can hold.
+struct Codes {
+    bits: u32,
+    of_cell: [u8; 256],
+    cells: [u8; 256],
+}
+
+impl Packing {
+    pub fn of(preprocessing: &Preprocessing) -> Self {
+        let number = |possible: Vec<u8>| {
+            let bits = possible.len().next_power_of_two().ilog2();
+            let mut codes = Codes { bits, of_cell: [0; 256], cells: [MISSING; 256] };
+            for (code, cell) in (0..=u8::MAX).zip(possible) {
+                (codes.of_cell[usize::from(cell)], codes.cells[usize::from(code)]) = (code, cell);
+            }
+            codes
+        };
+        let columns: Vec<_> = preprocessing.possible_cells().map(number).collect();
+        Self { row_bytes: columns.iter().map(|it| it.bits as usize).sum::<usize>().div_ceil(8), columns }
+    }
+
+    pub fn pack(&self, shard: &Bytes) -> Result<Bytes, DataError> {
+        let ([rows, width], cells) = SHARD.read(shard)?;
+        let mut packed = Vec::with_capacity(rows * self.row_bytes);
+        for row in cells.chunks_exact(width.max(1)) {
+            let (mut word, mut filled) = (0u64, 0);
+            for (&cell, codes) in row.iter().zip(&self.columns) {
+                let code = codes.of_cell[usize::from(cell)];
+                if codes.cells[usize::from(code)] != cell {
+                    return Err(SHARD.damaged("it was binned otherwise"));
+                }
+                word |= u64::from(code) << filled;
+                filled += codes.bits;
+                if filled >= 32 {
+                    packed.extend((word as u32).to_le_bytes());
+                    (word, filled) = (word >> 32, filled - 32);
+                }
+            }
+            packed.extend(&word.to_le_bytes()[..filled.div_ceil(8) as usize]);
+        }
+        PACKED.write(&[rows, self.row_bytes], &packed)
+    }
+
+    pub fn unpack(&self, file: &Bytes) -> Result<Bytes, DataError> {
+        let ([rows, row_bytes], packed) = PACKED.read(file)?;
+        if row_bytes != self.row_bytes || rows > crate::SHARD_ROWS {
+            return Err(PACKED.damaged(format!("it has {rows} rows of {row_bytes} bytes")));
+        }
+        let mut cells = Vec::with_capacity(rows * self.columns.len());
+        for row in 0..rows {
+            let (row, mut start) = (&packed[row * row_bytes..][..row_bytes], 0);
+            let byte = |at: usize| row.get(at).map_or(0, |&byte| usize::from(byte));
+            cells.extend(self.columns.iter().map(|codes| {
+                let pair = byte(start / 8) | byte(start / 8 + 1) << 8;
+                let code = (pair >> (start % 8)) & ((1 << codes.bits) - 1);
+                start += codes.bits as usize;
+                codes.cells[code]
+            }));
+        }
+        SHARD.write(&[rows, self.columns.len()], &cells)
+    }
+}
