@@ -14,7 +14,7 @@ const MAX_EPOCHS: usize = 6;
 /// Every step costs a round trip, and more than this many gained little.
 const ENOUGH_STEPS: u64 = 1000;
 const MIN_STEPS: u64 = 100;
-const STEP_ROWS: RangeInclusive<u64> = 256..=16_384;
+const STEP_ROWS: RangeInclusive<u64> = 256..=32_768;
 const BATCH_ROWS: usize = 2048;
 
 const MIN_COMMITS: u64 = 20;
