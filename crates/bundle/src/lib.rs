@@ -114,16 +114,17 @@ impl Bundle {
         let layout = Layout::of(&charter);
         let heads = Heads::from_bytes(&layout, &load(publication.heads.digest).await?)?;
 
-        let (roster, alerts) = tokio::try_join!(load(contents.roster), load(manifest.alerts))?;
+        // The roster takes about as long as all the embeddings, which come two at a time, so that one is
+        // fetched while the other is checked and copied to the disk.
+        let files = Vec::from_iter(manifest.seals.iter().map(|seal| load(seal.embeddings)));
+        let files = stream::iter(files).buffered(2).try_collect::<Vec<_>>();
+        let (roster, alerts, files) = tokio::try_join!(load(contents.roster), load(manifest.alerts), files)?;
         let roster = cluster::blocking(|| Roster::from_bytes(roster)).await?;
         let alerts = SealedRows::from_bytes(alerts)?;
         if alerts.shape() != [roster.len(), Alerts::BYTES] {
             return Err(BundleError::Misshapen("alerts"));
         }
 
-        // Two at a time, so that one is fetched while the other is checked and copied to the disk.
-        let files = Vec::from_iter(manifest.seals.iter().map(|seal| load(seal.embeddings)));
-        let files: Vec<_> = stream::iter(files).buffered(2).try_collect().await?;
         let mut members = Vec::new();
         for (member, file) in charter.everyone().iter().zip(files) {
             let sealed = SealedRows::from_bytes(file)?;

@@ -19,6 +19,10 @@ use super::{
     member_checks,
 };
 
+/// Members are examined side by side while their embeddings come to no more than this. For 40 million customers that
+/// is all of them, except with `rich`.
+const EXAMINED_BYTES: usize = 2 << 30;
+
 impl Attempt<'_> {
     /// Stores every member's sealed embeddings, and the alerts. Returns the manifest of it all, the
     /// history brought up to date, and what was picked out on the way.
@@ -29,9 +33,9 @@ impl Attempt<'_> {
         assessment: &Assessment,
         history: impl Future<Output = Result<History, RunError>>,
     ) -> Result<(Manifest, History, SampledEmbeddings), RunError> {
-        // With `rich`, one member's embeddings for 40 million customers are over a gigabyte. With two at a
-        // time, one can be on its way while the other is examined.
-        let turns = Semaphore::new(2);
+        let members_bytes = roster.len() * self.layout.embedding_bytes(self.charter().bank());
+        // With two at a time, one can be on its way while the other is examined.
+        let turns = Semaphore::new((EXAMINED_BYTES / members_bytes).max(2));
         let examine = self.trainers.each_at_length(async |member: MemberId, mut trainer| {
             let request = wire::SealRequest { term: self.term.0, contents_json: wire::json(contents) };
             let replies = trainer.seal(request).await?.into_inner();

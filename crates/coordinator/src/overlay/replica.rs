@@ -20,7 +20,7 @@ use commit::{
     Record,
     overlay::{Draft, Head, Summary},
 };
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use model::alerts::Watch;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -203,8 +203,10 @@ impl Following {
 
 impl Track {
     async fn load(cache: &Cache, charter: &Charter, publication: &Publication) -> Result<Self, BundleError> {
-        let bundle = Bundle::load(cache, charter, publication.clone()).await?;
-        let history = attachments::load(cache.store(), alert_history::KIND, &publication.manifest).await?;
+        let (bundle, history) = tokio::try_join!(
+            Bundle::load(cache, charter, publication.clone()),
+            attachments::load(cache.store(), alert_history::KIND, &publication.manifest).err_into(),
+        )?;
         let signed = publication.places_in(charter).into_iter().zip(publication.signed_versions());
         Ok(Self {
             base: Base::of(&bundle).into(),
