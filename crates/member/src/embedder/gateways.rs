@@ -19,6 +19,8 @@ pub struct Gateways {
     heard: Option<(Instant, Instant)>,
     /// The active version, according to the latest ping.
     pub version: Option<SignedVersion>,
+    /// One that a ping has named beside it, since this was last taken.
+    pub next_version: Option<SignedVersion>,
     /// The highest position in this member's log that a gateway or a coordinator has reported.
     pub highest_position: u64,
 }

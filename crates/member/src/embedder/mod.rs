@@ -65,6 +65,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         node: node.clone(),
     });
     let _following = AbortOnDropHandle::new(tokio::spawn(home.clone().follow_log()));
+    let _loading = AbortOnDropHandle::new(tokio::spawn(home.clone().load_ahead(config.intake.is_some())));
     let tending = on_own_thread(home.clone().tend_log());
     let tend = async {
         node.stopping.run_until_cancelled(tending).await;
@@ -214,6 +215,8 @@ impl embedder_server::Embedder for Embedder {
             if has_signed && at == 0 && !gateway.is_empty() {
                 home.note_position(floor.max(position));
                 home.gateways().hear(std::mem::take(&mut gateway), &version, position, revision);
+            } else if has_signed && at > 0 {
+                home.gateways().next_version = Some(version);
             }
             let is_fresh = Duration::from_millis(waited_ms) <= home.node.charter.serving.staleness();
             reply.stands_by.push(has_signed && is_fresh);

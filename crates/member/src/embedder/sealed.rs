@@ -22,7 +22,7 @@ pub struct Sealed {
     pub binner: RowBinner,
     pub embedding_bytes: usize,
     towers: Towers,
-    /// The roster is large, so it is not fetched until there is an update.
+    /// The roster is large, so it is fetched only where there may be updates.
     roster: OnceCell<Roster>,
 }
 

@@ -8,10 +8,7 @@ use cluster::{
     clock, folders,
     quota::{Rate, Resource, TokenBucket},
 };
-use tokio::{
-    task::JoinHandle,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 use updates::{
     Entry,
     compact::{self, Needs},
@@ -38,8 +35,7 @@ const SKIPS: Rate = Rate::per_second(1).with_burst(7 * SKIP_SECONDS as u64);
 
 impl Home {
     pub async fn follow_log(self: Arc<Self>) {
-        let (mut failing, mut loading, mut reported) = (false, None, None);
-        let mut skips = TokenBucket::new(SKIPS);
+        let (mut failing, mut reported, mut skips) = (false, None, TokenBucket::new(SKIPS));
         for turn in (0..POLLS_PER_CATCH_UP).cycle() {
             sleep(POLL_EVERY).await;
             let followed = match turn {
@@ -60,13 +56,18 @@ impl Home {
                 tracing::error!("{}: {loss}", self.node.identity.name());
             }
             self.metrics.position.set(self.log.head() as i64);
-            // Load the served version now, so that this embedder is ready if the coordinator turns to it.
-            if let Some(version) = self.served_version().filter(|_| turn == 0 && self.log.head() > 0) {
-                let home = self.clone();
-                loading.take_if(|task: &mut JoinHandle<_>| task.is_finished());
-                loading.get_or_insert_with(|| {
-                    tokio::spawn(async move { home.versions.with_roster(&version).await.is_ok() })
-                });
+        }
+    }
+
+    /// Loads versions before the coordinator asks about them, since a large roster takes many seconds to fetch.
+    /// An embedder that takes no updates, and has seen none, needs no roster.
+    pub async fn load_ahead(self: Arc<Self>, takes_updates: bool) {
+        loop {
+            sleep(TEND_EVERY).await;
+            let (has_updates, next) = (self.log.head() > 0, self.gateways().next_version.take());
+            let served = self.served_version().filter(|_| takes_updates || has_updates);
+            for version in served.into_iter().chain(next.filter(|_| has_updates)) {
+                self.versions.with_roster(&version).await.ok();
             }
         }
     }

@@ -241,3 +241,13 @@ async fn updates_and_erasures_outlast_the_banks_signing_key() {
     }
     assert!(consortium.are_alike(changed, safe).await);
 }
+
+#[tokio::test]
+async fn an_embedder_fetches_the_roster_before_its_first_update() {
+    let consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    for embedder in consortium.nodes("embedder") {
+        let folder = embedder.data_dir.join("cache/sealed/1/roster");
+        eventually("it has the roster", async || folder.exists()).await;
+    }
+}
