@@ -16,6 +16,8 @@ use crate::common::enter_node;
 
 /// Training, and embedding updates, give way to any scoring or pings on the same machine.
 const LEARNING_NICENESS: i32 = 10;
+/// The option for how many milliseconds the allocator keeps freed memory. Its bindings have no name for it.
+const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 
 #[derive(Args)]
 pub struct Run {
@@ -50,8 +52,19 @@ impl Run {
             let give_way = |_| _ = rustix::process::nice(LEARNING_NICENESS);
             rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(give_way).build_global()?;
         }
+        if matches!(config.role, RoleConfig::Gateway(_)) {
+            keep_freed_memory();
+        }
         crate::block_on(if learns { threads.min(2) } else { threads }, serve(config))
     }
+}
+
+/// A gateway converts a piece of its log every two seconds, and by default the memory for that goes back to the
+/// system after one. On a virtual machine, taking it afresh each time stalled answers for tens of milliseconds.
+#[expect(unsafe_code, reason = "the allocator has no safe way to set an option")]
+fn keep_freed_memory() {
+    // SAFETY: the option is a number that the allocator only reads, and no other thread has work yet.
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, 30_000) }
 }
 
 async fn serve(config: NodeConfig) -> anyhow::Result<()> {
@@ -80,5 +93,15 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
             let on_use = move |worked| own.ready_while(move || worked);
             Ok(ledger::serve_embedded(listener, &node.identity, &file, on_use, node.stopping.clone()).await?)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    #[expect(unsafe_code, reason = "the allocator has no safe way to read an option")]
+    fn the_allocator_still_has_its_purge_delay_under_that_number() {
+        // SAFETY: nothing in these tests sets an option.
+        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(super::PURGE_DELAY) }, 1000);
     }
 }
