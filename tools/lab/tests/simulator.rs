@@ -53,7 +53,9 @@ fn rollout_keeps_its_promises_while_the_ledger_is_restored() -> Result<(), Failu
     let tally = run(simulation(Protocol::Restores, None), 0..SCHEDULES)?;
     assert_reached(&tally, &["activations in a storm", "restores"]);
     // This one once left the gateways refusing, when a second restore took back a repair that only they had seen.
-    run(simulation(Protocol::Restores, None), 73_599..73_600).map(drop)
+    run(simulation(Protocol::Restores, None), 73_599..73_600)?;
+    // In this one a repair brings back a run, and a later order must take its place.
+    run(simulation(Protocol::Restores, None), 287_561..287_562).map(drop)
 }
 
 #[test]

@@ -6,9 +6,12 @@ use lab::simulator::{self, Flaw, Protocol, Simulation};
 
 #[derive(Args)]
 pub struct Simulate {
-    /// How many seeds to try, from 0.
+    /// How many seeds to try.
     #[arg(long, default_value_t = 10_000)]
     schedules: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
     /// Replays this seed alone, and prints every event.
     #[arg(long)]
     seed: Option<u64>,
@@ -24,9 +27,9 @@ pub struct Simulate {
 
 impl Simulate {
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { schedules, seed, protocol, flaw, threads } = self;
+        let Self { schedules, from, seed, protocol, flaw, threads } = self;
         rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
-        let seeds = seed.map_or(0..schedules, |seed| seed..seed.saturating_add(1));
+        let seeds = seed.map_or(from..from.saturating_add(schedules), |seed| seed..seed.saturating_add(1));
         for &protocol in
             Protocol::value_variants().iter().filter(|&&it| protocol.is_none_or(|only| only == it))
         {

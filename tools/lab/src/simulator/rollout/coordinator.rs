@@ -91,7 +91,8 @@ impl CoordinatorNode {
         if record.awaits(order) {
             return self.leadership.write(|record| announce(record, order));
         }
-        if order.cancelled && record.phase()? == Phase::Announced {
+        // A later order takes the active run's place. A repair can bring back a run that had ended when it was given.
+        if (order.cancelled || order.run > record.last_run()) && record.phase()? == Phase::Announced {
             return self.leadership.write(|record| record.end(Outcome::Cancelled));
         }
         match self.rollout.decide(record, now)? {
