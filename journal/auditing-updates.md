@@ -1,0 +1,32 @@
+# Auditing updates from outside
+
+## The problem
+
+[The audit](../audit/README.md) knows each right answer from a twin cluster that is given the same orders afterwards. That fails for updates. Which updates share a revision, and which version first has them,
+depends on timing, and no twin can repeat that.
+
+## The options
+
+| option | why or why not |
+|---|---|
+| Replay every update on the twin, and ask after each | A half-hour record has about 10,000 submissions and over a hundred versions, and members' updates can meet in any order. |
+| Recompute answers from the exported weights | NumPy agrees only to about 1e-7, and now and then rounds an embedding to another byte. It would also repeat the model's code. |
+| Let updates copy known rows | Chosen. With three stock rows at the bank, and three or none at each other member, 768 customers in the files hold every combination. The twin needs no update. |
+
+Each update moves a customer to another stock row, so the combination that an answer equals shows which updates it had. Alerts depend on the rows before, so they are only checked to be the same in all answers
+that name the same version and revision. The files say `contains_updates = 0`, since otherwise the twin would need to know which updates each night's files had taken in.
+
+## What it found
+
+**A new version could start without a new customer's acknowledged row.** If a member sent a second row for that customer while the version was catching up, the version began with nulls in place of either row,
+and the member was not named as missing. It showed twice in the first 30 s of recording, with no fault, and one of those answers was certified. It usually healed in half a second, but lasted over 27 s when the coordinators
+were killed just after the switch. `45459df` fixed it.
+
+The documents also said that a member which has yet to answer for a new customer is missing. It is not while the customer has `no_record`, and they now say so. Those answers are referred.
+
+## Wrong guesses
+
+- The broken night was pure noise at every member. Grades of noise would halt the run before the gates, so the retailer kept its sound ones, and those alone gave an AUC of .69 against a gate of .70.
+  The other members' columns are now upside down, which gives .20.
+- The script first ended its faults 20 s after an expulsion, and then expected full answers within 30 s. The next version waits out a lease, so answers were degraded for 68 s, as the runbook says. The last faults now follow that version.
+- At first the check excused whatever a restored store had taken since its backup, as the documents then did. Now that such a loss is noticed and repaired, it excuses nothing.
