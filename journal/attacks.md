@@ -67,3 +67,14 @@ It did find two ways for a member to hold a run up until its deadline, and have 
 
 The first review's advice to a member that begins to grade was also too weak. A trainer keeps what `Prepare` or an open term has read, and its store shows neither, so it must be restarted.
 We left that to the documents, because a bank that cheats before the member grades could as well have read the columns then.
+
+## A third review from the code
+
+A third reader took the newest changes to the update log, and parts that the others had not read. It too found nothing against a prediction, a version or a label, and it found one more way to hold runs up in the bank's name.
+
+With `approval` or `max_changed_actions`, a run replays the served version's updates, to find the revision that matches its candidate's files. That replay kept a snapshot of every revision, and so every value that a row had had.
+Each write scanned them all, so the time grew with the square of the number of entries, which a member chooses. The quotas counted rows, and took each to cost the same.
+
+We wrote to a trial cluster's store what six hours of one member rewriting 200 rows twice a second would leave: 43,200 entries, within every quota. A `refresh` then missed a deadline of 90 s in `sealing`, and that was laid on the bank.
+By the code, the training after that member's expulsion would have met the same replay. Now the replay stops at the revision that it wants and keeps no other, and the same run reached its approval in 2.7 s.
+The offline checker still keeps every revision, since it needs them, so such a member can make it slow.

@@ -51,18 +51,12 @@ impl Attempt<'_> {
     /// applied to the candidate too, so they must not count as changes. Entries that cannot be read are done without.
     async fn on_the_same_data(&self, served: Bundle, candidate: &Candidate) -> Arc<Snapshot> {
         let (hub, contents) = (&self.leader.hub, &candidate.manifest.contents);
-        let mut overlay = Overlay::with_history(served.into(), hub.store());
-        if let Ok((head, _)) = keys::overlay(&hub.ledger).await {
-            overlay.follow(&head).await.ok();
-        }
-        let is_contained = |snapshot: &&Arc<Snapshot>| {
-            snapshot.bundle.charter.members.iter().zip(&snapshot.positions).all(|(member, &position)| {
-                contents
-                    .place(&member.name)
-                    .is_none_or(|it| position <= Cursor::at_start(contents, it).position)
-            })
+        let head = keys::overlay(&hub.ledger).await.map(|(head, _)| head).unwrap_or_default();
+        let contained = |name: &String| {
+            contents.place(name).map_or(u64::MAX, |it| Cursor::at_start(contents, it).position)
         };
-        overlay.history().iter().rfind(is_contained).unwrap_or(&overlay.history()[0]).clone()
+        let limits = Vec::from_iter(served.publication.manifest.contents.members.iter().map(contained));
+        Overlay::within(served.into(), hub.store(), &head, &limits).await
     }
 }
 

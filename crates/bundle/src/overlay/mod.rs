@@ -17,7 +17,7 @@ use self::snapshot::Writer;
 pub use self::snapshot::{Inputs, Snapshot};
 use crate::{
     Bundle,
-    entries::{Base, ReadError, Reader, Shelf},
+    entries::{Base, Entry, ReadError, Reader, Shelf},
 };
 
 pub struct Overlay {
@@ -37,7 +37,27 @@ impl Overlay {
         Self { store: store.clone(), base, reader, writer, history: None }
     }
 
-    /// An overlay that keeps a snapshot of every revision, and so every value that a row has ever had.
+    /// The version at the last revision, up to `head`, at which no member had passed its position in `limits`.
+    /// Entries that cannot be read are done without.
+    pub async fn within(bundle: Arc<Bundle>, store: &Store, head: &Head, limits: &[u64]) -> Arc<Snapshot> {
+        let (mut reader, mut writer) = (Reader::new(store, Base::of(&bundle).into()), Writer::new(bundle));
+        let is_within =
+            |entry: &Entry| entry.cursors.iter().zip(limits).all(|(it, &most)| it.position <= most);
+        while let Ok(Some(entries)) = reader.next(head).await
+            && let entries = Vec::from_iter(entries.into_iter().take_while(is_within))
+            && !entries.is_empty()
+        {
+            let apply = move || {
+                entries.into_iter().for_each(|entry| writer.apply(entry));
+                writer
+            };
+            writer = blocking(apply).await;
+        }
+        writer.newest
+    }
+
+    /// An overlay that keeps a snapshot of every revision, and so every value that a row has ever had. Each write then
+    /// takes longer than the last, and a member chooses how many there are, so no node may use this.
     pub fn with_history(bundle: Arc<Bundle>, store: &Store) -> Self {
         Self { history: Some(vec![Snapshot::sealed(bundle.clone()).into()]), ..Self::new(bundle, store) }
     }

@@ -1,10 +1,12 @@
 //! Faults that strike updates at the worst moment. Each of these once lost an update, or held one up for good.
 
-use std::{os::unix::fs::symlink, time::Duration};
+use std::{os::unix::fs::symlink, sync::Arc, time::Duration};
 
-use charter::{Cursor, RosterChange};
+use bundle::{Bundle, Overlay, Snapshot};
+use charter::{Cursor, Revision, RosterChange};
 use client::Status;
 use cluster::{
+    cache::Cache,
     config::RoleConfig,
     net,
     quota::{Resource, Spender},
@@ -261,4 +263,33 @@ async fn a_member_that_keeps_asking_for_the_roster_changes_is_named() {
     })
     .await;
     consortium.update_with("payroll", customers[0], customers[1]).await;
+}
+
+/// A run replays the served version's updates, to try its candidate beside them. If that kept every value, a member
+/// that rewrote the same rows all day would make it take days.
+#[tokio::test]
+async fn a_replay_for_the_swap_set_stops_where_the_files_do_and_keeps_no_history() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    success(consortium.command(&["train", "--epochs", "1"]).await);
+    let (customers, operator, mut revisions) = (consortium.customers(), consortium.operator(), Vec::new());
+    for &donor in &customers[1..6] {
+        revisions.push(Revision(consortium.update_with("bank", customers[0], donor).await));
+    }
+    let store = Store::open(&consortium.cluster.operator_config().unwrap().store).unwrap();
+    let cache = Cache::open(&consortium.cluster.dir.join("replay"), store.clone()).unwrap();
+    let served = operator.record().await.unwrap().serving.active.unwrap();
+    let bundle = Bundle::load(&cache, &operator.charter, served).await.unwrap();
+    let replayed = Overlay::within(bundle.into(), &store, &operator.head().await.unwrap(), &[4; 5]).await;
+    let mut replayed = Arc::into_inner(replayed).unwrap();
+    assert_eq!(replayed.positions, [4, 0, 0, 0, 0]);
+
+    // The bank's values are the finest, so two customers' differ.
+    let banks = |snapshot: &Snapshot, at: usize| {
+        snapshot.inputs(snapshot.row(customers[at]).unwrap()).embeddings()[0].to_vec()
+    };
+    let sealed = Snapshot::sealed(replayed.bundle.clone());
+    assert_eq!(banks(&replayed, 0), banks(&sealed, 4));
+    assert_ne!(banks(&sealed, 0), banks(&sealed, 1));
+    replayed.revision = revisions[0];
+    assert_eq!(banks(&replayed, 0), banks(&sealed, 0), "the first update's value must be gone");
 }
