@@ -7,7 +7,7 @@ use crate::faults::expulsion;
 use crate::history::History;
 use crate::record::Reply;
 use crate::verdict::Truth;
-use crate::world::{BANK, LIAR};
+use crate::world::LIAR;
 
 pub fn check(evidence: &Evidence, replies: &[Reply], history: &History, findings: &mut Findings) {
     let customers = evidence.twin.values().next().map_or(0, |known| known.customers.len());
@@ -73,10 +73,9 @@ fn follows_the_table(reply: &Reply) -> bool {
             let codes: &[u16] = if reply.batched == 1 { &[200] } else { &[404, 429, 503] };
             let predicts = answer.prediction != 0 || answer.risk != 0.0 || answer.risk_bounds != [0.0; 2];
             let predicts = predicts || answer.offer != Offer::default();
-            // With a version in hand, only a stranger, two absent members or a lack of the bank's erasures
-            // can keep a gateway from predicting.
-            let lacks_members = answer.missing.count_ones() >= 2 || answer.missing == 1 << BANK;
-            let has_cause = reply.http != 503 || answer.version == 0 || lacks_members;
+            // With a version in hand, only a stranger or two absent members can keep a gateway from predicting.
+            // One that may lack the bank's erasures names no version.
+            let has_cause = reply.http != 503 || answer.version == 0 || answer.missing.count_ones() >= 2;
             has_cause && codes.contains(&reply.http) && answer.action == REFER && !predicts
         }
         DEGRADED => reply.http == 200 && answer.missing.count_ones() == 1,

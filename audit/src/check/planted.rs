@@ -13,7 +13,7 @@ use crate::operator::{Breach, Order, Published, Status, Training};
 use crate::record::{NOT_LOAD, Ordered, Poll, Record, Reply, SECOND_US, Update};
 use crate::twin::{Known, Twin};
 use crate::verdict::{Truth, panels};
-use crate::world::{BROKEN_NIGHT, LIAR, MEMBERS, customer_id};
+use crate::world::{BANK, BROKEN_NIGHT, LIAR, MEMBERS, customer_id};
 
 const INSURER: u8 = 2;
 /// Places among the replies.
@@ -196,6 +196,10 @@ const PLANTS: &[(Promise, Plant)] = &[
     (RepliesFollowTheTable, |e| answer(e, WITHOUT_INSURER).missing |= LIAR),
     (RepliesFollowTheTable, |e| e.record.replies[STRANGER].http = 500),
     (RepliesFollowTheTable, |e| e.record.replies[STRANGER].http = 503),
+    (RepliesFollowTheTable, |e| {
+        e.record.replies[STRANGER].http = 503;
+        answer(e, STRANGER).missing = 1 << BANK;
+    }),
     (OnlyStrangersAreUnknown, |e| e.record.replies[STRANGER].customer = 0),
     (OnlyStrangersAreUnknown, |e| e.record.replies[SAFE].customer = CUSTOMERS),
     (EveryVersionWasOrdered, |e| answer(e, ROLLED_BACK).version = 6),

@@ -204,9 +204,10 @@ async fn updates_and_erasures_outlast_the_banks_signing_key() {
     consortium.train().await;
     let [safe, risky] = consortium.opposites().await;
     let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
-    let [changed, erased, late] = std::array::from_fn(|_| others.next().unwrap());
+    let [changed, cited, erased, late] = std::array::from_fn(|_| others.next().unwrap());
     for member in MEMBERS {
         consortium.update_with(member, changed, risky).await;
+        consortium.update_with(member, cited, risky).await;
     }
     success(consortium.command(&["erase", erased.as_str()]).await);
 
@@ -218,11 +219,11 @@ async fn updates_and_erasures_outlast_the_banks_signing_key() {
     assert!(answers.iter().all(|it| it.status == Status::Degraded && it.missing == ["bank"]), "{answers:?}");
 
     // The new key signs this update's entry, and the receipt cites it.
-    consortium.update_with("payroll", changed, risky).await;
+    consortium.update_with("payroll", cited, risky).await;
     let [heads, answer, charter] =
         ["heads", "answer", "charter.toml"].map(|name| consortium.cluster.dir.join(name));
     success(consortium.command(&["heads", "--out", text(&heads)]).await);
-    fs::write(&answer, success(consortium.command(&["score", "--receipt", changed.as_str()]).await)).unwrap();
+    fs::write(&answer, success(consortium.command(&["score", "--receipt", cited.as_str()]).await)).unwrap();
     let verify = ["review", "verify", "--charter", text(&first), "--heads", text(&heads), text(&answer)];
     assert_fails_naming(tribunal(&verify).await, &["rejected"]);
     success(tribunal(&[&verify[..], &["--later-charter", text(&charter)]].concat()).await);
