@@ -9,11 +9,13 @@ use std::{
     fs::{self, TryLockError},
     io::Read,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::Result;
 use charter::Digest;
 use cluster::blocking;
+use rayon::ThreadPool;
 
 use crate::{
     file::{Closing, File},
@@ -26,6 +28,9 @@ pub struct Converter<'a> {
     pub folder: &'a Path,
     pub outbox: &'a Outbox,
     pub counts: &'a Counts,
+    /// Has one thread. The allocator gives each thread memory of its own, so a conversion on another thread would
+    /// not reuse the last one's. Touching fresh memory can stall the answers for tens of milliseconds.
+    pub pool: Arc<ThreadPool>,
 }
 
 /// A segment or a link.
@@ -67,7 +72,9 @@ impl Converter<'_> {
 
     async fn convert_if_finished(&self, segment: Listed) -> Result<bool> {
         let (folder, path) = (self.folder.to_owned(), segment.path.clone());
-        let Some(converted) = blocking(move || convert(&folder, &segment)).await? else { return Ok(false) };
+        let pool = self.pool.clone();
+        let converted = blocking(move || pool.install(|| convert(&folder, &segment))).await?;
+        let Some(converted) = converted else { return Ok(false) };
         let Converted { files, link, old_links, damaged } = converted;
         for file in files {
             self.outbox.post(file).await;

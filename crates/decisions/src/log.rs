@@ -11,6 +11,7 @@ use std::{
 };
 
 use cluster::store::Store;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use thread_local::ThreadLocal;
 use tokio::{
     sync::{oneshot, watch},
@@ -40,6 +41,7 @@ pub struct Log {
     lanes: ThreadLocal<Arc<Lane>>,
     requests: mpsc::Sender<Request>,
     outbox: Outbox,
+    converting: Arc<ThreadPool>,
 }
 
 impl Log {
@@ -54,7 +56,9 @@ impl Log {
             let _stopped = stopped.drop_guard();
             writer.run(&received);
         })?;
-        Ok(Self { shared, lanes: ThreadLocal::new(), requests, outbox })
+        let converting =
+            ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "log-converter".into()).build()?;
+        Ok(Self { shared, lanes: ThreadLocal::new(), requests, outbox, converting: converting.into() })
     }
 
     /// Succeeds once the decisions are synced to the disk. After an error their answers must not be sent,
@@ -123,7 +127,7 @@ impl Log {
     /// been closed, and what is left has been offered to the store.
     pub async fn ship(&self) {
         let Settings { folder, counts, .. } = &self.shared.settings;
-        let converter = Converter { folder, outbox: &self.outbox, counts };
+        let converter = Converter { folder, outbox: &self.outbox, counts, pool: self.converting.clone() };
         let converting = async {
             loop {
                 converter.convert_finished().await;
