@@ -59,6 +59,35 @@ which had hardly changed, took a third longer too, so the machines hid any gain 
 | Train while the table is still on its way to the store | It could hide about 100 s, and is the largest gain left. But a trainer that was lost meanwhile would have to read its file again, and the run would fail if that had changed. |
 | Compress the shards | The bank chooses the roster, so a shard's size would tell it about chosen customers' cells, through the store's quota or the time taken. |
 
+## The third round
+
+On fresh machines `4dc70e5` took 412 s, and 522 s under 30,000 applications and 10,000 updates a second. Sampling every machine every 2 s showed where. The store servers were short of
+processor time, at about 40 ms for each megabyte, so the way to a quicker upload was to send less.
+
+- **Shards are packed in the store.** A cell takes the bits that its column's bins need, which is about 6 of 8 on the synthetic world. The size follows from the member's own file and the number of rows, so the objection to
+  compression does not apply. The trainer's own copy stays at a byte a cell, since it is read in place.
+- **A step may have 32,768 rows.** The old limit of 16,384 made 2,308 steps where the default aims for 1,000, and trainers were busy for a sixth of each. The AUC went from .8131 to .8129, with a standard error of .0018.
+- **All members' seals are examined at once**, if they fit in 2 GiB. Two at a time, the five took three turns of 13 s.
+- **Large objects travel side by side.** One transfer runs at 35 to 45 MB/s, so a roster takes 15 s or more. It now goes to the member's store during the reading, and comes to a gateway beside the embeddings.
+- **An embedder fetches a roster before it is asked about it.** That took 12 s out of the first updates, and out of each roll-out with updates. The slowest of the first updates took 6.7 s instead of 13.3.
+
+| seconds, one run each | ingest | training | sealing | roll-out | all |
+|---|---|---|---|---|---|
+| `4dc70e5` | 218 | 112 | 54 | 27 | 412 |
+| with these changes, on other machines | 248 | 88 | 41 | 29 | 409 |
+| `4dc70e5`, under load and updates | 252 | 106 | 52 | 111 | 522 |
+| with these changes, likewise | 192 | 86 | 46 | 92 | 417 |
+
+In the second row, one trainer's host took a third of its processor time, and the other four members had finished by 200 s. The changes were not timed one by one. [The final runs](full-scale-runs.md) followed.
+
+| not built | why |
+|---|---|
+| Upload the rows while reading, in the file's order, as the table | The store would hold customers who are not on the roster, including erased ones. |
+| The same as a temporary copy to pin, with the shards following during training | It would save about 90 s of a training, but nothing on the 29 nights of 30 that only refit, and it needs a second way to recover. |
+| More volumes in SeaweedFS, to spread the writes | We added 24 to three stores. They took 130 to 150 MB/s, and one that we left alone took 122, which is within the noise. |
+
+What is left of a roll-out with updates is the coordinator loading the bundle that it has just made, and then about 45 s in which each embedder replays the night's updates on one thread, at 28,000 rows a second.
+
 ## Pauses that were not
 
 `status` called a member late once it took three times as long as the others, which any member does beside one with a single column. A trainer now says in each ping whether it is working through its rows.

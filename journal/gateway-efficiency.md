@@ -54,6 +54,40 @@ by its own clock, one gateway took over 10 ms for 3% of its requests, in minutes
 We next suspected the zeros that the writer puts ahead of the log, ten times a second. A sync that grows the file took 1.6 ms there, against 0.3 ms for a plain one. But in a model of the writer on those disks,
 preparing each file on another thread only took the p99 of the wait from 1.6 or 1.7 ms to between 0.7 and 1.4 ms, so we left it.
 
+## What the slowest requests wait for
+We came back to this with probes, on `4dc70e5` at 40 million customers. We timed every sync, pinged each gateway every 4 ms, and had a thread of high priority on each core note when it woke late.
+A slow request was put down to whichever of those covered half of its delay.
+
+| at 30,000 a second, with updates | p50, ms | p99, ms | share of the requests over 8 ms, at the two gateways |
+|---|---|---|---|
+| a whole request, with two gateways | 2.3 | 5 to 8 | |
+| the same, with one | 4.0 | 19 | |
+| the sync | 0.5 | 1.2 to 1.9 | 19% and 8% |
+| a bare ping | 1.1 | 2.9 to 3.6 | 10% and 43% |
+| a stalled core, or the client's own lag | | | 2% and 11% |
+| none of those | | | 68% and 37% |
+
+The first gateway was the one that served alone for a while. Its unexplained requests came in bursts of 200 ms, every 2 s, which is **the conversion of the log to Parquet**. The hottest symbol of a conversion was the kernel zeroing pages.
+Our allocator gives freed memory back after 1 s, so every conversion took all of its memory afresh, and on these virtual machines a fresh page is a fault in the host.
+
+| p99 in ms of one gateway alone, in turns of 8 to 14 s | first machine | second | third, with updates |
+|---|---|---|---|
+| as it was | 14 to 19 | 31 | |
+| conversions at `nice` 10 | 20 | | |
+| conversions at `SCHED_IDLE` | 8 to 10 | 31 | |
+| the allocator never gives memory back | 16 at first, then 6 to 7 | 13 to 14 | |
+| it gives it back after 30 s | | | 28 and 37 |
+| the same, and conversions have one thread of their own | | | 18 to 25 |
+| the same, at `SCHED_IDLE` | | | 15 to 23 |
+
+We kept the delay of 30 s and the thread. With the delay alone, memory still grew by 25 MB with each conversion, as they ran on different threads. **The third column is weak evidence**: that machine was short of processor time,
+and its turns differed as much as the builds did. `SCHED_IDLE` gained too little to risk a busy gateway's log falling behind.
+
+**The worst 10 s follow a switch**, when the old bundle is freed: stalls of 30 to 100 ms, about 2 s apart, for 12 s. Freeing 2 GB in an unrelated process on the same machine gave the same stalls. So they are the machine's,
+probably from its handing free pages back to the host. Loading a bundle while serving raised the p99 to 14 ms on one pair of machines, and to 30 ms on another. We changed neither.
+
+We had also suspected the zeros that the writer puts ahead of its log. On idle gateways, writing them elsewhere took about 0.5 ms off the p99 of a sync's wait.
+
 ## The heads
 Scoring one customer first took 2.2 µs, about a tenth of a request. Each lane of a vector register was meant to hold another head. But the loop took eight hidden units at a time, and
 the compiler vectorised across those units instead, with gathers. Without that tiling it takes 55 ns, measured in isolation on a busy machine.

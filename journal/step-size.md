@@ -19,6 +19,8 @@ Each is one run with one seed. The times come from a very busy shared machine, a
 **Choice.** The default stays: aim for 1,000 steps, of at most 16,384 rows. Small steps lose twice, in time and in AUC. At 42 steps,
 AUC and the certified share both begin to fall.
 
+The limit has since [risen to 32,768 rows](a-shorter-night.md#the-third-round), which matters only beyond 16 million labelled customers.
+
 **A wrong guess.** We expected more steps to be better, as they were at 4 million rows, where 245 lost .001 against 1,000
 ([learning defaults](learning-defaults.md)). Here 165 did as well as 659. The default's 1,000 round trips cost 20 s, which is not
 worth tuning on one seed.

@@ -49,7 +49,7 @@ It now does not poll while it is appending, since an append finds the other embe
 **The served version's news shared a reply with the next version's backlog.** A reply took up to 32,768 rows, or 512 reads of the store. The last of the backlog was probably the worst because
 the packs had pushed the newest segments out of the cache. A version now gets 300 ms of each reply, and packs have a cache of their own. The changes were not timed one by one.
 
-**Not mended.** The first updates that a consortium ever gets wait while each embedder fetches a roster of 680 MB: they took 17 s in one run and 10 s in the other. `update` also waits for a lost gateway
+**Not mended then,** but [partly since](a-shorter-night.md#the-third-round). The first updates that a consortium ever gets wait while each embedder fetches a roster of 680 MB: they took 17 s in one run and 10 s in the other. `update` also waits for a lost gateway
 until that counts as gone. The files of these runs contained none of the updates, so a new version replayed them all, and roll-outs took 127 and 149 s instead of about 40.
 
 ## A day's changes
