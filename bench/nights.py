@@ -22,7 +22,7 @@ from pathlib import Path
 
 MEMBERS = ["bank", "insurer", "payroll", "retailer", "telecom"]
 CUSTOMERS, COLUMNS, CHANGED = 2000, 4, 100
-RETAINED_NIGHTS = {"decisions": 60, "models": 62}
+RETAINED_NIGHTS = {"decisions": 60, "models": 62, "baselines": 62}
 program, nights = sys.argv[1], int(sys.argv[2])
 chance = random.Random(1)
 risks = {customer: chance.gauss(0, 1) for customer in range(CUSTOMERS)}

@@ -83,18 +83,39 @@ Each version's charter and heads are kept for good, which is about 40 kB wheneve
 
 ## 400 nights with updates
 
-    python3 bench/nights.py target/release/tribunal 400    # at commit de90718
+    python3 bench/nights.py target/release/tribunal 400    # the binary of commit 4bcce87
 
-Each night has a refit or a training, and 100 changed rows from one member. There is an erasure and a new customer every fifth night, and a rollback every seventh. The table has 2,000 customers, and `explain_days` is 0.
+Each night has a refit or a training, one application, and 100 changed rows from one member. There is an erasure and a new customer every fifth night, and a rollback every seventh. The table has 2,000 customers, and `explain_days` is 0.
+The script deletes what is older than 60 nights from the decision log, and 62 from `models/`, as [a store's rule of retention](../docs/decision-log.md#reading-the-files-yourself) would. The oldest decision left could always be explained.
+The machine was very busy, which shows in `refresh`.
 
-| night | trainers, embedders (MiB in all) | coordinator, gateway, ledger (MiB) | stores | `refresh`, `rollback`, `update` |
-|---|---|---|---|---|
-| 50 | 797, 619 | 155, 94, 61 | 4.6 MB | 1.93, 1.81, 0.13 s |
-| 200 | 943, 793 | 102, 122, 52 | 10.8 MB | 1.98, 1.89, 0.12 s |
-| 300 | 1,016, 837 | 95, 116, 53 | 14.3 MB | 1.98, 1.79, 0.14 s |
-| 400 | 1,014, 849 | 126, 119, 62 | 18.0 MB | 2.03, 1.82, 0.14 s |
+| night | trainers, embedders (MiB in all) | coordinator, gateway, ledger (MiB) | ledger's file, its record (kB) | `models`, `views`, `updates`, other folders (kB) | `refresh`, `rollback`, `update` (s) |
+|---|---|---|---|---|---|
+| 50 | 850, 684 | 132, 132, 76 | 290, 35 | 1,048 / 934 / 132 / 2,724 | 2.03, 1.79, 0.12 |
+| 100 | 930, 807 | 149, 152, 68 | 229, 41 | 1,297 / 1,865 / 197 / 3,478 | 2.12, 1.81, 0.12 |
+| 200 | 1,084, 862 | 118, 188, 56 | 237, 43 | 1,297 / 3,259 / 286 / 3,423 | 1.96, 1.86, 0.12 |
+| 300 | 1,035, 1,006 | 114, 181, 54 | 335, 43 | 1,296 / 4,649 / 351 / 3,363 | 2.84, 1.82, 0.13 |
+| 400 | 1,096, 1,070 | 119, 156, 55 | 245, 41 | 1,297 / 6,507 / 394 / 3,336 | 1.90, 1.81, 0.12 |
 
-Times are level, and memory is from about night 300. The stores are not: they grow by 37 kB a night. Over half of that is the heads and the manifest of every published version, which the bank keeps so that old decisions can be
-checked. We have not traced the rest. The ledger's size was not measured.
+The ledger, the nodes' disks (1.2 MB) and the times are level. An earlier run, at `de90718`, found the stores growing by 37 kB a night. This is all of it:
 
-`bench/archive.py` has since been deleted. Commit `4dc70e5` has it.
+| folder | kB a night | why | it ends |
+|---|---|---|---|
+| `models` | 21 | The heads of each version, which explain its logged decisions. | With the log, by the store's rule. Without a rule, never. |
+| `sealed/views` | 15 | Each member's [sample of what each training of the towers disclosed](../docs/disclosure.md#seeing-your-own-exposure). | **Never.** It is 93 kB for each member and training here, and 0.8 MB with any larger table. |
+| `updates` | 0.7 | The telecom's latest rows, the IDs of submissions, and erasures. | At one row for each customer, after a day, and never. All these nights fell on one day. |
+
+So the stores do not quite level off. We kept the views, because what the bank has learned does not expire, and a report from the latest few would tell a member that it need not grade. At full size they come to 9 MB a year for each member.
+We also decided against deleting a model once the log has no decision under it. A log that was moved to an archive, or deleted by mistake for one night, would then take with it something that cannot be made again.
+Larger tables also leave 0.5 kB a night in `baselines`, which the same rule covers, and each day leaves a few small sheets in `conduct`.
+
+**Memory** is level in the coordinator, the gateway and the ledger, and in the trainers from about night 150. The embedders' was still rising, by 0.1 MiB a night each. Most of that is memory that the allocator has not given back:
+
+| five trainers, five embedders (MiB) | early | late |
+|---|---|---|
+| 2,000 customers, as above, nights 50 and 300 | 850, 684 | 1,035, 1,006 |
+| the same without transparent huge pages, at `4dc70e5` | 284, 215 | 320, 256 |
+| 100,000 customers without them, nights 20 and 160 | 564, 287 | 820, 387 |
+| the same with `MIMALLOC_PURGE_DELAY=0`, nights 20 and 80 | 408, 228 | 440, 247 |
+
+What is left in an embedder is 0.03 MiB a night with 2,000 customers, and 0.06 with fifty times as many, so it holds on to no table or roster. We have not traced it further.
