@@ -80,7 +80,8 @@ Our allocator gives freed memory back after 1 s, so every conversion took all of
 | the same, and conversions have one thread of their own | | | 18 to 25 |
 | the same, at `SCHED_IDLE` | | | 15 to 23 |
 
-We kept the delay of 30 s and the thread. With the delay alone, memory still grew by 25 MB with each conversion, as they ran on different threads. **The third column is weak evidence**: that machine was short of processor time,
+We kept the delay of 30 s and the thread. On one machine at 25,000 a second, a gateway took 130,000 page faults a minute before, 36,000 with the delay, and 27,000 with the thread too,
+which also held it to about 200 MB instead of 245. **The third column is weak evidence**: that machine was short of processor time,
 and its turns differed as much as the builds did. `SCHED_IDLE` gained too little to risk a busy gateway's log falling behind.
 
 **The worst 10 s follow a switch**, when the old bundle is freed: stalls of 30 to 100 ms, about 2 s apart, for 12 s. Freeing 2 GB in an unrelated process on the same machine gave the same stalls. So they are the machine's,
