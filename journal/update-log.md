@@ -21,6 +21,9 @@ At first the skip was all that happened, with a line in the embedder's log. The 
 | The ledger keeps the erasures. | Every list in the ledger has a bound, and this one has none. It would bring back no row either. |
 | **The log keeps a mark in the place of the lost entries, which no version passes until the operator has handed them in again.** | Chosen. A version that stops at the mark is below its member's floor, and the overlay already keeps such a version from being served. |
 
+The outside audit then found a second way past the mark. A version that is already beyond it looks back in the log for the row of each customer whom the bank adds, and gave nulls for a row that was lost.
+Such a version now answers for no new customer until the repair.
+
 The price is that a restore now needs an operator, and that nothing checks the list of erasures that the operator gives. A bank that lies about a floor can make a member see a loss, but it can already leave that member out.
 
 An embedder that is cut off from its store cannot see what its peers have accepted. Making it absent after 60 s would have turned any long outage of a store into degraded answers. But an update is accepted by some embedder,

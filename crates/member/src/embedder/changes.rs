@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::Segment;
+use updates::{Entry, Segment};
 
 use super::{
     Home,
@@ -140,12 +140,14 @@ impl Home {
 
         let (losses, mut draft) =
             (self.log.customers().await.losses, Draft::new(self, &sealed, &roster, followed));
+        // The row that waits for a new customer may be among the lost, even if this version has passed them.
+        let blocking = losses.open.filter(|loss| unanswered > 0 && loss.first <= since.position);
         if self.is_bank {
             ensure!(unanswered == 0, "it was sent roster changes that the bank has yet to make");
             // The bank's files may make up for lost rows, but never for lost erasures.
             losses.open.filter(|loss| loss.first <= sealed.start).map_or(Ok(()), Err)?;
             draft.erase_stragglers(losses.repaired).await;
-        } else if since.position >= self.log.customers().await.horizon {
+        } else if blocking.is_none() && since.position >= self.log.customers().await.horizon {
             // A version that is further behind takes entries first, and answers for new customers once it is near.
             draft.until.roster_changes += unanswered.min(draft.limit / 2) as u64;
         }
@@ -155,6 +157,7 @@ impl Home {
         if !self.is_bank {
             draft.answer_additions().await?;
         }
+        blocking.filter(|_| draft.until == since).map_or(Ok(()), Err)?;
         draft.sign()
     }
 }
@@ -336,7 +339,10 @@ impl<'a> Draft<'a> {
         if keys.is_empty() {
             return Ok(());
         }
-        let positions = self.home.log.customers().await.rows_as_of(&keys, self.until.position);
+        let customers = self.home.log.customers().await;
+        let (losses, positions) = (customers.losses, customers.rows_as_of(&keys, self.until.position));
+        drop(customers);
+        losses.open.filter(|loss| loss.first <= self.until.position).map_or(Ok(()), Err)?;
         let mut waiting = BTreeMap::<_, HashMap<_, _>>::new();
         for (key, position) in keys.into_iter().zip(positions.context("it is far behind its log")?) {
             let row = self.row(&key).context("an added customer has no row")?;
@@ -348,7 +354,11 @@ impl<'a> Draft<'a> {
             }
         }
         for (position, wanted) in waiting {
-            let Some(segment) = self.home.log.segment(position).await? else { continue };
+            let segment = self.home.log.segment(position).await?.context("its log ends early")?;
+            // This embedder may be the first to find that the store has lost the row.
+            let mut lost = segment.entries().iter().filter_map(Entry::loss);
+            lost.find(|it| it.first <= position && position <= it.last && it.last > losses.repaired)
+                .map_or(Ok(()), Err)?;
             let Ok(at) = segment.entries().binary_search_by_key(&position, |entry| entry.position) else {
                 continue;
             };

@@ -142,3 +142,27 @@ async fn a_bank_that_names_positions_far_ahead_cannot_fill_a_members_store() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_lost_row_that_was_waiting_for_its_customer_is_not_taken_for_nulls() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let ([_, donor], newcomer) = (consortium.opposites().await, "newcomer".parse().unwrap());
+    consortium.update_with("payroll", newcomer, donor).await;
+    consortium.kill("payroll-embedder").await;
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.start("payroll-embedder");
+    for member in MEMBERS.into_iter().filter(|&member| member != "payroll") {
+        consortium.update_with(member, newcomer, donor).await;
+    }
+    // The served version has passed the loss, so it still takes payroll's other updates.
+    consortium.update_with("payroll", donor, donor).await;
+    let answers = consortium.ask_each(newcomer).await;
+    assert!(answers.iter().all(|it| it.missing == ["payroll"]), "{answers:?}");
+    eventually("it is named", async || consortium.is_said_to_have_lost_updates("payroll").await).await;
+
+    let rows = consortium.lend("payroll", &[(newcomer, donor)]);
+    success(consortium.command(&["repair", "lost-updates", "--member", "payroll", text(&rows)]).await);
+    consortium.update_with("payroll", donor, donor).await;
+    assert!(consortium.are_alike(newcomer, donor).await);
+}
