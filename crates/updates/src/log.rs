@@ -371,7 +371,7 @@ impl Log {
             self.absorb(known, object, index, &arrived).await;
         }
         self.followed_ms.store(began, Relaxed);
-        Ok(self.objects.lock().await.places.values().next_back().is_none_or(|it| it.first() <= walk.newest))
+        Ok(self.objects.lock().await.places.values().next_back().is_none_or(|&it| walk.has_found(it)))
     }
 
     /// Takes in one object's index. The head moves last, so a call that is cut short can simply be repeated.

@@ -118,14 +118,20 @@ pub struct Walk<'a> {
     store: &'a Store,
     /// All up to here has been read.
     pub position: u64,
-    /// Once the walk has ended, no object in the store begins after this position.
-    pub newest: u64,
+    /// What the store held when the walk ended: how far its packs reached, and its loose segments.
+    found: (u64, Vec<u64>),
     packs: VecDeque<Pack>,
 }
 
 impl<'a> Walk<'a> {
     pub fn after(store: &'a Store, position: u64) -> Self {
-        Self { store, position, newest: 0, packs: VecDeque::new() }
+        Self { store, position, found: Default::default(), packs: VecDeque::new() }
+    }
+
+    /// Once the walk has ended, whether the store still has this object, which reaches the head, or has packed it.
+    pub fn has_found(&self, object: Object) -> bool {
+        let (packed, loose) = &self.found;
+        *packed >= self.position || loose.iter().any(|&first| object == Object::Loose { first })
     }
 
     /// The next object, with those of its entries that have not been seen. `None` at the head.
@@ -161,7 +167,7 @@ impl<'a> Walk<'a> {
                     None => match packed_through(store).await? {
                         packed if packed >= wanted => wanted,
                         packed => {
-                            self.newest = loose.into_iter().fold(packed, u64::max);
+                            self.found = (packed, loose);
                             return Ok(None);
                         }
                     },

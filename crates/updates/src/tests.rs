@@ -169,6 +169,18 @@ async fn a_log_that_has_lost_entries_gives_none_of_their_positions_again() {
 }
 
 #[tokio::test]
+async fn an_embedder_notices_that_its_pack_is_lost_after_another_has_marked_the_loss() {
+    let member = Member::new();
+    append(&member.embedder().await, member.rows("a", &[(1, 1)])).await;
+    compact::pack(&member.store, 1).await.unwrap();
+    let running = member.embedder().await;
+    fs::remove_dir_all(member.folder.path().join("store/updates")).unwrap();
+    member.embedder().await.append(&[], 1).await.unwrap();
+    running.catch_up().await.unwrap();
+    assert_eq!(running.customers().await.losses.open, Some(Loss { first: 1, last: 1 }));
+}
+
+#[tokio::test]
 async fn sweeping_levels_the_log_off_and_the_archive_explains_the_past_until_it_expires() {
     let (member, mut sizes) = (Member::new(), Vec::new());
     let (log, store) = (member.embedder().await, &member.store);
