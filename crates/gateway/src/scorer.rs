@@ -41,6 +41,10 @@ impl Scorer {
         let Self { ref snapshot, missing, recently_present } = *self;
         let (bundle, version) = (&snapshot.bundle, Some(snapshot.clone()));
         let Some(row) = snapshot.row(customer) else {
+            // The bank may have added them without this gateway, and a client takes "unknown" as final.
+            if missing.contains(bundle.charter.bank()) {
+                return Answer::refused(customer, Refusal::CatchingUp);
+            }
             return Answer { version, application, ..Answer::refused(customer, Refusal::UnknownCustomer) };
         };
         let (inputs, fields) = (snapshot.inputs(row), application.of(&bundle.charter));

@@ -38,3 +38,14 @@ async fn a_gateway_that_wakes_takes_back_no_erasure_and_no_update_even_without_t
     eventually("it has caught up", async || ask(changed).await.status != Status::Refused).await;
     assert!(consortium.ask_each(erased).await.iter().all(|it| it.status == Status::Refused));
 }
+
+#[tokio::test]
+async fn a_gateway_that_does_not_hear_the_bank_calls_nobody_unknown() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let (client, body) = (consortium.client(), json!({ "customer_id": "newcomer" }).to_string());
+    let status = async || client.post(0, "/v1/score", body.clone().into()).await.unwrap().0;
+    assert_eq!(status().await, 404);
+    consortium.lose("bank").await;
+    assert_eq!(status().await, 503);
+}
