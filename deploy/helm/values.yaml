@@ -88,7 +88,7 @@ embedder:
   replicas: 2
   certificate: tribunal-embedder
   threads: 1
-  resources: {requests: {cpu: 1, memory: 512Mi, ephemeral-storage: 2Gi}, limits: {memory: 2Gi}}
+  resources: {requests: {cpu: 1, memory: 512Mi, ephemeral-storage: 4Gi}, limits: {memory: 4Gi}}
   hosts: []
   service: {type: ClusterIP}
 
@@ -96,7 +96,7 @@ coordinator:
   replicas: 2
   certificate: tribunal-coordinator
   threads: 4
-  resources: {requests: {cpu: 4, memory: 4Gi, ephemeral-storage: 10Gi}, limits: {memory: 8Gi}}
+  resources: {requests: {cpu: 4, memory: 4Gi, ephemeral-storage: 10Gi}, limits: {memory: 12Gi}}
   hosts: []
   service: {type: ClusterIP}
 
@@ -104,7 +104,7 @@ gateway:
   replicas: 2
   certificate: tribunal-gateway
   threads: 2
-  resources: {requests: {cpu: 2, memory: 2Gi}, limits: {memory: 4Gi}}
+  resources: {requests: {cpu: 2, memory: 2Gi}, limits: {memory: 8Gi}}
   # The name in the HTTPS certificate. The default is that of the one Service in front of all the gateways.
   host: ""
   service: {type: ClusterIP}
