@@ -102,7 +102,7 @@ The ledger, the nodes' disks (1.2 MB) and the times are level. An earlier run, a
 | folder | kB a night | why | it ends |
 |---|---|---|---|
 | `models` | 21 | The heads of each version, which explain its logged decisions. | With the log, by the store's rule. Without a rule, never. |
-| `sealed/views` | 15 | Each member's [sample of what each training of the towers disclosed](../docs/disclosure.md#seeing-your-own-exposure). | **Never.** It is 93 kB for each member and training here, and 0.8 MB with any larger table. |
+| `sealed/views` | 15 | Each member's [sample of what each training of the towers disclosed](../docs/disclosure.md#seeing-your-own-exposure). | **Never.** It is 93 kB for each member and training here, and at most 0.8 MB with a larger table. |
 | `updates` | 0.7 | The telecom's latest rows, the IDs of submissions, and erasures. | At one row for each customer, after a day, and never. All these nights fell on one day. |
 
 So the stores do not quite level off. We kept the views, because what the bank has learned does not expire, and a report from the latest few would tell a member that it need not grade. At full size they come to 9 MB a year for each member.
