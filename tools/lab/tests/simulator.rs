@@ -55,7 +55,9 @@ fn rollout_keeps_its_promises_while_the_ledger_is_restored() -> Result<(), Failu
     // This one once left the gateways refusing, when a second restore took back a repair that only they had seen.
     run(simulation(Protocol::Restores, None), 73_599..73_600)?;
     // In this one a repair brings back a run, and a later order must take its place.
-    run(simulation(Protocol::Restores, None), 287_561..287_562).map(drop)
+    run(simulation(Protocol::Restores, None), 287_561..287_562)?;
+    // In this one a write is on its way at a restore, and its fence matches a revision that is given out again.
+    run(simulation(Protocol::Restores, None), 674_188..674_189).map(drop)
 }
 
 #[test]

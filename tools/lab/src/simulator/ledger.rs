@@ -16,7 +16,7 @@ pub struct Ledger {
 }
 
 /// One coordinator's try at a term. A reply to an earlier one finds nobody waiting.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Attempt {
     pub node: usize,
     number: u32,

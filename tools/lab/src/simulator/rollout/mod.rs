@@ -16,7 +16,7 @@ use commit::{
 
 use super::{
     Broken, Flaw, World,
-    ledger::{COORDINATORS, Ledger},
+    ledger::{Attempt, COORDINATORS, Ledger},
 };
 pub use clock::Clock;
 use coordinator::CoordinatorNode;
@@ -40,6 +40,8 @@ pub struct Serving {
     copy: Arc<Record>,
     backups: Vec<Backup>,
     restored: Restored,
+    /// Each coordinator's attempt at the last restore.
+    attempts_at_restore: [Option<Attempt>; COORDINATORS],
     /// The highest version that was ever active, which some client could have seen.
     seen: Option<Version>,
 }
@@ -86,6 +88,7 @@ impl Serving {
             copy: Arc::new(record.clone()),
             backups: Vec::new(),
             restored: Duration::ZERO,
+            attempts_at_restore: [None; COORDINATORS],
             seen: record.serving.version(),
             ledger: Ledger::new(record),
             flaw,
@@ -128,6 +131,7 @@ impl Serving {
                 let Backup { ledger, order, registrations, presence_revision } = self.backups[backup].clone();
                 (self.ledger, self.order, self.restored) = (ledger, order, self.now);
                 (self.registrations, self.presence_revision) = (registrations, presence_revision);
+                self.attempts_at_restore = self.coordinators.each_ref().map(|it| Some(it.leadership.attempt));
             }
             Event::Repair if self.is_stale() => {
                 let mut record = Record::clone(&self.copy).restored();
@@ -148,6 +152,10 @@ impl Serving {
             }
             Event::Read(read) => {
                 Some(Event::ReadReturned(read, Some((Snapshot(self.ledger.record.clone()), self.restored))))
+            }
+            // A restore has broken its connection. Only a coordinator that still waits for a write sends it again.
+            Event::Write(write) if Some(write.attempt) < self.attempts_at_restore[write.attempt.node] => {
+                Some(Event::Failed(write.attempt))
             }
             Event::Write(write) => {
                 let (attempt, active) = (write.attempt, self.ledger.record.serving.version());
