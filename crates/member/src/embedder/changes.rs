@@ -273,6 +273,8 @@ impl<'a> Draft<'a> {
     /// Takes the entries after the cursor, in order, each whole or not at all. It stops at a loss that is not repaired.
     async fn take_entries(&mut self, head: u64, repaired: u64) -> Result<()> {
         let (began, mut rows, mut entries) = (Instant::now(), 0, 0);
+        // A version that has passed a loss may be served at once, so the same reply must bring the rows that replace it.
+        let mut is_repairing = false;
         while self.until.position < head {
             let segment =
                 self.home.log.segment(self.until.position + 1).await?.context("its log ends early")?;
@@ -288,12 +290,20 @@ impl<'a> Draft<'a> {
                 let must_wait = !self.home.is_bank
                     && entry.position > self.followed.offered
                     && entry.keys().any(|key| self.row(&key).is_none());
-                let is_full = rows >= self.limit || entries == REPLY_ENTRIES;
-                if entry.position > head || must_wait || is_full || (entries > 0 && began.elapsed() > TURN) {
+                is_repairing &= entry.position <= repaired;
+                let is_long = entries >= REPLY_ENTRIES || (entries > 0 && began.elapsed() > TURN);
+                if entry.position > head || must_wait || rows >= self.limit || (is_long && !is_repairing) {
                     return Ok(());
                 }
-                if let Some(loss) = entry.loss().filter(|loss| loss.last > repaired) {
-                    return if self.until == self.followed.since { Err(loss.into()) } else { Ok(()) };
+                if let Some(loss) = entry.loss().filter(|_| !is_repairing) {
+                    // No entry up to `offered` has to wait for the next question.
+                    if loss.last > repaired || repaired > self.followed.offered.min(head) {
+                        return if self.until == self.followed.since { Err(loss.into()) } else { Ok(()) };
+                    }
+                    if entries > 0 {
+                        return Ok(());
+                    }
+                    is_repairing = true;
                 }
                 self.take_entry(&segment, at).await?;
                 (rows, entries) = (rows + entry.keys().len(), entries + 1);
