@@ -22,6 +22,11 @@ that name the same version and revision. The files say `contains_updates = 0`, s
 and the member was not named as missing. It showed twice in the first 30 s of recording, with no fault, and one of those answers was certified. It usually healed in half a second, but lasted over 27 s when the coordinators
 were killed just after the switch. `45459df` fixed it.
 
+**After a member's store was put back, a refresh was served without the lost rows**, for 8 s, with certified answers among them. `ab97d0f` and `a9cf447` fixed it.
+
+**Once the repair is accepted, a version that was waiting for it can be served just before the repaired rows.** Six restores on `a9cf447`, each followed by a refresh, gave 42 such answers. Each spell lasted about 0.6 s,
+and some answers were certified from rows older than the backup. `ba93869` changed that.
+
 The documents also said that a member which has yet to answer for a new customer is missing. It is not while the customer has `no_record`, and they now say so. Those answers are referred.
 
 ## Wrong guesses
@@ -29,4 +34,6 @@ The documents also said that a member which has yet to answer for a new customer
 - The broken night was pure noise at every member. Grades of noise would halt the run before the gates, so the retailer kept its sound ones, and those alone gave an AUC of .69 against a gate of .70.
   The other members' columns are now upside down, which gives .20.
 - The script first ended its faults 20 s after an expulsion, and then expected full answers within 30 s. The next version waits out a lease, so answers were degraded for 68 s, as the runbook says. The last faults now follow that version.
+- The check gave members 60 s to answer for a new customer, counted from when the bank's row was durable. One addition waited 78 s for a coordinator, and an answer 30 ms after it was served broke that limit.
+  Members cannot answer before they are told, so they now also have 2 s from then.
 - At first the check excused whatever a restored store had taken since its backup, as the documents then did. Now that such a loss is noticed and repaired, it excuses nothing.

@@ -227,6 +227,12 @@ const PLANTS: &[(Promise, Plant)] = &[
     (UpdatedAnswersAreTheTwins, |e| answer(e, UPDATED).panels ^= 1),
     (UpdatedAnswersAreTheTwins, |e| *answer(e, UPDATED) = with_rows([1, 3, 0, 0, 3])),
     (UpdatedAnswersAreTheTwins, |e| *answer(e, ADDED) = with_rows([2, 1, 0, 0, 0])),
+    (UpdatedAnswersAreTheTwins, |e| {
+        // A member has still not answered, 3 s after an addition that was itself held up for 73 s.
+        e.record.updates.remove(4);
+        e.record.updates[3].served_us = Some(87 * SECOND_US);
+        *answer(e, ERASED) = Answer { version: 3, no_record: 1, action: REFER, ..with_rows([2, 1, 0, 0, 0]) };
+    }),
     (UpdatedAnswersAreTheTwins, |e| answer(e, OVERDUE).action = APPROVE),
     (AcknowledgedUpdatesAreServed, |e| *answer(e, UPDATED) = with_rows([1, 1, 0, 0, 3])),
     (AcknowledgedUpdatesAreServed, |e| *answer(e, UPDATED) = with_rows([1, 2, 0, 0, 0])),

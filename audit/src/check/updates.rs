@@ -155,9 +155,12 @@ fn against_exemplars(
 /// Until every member has answered for a new customer, no exemplar is like them, and they must be referred.
 fn may_lack_members(reply: &Reply, at_bank: &[Change]) -> bool {
     let Answer { action, missing, no_record, .. } = reply.answer;
+    // Members hear of an addition only once it is served, which an outage can put off for longer than 60 s.
+    let answered_by_us =
+        |added: &Change| added.overdue_us.max(added.promised_us.checked_add(2 * SECOND_US).unwrap_or(0));
     let added = at_bank.get(1).filter(|added| at_bank[0].row == 0 && added.sent_us <= reply.received_us);
     action == REFER
-        && added.is_some_and(|added| missing != 0 || no_record == 1 && reply.sent_us < added.overdue_us)
+        && added.is_some_and(|added| missing != 0 || no_record == 1 && reply.sent_us < answered_by_us(added))
 }
 
 fn is_overdue(reply: &Reply, changes: &Changes) -> bool {
