@@ -166,3 +166,44 @@ async fn a_lost_row_that_was_waiting_for_its_customer_is_not_taken_for_nulls() {
     consortium.update_with("payroll", donor, donor).await;
     assert!(consortium.are_alike(newcomer, donor).await);
 }
+
+#[tokio::test]
+async fn the_reply_that_passes_a_loss_brings_the_rows_that_replace_it() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let ([customer, donor], stranger) = (consortium.customers().as_chunks().0[0], "new".parse().unwrap());
+    consortium.update_with("payroll", customer, donor).await;
+    let served = consortium.operator().record().await.unwrap().serving.active.unwrap();
+    consortium.kill("coordinator").await;
+    consortium.kill("payroll-embedder").await;
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.start("payroll-embedder");
+    let intake = consortium.intake("payroll");
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+
+    // This is what a coordinator asks for a new version.
+    let signed = served.signed_versions().nth(served.manifest.contents.place("payroll").unwrap().index());
+    let wanted =
+        wire::ChangesWanted { version: 2, signed: signed.as_ref().map(Into::into), ..Default::default() };
+    let [coordinator, embedder] =
+        ["coordinator", "payroll-embedder"].map(|it| consortium.nodes(it).remove(0));
+    let peer = embedder.identity().unwrap().peer();
+    let mut client =
+        EmbedderClient::new(net::channel(&coordinator.identity().unwrap(), &embedder.address, peer).unwrap());
+    let mut ask = async || {
+        let reply = client.changes(wire::ChangesRequest { versions: vec![wanted.clone()] }).await.unwrap();
+        reply.into_inner().versions.remove(0).changes.map(|changes| changes.until.unwrap().position)
+    };
+    assert_eq!(ask().await, None);
+
+    // An entry with a stranger in it is held back for one question, which must not part it from the loss.
+    intake
+        .update("again", consortium.lent("payroll", &[(customer, donor), (stranger, donor)]))
+        .await
+        .unwrap();
+    let repaired = intake.repair("repair").await.unwrap().position;
+    eventually("it passes the loss", async || {
+        ask().await.inspect(|&until| assert_eq!(until, repaired)).is_some()
+    })
+    .await;
+}
