@@ -112,9 +112,17 @@ The last needs a request, a switch and a slow reply within one read. It is the r
 
 | protocol | result |
 |---|---|
-| `training`, `rollout` | Every promise was kept, at `d6f8e59`. |
+| `training` | Every promise was kept, at `d6f8e59`. |
+| `rollout` | Every promise was kept, at `d6f8e59`. The lease has changed since, and only the tests' 3,000 schedules have finished with it. |
 | `updates` | Every promise was kept, after [two fixes](the-overlay.md#what-more-schedules-found). |
-| `presence` | **Seed 6,881 fails, and is not mended.** An answer names a member as missing although the member was well. |
-| `restores` | **Seed 73,599 fails, and is not mended.** A request waits for the ledger during an outage, outside a switch. |
+| `presence` | Every promise was kept, at `ac1f4b4`, after [one fix](presence.md#a-congested-gateway-blamed-healthy-members) for seed 6,881. |
+| `reunions` | 100,000 schedules kept every promise, after [one fix](the-overlay.md#what-an-outside-check-found). |
+| `restores` | Three of the first 674,189 seeds failed, as below, and now pass. The later ones have not all been tried. |
 
-Both failures err towards a referral or a refusal, and neither gives a wrong prediction or an older version. We have not found their causes. A run stops at its first failure, so the later seeds of those two protocols are untried.
+A run stops at its first failure, and `--from SEED` goes on from there. Seed 73,599 of `restores` found [a fault in the system](restored-ledgers.md#writes-that-only-the-gateways-saw). The other two were faults of the stand-ins,
+which we corrected without changing a check or a limit. All of these seeds are now in the tests.
+
+- **Seed 287,561 did not finish in time.** A repair brought a run back while a later order waited. A real coordinator then cancels the run, but the stand-in rolled out both.
+- **Seed 674,188 took an activation back in the ledger.** The stand-in had given up on one write and sent another. Both landed long after a restore, and the second matched a revision that the first had given out again.
+  A restore breaks the connections that carry such writes, and a real leader repeats only the one that it still waits for. Now only that one outlives a simulated restore.
+  The fence is still a pair of revisions, and a restored ledger does give those out again. So a paused leader's write could pass it, if both keys had been written again at exactly the old revisions.
