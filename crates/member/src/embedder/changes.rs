@@ -147,8 +147,11 @@ impl Home {
             // The bank's files may make up for lost rows, but never for lost erasures.
             losses.open.filter(|loss| loss.first <= sealed.start).map_or(Ok(()), Err)?;
             draft.erase_stragglers(losses.repaired).await;
-        } else if blocking.is_none() && since.position >= self.log.customers().await.horizon {
+        } else if blocking.is_none()
+            && since.position >= self.log.customers().await.horizon.max(losses.repaired)
+        {
             // A version that is further behind takes entries first, and answers for new customers once it is near.
+            // So does one that has yet to reach a repair, whose rows may be theirs.
             draft.until.roster_changes += unanswered.min(draft.limit / 2) as u64;
         }
         if draft.roster_changes.is_empty() {

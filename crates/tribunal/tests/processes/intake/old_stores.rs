@@ -206,4 +206,20 @@ async fn the_reply_that_passes_a_loss_brings_the_rows_that_replace_it() {
         ask().await.inspect(|&until| assert_eq!(until, repaired)).is_some()
     })
     .await;
+
+    // A version that was already past the loss must not answer for a new customer before it has the repaired rows.
+    let mut wanted = wanted.clone();
+    wanted.version = 3;
+    wanted.since = Some(charter::Cursor { position: 1, roster_changes: 0 }.into());
+    let mut ask = async |wanted: &wire::ChangesWanted| {
+        let reply = client.changes(wire::ChangesRequest { versions: vec![wanted.clone()] }).await.unwrap();
+        reply.into_inner().versions.remove(0).changes.and_then(|changes| changes.until)
+    };
+    ask(&wanted).await;
+    intake.update("anew", consortium.lent("payroll", &[(stranger, customer)])).await.unwrap();
+    let repaired = intake.repair("another").await.unwrap().position;
+    wanted.roster_changes =
+        wire::RosterChange::list(&[charter::RosterChange::Added("other".parse().unwrap())]);
+    let until = ask(&wanted).await.unwrap();
+    assert!(until.roster_changes == 0 || until.position >= repaired, "{until:?}");
 }
