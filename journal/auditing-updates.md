@@ -35,5 +35,5 @@ The documents also said that a member which has yet to answer for a new customer
   The other members' columns are now upside down, which gives .20.
 - The script first ended its faults 20 s after an expulsion, and then expected full answers within 30 s. The next version waits out a lease, so answers were degraded for 68 s, as the runbook says. The last faults now follow that version.
 - The check gave members 60 s to answer for a new customer, counted from when the bank's row was durable. One addition waited 78 s for a coordinator, and an answer 30 ms after it was served broke that limit.
-  Members cannot answer before they are told, so they now also have 2 s from then.
+  Members cannot answer before they are told, so they now also have 2 s from then. That counts from the bank's acknowledgement, or from the first answer that scored the customer if that came sooner.
 - At first the check excused whatever a restored store had taken since its backup, as the documents then did. Now that such a loss is noticed and repaired, it excuses nothing.

@@ -232,6 +232,13 @@ const PLANTS: &[(Promise, Plant)] = &[
         e.record.updates.remove(4);
         e.record.updates[3].served_us = Some(87 * SECOND_US);
         *answer(e, ERASED) = Answer { version: 3, no_record: 1, action: REFER, ..with_rows([2, 1, 0, 0, 0]) };
+        e.record.replies.remove(ADDED);
+    }),
+    (UpdatedAnswersAreTheTwins, |e| {
+        // The bank was told only 1 s ago, but the customer has been scored for 74 s.
+        e.record.updates.remove(4);
+        e.record.updates[3].served_us = Some(89 * SECOND_US);
+        *answer(e, ERASED) = Answer { version: 3, no_record: 1, action: REFER, ..with_rows([2, 1, 0, 0, 0]) };
     }),
     (UpdatedAnswersAreTheTwins, |e| answer(e, OVERDUE).action = APPROVE),
     (AcknowledgedUpdatesAreServed, |e| *answer(e, UPDATED) = with_rows([1, 1, 0, 0, 3])),
