@@ -124,5 +124,5 @@ which we corrected without changing a check or a limit. All of these seeds are n
 
 - **Seed 287,561 did not finish in time.** A repair brought a run back while a later order waited. A real coordinator then cancels the run, but the stand-in rolled out both.
 - **Seed 674,188 took an activation back in the ledger.** The stand-in had given up on one write and sent another. Both landed long after a restore, and the second matched a revision that the first had given out again.
-  A restore breaks the connections that carry such writes, and a real leader repeats only the one that it still waits for. Now only that one outlives a simulated restore.
-  The fence is still a pair of revisions, and a restored ledger does give those out again. So a paused leader's write could pass it, if both keys had been written again at exactly the old revisions.
+  A restore breaks the connections that carry such writes, and a real leader repeats only the one that it still waits for. Now a simulated restore drops a write only if its coordinator had crashed, resigned or seen the record move on.
+  A write whose call merely failed still outlives it, since a real leader would send it again. The fence is still a pair of revisions, which leaves [a narrow hole](restored-ledgers.md#what-is-left).

@@ -16,7 +16,7 @@ pub struct Ledger {
 }
 
 /// One coordinator's try at a term. A reply to an earlier one finds nobody waiting.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Attempt {
     pub node: usize,
     number: u32,
@@ -77,6 +77,11 @@ impl Leadership {
 
     pub fn truly_leads(&self, ledger: &Ledger) -> bool {
         self.leader_revision == Some(ledger.leader_revision)
+    }
+
+    /// A real leader repeats a write whose call failed, until it has seen the record move on.
+    pub fn has_given_up(&self, write: &Write) -> bool {
+        write.attempt.number < self.attempt.number && write.record.sequence != self.record.sequence
     }
 
     fn abandon(&mut self) {

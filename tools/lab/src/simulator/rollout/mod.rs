@@ -16,7 +16,7 @@ use commit::{
 
 use super::{
     Broken, Flaw, World,
-    ledger::{Attempt, COORDINATORS, Ledger},
+    ledger::{COORDINATORS, Leadership, Ledger},
 };
 pub use clock::Clock;
 use coordinator::CoordinatorNode;
@@ -40,8 +40,8 @@ pub struct Serving {
     copy: Arc<Record>,
     backups: Vec<Backup>,
     restored: Restored,
-    /// Each coordinator's attempt at the last restore.
-    attempts_at_restore: [Option<Attempt>; COORDINATORS],
+    /// Each coordinator as it was at the last restore.
+    at_restore: [Leadership; COORDINATORS],
     /// The highest version that was ever active, which some client could have seen.
     seen: Option<Version>,
 }
@@ -88,7 +88,7 @@ impl Serving {
             copy: Arc::new(record.clone()),
             backups: Vec::new(),
             restored: Duration::ZERO,
-            attempts_at_restore: [None; COORDINATORS],
+            at_restore: std::array::from_fn(Leadership::new),
             seen: record.serving.version(),
             ledger: Ledger::new(record),
             flaw,
@@ -131,7 +131,7 @@ impl Serving {
                 let Backup { ledger, order, registrations, presence_revision } = self.backups[backup].clone();
                 (self.ledger, self.order, self.restored) = (ledger, order, self.now);
                 (self.registrations, self.presence_revision) = (registrations, presence_revision);
-                self.attempts_at_restore = self.coordinators.each_ref().map(|it| Some(it.leadership.attempt));
+                self.at_restore = self.coordinators.each_ref().map(|it| it.leadership.clone());
             }
             Event::Repair if self.is_stale() => {
                 let mut record = Record::clone(&self.copy).restored();
@@ -154,7 +154,7 @@ impl Serving {
                 Some(Event::ReadReturned(read, Some((Snapshot(self.ledger.record.clone()), self.restored))))
             }
             // A restore has broken its connection. Only a coordinator that still waits for a write sends it again.
-            Event::Write(write) if Some(write.attempt) < self.attempts_at_restore[write.attempt.node] => {
+            Event::Write(write) if self.at_restore[write.attempt.node].has_given_up(&write) => {
                 Some(Event::Failed(write.attempt))
             }
             Event::Write(write) => {
