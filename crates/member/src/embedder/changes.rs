@@ -147,16 +147,20 @@ impl Home {
             // The bank's files may make up for lost rows, but never for lost erasures.
             losses.open.filter(|loss| loss.first <= sealed.start).map_or(Ok(()), Err)?;
             draft.erase_stragglers(losses.repaired).await;
-        } else if blocking.is_none()
-            && since.position >= self.log.customers().await.horizon.max(losses.repaired)
-        {
-            // A version that is further behind takes entries first, and answers for new customers once it is near.
-            // So does one that has yet to reach a repair, whose rows may be theirs.
-            draft.until.roster_changes += unanswered.min(draft.limit / 2) as u64;
         }
+        // A version that is further behind takes entries first, and answers for new customers once it is near.
+        // It must also reach the latest repair, whose rows may be theirs, and this very reply may get there.
+        let is_near = blocking.is_none() && since.position >= self.log.customers().await.horizon;
+        let take_roster_changes = |draft: &mut Draft| {
+            if !self.is_bank && is_near && draft.until.position >= losses.repaired {
+                draft.until.roster_changes = since.roster_changes + unanswered.min(draft.limit / 2) as u64;
+            }
+        };
+        take_roster_changes(&mut draft);
         if draft.roster_changes.is_empty() {
             draft.take_entries(head, losses.repaired).await?;
         }
+        take_roster_changes(&mut draft);
         if !self.is_bank {
             draft.answer_additions().await?;
         }
