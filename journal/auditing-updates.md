@@ -27,8 +27,8 @@ were killed just after the switch. `45459df` fixed it.
 **Once the repair is accepted, a version that was waiting for it can be served just before the repaired rows.** Six restores on `a9cf447`, each followed by a refresh, gave 42 such answers. Each spell lasted about 0.6 s,
 and some answers were certified from rows older than the backup. `ba93869` changed that.
 
-**Some refused rows of inference replies are not in the decision log, and that is not mended.** Since `fb7832f`, an unknown customer is refused with no version while the bank is missing, and such refusals are not logged.
-But an inference reply names one version for all its rows. `audit/local.sh 1` on `8375981` failed on 297 such rows in 18 s, and on nothing else.
+**Some refused rows of inference replies were not in the decision log.** Since `fb7832f`, an unknown customer is refused with no version while the bank is missing, and such refusals are not logged.
+But an inference reply names one version for all its rows. `audit/local.sh 1` on `8375981` failed on 297 such rows in 18 s, and on nothing else. Such a call is now refused whole.
 
 The documents also said that a member which has yet to answer for a new customer is missing. It is not while the customer has `no_record`, and they now say so. Those answers are referred.
 

@@ -116,8 +116,9 @@ impl Call {
         share.grow(applications.len() * ANSWER_BYTES + id_bytes)?;
         let answers = edge.score(applications, visit).await?;
         // A roll-out may have come between. All of a call's answers are from one version.
-        let named = answers.iter().find(|answer| answer.version.is_some()).or(answers.first());
-        let version = match named.map(|answer| (&answer.version, answer.verdict)) {
+        // The reply names that version for every row, so one answer that has none, and so is not logged, refuses the call.
+        let telling = answers.iter().find(|answer| answer.version.is_none()).or(answers.first());
+        let version = match telling.map(|answer| (&answer.version, answer.verdict)) {
             Some((Some(snapshot), _)) => model.accept(snapshot.bundle.version())?,
             Some((None, Err(refusal))) => return Err(Failure::Refused(refusal)),
             _ => resolved,

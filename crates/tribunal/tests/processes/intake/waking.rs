@@ -48,4 +48,8 @@ async fn a_gateway_that_does_not_hear_the_bank_calls_nobody_unknown() {
     assert_eq!(status().await, 404);
     consortium.lose("bank").await;
     assert_eq!(status().await, 503);
+
+    let ids = json!([consortium.customers()[0], "newcomer"]);
+    let body = json!({"inputs": [{"name": "customer_id", "datatype": "BYTES", "shape": [2], "data": ids}]});
+    assert_eq!(client.post(0, "/v2/models/tribunal/infer", body.to_string().into()).await.unwrap().0, 503);
 }
