@@ -38,6 +38,9 @@ Each submission is compressed once as it arrives, and packing only joins them. A
 and passed over entry 1 in silence: an acknowledged update that it would never send. The test of concurrent packing had always allowed for this, but it took a machine at five times its load to show it.
 A pack now replaces only the objects that it wholly covers, a look-up takes an object that really holds the position, and a second test builds the overlap by hand.
 
+**One mark for each loss.** At first an embedder marked every further position that the bank named, and gave those marks a quota. But a thief of the member's key who kept signing later positions used that quota up,
+and the honest bank was named. A loss that is marked already needs a repair, so now it is not marked again, and the quota is gone.
+
 ## Roster changes without a history
 The first design had the bank's embedder derive "the k-th roster change" from its log. Compaction changes the log, and so would have renumbered them. Now the coordinator relays the
 committed changes to the bank's embedder as to any other, and that one proposes only the difference. An erasure travels as the hash of the ID, so its own record does not keep the ID.

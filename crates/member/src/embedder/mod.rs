@@ -21,6 +21,7 @@ use cluster::{
     config::{self, EmbedderConfig},
     identity::Peer,
     net, on_own_thread,
+    quota::Resource,
     store::Store,
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
@@ -166,9 +167,13 @@ impl Home {
         self.gateways.lock()
     }
 
-    /// The bank has seen this position in the log. However far ahead it is, naming it once causes only one skip.
+    /// The bank has seen this position in the log. No store can have lost more than the longest skip, so the bank is
+    /// named for a position beyond that.
     fn note_position(&self, position: u64) {
-        let position = position.min(self.log.head() + updates::LONGEST_SKIP);
+        let furthest = self.log.head() + updates::LONGEST_SKIP;
+        let bank = self.node.identity.accounts().of(self.node.charter.bank());
+        bank.require(position <= furthest, Resource::StoreSpace).ok();
+        let position = position.min(furthest);
         let highest = &mut self.gateways().highest_position;
         *highest = position.max(*highest);
     }

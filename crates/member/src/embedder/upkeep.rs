@@ -4,10 +4,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use charter::{Cursor, CustomerKey, Version};
-use cluster::{
-    clock, folders,
-    quota::{Rate, Resource, TokenBucket},
-};
+use cluster::{clock, folders};
 use tokio::time::{Instant, sleep};
 use updates::{
     Entry,
@@ -29,20 +26,17 @@ const SWEEP_EVERY: Duration = Duration::from_hours(24);
 const SWEEP_REST: u32 = 20;
 /// How long a row waits for the bank to add its customer.
 const STRANGERS_KEPT_MS: u64 = 30 * 24 * 60 * 60 * 1000;
-/// Each skip that the bank causes stores an object. It may cause one in this many seconds, after a burst of eight.
-const SKIP_SECONDS: usize = 3600;
-const SKIPS: Rate = Rate::per_second(1).with_burst(7 * SKIP_SECONDS as u64);
 
 impl Home {
     pub async fn follow_log(self: Arc<Self>) {
-        let (mut failing, mut reported, mut skips) = (false, None, TokenBucket::new(SKIPS));
+        let (mut failing, mut reported) = (false, None);
         for turn in (0..POLLS_PER_CATCH_UP).cycle() {
             sleep(POLL_EVERY).await;
             let followed = match turn {
                 _ if self.log.is_moving() => Ok(()),
                 // A poll would miss what was packed while this embedder was out of touch.
                 1.. if !failing && self.unseen_ms() == 0 => self.log.poll().await,
-                _ => self.catch_up(&mut skips).await,
+                _ => self.catch_up().await,
             };
             if let Err(error) = followed.as_ref().map(|()| failing = false)
                 && !std::mem::replace(&mut failing, true)
@@ -79,14 +73,13 @@ impl Home {
     }
 
     /// Reads the log to its end, then marks as lost any further positions that the bank has seen.
-    async fn catch_up(&self, skips: &mut TokenBucket) -> Result<()> {
+    async fn catch_up(&self) -> Result<()> {
         let served = self.gateways().highest_position;
         self.log.catch_up().await?;
-        let bank = self.node.identity.accounts().of(self.node.charter.bank());
-        if served > self.log.head() && bank.require(skips.spend(0), Resource::StoreSpace).is_ok() {
+        // A loss that is marked already needs a repair, and every append skips by itself, the repair's too. So the
+        // bank can make the store take only one object for each repair.
+        if served > self.log.head() && self.log.customers().await.losses.open.is_none() {
             self.log.append(&[], served).await?;
-            // A skip that the store has refused is not charged, since that is not the bank's fault.
-            skips.charge(SKIP_SECONDS);
         }
         Ok(())
     }
