@@ -1,10 +1,60 @@
 # Runs at full scale
 
-**With 40 million customers and 2,000 features, five of six runs at 30,000 requests a second gave every request a full and correct answer within 150 ms,
-though a gateway lost power in each.** In the sixth, 255 of 6 million were late or shed. The p99 was 12 to 38 ms, and a night took 7 to 8 minutes.
+This page has [the runs on `0c02c93`](#the-final-runs), which are behind [the published figures](../docs/performance.md), and then the earlier ones.
+
+## The final runs
+
+Later commits change shipped code only in what follows `tribunal repair lost-updates`, which these runs never used. We made each run once. They used [the usual machines](#the-machines), 46 with 153 cores,
+with a standby coordinator and one embedder of 4 cores for each member. `tribunal-lab churn` handed in [the updates](updates-at-full-scale.md). No host took more than 1% of a machine's processor time
+when we tested them, but they grew busy afterwards.
+
+| at 30,000 a second | seconds | meanwhile | no full answer in time | p50 | p99 | p99 in the worst 10 s | a bare ping to each gateway, p99 |
+|---|---|---|---|---|---|---|---|
+| the main run | 630 | updates, ingest and training. A gateway lost power after 128 s, and the leader after 305 s. | 0 | 2.3 ms | 19.8 ms | 46.1 ms | 12 and 11 ms |
+| run 1 | 200 | updates, sealing and the roll-out. A gateway lost power after 56 s. | 90,229 | 2.1 ms | shed | shed | 14 and 587 ms |
+| run 2 | 200 | A gateway went silent after 28 s, and then lost power. | 0 | 3.3 ms | 41.0 ms | 59.3 ms | 15 and 6 ms |
+| run 3 | 200 | A gateway lost power after 44 s. | 0 | 2.3 ms | 18.9 ms | 32.8 ms | 11 and 5 ms |
+
+Each lost node was started again after about 35 s. Nothing was shed or late within 5 s of any loss, and `tribunal check` found no wrong answer in any run. No member was named for a quota.
+The switch to the new version fell between runs 1 and 2, so **these runs have no switch under load**. The rehearsals below do. Three store machines, of three members, also vanished shortly before run 3's loss, with no effect on answers.
+
+**Run 1 failed.** It had 70,646 requests shed, 10,597 late and 8,986 degraded, and 25,169 a second on time in its worst 10 s. The machine of the gateway that kept its power stopped sending five times, for 0.3 to 1.5 s.
+Bare UDP pings stalled at the same moments, and in four of the five they had arrived on time and only the replies were held, so the cause was below Tribunal. Two stalls came while the other gateway was up, and cost 3,062 requests.
+Three came while it served alone, and cost 78,181. The degraded answers all came from that gateway, within half a second, 3 s before the first stall. They lacked the bank. Pings from the client were on time then, and the roll-out had just begun. We do not know the cause.
+
+**The p99 missed in every run.** A bare ping to the first gateway missed it too, and that gateway's host took 0.4 to 1.2 of its 4 cores. In run 2 it was the one left alone. The other gateway's host took none, and while that one served alone
+in run 3, a typical second's p99 was 5 to 7 ms. That is no controlled test of [our changes to the tail](gateway-efficiency.md#what-the-slowest-requests-wait-for).
+
+| seconds | ingest | training | refit | sealing | roll-out | all |
+|---|---|---|---|---|---|---|
+| the first night, with no load | 237 | 102 | 2 | 44 | 30 | 416 |
+| the retrain, through the main run and run 1 | 458 | 161 | 3 | 62 | 200 | 884 |
+
+The bank's trainer was the slowest in both. Its host took 1.6 of its 8 cores in the first night, and 4.5 in the retrain's reading, which then lasted over 320 s where the others took about 90. Both nights gave the same digest.
+The AUC was .8129, with a standard error of .0018, and 67.3% of held-out customers were certified. With [the smaller steps](a-shorter-night.md#the-third-round) those were .8131 and 67.1%.
+`tribunal disclosure` gave the four other members mean exposures of .07 to .10, and highest ones of .33 to .43.
+
+All 23,250 submissions of updates were served. Their p99 was over 5 s in seven half minutes of 31: as the retrain began (6.6 s), at the gateway's loss (5.0), at the leader's (5.5), and four times in the roll-out (5.5 to 9.6).
+The first half minute's was 1.5 s. Afterwards an erasure took 0.5 s. A new customer took 4.5 s, just as a gateway's machine vanished, and each other member's row for them took 0.4 to 0.8 s.
+
+Gateways peaked at 6.4 GB of memory in the roll-out, which is more than the 4.8 GB that an earlier build held with no updates, and went back to 3.0 GB. The allocator's delay probably accounts for part of that. Coordinators peaked at 7.8 GB, and embedders at 2.6 GB.
+`review members` put 9 to 96 s of pauses down to each member, though all were honest. In a rehearsal, such pauses were the wait for their updates to catch up with the new version.
+
+**The rehearsals** came earlier the same day, each on other machines, with updates and a retrain. One gateway lost power in the first run of each pair, and the switch came in the second. Every answer was full and on time.
+
+| | answers | p50 | p99 | p99 in the worst 10 s | recomputed |
+|---|---|---|---|---|---|
+| `4dc70e5` | 5.1 million | 2.7 ms | 11.3 ms | 19.6 ms | no |
+| the same, while we experimented on a lone gateway | 10.8 million | 2.7 ms | 11.3 ms | 38.8 ms | yes |
+| with [the changes to the night](a-shorter-night.md#the-third-round), and the allocator's delay | 6 million | 4.2 ms | 13.0 ms | 24.2 ms | no |
+| the same | 7.2 million | 4.0 ms | 15.4 ms | 42.6 ms | yes |
+
+## The earlier runs
+
+Five of six runs at 30,000 requests a second gave every request a full and correct answer within 150 ms, though a gateway lost power in each. In the sixth, 255 of 6 million were late or shed.
 The model had an AUC of .813, and certified 67% of its answers, with ε = 1. It predicted `approve` for 84%, though the default policy refers those that are flagged.
 
-This page is about separate machines. Every decision was synced before it was answered. `tribunal check` recomputed every answer of those runs, and found none wrong.
+Every decision was synced before it was answered. `tribunal check` recomputed every answer of those runs, and found none wrong.
 Ratios and trade-offs are in [one machine](one-machine.md), and [the journal](lookup-against-bundle.md) has the figures of the serving path that this one replaced.
 
 | | target | measured | |
@@ -27,7 +77,7 @@ Ratios and trade-offs are in [one machine](one-machine.md), and [the journal](lo
 | from one gateway to eight, over HTTP/1.1 | 85% of linear | 89% if each client uses two, and 67% if it uses all | partly |
 | on time at 1.5 and 3 times capacity | 70% of the best rate, and normal 1 s after | 70% or more with our client, and almost none with one that never sheds | partly |
 
-The first four rows are from the latest runs. The others date from `cb08128` and `8a2a239`, before admission was rewritten.
+The first four rows are from those six runs. The others date from `cb08128` and `8a2a239`, before admission was rewritten.
 
 ## The machines
 
@@ -40,7 +90,7 @@ the same test can differ by a fifth from one machine to the next.
 | the bank | two gateways of 4 cores, one or two coordinators of 8, three etcd servers of 1, and a client of 8 |
 | each member, the bank included | a trainer of 8 cores, one or two embedders of 1 or 2, and five to eleven SeaweedFS servers of 1 or 2 |
 
-Clients speak TLS, with HTTP/2 in the latest runs and HTTP/1.1 in the earlier ones. The raw files would not fit these disks, so the generator was streamed through the real ingest path, and its
+Clients speak TLS, with HTTP/2 in the later runs and HTTP/1.1 in the first ones. The raw files would not fit these disks, so the generator was streamed through the real ingest path, and its
 cost is part of the ingest times. [etcd and S3](../docs/etcd-and-s3.md) explains the set-up.
 
 ```sh
@@ -79,8 +129,6 @@ HTTP/1.1 was no quicker than HTTP/2. [The journal](gateway-efficiency.md#the-tai
 
 On other machines, `8a2a239` answered all of 34.2 million requests on time over HTTP/1.1, through a retrain and three losses of power. Its p50 was 2.3 ms and its p99 6 ms, or 23 ms in the worst 10 s.
 The switch to the new version slowed requests for about a tenth of a second. The run before it, on `cb08128`, had 1,112 of 24.3 million late or unanswered, and a p99 of 12 ms.
-
-![Latency and answers through the run on 8a2a239](../docs/faults.png)
 
 ## Faults
 
