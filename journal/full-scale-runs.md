@@ -4,7 +4,7 @@ This page has [the runs on `0c02c93`](#the-final-runs), which are behind [the pu
 
 ## The final runs
 
-Later commits change shipped code only in what follows `tribunal repair lost-updates`, which these runs never used. We made each run once. They used [the usual machines](#the-machines), 46 with 153 cores,
+Five later commits, up to `2d7792a`, change how an embedder treats lost updates and new customers, and when a KServe call is refused. They were not run at this size. We made each run once. They used [the usual machines](#the-machines), 46 with 153 cores,
 with a standby coordinator and one embedder of 4 cores for each member. `tribunal-lab churn` handed in [the updates](updates-at-full-scale.md). No host took more than 1% of a machine's processor time
 when we tested them, but they grew busy afterwards.
 
