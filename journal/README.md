@@ -95,4 +95,4 @@ early model in PyTorch, whose figures are marked as such.
 - [Releases](releases.md): which may run side by side, and how they are packaged.
 - [Auditing from outside](auditing-from-outside.md): a twin for an oracle, and why one audit replaced two.
 - [Auditing updates from outside](auditing-updates.md): stock rows that let a twin know updated answers, and the lost row that they showed.
-- [Five audits on separate machines](audit-rounds.md): the record of each round, and what it found.
+- [Audits on separate machines](audit-rounds.md): the record of each round, and what it found.

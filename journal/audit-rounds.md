@@ -1,6 +1,84 @@
-# Five audits on separate machines
+# Audits on separate machines
 
-This is the record of five rounds of [the audit](../docs/promises.md), and of what each one found. They ran on the serving path that the tag `lookup-path` marks, with the audit as it was then. It had 23 checks. The telecom also lied at request time, which is no longer possible, and a crash could still cost
+This is the record of seven rounds of [the audit](../docs/promises.md), and of what each one found. Rounds 6 and 7 are the only ones with local bundles, updates and changes of membership.
+
+## Rounds 6 and 7
+
+**Neither was clean.** In round 7, on `ba93869`, 76.9 million replies through 174 faults broke 3 of the 37 checks. All the violations that we looked at concern customers who are not in the night's files.
+No certified prediction was the liar's, no version went back, and no node died by itself or panicked. The code has changed since, and no round has been run on the fixes.
+
+There were 34 virtual machines with 67 cores, in five sites, each 20 ms from the bank: two of every role, three etcd servers, one SeaweedFS server for each member, a client and a flooder, all with TLS.
+The data was 100,000 customers. The client sent 30,000 applications a second, and an operator trained, refreshed and rolled back, except while files were changed or backups were restored.
+Each round was run once, from seed 61. The script that struck the machines is not in this repository.
+
+| | round 6, `d485300` | round 7, `ba93869` |
+|---|---|---|
+| minutes of load; of faults | 34.9; 32.6 | 34.8; 33.2 |
+| applications | 62,829,849 | 62,574,907 |
+| replies checked, with further tries and the other clients' | 74,291,569 | 76,941,494 |
+| of those, certified | 36,684,888 | 37,581,648 |
+| trainings, refreshes, rollbacks | 8, 8, 59 | 6, 6, 48 |
+| submissions of rows; of erasures | 6,388; 682 | 5,189; 411 |
+| predictions that the liar flipped, none of them certified | 4,119,429 | 4,561,538 |
+| decisions lost, all with a gateway's disk; gaps stated | 286,750; 11 | 337,481; 12 |
+| **faults**; those that overlapped another | **169**; 137 | **174**; 137 |
+| pauses; kills; clean stops; power losses | 37; 19; 13; 17 | 38; 20; 15; 17 |
+| disks damaged; empty; old; full; slow | 16; 12; 9; 12; 1 | 15; 12; 9; 12; 1 |
+| partitions; one-way; a slow link; packet loss of 2 to 30% | 4; 2; 1; 7 | the same |
+| congested gateways; retry storms; a flood | 3; 4; 1 | the same |
+| ledgers restored, one from empty and one from a backup; stores restored, payroll's and the bank's | 2; 2 | the same |
+| once each: no coordinator for 3 minutes, no ledger for 50 s, a site lost for 95 s, every node on an empty disk, an etcd server replaced, the telecom expelled | 6 | the same |
+| machines that their host took away for 3 to 6 minutes, unplanned | a gateway and a coordinator, as one fault | two trainers and an etcd server |
+| **replies that broke a check** | **1,506** | **2,287** at most |
+| checks never put to the test | a silent member pauses training | none |
+
+Round 7 had round 6's schedule, with a pause that keeps the first training going until a member is frozen. After each restored store it also gave the next order at once, and restarted a gateway.
+
+### What they found
+
+The checker shows only a few of a check's violations, so the causes below are those of the examples. Another could hide among the rest.
+
+| round | check, and replies that broke it | cause | since |
+|---|---|---|---|
+| 6 | Acknowledged updates are served: 1,502 | A new version began without a new customer's acknowledged rows. | `45459df`. Round 7's examples do not show it. |
+| | | A gateway that was cut off said 404 for a customer whom the bank had just added. | `fb7832f`, which caused the first finding of round 7. |
+| 6 | Updated answers are the twin's: 4 | After the bank's store was restored, the updates were collected anew. For a moment, added customers were scored without the other members' rows, and nobody was named as missing. They had `no_record`, and were referred. | **Not fixed.** |
+| a rehearsal on `a9cf447` | Acknowledged updates are served: 211 | Just after a repair of lost updates, a member was present with the rows of its backup. | `ba93869`. Round 7's examples do not show it. |
+| 7 | Every answer is logged: 2,238 | While the bank was missing, an inference reply refused the rows of unknown customers under the reply's version, and those refusals were not logged. The record has 2,335 such rows, which is enough to account for all. | `dc0ba7d` refuses the whole call. |
+| 7 | Acknowledged updates are served: 30 | The same rows, where the customer had been added. | The same. |
+| | | Just after payroll's repair, an added customer was scored with nulls in place of its row, for at least 0.4 s. The answers shown were flagged. | `8375981` and `2cfcdfa` are meant to fix it. |
+| 7 | Updated answers are the twin's: 19 | Round 6's finding about the bank's store. | **Not fixed.** |
+| | | One example came 0.2 s after an addition that the outage of the coordinators had held up. Members cannot answer before they are told. | The check now [allows them 2 s](auditing-updates.md#wrong-guesses). The count here is by the older, stricter one. |
+
+### How the load was served
+
+| an application's best reply | round 6 | round 7 |
+|---|---|---|
+| **full, within 150 ms of when it was due** | **78.30%** | **76.35%** |
+| an unknown or erased customer, refused as such | 0.94% | 0.86% |
+| full but late | 0.41% | 1.69% |
+| degraded | 10.95% | 10.75% |
+| refused | 8.18% | 8.74% |
+| none | 1.22% | 1.61% |
+| seconds in which over 1% fell short | 477 of 2,095 | 528 of 2,086 |
+
+These shares mostly measure the schedule. Four faults made 76% and 69% of the shortfall: the outage of the coordinators, the lost site, the expulsion, and a ledger that was away for 70 s and came back empty.
+
+- **With no coordinator, scoring stopped after 61 s.** All five members were sending updates, so all became missing, and 3.6 million applications were refused in the next two minutes. The documents had said only that answers turn degraded.
+- **Congestion with a retry storm is dear.** With both gateways capped at 50 Mbit/s, about 45% of applications got no reply at all. Service was full again within seconds of the cap being lifted.
+- **Roll-outs wait.** Each gateway that dies, and each new connection to the ledger, holds one up for a lease. Under these faults single orders took up to 7 minutes, so few faults met a training.
+- **Round 7 had late spells that round 6 lacked,** of up to 28 s, in its first six minutes. Just afterwards one gateway and both coordinators were losing 30 to 48% of their processor time to their hosts. That is the likely cause, but we did not rule out the build.
+- A gateway that wakes from a pause of 3 s may log that its disk is not answering. It recovers at once.
+
+### What they left out
+
+They had no jumps of the clock, no store of three servers, and no restore of the ledger and a store together. A restored store was only about 10 s old, so it still held the served version, and the bank's kept its decision log.
+The lost site's store came back with its disk. Packet loss and congestion were timed by the schedule, as were the faults whose notes went with a lost machine.
+[The promises](../docs/promises.md#how-they-were-checked) list the features that the audit never uses.
+
+## Rounds 1 to 5
+
+These ran on the serving path that the tag `lookup-path` marks, with the audit as it was then. It had 23 checks. The telecom also lied at request time, which is no longer possible, and a crash could still cost
 the decision log its last seconds. **In the fifth round, on commit `473fec1`, 80.9 million replies through 179 faults in 38 minutes broke none of the checks.** Only 84% of applications got a full answer on time,
 partly through [an overload that we cannot explain](#round-5). The first round and [the fourth](#round-4) each found a violation in `status`, since fixed. The second was
 [cleared only by loosening a check](#rounds-2-and-3), which the later ones ran without that margin. The third found none.
@@ -34,7 +112,7 @@ Each round was run once. Round 1 came before the decision log, gates, drivers an
 
 Faults hit gateways, coordinators, etcd, stores, trainers and embedders, often both of a pair at once. No Tribunal node died by itself.
 
-## Availability
+### Availability
 
 A refusal breaks no promise, so this is counted apart. The client sends on time whatever happens, and tries the other gateway after a refusal or 80 ms.
 
@@ -65,7 +143,7 @@ Later rounds aimed the same harsher faults at its leader, often during runs of r
 In round 4 no new version was served while the leader's disk was slow, and in rounds 4 and 5 one rollback waited until it was well again.
 In round 5 the whole ledger lost power during a switch, and 260,932 applications were refused in the 9 s until it was back.
 
-## What the audits found
+## What rounds 1 to 5 found
 
 ### Round 1
 
@@ -177,7 +255,7 @@ On `6730ea8`, **1.7 million replies through 154 faults showed no violation.**
 
 An earlier pass, on `c6b8d9d`, found one lesser thing. `rollback` without `--to` fails while the ledger is down, where other orders wait, because it cannot tell which version is meant. Its error now says what to do.
 
-## What those runs did not check
+## What the runs before round 6 did not check
 
 - **The present serving path on separate machines**, and so under partitions, power loss and jumps of the clock. [The measurements](full-scale-runs.md#faults) there had some of those faults, but only the project's own `tribunal check` read them.
 - **That the log is synced before an answer leaves.** Killing a process loses nothing that it has written, so only a loss of power tests this.
