@@ -48,7 +48,7 @@ The checker shows only a few of a check's violations, so the causes below are th
 | 7 | Acknowledged updates are served: 30 | The same rows, where the customer had been added. | The same. |
 | | | Just after payroll's repair, an added customer was scored with nulls in place of its row, for at least 0.4 s. The answers shown were flagged. | `8375981` and `2cfcdfa` are meant to fix it. |
 | 7 | Updated answers are the twin's: 19 | Round 6's finding about the bank's store. | **Not fixed.** |
-| | | One example came 0.2 s after an addition that the outage of the coordinators had held up. Members cannot answer before they are told. | The check now [allows them 2 s](auditing-updates.md#wrong-guesses). The count here is by the older, stricter one. |
+| | | One example came 0.2 s after an addition that the outage of the coordinators had held up. Members cannot answer before they are told. | The check now [allows them 2 s](auditing-updates.md#wrong-guesses). The count here is by the older, stricter one. The newer finds 18 in the same record. |
 
 ### How the load was served
 
@@ -73,6 +73,7 @@ These shares mostly measure the schedule. Four faults made 76% and 69% of the sh
 ### What they left out
 
 They had no jumps of the clock, no store of three servers, and no restore of the ledger and a store together. A restored store was only about 10 s old, so it still held the served version, and the bank's kept its decision log.
+Under some models two of a member's stock rows give the same answer, so a stale row of that kind would pass.
 The lost site's store came back with its disk. Packet loss and congestion were timed by the schedule, as were the faults whose notes went with a lost machine.
 [The promises](../docs/promises.md#how-they-were-checked) list the features that the audit never uses.
 
