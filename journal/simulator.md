@@ -110,14 +110,9 @@ The last needs a request, a switch and a slow reply within one read. It is the r
 
     tribunal-lab simulate --protocol PROTOCOL --schedules 1000000
 
-| protocol | result |
-|---|---|
-| `training` | Every promise was kept, at `d6f8e59`. |
-| `rollout` | Every promise was kept, at `d6f8e59`. The lease has changed since, and only the tests' 3,000 schedules have finished with it. |
-| `updates` | Every promise was kept, after [two fixes](the-overlay.md#what-more-schedules-found). |
-| `presence` | Every promise was kept, at `ac1f4b4`, after [one fix](presence.md#a-congested-gateway-blamed-healthy-members) for seed 6,881. |
-| `reunions` | 100,000 schedules kept every promise, after [one fix](the-overlay.md#what-an-outside-check-found). |
-| `restores` | Three of the first 674,189 seeds failed, as below, and now pass. The later ones have not all been tried. |
+**On `2d7792a`, all six protocols kept every promise with seeds 0 to 999,999.** They are `training`, `rollout`, `restores`, `presence`, `reunions` and `updates`. Together they took about six minutes on 160 cores.
+On the way there, `updates` needed [two fixes](the-overlay.md#what-more-schedules-found), `presence` [one](presence.md#a-congested-gateway-blamed-healthy-members) for seed 6,881,
+and `reunions` [one](the-overlay.md#what-an-outside-check-found). Three seeds of `restores` failed.
 
 A run stops at its first failure, and `--from SEED` goes on from there. Seed 73,599 of `restores` found [a fault in the system](restored-ledgers.md#writes-that-only-the-gateways-saw). The other two were faults of the stand-ins,
 which we corrected without changing a check or a limit. All of these seeds are now in the tests.
