@@ -29,6 +29,7 @@ and some answers were certified from rows older than the backup. `ba93869` chang
 
 **Some refused rows of inference replies were not in the decision log.** Since `fb7832f`, an unknown customer is refused with no version while the bank is missing, and such refusals are not logged.
 But an inference reply names one version for all its rows. `audit/local.sh 1` on `8375981` failed on 297 such rows in 18 s, and on nothing else. Such a call is now refused whole.
+On `2d7792a` the same script then failed on one reply of 3,161,490: an added customer who was referred without the members' rows, as in [rounds 6 and 7](audit-rounds.md#rounds-6-and-7). The other 36 checks held.
 
 The documents also said that a member which has yet to answer for a new customer is missing. It is not while the customer has `no_record`, and they now say so. Those answers are referred.
 
