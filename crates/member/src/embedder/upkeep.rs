@@ -3,8 +3,8 @@
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use charter::{Cursor, CustomerKey, Version};
-use cluster::{clock, folders};
+use charter::{Contents, Cursor, CustomerKey, Digest, RunId, Version};
+use cluster::{clock, folders, store::Store, wire};
 use tokio::time::{Instant, sleep};
 use updates::{
     Entry,
@@ -26,6 +26,8 @@ const SWEEP_EVERY: Duration = Duration::from_hours(24);
 const SWEEP_REST: u32 = 20;
 /// How long a row waits for the bank to add its customer.
 const STRANGERS_KEPT_MS: u64 = 30 * 24 * 60 * 60 * 1000;
+/// The kind of [`folders::sealed`] object that [`returned_under`] reads.
+const RETURNED: &str = "returned";
 
 impl Home {
     pub async fn follow_log(self: Arc<Self>) {
@@ -115,7 +117,7 @@ impl Home {
     /// Sweeps the log if that is due, and returns under which version.
     async fn sweep(&self, last: Option<(Version, Instant)>) -> Result<Option<Version>> {
         let Some(signed) = self.served_version().filter(|_| self.log.head() > 0) else { return Ok(None) };
-        let (_, roster) = self.versions.with_roster(&signed).await?;
+        let (sealed, roster) = self.versions.with_roster(&signed).await?;
         let (mut told, customers) = (self.told.lock().await, self.log.customers().await);
         told.erased.retain(|key, head| customers.row(key).is_some_and(|position| position <= *head));
         drop(customers);
@@ -135,23 +137,29 @@ impl Home {
         erased.retain(|key, _| changes.row(&roster, key, changes.len()).is_none());
         drop(told);
 
-        let (store, mut rosters, mut contained) = (self.log.store(), vec![roster], served);
-        for manifest in signed::manifests(store).await? {
-            let contents = &manifest.contents;
-            // A version's charter goes when the bank no longer keeps the version.
-            if !store.list(&folders::sealed(contents.run, "charter")).await?.is_empty()
-                && let Some(member) = contents.place(self.node.identity.name())
-            {
-                contained = contained.min(Cursor::at_start(contents, member).position);
-                rosters.push(self.versions.roster_of(contents).await?);
+        // A store that is empty, or an old copy, cannot say which versions are kept, or what they need.
+        let (store, kept) = (self.log.store(), self.kept_versions().await?);
+        if !kept.iter().any(|(contents, _)| *contents == sealed.contents) {
+            return Ok(None);
+        }
+        let has_returned = |key: &&CustomerKey| roster.row_of_key(key).is_some();
+        note_returned(store, sealed.contents.run, added.iter().filter(has_returned)).await?;
+        let (mut rosters, mut returned, mut contained) = (Vec::new(), HashSet::new(), served);
+        for (contents, start) in &kept {
+            match returned_under(store, contents.run).await? {
+                Some(customers) => returned.extend(customers),
+                // No sweep has seen this version served, so it may need any row.
+                None => contained = 0,
             }
+            contained = contained.min(*start);
+            rosters.push(self.versions.roster_of(contents).await?);
         }
         let now = clock::unix_ms();
         let is_needless = move |key: &CustomerKey, entry: &Entry| {
             let mut listed = rosters.iter().map(|roster| roster.row_of_key(key).is_some());
             let is_old = entry.accepted_ms + STRANGERS_KEPT_MS < now;
             erased.get(key).is_some_and(|&head| entry.position <= head)
-                || (entry.position <= contained && listed.clone().all(|is| is))
+                || (entry.position <= contained && listed.clone().all(|is| is) && !returned.contains(key))
                 || (is_old && !added.contains(key) && !listed.any(|is| is))
         };
         compact::sweep(store, Needs { version, served, contained, is_needless: Box::new(is_needless) })
@@ -161,4 +169,39 @@ impl Home {
         heard.iter().for_each(|key| _ = told.erased.remove(key));
         Ok(Some(version))
     }
+
+    /// The versions that the bank still keeps, each with the position that this member's table contains.
+    async fn kept_versions(&self) -> Result<Vec<(Contents, u64)>> {
+        let (store, mut kept) = (self.log.store(), Vec::new());
+        for manifest in signed::manifests(store).await? {
+            let contents = manifest.contents;
+            // A version's charter goes when the bank no longer keeps the version.
+            if !store.list(&folders::sealed(contents.run, "charter")).await?.is_empty()
+                && let Some(member) = contents.place(self.node.identity.name())
+            {
+                let start = Cursor::at_start(&contents, member).position;
+                kept.push((contents, start));
+            }
+        }
+        Ok(kept)
+    }
+}
+
+/// The customers on a version's roster whom it has erased and added again. It answers for them from the log,
+/// whatever its table holds, and will again after a rollback. `None` if no sweep has noted them.
+async fn returned_under(store: &Store, run: RunId) -> Result<Option<HashSet<CustomerKey>>> {
+    let noted: Option<Vec<Digest>> = store.get_json(&folders::sealed(run, RETURNED)).await?;
+    Ok(noted.map(|keys| keys.into_iter().map(|key| CustomerKey(key.0)).collect()))
+}
+
+/// Adds to those, and forgets none, since a version whose updates are being collected anew has yet to add them.
+async fn note_returned(store: &Store, run: RunId, now: impl Iterator<Item = &CustomerKey>) -> Result<()> {
+    let before = returned_under(store, run).await?;
+    let mut all = before.clone().unwrap_or_default();
+    all.extend(now);
+    if before.is_none_or(|before| before.len() < all.len()) {
+        let keys = Vec::from_iter(all.into_iter().map(|key| Digest(key.0)));
+        store.put(&folders::sealed(run, RETURNED), wire::json(&keys)).await?;
+    }
+    Ok(())
 }

@@ -4,6 +4,7 @@ mod cut_short;
 mod faults;
 mod old_stores;
 mod stories;
+mod sweeps;
 mod waking;
 mod worst_moments;
 

@@ -1,0 +1,88 @@
+//! The sweep drops no row that a version still needs.
+
+use std::time::Duration;
+
+use cluster::store::{Store, StoreConfig};
+use updates::Log;
+
+use super::*;
+
+impl Consortium {
+    pub(super) fn store_of(&self, member: &str) -> Store {
+        Store::open(&StoreConfig::folder(&self.cluster.store(member))).unwrap()
+    }
+
+    pub(super) async fn has_in_its_log(&self, member: &str, customer: CustomerId) -> bool {
+        let log = Log::open(self.store_of(member)).await.unwrap();
+        log.customers().await.row(&customer.key()).is_some()
+    }
+
+    /// Writes the member's table again, with the donor's row for the first customer of each pair.
+    pub(super) fn export(&self, member: &str, changed: &[(CustomerId, CustomerId)]) {
+        let (file, table) = (self.file(member), Records::read(&self.file(member)).unwrap());
+        let mut kept = table.customers().unwrap();
+        kept.retain(|it| changed.iter().all(|(customer, _)| customer != it));
+        let pairs = kept.into_iter().map(|it| (it, it)).chain(changed.iter().copied());
+        table.borrowed(pairs).unwrap().write(&file).unwrap();
+    }
+
+    pub(super) fn state_position(&self, member: &str, position: impl std::fmt::Display) {
+        let description = format!("source = '{member}.parquet'\ncontains_updates = {position}");
+        fs::write(self.settings.data.join(format!("{member}.toml")), description).unwrap();
+    }
+
+    /// Runs a `refresh`, and waits until payroll has swept its log under the new version. The sign of that is
+    /// that the row of a customer who is then erased has gone.
+    pub(super) async fn refresh_and_sweep(&self, doomed: CustomerId) {
+        success(self.command(&["refresh"]).await);
+        self.update_with("payroll", doomed, doomed).await;
+        success(self.command(&["erase", doomed.as_str()]).await);
+        eventually("payroll sweeps", async || !self.has_in_its_log("payroll", doomed).await).await;
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_lists_no_version_is_not_swept() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    let roster = consortium.nodes("payroll-embedder")[0].data_dir.join("cache/sealed/1/roster");
+    eventually("the embedder has loaded the version", async || roster.exists()).await;
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("signed")).unwrap();
+    // The first sweep comes within two seconds of the first update.
+    consortium.update_with("payroll", customer, donor).await;
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert!(consortium.has_in_its_log("payroll", customer).await);
+}
+
+#[tokio::test]
+async fn the_row_of_a_customer_who_was_erased_and_added_again_stays_while_a_kept_version_adds_them() {
+    let consortium = Consortium::up_with(world(), |settings| {
+        settings.replicas = 1;
+        settings.amendments.push("keep_versions = 2".into());
+    })
+    .await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let [returning, ordinary] = std::array::from_fn(|_| others.next().unwrap());
+    success(consortium.command(&["erase", returning.as_str()]).await);
+    consortium.update_with("bank", returning, returning).await;
+    consortium.update_with("payroll", returning, risky).await;
+    consortium.update_with("payroll", ordinary, risky).await;
+    consortium.export("payroll", &[(returning, risky), (ordinary, risky)]);
+    consortium.state_position("payroll", 2);
+    consortium.state_position("bank", 0);
+    for _ in 0..3 {
+        consortium.refresh_and_sweep(others.next().unwrap()).await;
+    }
+    assert!(!consortium.has_in_its_log("payroll", ordinary).await, "every kept version's table has this row");
+
+    // The next version does not replay the erasure, but the one before it does again.
+    consortium.state_position("bank", 2);
+    consortium.refresh_and_sweep(others.next().unwrap()).await;
+    success(consortium.command(&["rollback"]).await);
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&returning.key()], held[&risky.key()]);
+}
