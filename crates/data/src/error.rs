@@ -59,6 +59,11 @@ pub enum Problem {
     NotLocal,
     #[error("{0}; correct it, after the example in docs/tables.md")]
     BadDescription(String),
+    #[error(
+        "its description gives a time as `contains_updates`, and no clock can tell which updates a table has; give \
+         the position of the last one, as `update --json` prints it, or remove the line"
+    )]
+    StatesTime,
     #[error("{problem} ({place})")]
     Within { problem: Box<Problem>, place: String },
     #[error("is {0}, which cannot be read; {1}")]

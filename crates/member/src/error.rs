@@ -7,6 +7,7 @@ use data::{DataError, Problem};
 use model::WeightsError;
 use tokio::task::JoinError;
 use tonic::Status;
+use updates::position::PositionError;
 
 /// These cross to the bank, whose operator reads them after the member's name. None may hold a cell's value.
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +22,8 @@ pub enum TrainerError {
     Task(#[from] JoinError),
     #[error("cannot read its log of updates: {0:#}")]
     Log(anyhow::Error),
+    #[error(transparent)]
+    Position(PositionError),
     /// A message from the coordinator was malformed, or did not arrive.
     #[error("{}", explain(.0))]
     Call(#[from] Status),
@@ -85,6 +88,17 @@ impl From<DataError> for TrainerError {
             *words = "its trainer has logged why".into();
         }
         Self::Data(error)
+    }
+}
+
+impl From<PositionError> for TrainerError {
+    fn from(error: PositionError) -> Self {
+        match error {
+            PositionError::Table(error) => error.into(),
+            PositionError::Store(error) => error.into(),
+            PositionError::Log(error) => Self::Log(error),
+            halt => Self::Position(halt),
+        }
     }
 }
 

@@ -19,7 +19,7 @@ use data::Rows;
 use crate::{
     Customers, Entry, Segment,
     segment::{compress, encode},
-    shelf::{self, ARCHIVE, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
+    shelf::{self, ARCHIVE, DROPPED, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
 };
 
 /// A pack is closed once it is this large.
@@ -117,6 +117,23 @@ pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
         save(store, kept).await?;
     }
     tidy(store).await
+}
+
+/// No table may have a position below this, since sweeps may have dropped the rows up to here as contained.
+pub async fn dropped_through(store: &Store) -> Result<u64> {
+    Ok(shelf::numbers(store, DROPPED).await?.pop().unwrap_or(0))
+}
+
+/// Raises [`dropped_through`], which must come before a sweep that has this as [`Needs::contained`].
+pub async fn will_drop_through(store: &Store, position: u64) -> Result<()> {
+    let marks = shelf::numbers(store, DROPPED).await?;
+    if position > marks.last().copied().unwrap_or(0) {
+        store.put(&format!("{DROPPED}/{position:020}"), Bytes::new()).await?;
+        // A listing that overlaps this must still find one of the marks.
+        let old = marks.iter().rev().nth(shelf::LOOKS).copied().unwrap_or(0);
+        delete_where(store, DROPPED, |name| number_at(name, 2).is_some_and(|mark| mark <= old)).await?;
+    }
+    Ok(())
 }
 
 /// Deletes the archived rows that only versions before this one can have used.

@@ -2,25 +2,22 @@
 //!
 //! The log lies in the member's own store, and each entry has a *position* that only rises. Members cannot
 //! reach the ledger, so their embedders agree on the order by writing numbered objects with put-if-absent.
-//! [`Log`] appends and follows, [`compact`] keeps the log small, and the functions here read it from outside.
+//! [`Log`] appends and follows, [`compact`] keeps the log small, and [`position`] finds how much of it a table contains.
 //!
 //! A store that is put back to an older copy loses entries. The log then keeps a [`Loss`] in their place, which no
 //! version may pass until the member's operator has handed the entries in again.
 
 pub mod compact;
 mod log;
+pub mod position;
 mod segment;
 mod shelf;
 
-use std::{
-    collections::HashSet,
-    time::{Duration, SystemTime},
-};
+use std::collections::HashSet;
 
 use anyhow::Result;
 use charter::CustomerKey;
 use cluster::store::Store;
-use data::ContainsUpdates;
 
 pub use self::{
     log::{Appended, Customers, LONGEST_SKIP, Log, Losses, Submission},
@@ -42,23 +39,6 @@ pub async fn erased(store: &Store) -> Result<HashSet<CustomerKey>> {
         }
     }
     losses.open.map_or(Ok(erased), |loss| Err(loss.into()))
-}
-
-/// The last position in the log that a member's files already contain. It is never beyond the log's end.
-pub async fn position(store: &Store, contains: ContainsUpdates) -> Result<u64> {
-    let is_later = |entry: &&Entry| match contains {
-        ContainsUpdates::Through(position) => entry.position > position,
-        ContainsUpdates::Before(time) => {
-            SystemTime::UNIX_EPOCH + Duration::from_millis(entry.accepted_ms + 1) > time
-        }
-    };
-    let mut walk = shelf::Walk::after(store, 0);
-    while let Some((_, index)) = walk.next().await? {
-        if let Some(later) = index.entries.iter().find(is_later) {
-            return Ok(later.position - 1);
-        }
-    }
-    Ok(walk.position)
 }
 
 #[cfg(test)]

@@ -85,7 +85,7 @@ impl Entry {
 }
 
 impl Segment {
-    /// Takes the place of lost entries. It counts as accepted now, so only a file that is written later contains them.
+    /// Takes the place of lost entries.
     pub(crate) fn lost(Loss { first, last }: Loss) -> Self {
         let mark = Some(Mark::LostFrom(first));
         let entry = Entry { position: last, accepted_ms: clock::unix_ms(), mark, ..Entry::default() };

@@ -1,4 +1,6 @@
-use std::{collections::BTreeMap, fmt::Write, fs, path::Path};
+mod positions;
+
+use std::{collections::BTreeMap, fmt::Write, fs, path::Path, time::Duration};
 
 use charter::{CustomerId, Digest, Version};
 use cluster::store::StoreConfig;
@@ -213,23 +215,5 @@ async fn sweeping_levels_the_log_off_and_the_archive_explains_the_past_until_it_
     assert_eq!(
         [debt(5, returned + 3).await, debt(5, returned + 5).await, debt(900, 1).await],
         [None, Some(3), None]
-    );
-}
-
-#[tokio::test]
-async fn files_contain_the_entries_that_were_accepted_before_they_were_written() {
-    let member = Member::new();
-    let log = member.embedder().await;
-    append(&log, member.rows("a", &[(1, 1)])).await;
-    tokio::time::sleep(Duration::from_millis(3)).await;
-    let written = SystemTime::now();
-    let large = Vec::from_iter((0..=ENTRY_ROWS as u64).map(|customer| (customer, 2)));
-    assert_eq!(append(&log, member.rows("b", &large)).await, 3);
-    let contained = async |contains| position(&member.store, contains).await.unwrap();
-    assert_eq!(contained(ContainsUpdates::Before(written)).await, 1);
-    assert_eq!(contained(ContainsUpdates::Before(SystemTime::UNIX_EPOCH)).await, 0);
-    assert_eq!(
-        [contained(ContainsUpdates::Through(2)).await, contained(ContainsUpdates::Through(9)).await],
-        [2, 3]
     );
 }

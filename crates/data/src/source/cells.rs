@@ -24,7 +24,7 @@ const NO_NUMBER: [&str; 16] = [
 
 /// The hash of a string, so that a category costs eight bytes however long its name is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Category(u64);
+pub(crate) struct Category(pub(super) u64);
 
 /// The position within its batch of the first cell that is not of the kind asked for.
 pub(crate) struct Misfit(pub usize);

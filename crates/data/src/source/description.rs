@@ -5,11 +5,9 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, SystemTime},
 };
 
 use arrow_array::BooleanArray;
-use arrow_cast::parse::string_to_timestamp_nanos;
 use bytes::Bytes;
 use serde::Deserialize;
 
@@ -39,14 +37,14 @@ pub struct Description {
     pub(super) contains_updates: Option<ContainsUpdates>,
 }
 
-/// Which of a member's updates its table already contains. TOML gives a position, or a date and time.
+/// Which of a member's updates its table already contains.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "toml::Value")]
-pub enum ContainsUpdates {
+pub(super) enum ContainsUpdates {
     /// Those up to this position in its log, so 0 means none.
     Through(u64),
-    /// Those that it accepted before this time.
-    Before(SystemTime),
+    /// A run refuses this. It is still parsed, so that updates, which follow the same description, go on meanwhile.
+    Time,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -237,16 +235,10 @@ impl TryFrom<toml::Value> for ContainsUpdates {
     fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
         let parsed = match value {
             toml::Value::Integer(position) => position.try_into().ok().map(Self::Through),
-            toml::Value::Datetime(time) if time.offset.is_some() => {
-                let nanos =
-                    string_to_timestamp_nanos(&time.to_string()).ok().and_then(|it| it.try_into().ok());
-                nanos.map(|nanos| Self::Before(SystemTime::UNIX_EPOCH + Duration::from_nanos(nanos)))
-            }
+            toml::Value::Datetime(_) => Some(Self::Time),
             _ => None,
         };
-        parsed.ok_or(
-            "`contains_updates` must be a position, or a time with its zone such as 2030-01-31T02:00:00Z",
-        )
+        parsed.ok_or("`contains_updates` must be a position in the log of updates, such as 0 or 1207")
     }
 }
 

@@ -1,6 +1,7 @@
 //! A member's table, read as batches of rows whatever its format, and wherever it is kept.
 
 mod cells;
+mod comparison;
 mod csv;
 mod description;
 mod doubts;
@@ -19,7 +20,7 @@ use std::{
     time::SystemTime,
 };
 
-use charter::{CustomerKey, Row};
+use charter::{CustomerKey, Digest, Row};
 use rayon::prelude::*;
 
 pub(crate) use self::{
@@ -28,12 +29,14 @@ pub(crate) use self::{
     ids::{FileIds, ROWS_PER_TASK},
 };
 pub use self::{
-    description::{ContainsUpdates, Description, S3Access, members_in},
+    comparison::Comparison,
+    description::{Description, S3Access, members_in},
     doubts::{Doubt, Kind},
     storage::{Entry, Storage},
     survey::Survey,
 };
 use self::{
+    description::ContainsUpdates,
     ids::Ids,
     parts::{Format, Part, Schema},
 };
@@ -43,6 +46,8 @@ pub const MAX_COLUMNS: usize = 4_096;
 const BATCH_ROWS: usize = 16_384;
 /// How many files have their headers read at once.
 const PARALLEL_HEADERS: usize = 16;
+/// A table is hashed in pieces of this size, several at once.
+const HASHED_BYTES: u64 = 8 << 20;
 
 /// The [`HISTORY`] of a folder of data, if it has one. One that cannot be looked at counts, so that
 /// reading it fails, and nobody trains on today's rows by accident.
@@ -159,10 +164,31 @@ impl Source {
         self.description.ignore.iter().find(|&column| !self.ignored.contains(column)).cloned()
     }
 
-    /// Which updates the table already contains. By default, those accepted before its oldest file was written.
-    pub fn contains_updates(&self) -> ContainsUpdates {
-        let written = self.files.iter().map(|file| file.written).min().unwrap_or(SystemTime::UNIX_EPOCH);
-        self.description.contains_updates.unwrap_or(ContainsUpdates::Before(written))
+    /// The last position in its owner's log of updates that the table contains, if its description says.
+    pub fn stated_position(&self) -> Result<Option<u64>, DataError> {
+        match self.description.contains_updates {
+            Some(ContainsUpdates::Through(position)) => Ok(Some(position)),
+            Some(ContainsUpdates::Time) => Err(self.error(Problem::StatesTime)),
+            None => Ok(None),
+        }
+    }
+
+    /// The date of its newest file. It proves nothing, and is only good for a warning.
+    pub fn written(&self) -> SystemTime {
+        self.files.iter().map(|file| file.written).max().unwrap_or(SystemTime::UNIX_EPOCH)
+    }
+
+    /// A digest of its files' bytes, and of their names within its folder, which a copy shares.
+    pub fn digest(&self) -> Result<Digest, DataError> {
+        let pieces = self.files.iter().flat_map(|file| {
+            let starts = (0..file.len).step_by(HASHED_BYTES as usize);
+            starts.map(move |start| (file, start..file.len.min(start + HASHED_BYTES)))
+        });
+        let hashed: Result<Vec<_>, Problem> = Vec::from_iter(pieces)
+            .into_par_iter()
+            .map(|(file, range)| Ok((&file.name, Digest::of(&self.storage.read(file, range)?))))
+            .collect();
+        self.unless_changed(hashed.map(|it| Digest::of_json(&it)).map_err(|problem| self.error(problem)))
     }
 
     pub fn has_labels(&self) -> bool {

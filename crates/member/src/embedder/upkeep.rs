@@ -154,6 +154,9 @@ impl Home {
             contained = contained.min(*start);
             rosters.push(self.versions.roster_of(contents).await?);
         }
+        // A trainer may be signing an older table. Each writes before it looks, so at least one sees the other.
+        compact::will_drop_through(store, contained).await?;
+        let contained = self.kept_versions().await?.iter().map(|&(_, start)| start).fold(contained, u64::min);
         let now = clock::unix_ms();
         let is_needless = move |key: &CustomerKey, entry: &Entry| {
             let mut listed = rosters.iter().map(|roster| roster.row_of_key(key).is_some());

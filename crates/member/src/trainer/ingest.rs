@@ -48,7 +48,7 @@ pub struct Order {
 #[derive(Default)]
 pub struct Storing(Mutex<Option<(RunId, Order, Stored)>>);
 
-type Stored = Shared<BoxFuture<'static, Result<(Ingested, Vec<Doubt>), Status>>>;
+type Stored = Shared<BoxFuture<'static, Result<(Ingested, Vec<String>), Status>>>;
 
 impl Storing {
     /// Begins the work, unless an earlier call has.
@@ -94,8 +94,8 @@ impl Session {
             Material { roster_digest, labelled, epochs, ingested, preprocessing, current, history };
         let mut warnings = self.check(&material, &order).await?;
         for doubt in doubts {
-            tracing::warn!(run = self.run.0, %doubt, "a column is doubtful");
-            warnings.push(doubt.to_string());
+            tracing::warn!(run = self.run.0, %doubt, "the table is doubtful");
+            warnings.push(doubt);
         }
         Ok((self.material.get_or_init(|| material.into()).ingested, warnings))
     }
@@ -103,7 +103,7 @@ impl Session {
     async fn make_tables(
         self: &Arc<Self>,
         order: &Order,
-    ) -> Result<(Ingested, Loaded, Vec<Doubt>), TrainerError> {
+    ) -> Result<(Ingested, Loaded, Vec<String>), TrainerError> {
         let (ingested, doubts) = self.home.storing.join(self, *order).await?;
         if order.pinned.is_some_and(|pinned| pinned != ingested) {
             return Err(TrainerError::TableLost);
@@ -162,7 +162,7 @@ impl Session {
         Ok(history.map(|history| Loaded { preprocessing, current, history }))
     }
 
-    async fn read_files(&self, order: &Order) -> Result<(Ingested, Vec<Doubt>), TrainerError> {
+    async fn read_files(&self, order: &Order) -> Result<(Ingested, Vec<String>), TrainerError> {
         // Reading takes as much room as the table, so the disk may not also hold an interrupted attempt's shards.
         let folders = [self.current_folder(), self.history_folder()];
         self.home.cache.retain(|cached| folders.iter().all(|folder| folder != cached)).await;
@@ -172,13 +172,13 @@ impl Session {
         let save = async |kind, bytes| self.store().save(&folders::sealed(self.run, kind), bytes).await;
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
         let tables = async {
-            let Files { preprocessing, current, history, position } = self.home.read(wanted).await?;
+            let Files { preprocessing, current, history, position, warning } = self.home.read(wanted).await?;
             let cache = self.home.cache.for_shards(&preprocessing);
             let current = self.shard(current, order.roster, (&cache, &folders[0])).await?;
-            Ok::<_, TrainerError>((preprocessing, cache, current, history, position))
+            Ok::<_, TrainerError>((preprocessing, cache, current, history, position, warning))
         };
         // The roster goes to the store while the files are still being read.
-        let ((preprocessing, cache, (current, mut doubts), history, position), _) =
+        let ((preprocessing, cache, (current, mut doubts), history, position, warning), _) =
             tokio::try_join!(tables, roster)?;
         let history = match history.zip(order.history) {
             Some((file, roster)) => {
@@ -194,6 +194,7 @@ impl Session {
         let listing = wire::json(&Listing { preprocessing, current, history, position, salt });
         let table = save("listing", listing.clone()).await?;
         self.store().save(&self.listing_folder(), listing).await?;
+        let doubts = warning.into_iter().chain(doubts.iter().map(Doubt::to_string)).collect();
         Ok((Ingested { preprocessing, table, position }, doubts))
     }
 

@@ -8,14 +8,15 @@ use std::{
     },
 };
 
-use charter::{Charter, Digest, RunId};
+use charter::{Charter, Contents, Cursor, Digest, RunId};
 use cluster::{blocking, folders, wire};
 use data::{HISTORY, Preprocessing, SortedFile};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
+use updates::position::{self, Extent, Found, Table};
 
 use super::Home;
-use crate::error::TrainerError;
+use crate::{error::TrainerError, signed};
 
 /// What a run wants read.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,6 +33,8 @@ pub struct Files {
     pub history: Option<SortedFile>,
     /// The last position in the log of updates that `current` contains.
     pub position: u64,
+    /// A reason to doubt that position.
+    pub warning: Option<String>,
 }
 
 #[derive(Default)]
@@ -95,27 +98,47 @@ impl Home {
         };
         let (turn, cancel) = (self.reader.turn.clone().lock_owned().await, CancelOnDrop::default());
         let (cancelled, store) = (cancel.0.clone(), self.cache.store().clone());
+        let log = Extent::of(&store).await.map_err(TrainerError::Log)?;
+        let signed = self.signed_position().await.map_err(TrainerError::Log)?;
         let read = move || {
-            let (_turn, charter) = (turn, &self.node.charter);
+            let charter = &self.node.charter;
             let name = self.node.identity.name();
             let is_label_holder = name == charter.label_holder;
             let is_left_out = |column: &str| is_left_out(charter, is_label_holder, column);
             let find =
                 |folder: &Path| cluster::tables::find(folder, name).map(|source| source.without(is_left_out));
             let current = find(&self.data)?;
-            let contains = current.contains_updates();
+            current.stated_position()?;
             let history = wanted.history.then(|| find(&self.data.join(HISTORY))).transpose()?;
             let preprocessing = match earlier {
                 Some(earlier) => earlier,
                 None => Preprocessing::fit(history.as_ref().unwrap_or(&current), is_label_holder)?
                     .salted(&self.secret),
             };
-            let sort = |source| SortedFile::read(&source, &preprocessing, &self.node.data_dir, &cancelled);
-            let (current, history) = (sort(current)?, history.map(sort).transpose()?);
-            Ok::<_, TrainerError>((preprocessing, current, history, contains))
+            let sort = |source| SortedFile::read(source, &preprocessing, &self.node.data_dir, &cancelled);
+            let (sorted, digest) = (sort(&current)?, current.digest()?);
+            let history = history.as_ref().map(sort).transpose()?;
+            let table = Table { source: current, digest, preprocessing, is_label_holder };
+            Ok::<_, TrainerError>((turn, Arc::new(table), sorted, history))
         };
-        let (preprocessing, current, history, contains) = blocking(read).await?;
-        let position = updates::position(&store, contains).await.map_err(TrainerError::Log)?;
-        Ok(Files { preprocessing, current, history, position })
+        let (turn, table, current, history) = blocking(read).await?;
+        // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
+        let preprocessing = table.preprocessing.clone();
+        let find = async move {
+            let _turn = turn;
+            position::find(&store, table, log, signed).await
+        };
+        let Found { position, warning } = tokio::spawn(find).await??;
+        Ok(Files { preprocessing, current, history, position, warning })
+    }
+
+    /// The position of the last table that this member has signed for. A rollback signs for an earlier one again.
+    async fn signed_position(&self) -> anyhow::Result<u64> {
+        let manifests = signed::manifests(self.cache.store()).await?;
+        let newest = manifests.iter().map(|manifest| &manifest.contents).max_by_key(|contents| contents.run);
+        let start = |contents: &Contents| {
+            Some(Cursor::at_start(contents, contents.place(self.node.identity.name())?))
+        };
+        Ok(newest.and_then(start).map_or(0, |start| start.position))
     }
 }

@@ -2,9 +2,10 @@
 
 use bundle::{SealedRows, Subject};
 use bytes::Bytes;
-use charter::{Contents, Digest, Manifest, Row, Seal, Secret, Signature, Version};
+use charter::{Contents, Cursor, Digest, Manifest, Row, Seal, Secret, Signature, Version};
 use cluster::{blocking, folders, store::unless_lost, wire};
 use data::SHARD_ROWS;
+use updates::position::require_later_updates;
 
 use super::session::Session;
 use crate::{disclosure::View, error::TrainerError, signed};
@@ -79,9 +80,13 @@ impl Session {
             );
         }
 
+        let start = Cursor::at_start(&manifest.contents, self.member()).position;
+        require_later_updates(self.store(), start).await?;
         if !signed::claim(self.store(), version, manifest).await? {
             return refuse("it has signed a later version, or another manifest under that number");
         }
+        // A sweep that had yet to see this version may have just begun.
+        require_later_updates(self.store(), start).await?;
         self.keep_profile(manifest).await?;
         Ok(manifest.sign(version, &self.home.secret))
     }

@@ -59,7 +59,7 @@ async fn rows_change_customers_come_and_go_and_every_version_follows() {
         all_holds(order[0]).await;
     }
 
-    // A file that is written after an update takes its place, unless its description says that it lacks it.
+    // A file that differs from an update takes its place if its description says that it contains it, and not otherwise.
     for member in ["insurer", "telecom"] {
         consortium.update_with(member, rewritten, risky).await;
         let pairs =
@@ -72,6 +72,8 @@ async fn rows_change_customers_come_and_go_and_every_version_follows() {
         "source = 'insurer.parquet'\ncontains_updates = 0",
     )
     .unwrap();
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["telecom", "`contains_updates = 3`"]);
+    consortium.state_position("telecom", 3);
     success(consortium.command(&["refresh"]).await);
     for (member, donor) in [("insurer", risky), ("telecom", safe)] {
         let held = consortium.held_from(member).await;

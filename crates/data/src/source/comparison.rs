@@ -1,0 +1,120 @@
+//! Whether a table has the rows that its owner has handed in as updates.
+//!
+//! Values are compared as they are parsed, since an update may be CSV where the table is Parquet, and not as they
+//! are binned, since bins change. Only a hash of each update's row is held.
+
+use std::collections::HashMap;
+
+use charter::CustomerKey;
+use rayon::prelude::*;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{Cells, Kind, Source, cells::parse_number};
+use crate::{DataError, Preprocessing, Rows};
+
+/// Every whole number below this fits an `f32`.
+const EXACT_IN_F32: f64 = (1 << f32::MANTISSA_DIGITS) as f64;
+/// The hash of a null, and so of a row of nulls.
+const NULL: u64 = 0;
+
+pub struct Comparison {
+    is_label_holder: bool,
+    /// The table's features.
+    columns: Vec<Column>,
+    /// For each shape of update, which of those it has. The others are not compared.
+    shapes: Vec<Vec<bool>>,
+    latest: HashMap<CustomerKey, Update>,
+}
+
+struct Column {
+    name: String,
+    has_categories: bool,
+}
+
+struct Update {
+    shape: usize,
+    hash: u64,
+}
+
+impl Comparison {
+    pub fn new(table: &Source, preprocessing: &Preprocessing, is_label_holder: bool) -> Self {
+        let kinds: HashMap<_, _> = preprocessing.columns().zip(preprocessing.kinds()).collect();
+        let column = |name: &str| Column {
+            name: name.into(),
+            has_categories: kinds.get(name) == Some(&Kind::Categories),
+        };
+        let columns = table.features(is_label_holder).into_iter().map(column).collect();
+        Self { is_label_holder, columns, shapes: Vec::new(), latest: HashMap::new() }
+    }
+
+    /// These rows replace any earlier ones of their customers.
+    pub fn update(&mut self, rows: &Rows) {
+        let (mut hashes, mut has) = (vec![NULL; rows.len()], Vec::new());
+        for column in &self.columns {
+            let cells = rows.column(&column.name);
+            has.push(cells.is_some());
+            let found = cells.map(|cells| column.hashes(&cells, &Vec::from_iter(0..rows.len())));
+            hashes.iter_mut().zip(found.unwrap_or_default()).for_each(|(row, cell)| *row ^= cell);
+        }
+        let shape = self.shapes.iter().position(|known| *known == has).unwrap_or_else(|| {
+            self.shapes.push(has);
+            self.shapes.len() - 1
+        });
+        let updates = hashes.into_iter().map(|hash| Update { shape, hash });
+        self.latest.extend(rows.customers().map(|customer| customer.key()).zip(updates));
+    }
+
+    pub fn erase(&mut self, customer: &CustomerKey) {
+        self.latest.remove(customer);
+    }
+
+    /// For how many customers the table has something else than their latest update. It is read only if there is one.
+    pub fn differing(mut self, table: &Source) -> Result<usize, DataError> {
+        if self.latest.is_empty() {
+            return Ok(0);
+        }
+        let mut differing = 0;
+        table.scan(&Vec::from_iter(self.columns.iter().map(|it| it.name.as_str())), |batch| {
+            let keys = batch.ids.keys.iter().enumerate();
+            let (places, updates): (Vec<_>, Vec<_>) =
+                keys.filter_map(|(at, key)| Some((at, self.latest.remove(key)?))).unzip();
+            if places.is_empty() {
+                return Ok(());
+            }
+            let columns = self.columns.par_iter().zip(&batch.columns);
+            let columns: Vec<_> = columns.map(|(column, cells)| column.hashes(cells, &places)).collect();
+            for (at, update) in updates.iter().enumerate() {
+                let shared = columns.iter().zip(&self.shapes[update.shape]).filter(|(_, has)| **has);
+                differing += usize::from(shared.fold(NULL, |row, (cells, _)| row ^ cells[at]) != update.hash);
+            }
+            Ok(())
+        })?;
+        // A row that is absent is one of nulls, except at the label holder, where any row makes a customer.
+        Ok(differing + self.latest.values().filter(|it| self.is_label_holder || it.hash != NULL).count())
+    }
+}
+
+impl Column {
+    fn hashes(&self, cells: &Cells, places: &[usize]) -> Vec<u64> {
+        let seed = xxh3_64(self.name.as_bytes());
+        let hash = |bytes: &[u8]| xxh3_64_with_seed(bytes, seed);
+        // An `f32` that has been written as text comes back as a slightly different `f64`.
+        let of_number = |number: f64| match number {
+            _ if number.is_nan() => NULL,
+            _ if number.abs() < EXACT_IN_F32 => hash(&(f64::from(number as f32) + 0.0).to_le_bytes()),
+            _ => hash(&number.to_le_bytes()),
+        };
+        if self.has_categories
+            && let Ok(categories) = cells.categories(places.iter().copied())
+        {
+            return categories.iter().map(|it| it.map_or(NULL, |it| hash(&it.0.to_le_bytes()))).collect();
+        }
+        if let Ok(numbers) = cells.numbers() {
+            return places.iter().map(|&at| of_number(numbers[at])).collect();
+        }
+        let of_text = |text: &[u8]| parse_number(text, cells.mark()).map_or_else(|| hash(text), of_number);
+        let of_cell =
+            |&at: &usize| if cells.is_null(at) { NULL } else { of_text(cells.value(at).as_bytes()) };
+        places.iter().map(of_cell).collect()
+    }
+}

@@ -1,0 +1,201 @@
+//! Which updates a table contains. Its *position* is stated or proved, and never guessed from a date.
+//!
+//! A position that is too high discards updates, and one that is too low lets them outrank newer rows. So the first
+//! of these rules that fits decides:
+//!
+//! 1. The table's description states a position.
+//! 2. An earlier run read the same bytes, and found their position.
+//! 3. The table has each customer's latest update since the last signed table's position, so it contains them all.
+//! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
+
+use std::{sync::Arc, time::SystemTime};
+
+use anyhow::Context;
+use charter::Digest;
+use cluster::{
+    blocking,
+    store::{Store, StoreError},
+    wire,
+};
+use data::{Comparison, DataError, Preprocessing, Source};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Loss, Losses, Segment, compact,
+    shelf::{Object, Walk},
+};
+
+/// Where the member's store lists the tables that its runs have read, oldest first.
+const TABLES_READ: &str = "tables-read";
+/// Over ten years of nights.
+const REMEMBERED_TABLES: usize = 4096;
+
+/// These cross to the bank. The advice comes first, in case they are cut short on the way.
+#[derive(Debug, thiserror::Error)]
+pub enum PositionError {
+    #[error(
+        "cannot tell which updates its table contains. In the table's TOML file, add `contains_updates = {head}` if \
+         it was exported after them all, `contains_updates = {since}` if it has none since that position, or else \
+         the position of the last that it has (see docs/updates.md). The table has changed, and {differing} of its \
+         rows differ from the latest updates"
+    )]
+    InDoubt { since: u64, head: u64, differing: usize },
+    #[error(
+        "its table states `contains_updates = {stated}`, but its log of updates ends at position {head}; correct that line"
+    )]
+    BeyondTheLog { stated: u64, head: u64 },
+    #[error(
+        "its table contains the updates up to position {position}, but its log no longer keeps those up to {dropped}, \
+         which later tables had; export a table that has them, and state `contains_updates = {dropped}` or more"
+    )]
+    TooOld { position: u64, dropped: u64 },
+    #[error(transparent)]
+    Table(#[from] DataError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Log(#[from] anyhow::Error),
+}
+
+/// How far the log reached at some moment.
+#[derive(Clone, Copy)]
+pub struct Extent {
+    head: u64,
+    open_loss: Option<Loss>,
+}
+
+/// A member's table, as a run has opened it.
+pub struct Table {
+    pub source: Source,
+    /// What [`Source::digest`] gave.
+    pub digest: Digest,
+    pub preprocessing: Preprocessing,
+    pub is_label_holder: bool,
+}
+
+pub struct Found {
+    pub position: u64,
+    pub warning: Option<String>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct TableRead {
+    digest: Digest,
+    position: u64,
+    written: SystemTime,
+}
+
+impl Extent {
+    pub async fn of(store: &Store) -> anyhow::Result<Self> {
+        let (mut walk, mut losses) = (Walk::after(store, 0), Losses::default());
+        while let Some((_, index)) = walk.next().await? {
+            index.entries.iter().for_each(|entry| losses.note(entry));
+        }
+        Ok(Self { head: walk.position, open_loss: losses.open })
+    }
+}
+
+/// Finds the table's position, and remembers it. `log` was noted before the table was opened, so that updates which
+/// come while it is read are not held against it. `signed` is the position of the member's last signed table.
+pub async fn find(
+    store: &Store,
+    table: Arc<Table>,
+    log: Extent,
+    signed: u64,
+) -> Result<Found, PositionError> {
+    let mut read: Vec<TableRead> = store.get_json(TABLES_READ).await?.unwrap_or_default();
+    let (known, written) = (read.iter().find(|it| it.digest == table.digest), table.source.written());
+    // A log that has lost its end may have yet to hear so. A version that starts before the loss waits for its repair.
+    let since = signed.max(compact::dropped_through(store).await?).min(log.head);
+    let mut warning = None;
+    let position = match (table.source.stated_position()?, known) {
+        (Some(stated), _) => {
+            let head = if stated > log.head { Extent::of(store).await?.head } else { log.head };
+            if stated > head {
+                return Err(PositionError::BeyondTheLog { stated, head });
+            }
+            let is_repeated = known.is_none() && stated > 0 && stated == signed;
+            if is_repeated && differing(store, &table, stated, head).await? > 0 {
+                warning = Some(format!(
+                    "its table has changed, but still states `contains_updates = {stated}`, so the later updates \
+                     outrank its rows; raise that if the table was exported after them"
+                ));
+            }
+            stated
+        }
+        (None, Some(known)) => known.position.min(log.head),
+        (None, None) => {
+            let differing = differing(store, &table, since, log.head).await?;
+            if differing > 0 {
+                return Err(PositionError::InDoubt { since, head: log.head, differing });
+            }
+            // Lost updates cannot be compared.
+            let position = log.open_loss.map_or(log.head, |loss| since.max(loss.first - 1));
+            if position > 0 && read.last().is_some_and(|last| written < last.written) {
+                warning = Some(format!(
+                    "its table is dated before the last one, and is taken to contain the updates up to position \
+                     {position}; if it is an older export, state its `contains_updates`"
+                ));
+            }
+            position
+        }
+    };
+    require_later_updates(store, position).await?;
+
+    let now = TableRead { digest: table.digest, position, written };
+    if read.last() != Some(&now) {
+        read.retain(|it| it.digest != now.digest);
+        read.push(now);
+        store.put(TABLES_READ, wire::json(&&read[read.len().saturating_sub(REMEMBERED_TABLES)..])).await?;
+    }
+    Ok(Found { position, warning })
+}
+
+/// Fails unless the log still has what a version that starts at this position must apply.
+pub async fn require_later_updates(store: &Store, position: u64) -> Result<(), PositionError> {
+    let dropped = compact::dropped_through(store).await?;
+    if position < dropped { Err(PositionError::TooOld { position, dropped }) } else { Ok(()) }
+}
+
+/// For how many of the customers who were updated after `since`, and up to `head`, the table lacks the latest row.
+async fn differing(store: &Store, table: &Arc<Table>, since: u64, head: u64) -> Result<usize, PositionError> {
+    let comparison = Comparison::new(&table.source, &table.preprocessing, table.is_label_holder);
+    let comparison = fold(store, since, head, comparison, |comparison, segment, at| {
+        let entry = &segment.entries()[at];
+        match entry.has_rows() {
+            true => comparison.update(&segment.rows(at)?),
+            false => entry.keys().for_each(|key| comparison.erase(&key)),
+        }
+        Ok(())
+    })
+    .await?;
+    let table = table.clone();
+    Ok(blocking(move || comparison.differing(&table.source)).await?)
+}
+
+/// Gives `visit` each entry after `since` and up to `until`, in order, by its place in a segment. It may block.
+async fn fold<T: Send + 'static>(
+    store: &Store,
+    since: u64,
+    until: u64,
+    mut state: T,
+    visit: fn(&mut T, &Segment, usize) -> anyhow::Result<()>,
+) -> anyhow::Result<T> {
+    let mut walk = Walk::after(store, since);
+    while walk.position < until {
+        let wanted = walk.position + 1..=until;
+        let (object, segment) = walk.advance().await?.context("it ends early")?;
+        // A walk leaves out a pack's cells, and the entries of a loose segment that are before its start.
+        let segment = match object {
+            Object::Loose { .. } if segment.cells.len() == segment.entries().len() => segment,
+            _ => object.load(store).await?.context("it is being compacted")?,
+        };
+        let visit_all = move || {
+            let mut places =
+                (0..segment.entries().len()).filter(|&at| wanted.contains(&segment.entries()[at].position));
+            places.try_for_each(|at| visit(&mut state, &segment, at)).map(|()| state)
+        };
+        state = blocking(visit_all).await?;
+    }
+    Ok(state)
+}

@@ -1,0 +1,135 @@
+//! Which updates a table contains.
+
+use std::{fs::File, sync::Arc, time::SystemTime};
+
+use super::*;
+use crate::position::{self, Extent, Found, PositionError, Table};
+
+const HOUR: Duration = Duration::from_hours(1);
+
+impl Member {
+    /// Writes the table, with this line in its description, and finds its position.
+    async fn export(&self, rows: &str, line: &str, signed: u64) -> Result<Found, PositionError> {
+        self.export_as(false, SystemTime::now(), rows, line, signed).await
+    }
+
+    async fn export_as(
+        &self,
+        is_label_holder: bool,
+        date: SystemTime,
+        rows: &str,
+        line: &str,
+        signed: u64,
+    ) -> Result<Found, PositionError> {
+        let [file, description] = ["table.csv", "table.toml"].map(|name| self.folder.path().join(name));
+        fs::write(&file, format!("customer_id,debt\n{}\n", rows.replace(' ', "\n"))).unwrap();
+        File::options().write(true).open(file).unwrap().set_modified(date).unwrap();
+        fs::write(&description, format!("source = 'table.csv'\n{line}")).unwrap();
+        let (log, source) = (Extent::of(&self.store).await.unwrap(), Source::at(&description).unwrap());
+        let (digest, preprocessing) = (source.digest().unwrap(), self.binner.preprocessing.clone());
+        let table = Table { source, digest, preprocessing, is_label_holder };
+        position::find(&self.store, Arc::new(table), log, signed).await
+    }
+
+    async fn position(&self, rows: &str, signed: u64) -> Option<u64> {
+        match self.export(rows, "", signed).await {
+            Err(PositionError::InDoubt { .. }) => None,
+            found => Some(found.unwrap().position),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_table_that_is_copied_or_put_back_keeps_its_position_whatever_its_date() {
+    let member = Member::new();
+    assert_eq!(member.position("1,1 2,2", 0).await, Some(0));
+    append(&member.embedder().await, member.rows("a", &[(1, 7)])).await;
+    let copy = member.export_as(false, SystemTime::now() + HOUR, "1,1 2,2", "", 0).await;
+    assert_eq!(copy.unwrap().position, 0);
+    assert_eq!(member.position("1,7 2,3", 0).await, Some(1));
+    assert_eq!(member.position("1,8 2,3", 1).await, Some(1), "it has moved on from the update");
+    assert_eq!(member.position("1,1 2,2", 1).await, Some(0));
+}
+
+#[tokio::test]
+async fn a_changed_table_contains_the_updates_only_if_it_has_each_customers_latest() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    let group = [member.rows("a", &[(1, 5), (2, 6)]), member.rows("b", &[(1, 7), (3, 1)]), erasure("c", 3)];
+    log.append(&group, 0).await.unwrap();
+    for is_packed in [false, true] {
+        let [same, other] = [20, 30].map(|debt| format!("9,{}", debt + u8::from(is_packed)));
+        for lacking in ["1,5 2,6", "1,7 2,2", "1,7", "1,7 2,", "1,7.001 2,6"] {
+            assert_eq!(member.position(&format!("{lacking} {same}"), 0).await, None, "{lacking}");
+        }
+        assert_eq!(member.position(&format!("2,6.0 1,7e0 {same}"), 0).await, Some(3));
+        assert_eq!(member.position(&format!("1,7 2,0 {other}"), 1).await, Some(3), "the first was contained");
+        compact::pack(&member.store, 1).await.unwrap();
+    }
+    let halt = member.export("1,1 2,2", "", 0).await.err().unwrap().to_string();
+    assert!(["`contains_updates = 3`", "`contains_updates = 0`", "2 of"].iter().all(|it| halt.contains(it)));
+}
+
+#[tokio::test]
+async fn a_row_of_nulls_may_be_left_out_except_by_the_bank() {
+    let member = Member::new();
+    let source = Description::default().open_rows(Path::new("rows"), "customer_id,debt\n3,\n".into());
+    let rows = source.unwrap().whole_rows(false, &member.binner, ENTRY_ROWS).unwrap();
+    append(&member.embedder().await, Submission::of_rows(Digest::default(), Digest::default(), &rows)).await;
+    assert!(member.export_as(true, SystemTime::now(), "1,1", "", 0).await.is_err());
+    assert_eq!(member.position("1,1", 0).await, Some(1));
+}
+
+#[tokio::test]
+async fn a_stated_position_counts_unless_it_is_a_time_or_beyond_the_log() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    append(&log, member.rows("a", &[(1, 1)])).await;
+    let large = Vec::from_iter((0..=ENTRY_ROWS as u64).map(|customer| (customer, 2)));
+    assert_eq!(append(&log, member.rows("b", &large)).await, 3);
+    let state =
+        async |rows, it: &str, signed| member.export(rows, &format!("contains_updates = {it}"), signed).await;
+    for position in [0, 2, 3] {
+        let found = state("1,9", &position.to_string(), 0).await.unwrap();
+        assert_eq!((found.position, found.warning), (position, None));
+    }
+    assert!(matches!(state("1,9", "4", 0).await, Err(PositionError::BeyondTheLog { stated: 4, head: 3 })));
+    assert!(state("1,9", "2030-01-31T02:00:00Z", 0).await.err().unwrap().to_string().contains("a time"));
+    assert!(state("1,10", "2", 2).await.unwrap().warning.unwrap().contains("still states"));
+}
+
+#[tokio::test]
+async fn a_table_that_is_dated_earlier_than_the_last_draws_a_warning() {
+    let member = Member::new();
+    append(&member.embedder().await, member.rows("a", &[(1, 7)])).await;
+    assert_eq!(member.export("1,7", "", 0).await.unwrap().warning, None);
+    let found = member.export_as(false, SystemTime::now() - HOUR, "1,8", "", 1).await.unwrap();
+    assert!(found.position == 1 && found.warning.unwrap().contains("older export"));
+}
+
+#[tokio::test]
+async fn only_a_statement_takes_a_table_past_lost_updates() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    append(&log, member.rows("a", &[(1, 7)])).await;
+    log.append(&[member.rows("b", &[(2, 8)])], 4).await.unwrap();
+    assert_eq!(member.position("1,7 2,8", 0).await, Some(1));
+    assert_eq!(member.export("1,7 2,9", "contains_updates = 5", 0).await.unwrap().position, 5);
+}
+
+#[tokio::test]
+async fn a_table_from_before_the_rows_that_were_dropped_is_refused() {
+    let member = Member::new();
+    assert_eq!(member.position("1,1", 0).await, Some(0));
+    let log = member.embedder().await;
+    for position in 1..=9 {
+        append(&log, member.rows(&position.to_string(), &[(1, 7)])).await;
+        compact::will_drop_through(&member.store, position).await.unwrap();
+    }
+    compact::will_drop_through(&member.store, 2).await.unwrap();
+    for (rows, line) in [("1,1", ""), ("1,2", "contains_updates = 8")] {
+        assert!(matches!(member.export(rows, line, 9).await, Err(PositionError::TooOld { dropped: 9, .. })));
+    }
+    assert_eq!(member.position("1,3", 9).await, Some(9));
+    assert!(member.store.list(shelf::DROPPED).await.unwrap().len() < 6);
+}

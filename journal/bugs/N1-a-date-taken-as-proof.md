@@ -1,0 +1,26 @@
+# N1. A table's date was taken as proof that it contained an update
+
+**How it showed.** A bad row was acknowledged, and after one `refresh` the row that it had replaced was a certified approval. A `cp` of the table was enough
+(`copying_an_unchanged_table_discards_updates.py`). So were an update during the export, `grade apply`, and a wrong clock at either end (`update_during_an_export_is_lost.py`,
+`grading_an_export_discards_later_updates.py`, `table_dated_in_the_future_discards_updates.py`, `slow_embedder_clock_loses_an_update.py`).
+
+**Cause.** A table was taken to contain every update that the embedders' clock put before its modification time.
+
+**Fix.** `updates::position` uses no time. A table's position is the one that it states, or the one that its bytes had in an earlier run, or the log's head if it has every customer's
+latest update since the last signed table. Otherwise the run halts and names the line to add. A stated position beyond the head halts too, and so does a stated time.
+
+- `data::Comparison` compares parsed values in the columns that the update and the table share. Numbers below 2^24 are compared as `f32`, so that a CSV update equals its row in a Parquet table.
+- An absent row counts as nulls, except at the bank. A bank's row makes a customer even if it has no value, so there an absent row always differs.
+- A proof stops before an open loss, whose rows cannot be compared.
+- Two things remain the member's word, and draw a warning: a changed table that repeats its position and differs from later updates, and a table that no run has read whose date has fallen.
+- A time is refused by the run and not by the parser, since the intake reads the same description, and updates must go on.
+
+Deciding for each customer would be unsound. A row that has not changed since an update may have missed it, or have gone back.
+
+**Tests.** `intake::nights::no_date_decides_which_updates_a_table_contains`, and the rules one by one in `updates`' `tests::positions`. Those replace
+`files_contain_the_entries_that_were_accepted_before_they_were_written`, which pinned the old rule. The story in `intake::stories` now expects the halt, and states the position that the date used to give.
+The audit already stated its positions. The tables of `bench/nights.py` either equal their updates or never change.
+
+**Cost.** Every run reads each table once more to hash it, which for a table in S3 is a second download, and once more again if the table has changed while updates are pending.
+A run now halts where it used to guess, so a member whose updates never pause must state a position with each export. `contains_updates` no longer takes a time.
+A member's store has one new object, `tables-read`, with the last 4,096 tables' digests. The first run after an upgrade knows no digest, and may halt once.
