@@ -81,6 +81,7 @@ async fn the_row_of_a_customer_who_was_erased_and_added_again_stays_while_a_kept
     // The next version does not replay the erasure, but the one before it does again.
     consortium.state_position("bank", 2);
     consortium.refresh_and_sweep(others.next().unwrap()).await;
+    assert!(consortium.has_in_its_log("payroll", returning).await);
     success(consortium.command(&["rollback"]).await);
     consortium.update_with("payroll", safe, safe).await;
     let held = consortium.held_from("payroll").await;
