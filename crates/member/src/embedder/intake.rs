@@ -36,7 +36,7 @@ use tokio::{
 use updates::{Appended, ENTRY_ROWS, Submission};
 
 use super::Home;
-use crate::{signed, trainer::is_left_out};
+use crate::signed;
 
 const MAX_CONNECTIONS: usize = 4096;
 const MAX_BODY_BYTES: usize = 256 << 20;
@@ -206,8 +206,7 @@ impl Intake {
             }
             let Some(sealed) = sealed else { return Ok(Submission::of_repair(id)) };
             let source = description(&data, node.identity.name())?.open_rows(Path::new("the update"), body);
-            let source =
-                source.map(|it| it.without(|column| is_left_out(&node.charter, home.is_bank, column)));
+            // No column is left out, since a version that was made under another charter may read it.
             let pieces = source.and_then(|it| it.whole_rows(home.is_bank, &sealed.binner, ENTRY_ROWS));
             Ok(Submission::of_rows(id, digest, &pieces.map_err(malformed)?))
         });

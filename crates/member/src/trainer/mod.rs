@@ -36,7 +36,6 @@ use tokio::{
 };
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
-pub(crate) use self::reading::is_left_out;
 use self::{
     ingest::Storing,
     reading::{Reader, Wanted},

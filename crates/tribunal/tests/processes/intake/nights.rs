@@ -2,6 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
+use local::{Change, Lifetime};
+
 use super::*;
 
 #[tokio::test]
@@ -46,4 +48,26 @@ async fn no_date_decides_which_updates_a_table_contains() {
     assert!(!consortium.has_in_its_log("payroll", customer).await);
     fs::write(&file, &first).unwrap();
     assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "no longer keeps"]);
+}
+
+#[tokio::test]
+async fn an_update_keeps_a_banned_column_for_the_versions_that_read_it() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let table = Source::at(&consortium.file("payroll")).unwrap();
+    let banned = table.features(false)[0];
+    let change = Change { terms: vec![format!("banned_columns = ['{banned}']")], ..Change::default() };
+    consortium.cluster.amend(&change, Lifetime::Tethered).await.unwrap();
+    consortium.update_with("payroll", safe, safe).await;
+
+    consortium.train_accepting(&["payroll"]).await;
+    consortium.update_with("payroll", safe, risky).await;
+    let store = consortium.store_of("payroll");
+    let (_, row) = updates::compact::row_as_of(&store, safe.key(), 0, 2).await.unwrap().unwrap();
+    assert!(row.to_bytes().windows(banned.len()).any(|name| name == banned.as_bytes()));
+    success(consortium.command(&["rollback"]).await);
+    consortium.update_with("payroll", risky, risky).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&safe.key()], held[&risky.key()]);
 }
