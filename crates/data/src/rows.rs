@@ -9,6 +9,7 @@ use arrow_ipc::{
     writer::{IpcWriteOptions, StreamWriter},
 };
 use arrow_schema::{ArrowError, Field, Schema};
+use arrow_select::concat::concat_batches;
 use charter::CustomerId;
 
 use crate::{
@@ -35,7 +36,8 @@ impl Source {
         piece_rows: usize,
     ) -> Result<Vec<Rows>, DataError> {
         let names = self.features(is_label_holder);
-        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        // A batch of wide rows ends early, so each piece is gathered from as many batches as it takes to fill it.
+        let (mut pieces, mut room, mut bytes) = (Vec::<Vec<RecordBatch>>::new(), 0, 0);
         self.scan_distinct(&names, |batch| {
             let column = |(name, cells): (&&str, &Cells)| match cells {
                 Cells::Typed(cells) => (Field::new(*name, cells.data_type().clone(), true), cells.clone()),
@@ -56,11 +58,20 @@ impl Source {
             if bytes > MAX_MEGABYTES << 20 {
                 return Err(Problem::TooMany { what: "megabytes of cells", limit: MAX_MEGABYTES });
             }
-            let starts = (0..rows.len()).step_by(piece_rows);
-            pieces.extend(starts.map(|start| rows.slice(start, piece_rows.min(rows.len() - start))));
+            let mut start = 0;
+            while start < rows.len() {
+                if room == 0 {
+                    pieces.push(Vec::new());
+                    room = piece_rows;
+                }
+                let taken = room.min(rows.len() - start);
+                pieces.last_mut().expect("a piece has room").push(rows.0.slice(start, taken));
+                (start, room) = (start + taken, room - taken);
+            }
             Ok(())
         })?;
-        Ok(pieces)
+        let join = |parts: Vec<RecordBatch>| concat_batches(parts[0].schema_ref(), &parts).map(Rows);
+        pieces.into_iter().map(join).collect::<Result<_, _>>().map_err(|_| self.error(Problem::Corrupt))
     }
 }
 

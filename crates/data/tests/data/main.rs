@@ -6,3 +6,4 @@ mod movement;
 mod roster;
 mod support;
 mod synth;
+mod updates;

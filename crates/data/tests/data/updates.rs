@@ -1,0 +1,38 @@
+//! Rows that are handed in as updates.
+
+use std::path::Path;
+
+use arrow_array::{Float32Array, StringArray};
+use data::{Comparison, Description, Preprocessing, RowBinner, Source};
+
+use crate::support::{column, ids, parquet_bytes};
+
+fn open(bytes: impl Into<Vec<u8>>) -> Source {
+    Description::default().open_rows(Path::new("rows"), bytes.into().into()).unwrap()
+}
+
+#[test]
+fn a_piece_of_wide_rows_is_as_long_as_any_other() {
+    let rows: String = (0..3000).map(|customer| format!("{customer},{customer:x>3000}\n")).collect();
+    let source = open(format!("customer_id,note\n{rows}"));
+    let binner = RowBinner::new(Preprocessing::fit(&source, false).unwrap());
+    let pieces = source.whole_rows(false, &binner, 2048).unwrap();
+    assert_eq!(Vec::from_iter(pieces.iter().map(|piece| piece.len())), [2048, 952]);
+    assert!(pieces.iter().flat_map(|piece| piece.customers()).eq((0..3000).map(Into::into)));
+}
+
+#[test]
+fn an_update_in_csv_is_compared_with_a_table_in_parquet_by_its_values() {
+    let debts = column("debt", Float32Array::from(vec![Some(0.1), Some(2.0), None]));
+    let plans = column("plan", StringArray::from(vec!["01", "gold", "gold"]));
+    let table = open(parquet_bytes(vec![ids(0..3), debts, plans], 2));
+    let binner = RowBinner::new(Preprocessing::fit(&table, false).unwrap());
+    let differing = |rows: &str| {
+        let mut comparison = Comparison::new(&table, &binner.preprocessing, false);
+        let update = open(format!("customer_id,plan,debt,extra\n{rows}\n"));
+        comparison.update(&update.whole_rows(false, &binner, 10).unwrap()[0]);
+        comparison.differing(&table).unwrap()
+    };
+    assert_eq!(differing("0,01,0.1,7\n1,gold,2,7\n2,gold,,7"), 0);
+    assert_eq!(differing("0,1,0.1,7\n1,gold,2.001,7\n2,gold,0,7\n3,gold,,7"), 4);
+}
