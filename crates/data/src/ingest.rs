@@ -5,6 +5,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use charter::CustomerKey;
 use rayon::prelude::*;
 
 use crate::{
@@ -51,6 +52,16 @@ impl SortedFile {
         };
         spill.sort().map_err(|rows| source.error(twice(rows)))?;
         Ok(Self { spill, profile: Profile::of(preprocessing, &counts), doubts })
+    }
+
+    /// Whether the roster has exactly the file's customers, apart from any that it may leave off.
+    pub fn matches(&self, roster: &Roster, may_be_left_off: impl Fn(&CustomerKey) -> bool + Sync) -> bool {
+        let entries = self.spill.parts.par_iter().flat_map(|part| &part.entries);
+        let listed = entries.map(|entry| match roster.row_of_key(&entry.key) {
+            Some(_) => Some(1),
+            None => may_be_left_off(&entry.key).then_some(0),
+        });
+        listed.sum::<Option<usize>>() == Some(roster.len())
     }
 
     /// Emits the rows of the roster's customers, and returns what was found in the whole file. A customer

@@ -45,6 +45,11 @@ pub enum TrainerError {
     InputTooLarge { max_bytes: usize },
     #[error("that table was made for another roster, or with other preprocessing")]
     OtherRoster,
+    #[error(
+        "its trainer and its coordinator have read different customers, so its table was replaced as the run began, \
+         or they have different copies; give them the same table, and run the command again"
+    )]
+    TwoReadings,
     #[error("no customer has a label")]
     NoLabels,
     #[error("nothing has been ingested in this term")]

@@ -8,10 +8,10 @@
 //! 3. The table has each customer's latest update since the last signed table's position, so it contains them all.
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{collections::HashSet, sync::Arc, time::SystemTime};
 
 use anyhow::Context;
-use charter::Digest;
+use charter::{CustomerKey, Digest};
 use cluster::{
     blocking,
     store::{Store, StoreError},
@@ -155,6 +155,22 @@ pub async fn find(
 pub async fn require_later_updates(store: &Store, position: u64) -> Result<(), PositionError> {
     let dropped = compact::dropped_through(store).await?;
     if position < dropped { Err(PositionError::TooOld { position, dropped }) } else { Ok(()) }
+}
+
+/// The customers whom the bank has erased, unless it had added them again by this position. A version that starts
+/// there may leave them off its roster, since its updates will add those who come back.
+pub async fn erased_for(store: &Store, position: u64) -> anyhow::Result<HashSet<CustomerKey>> {
+    let (mut walk, mut erased) = (Walk::after(store, 0), HashSet::new());
+    while let Some((_, index)) = walk.next().await? {
+        for entry in &index.entries {
+            if entry.erases {
+                erased.extend(entry.keys());
+            } else if entry.position <= position && !erased.is_empty() {
+                entry.keys().for_each(|key| _ = erased.remove(&key));
+            }
+        }
+    }
+    Ok(erased)
 }
 
 /// For how many of the customers who were updated after `since`, and up to `head`, the table lacks the latest row.

@@ -173,6 +173,7 @@ impl Session {
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
         let tables = async {
             let Files { preprocessing, current, history, position, warning } = self.home.read(wanted).await?;
+            let current = self.require_one_reading(current, order.roster, position).await?;
             let cache = self.home.cache.for_shards(&preprocessing);
             let current = self.shard(current, order.roster, (&cache, &folders[0])).await?;
             Ok::<_, TrainerError>((preprocessing, cache, current, history, position, warning))
@@ -196,6 +197,24 @@ impl Session {
         self.store().save(&self.listing_folder(), listing).await?;
         let doubts = warning.into_iter().chain(doubts.iter().map(Doubt::to_string)).collect();
         Ok((Ingested { preprocessing, table, position }, doubts))
+    }
+
+    /// The roster comes from the coordinator's reading of the bank's table, and the position from this one. If they
+    /// differ, a customer whom the bank has added could be neither on the roster nor among the later updates.
+    async fn require_one_reading(
+        &self,
+        file: SortedFile,
+        roster: Digest,
+        position: u64,
+    ) -> Result<SortedFile, TrainerError> {
+        if self.member() != self.charter().bank() || position == 0 {
+            return Ok(file);
+        }
+        let roster = Roster::from_bytes(self.input(roster).await?)?;
+        let erased =
+            updates::position::erased_for(self.store(), position).await.map_err(TrainerError::Log)?;
+        let matching = move || file.matches(&roster, |key| erased.contains(key)).then_some(file);
+        blocking(matching).await.ok_or(TrainerError::TwoReadings)
     }
 
     /// Stores a file's rows in a roster's order.

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use cluster::config::RoleConfig;
 use local::{Change, Lifetime};
 
 use super::*;
@@ -70,4 +71,32 @@ async fn an_update_keeps_a_banned_column_for_the_versions_that_read_it() {
     consortium.update_with("payroll", risky, risky).await;
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&safe.key()], held[&risky.key()]);
+}
+
+#[tokio::test]
+async fn a_run_halts_if_the_banks_roster_and_position_come_from_different_tables() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let ([donor, erased], newcomer) = (consortium.customers().as_chunks().0[0], "newcomer".parse().unwrap());
+    consortium.update_with("bank", newcomer, donor).await;
+    success(consortium.command(&["erase", erased.as_str()]).await);
+
+    // The trainer's machine has tonight's table, and the coordinator's still has last night's.
+    let (file, tonight) = (consortium.file("bank"), consortium.cluster.dir.join("tonight"));
+    let last_night = fs::read(&file).unwrap();
+    consortium.export("bank", &[(newcomer, donor)]);
+    fs::create_dir(&tonight).unwrap();
+    fs::rename(&file, tonight.join("bank.parquet")).unwrap();
+    fs::write(&file, last_night).unwrap();
+    consortium.kill("bank-trainer").await;
+    edit_config(&consortium.nodes("bank-trainer")[0], |config| match &mut config.role {
+        RoleConfig::Trainer(own) => own.data = tonight.clone(),
+        _ => unreachable!(),
+    });
+    consortium.start("bank-trainer");
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["bank", "different customers"]);
+
+    fs::copy(tonight.join("bank.parquet"), &file).unwrap();
+    success(consortium.command(&["refresh"]).await);
+    assert!(consortium.ask_each(newcomer).await.iter().all(|answer| answer.risk.is_some()));
 }
