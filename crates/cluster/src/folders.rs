@@ -32,7 +32,8 @@ pub fn exported_labels(run: RunId) -> String {
 
 /// The kinds of [`sealed`] objects that a member gives its reasons from. They outlast their run's
 /// [`Retirement`], and the member deletes them in its own time.
-pub const ARCHIVED_KINDS: [&str; 6] = ["listing", "patch", "preprocessing", "roster", "table", "towers"];
+pub const ARCHIVED_KINDS: [&str; 7] =
+    ["listing", "patch", "preprocessing", "roster", "table", "towers", "waiting"];
 
 /// One party's checkpoints of a run.
 #[derive(Clone)]

@@ -1,4 +1,5 @@
 use std::{
+    collections::{HashMap, HashSet},
     io,
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
@@ -52,6 +53,24 @@ impl SortedFile {
         };
         spill.sort().map_err(|rows| source.error(twice(rows)))?;
         Ok(Self { spill, profile: Profile::of(preprocessing, &counts), doubts })
+    }
+
+    /// The cells of those of these customers whom the file has.
+    pub fn cells_of(
+        &self,
+        wanted: &HashSet<CustomerKey>,
+    ) -> Result<HashMap<CustomerKey, Vec<u8>>, DataError> {
+        let (width, mut cells, mut found) = (self.spill.columns, Vec::new(), HashMap::new());
+        for part in &self.spill.parts {
+            let entries: Vec<_> = part.entries.par_iter().filter(|it| wanted.contains(&it.key)).collect();
+            if !entries.is_empty() {
+                part.read(&mut cells).map_err(DataError::disk(&self.spill.scratch))?;
+                found.extend(
+                    entries.iter().map(|it| (it.key, cells[it.slot as usize * width..][..width].to_vec())),
+                );
+            }
+        }
+        Ok(found)
     }
 
     /// Whether the roster has exactly the file's customers, apart from any that it may leave off.

@@ -11,6 +11,7 @@ mod listing;
 pub mod reasons;
 mod signed;
 pub mod trainer;
+mod waiting;
 mod weights;
 mod witness;
 

@@ -157,6 +157,18 @@ pub async fn require_later_updates(store: &Store, position: u64) -> Result<(), P
     if position < dropped { Err(PositionError::TooOld { position, dropped }) } else { Ok(()) }
 }
 
+/// The customers for whom the log still has a row that a table at this position contains.
+pub async fn contained(store: &Store, position: u64) -> anyhow::Result<HashSet<CustomerKey>> {
+    let (mut walk, mut customers) = (Walk::after(store, 0), HashSet::new());
+    while walk.position < position
+        && let Some((_, index)) = walk.next().await?
+    {
+        let contained = index.entries.iter().filter(|entry| entry.position <= position && !entry.erases);
+        customers.extend(contained.flat_map(|entry| entry.keys()));
+    }
+    Ok(customers)
+}
+
 /// The customers whom the bank has erased, unless it had added them again by this position. A version that starts
 /// there may leave them off its roster, since its updates will add those who come back.
 pub async fn erased_for(store: &Store, position: u64) -> anyhow::Result<HashSet<CustomerKey>> {

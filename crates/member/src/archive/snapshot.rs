@@ -7,13 +7,14 @@ use charter::{Charter, Contents, Cursor, CustomerId, Digest, MemberId, Version};
 use cluster::{store::Store, wire};
 use data::{MISSING, Preprocessing, Record, RowBinner};
 use model::{Layout, Towers};
+use tokio::sync::OnceCell;
 
 use super::{
     is_lost,
     patch::Patch,
     whole::{TableId, Whole},
 };
-use crate::signed;
+use crate::{signed, waiting::Waiting};
 
 pub struct Snapshot {
     pub preprocessing: Preprocessing,
@@ -73,12 +74,21 @@ impl Snapshot {
         let sample = self.sample(&customers.iter().map(|it| it.key().prefix()).collect::<Vec<_>>()).await?;
         let (start, until) = (self.position(Cursor::default()), self.position(cursor));
         let (binner, mut rows) = (RowBinner::new(self.preprocessing.clone()), Vec::new());
+        let waiting = OnceCell::new();
         for &customer in customers {
             // The row of a customer whom the bank has added may have been waiting in the log since long before.
             let sealed = sample.cells_of(customer);
             let (since, mut update) = (if sealed.is_ok() { start } else { 0 }, None);
             if since < until {
                 update = updates::compact::row_as_of(&self.store, customer.key(), since, until).await?;
+            }
+            if update.as_ref().is_some_and(|&(position, _)| position <= start) {
+                let (TableId { run, listing }, columns) = (self.table, self.preprocessing.columns().len());
+                let load = || Waiting::load(&self.store, run, listing, columns);
+                if let Some(cells) = waiting.get_or_try_init(load).await?.0.get(&customer.key()) {
+                    rows.push(StandingRow { cells: cells.clone(), update: None });
+                    continue;
+                }
             }
             let update = update.map(|(position, row)| (position, Record::of(&row, &binner)));
             let cells = match (&update, sealed) {

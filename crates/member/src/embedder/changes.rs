@@ -365,7 +365,12 @@ impl<'a> Draft<'a> {
             let row = self.row(&key).context("an added customer has no row")?;
             if !self.rows.contains_key(&row) {
                 self.rows.insert(row, vec![MISSING; self.columns()]);
-                if let Some(position) = position {
+                // A table that contains the update has the newer row, if it has the customer at all.
+                if position.is_some_and(|position| position <= self.sealed.start)
+                    && let Some(cells) = self.home.versions.waiting(self.sealed).await?.0.get(&key)
+                {
+                    self.rows.insert(row, cells.clone());
+                } else if let Some(position) = position {
                     waiting.entry(position).or_default().insert(key, row);
                 }
             }

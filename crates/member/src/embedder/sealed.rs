@@ -10,7 +10,7 @@ use model::{Layout, Towers};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::signed;
+use crate::{signed, waiting::Waiting};
 
 /// The active version, the next, and the one that a slow gateway may still name.
 const LOADED_VERSIONS: usize = 3;
@@ -24,6 +24,7 @@ pub struct Sealed {
     towers: Towers,
     /// The roster is large, so it is fetched only where there may be updates.
     roster: OnceCell<Roster>,
+    waiting: OnceCell<Waiting>,
 }
 
 /// Whoever wants a version first fills it, and the others wait.
@@ -71,6 +72,15 @@ impl Versions {
         Ok(Roster::from_bytes(on_own_thread(async move { cache.load(&folder, digest).await }).await?)?)
     }
 
+    /// Fetched only once the bank adds a customer whose update the table contains.
+    pub async fn waiting<'a>(&self, sealed: &'a Sealed) -> Result<&'a Waiting> {
+        let (contents, columns) = (&sealed.contents, sealed.binner.preprocessing.columns().len());
+        let member = contents.place(&self.member).context("its manifest leaves this member out")?;
+        let load =
+            || Waiting::load(self.cache.store(), contents.run, contents.tables[member.index()], columns);
+        sealed.waiting.get_or_try_init(load).await
+    }
+
     /// Deletes the copies of rosters that are not in use.
     pub fn clear_disk(&self) {
         let loaded = self.loaded.lock();
@@ -97,6 +107,7 @@ impl Versions {
                 embedding_bytes: layout.embedding_bytes(member),
                 towers: Towers::from_bytes(&layout, member, &towers)?,
                 roster: OnceCell::new(),
+                waiting: OnceCell::new(),
             }))
         })
         .await

@@ -25,6 +25,7 @@ use super::{
 use crate::{
     error::TrainerError,
     listing::{Listing, Part},
+    waiting::Waiting,
 };
 
 /// How many shards are on their way to or from the store at once. More only queue there, in front of the updates.
@@ -174,12 +175,13 @@ impl Session {
         let tables = async {
             let Files { preprocessing, current, history, position, warning } = self.home.read(wanted).await?;
             let current = self.require_one_reading(current, order.roster, position).await?;
+            let (current, waiting) = self.waiting(current, position).await?;
             let cache = self.home.cache.for_shards(&preprocessing);
             let current = self.shard(current, order.roster, (&cache, &folders[0])).await?;
-            Ok::<_, TrainerError>((preprocessing, cache, current, history, position, warning))
+            Ok::<_, TrainerError>((preprocessing, cache, current, history, position, warning, waiting))
         };
         // The roster goes to the store while the files are still being read.
-        let ((preprocessing, cache, (current, mut doubts), history, position, warning), _) =
+        let ((preprocessing, cache, (current, mut doubts), history, position, warning, waiting), _) =
             tokio::try_join!(tables, roster)?;
         let history = match history.zip(order.history) {
             Some((file, roster)) => {
@@ -194,6 +196,9 @@ impl Session {
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
         let listing = wire::json(&Listing { preprocessing, current, history, position, salt });
         let table = save("listing", listing.clone()).await?;
+        if let Some(waiting) = waiting {
+            waiting.save(self.store(), self.run, table).await?;
+        }
         self.store().save(&self.listing_folder(), listing).await?;
         let doubts = warning.into_iter().chain(doubts.iter().map(Doubt::to_string)).collect();
         Ok((Ingested { preprocessing, table, position }, doubts))
@@ -215,6 +220,20 @@ impl Session {
             updates::position::erased_for(self.store(), position).await.map_err(TrainerError::Log)?;
         let matching = move || file.matches(&roster, |key| erased.contains(key)).then_some(file);
         blocking(matching).await.ok_or(TrainerError::TwoReadings)
+    }
+
+    /// The bank needs none, since each of its additions comes with a row that is later than its table.
+    async fn waiting(
+        &self,
+        file: SortedFile,
+        position: u64,
+    ) -> Result<(SortedFile, Option<Waiting>), TrainerError> {
+        if self.member() == self.charter().bank() || position == 0 {
+            return Ok((file, None));
+        }
+        let customers =
+            updates::position::contained(self.store(), position).await.map_err(TrainerError::Log)?;
+        Ok(blocking(move || file.cells_of(&customers).map(|cells| (file, Some(Waiting(cells))))).await?)
     }
 
     /// Stores a file's rows in a roster's order.

@@ -100,3 +100,35 @@ async fn a_run_halts_if_the_banks_roster_and_position_come_from_different_tables
     success(consortium.command(&["refresh"]).await);
     assert!(consortium.ask_each(newcomer).await.iter().all(|answer| answer.risk.is_some()));
 }
+
+#[tokio::test]
+async fn an_added_customer_gets_the_row_of_the_table_that_contains_their_update() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let newcomers @ [replaced, unexported] = ["replaced", "unexported"].map(|id| id.parse().unwrap());
+    for newcomer in newcomers {
+        consortium.update_with("payroll", newcomer, safe).await;
+    }
+    consortium.export("payroll", &[(replaced, risky)]);
+    consortium.state_position("payroll", 2);
+    success(consortium.command(&["refresh"]).await);
+    for newcomer in newcomers {
+        consortium.update_with("bank", newcomer, safe).await;
+    }
+
+    for order in ["status", "refresh", "rollback"] {
+        success(consortium.command(&[order]).await);
+        consortium.update_with("payroll", safe, safe).await;
+        let held = consortium.held_from("payroll").await;
+        assert_eq!(held[&replaced.key()], held[&risky.key()], "after {order}");
+        assert_eq!(held[&unexported.key()], held[&safe.key()], "after {order}");
+
+        let reasons = async |customer: CustomerId| {
+            let told: Value = consortium.json(&["reasons", customer.as_str()]).await;
+            let notice = told["notices"].as_array().unwrap().iter().find(|it| it["member"] == "payroll");
+            (notice.unwrap()["log_odds"].clone(), notice.unwrap()["reasons"].clone())
+        };
+        assert_eq!(reasons(replaced).await, reasons(risky).await, "after {order}");
+    }
+}

@@ -1,0 +1,17 @@
+# N4. An added customer was certified on a row that the member's table had replaced
+
+**How it showed.** In `added_customer_is_scored_on_a_row_that_the_table_replaced.py`, payroll sends a good row for someone who is not yet a customer. Its next table contains that update, and has a bad row for them.
+When the bank added them, they were a certified approval on the good row.
+
+**Cause.** An addition was answered from the log even at or below the table's position, and the ingest kept only the roster's rows of the table.
+
+**Fix.** The ingest also stores the table's cells for each customer whose row in the log it contains, under `sealed/RUN/waiting`. An addition whose row is at or below the version's start is answered from those,
+and `reasons` reads the same. They are deleted with the version's towers.
+
+The log's row still decides whether there is an answer at all, so a row that an erasure has dropped does not come back from the table. If the table lacks the customer, the log's row stands, since it was promised a wait.
+If the object is lost, the member is missing for that customer and `status` asks for a `refresh`.
+
+**Test.** `intake::nights::an_added_customer_gets_the_row_of_the_table_that_contains_their_update`.
+
+**Cost.** Each version of a member that sends updates stores a key, and a byte for each column, for each contained row in its log. The trainer holds those in memory, and so does an embedder once it needs one.
+A version from before this change has no such object, so the member's updates stop at such an addition until the next run.
