@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use charter::{CustomerKey, Version};
 use cluster::{
-    blocking, clock,
+    blocking,
     folders::{delete_where, number_at},
     store::{Store, StoreError},
 };
@@ -18,6 +18,7 @@ use data::Rows;
 
 use crate::{
     Customers, Entry, Segment,
+    ages::Ages,
     segment::{compress, encode},
     shelf::{self, ARCHIVE, DROPPED, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
 };
@@ -28,8 +29,6 @@ const PACK_BYTES: usize = 32 << 20;
 const SMALL_PACK_ROWS: u64 = 8192;
 /// A pack is not written again just for its superseded rows until they are one in this many.
 const SUPERSEDED_PART: usize = 4;
-/// For this long, an entry that has lost its rows stays to show that its submission was applied.
-const SUBMISSIONS_KEPT_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// What the kept versions still need of the log.
 pub struct Needs {
@@ -83,7 +82,8 @@ pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
     while let Some((_, index)) = walk.next().await?.filter(|(_, index)| index.first <= needs.served) {
         index.entries.iter().filter(|it| it.position <= needs.served).for_each(|it| customers.note(it));
     }
-    let judge = Arc::new(Judge { needs, customers });
+    let forgotten = Ages::load(store).await?.forgotten_through();
+    let judge = Arc::new(Judge { needs, customers, forgotten });
 
     // Oldest first, so that a crash cannot leave an old row behind after the one that superseded it has gone.
     let mut packs = shelf::packs(store).await?.into_iter().peekable();
@@ -167,6 +167,8 @@ struct Judge {
     needs: Needs,
     /// As of [`Needs::served`].
     customers: Customers,
+    /// An entry after this position stays without its rows, to show that its submission was applied.
+    forgotten: u64,
 }
 
 impl Judge {
@@ -201,7 +203,7 @@ impl Judge {
         parts.iter_mut().for_each(|it| (it.index.first, it.index.last) = (whole.index.first, whole.last()));
         for (at, entry) in whole.entries().iter().enumerate() {
             let fates = self.fates(entry);
-            let is_recent = entry.accepted_ms + SUBMISSIONS_KEPT_MS > clock::unix_ms();
+            let is_recent = entry.position > self.forgotten;
             for (part, is_kept) in parts.iter_mut().zip([true, false]) {
                 let chosen: Vec<_> = fates.iter().map(|&fate| (fate == Fate::Kept) == is_kept).collect();
                 let keys =

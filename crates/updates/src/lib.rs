@@ -7,6 +7,7 @@
 //! A store that is put back to an older copy loses entries. The log then keeps a [`Loss`] in their place, which no
 //! version may pass until the member's operator has handed the entries in again.
 
+pub mod ages;
 pub mod compact;
 mod log;
 pub mod position;

@@ -6,6 +6,7 @@
 //! updates/indexes/FIRST-LAST-ROWS   a copy of that pack's index, which saves reading its cells
 //! updates/packed/LAST               says that packs reach this far, before any loose segment is deleted
 //! updates/dropped/LAST              says that rows up to here may be gone, since the kept versions' tables contain them
+//! updates/ages                      how long entries and strangers' rows have waited
 //! updates/archive/VERSION/...       dropped rows, for as long as decisions under that version can be explained
 //! ```
 //!
@@ -25,6 +26,7 @@ pub const PACKS: &str = "updates/packs";
 pub const INDEXES: &str = "updates/indexes";
 pub const PACKED: &str = "updates/packed";
 pub const DROPPED: &str = "updates/dropped";
+pub const AGES: &str = "updates/ages";
 pub const ARCHIVE: &str = "updates/archive";
 /// A listing can miss an object that is being replaced, so one counts as lost only after so many looks.
 pub const LOOKS: usize = 3;

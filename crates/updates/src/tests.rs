@@ -1,3 +1,4 @@
+mod ages;
 mod positions;
 
 use std::{collections::BTreeMap, fmt::Write, fs, path::Path, time::Duration};

@@ -4,10 +4,11 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use charter::{Contents, Cursor, CustomerKey, Digest, RunId, Version};
-use cluster::{clock, folders, store::Store, wire};
+use cluster::{folders, store::Store, wire};
 use tokio::time::{Instant, sleep};
 use updates::{
     Entry,
+    ages::Stopwatch,
     compact::{self, Needs},
 };
 
@@ -24,8 +25,6 @@ const LOOSE_SEGMENTS: usize = 256;
 const SWEEP_EVERY: Duration = Duration::from_hours(24);
 /// After a sweep, the next waits this many times as long as it took.
 const SWEEP_REST: u32 = 20;
-/// How long a row waits for the bank to add its customer.
-const STRANGERS_KEPT_MS: u64 = 30 * 24 * 60 * 60 * 1000;
 /// The kind of [`folders::sealed`] object that [`returned_under`] reads.
 const RETURNED: &str = "returned";
 
@@ -89,12 +88,13 @@ impl Home {
     /// Only the embedder that the coordinator is asking compacts the log, since only it knows the roster changes.
     pub async fn tend_log(self: Arc<Self>) {
         let (mut swept, mut rested, mut indexed) = (None, Instant::now(), Instant::now());
+        let mut stopwatch = Stopwatch::default();
         loop {
             sleep(TEND_EVERY).await;
             let began = Instant::now();
             let tend = async {
                 if began >= rested
-                    && let Some(version) = self.sweep(swept).await?
+                    && let Some(version) = self.sweep(swept, &mut stopwatch).await?
                 {
                     swept = Some((version, began));
                     self.log.reread().await?;
@@ -115,7 +115,11 @@ impl Home {
     }
 
     /// Sweeps the log if that is due, and returns under which version.
-    async fn sweep(&self, last: Option<(Version, Instant)>) -> Result<Option<Version>> {
+    async fn sweep(
+        &self,
+        last: Option<(Version, Instant)>,
+        stopwatch: &mut Stopwatch,
+    ) -> Result<Option<Version>> {
         let Some(signed) = self.served_version().filter(|_| self.log.head() > 0) else { return Ok(None) };
         let (sealed, roster) = self.versions.with_roster(&signed).await?;
         let (mut told, customers) = (self.told.lock().await, self.log.customers().await);
@@ -157,13 +161,14 @@ impl Home {
         // A trainer may be signing an older table. Each writes before it looks, so at least one sees the other.
         compact::will_drop_through(store, contained).await?;
         let contained = self.kept_versions().await?.iter().map(|&(_, start)| start).fold(contained, u64::min);
-        let now = clock::unix_ms();
+        let is_stranger =
+            |key: &CustomerKey| !added.contains(key) && rosters.iter().all(|it| it.row_of_key(key).is_none());
+        let overdue = stopwatch.lap(store, is_stranger).await?;
         let is_needless = move |key: &CustomerKey, entry: &Entry| {
-            let mut listed = rosters.iter().map(|roster| roster.row_of_key(key).is_some());
-            let is_old = entry.accepted_ms + STRANGERS_KEPT_MS < now;
+            let is_in_every_table = || rosters.iter().all(|roster| roster.row_of_key(key).is_some());
             erased.get(key).is_some_and(|&head| entry.position <= head)
-                || (entry.position <= contained && listed.clone().all(|is| is) && !returned.contains(key))
-                || (is_old && !added.contains(key) && !listed.any(|is| is))
+                || (entry.position <= contained && is_in_every_table() && !returned.contains(key))
+                || overdue.has(key, entry.position)
         };
         compact::sweep(store, Needs { version, served, contained, is_needless: Box::new(is_needless) })
             .await?;

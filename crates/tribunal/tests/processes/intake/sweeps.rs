@@ -87,3 +87,23 @@ async fn the_row_of_a_customer_who_was_erased_and_added_again_stays_while_a_kept
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&returning.key()], held[&risky.key()]);
 }
+
+#[tokio::test]
+async fn a_leap_of_the_date_drops_no_waiting_row_and_forgets_no_submission() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let ([customer, donor, doomed], stranger) =
+        (consortium.customers().as_chunks().0[0], "new".parse().unwrap());
+    let (intake, older) = (consortium.intake("payroll"), consortium.lent("payroll", &[(customer, donor)]));
+    let position = intake.update("older", older.clone()).await.unwrap().position;
+    consortium.update_with("payroll", customer, customer).await;
+    consortium.update_with("payroll", stranger, donor).await;
+
+    consortium.go_to_day(40);
+    consortium.restart_with_a_movable_clock("payroll-embedder").await;
+    consortium.refresh_and_sweep(doomed).await;
+    assert!(consortium.has_in_its_log("payroll", stranger).await);
+    consortium.kill("payroll-embedder").await;
+    consortium.start("payroll-embedder");
+    assert_eq!(intake.update("older", older).await.unwrap().position, position);
+}
