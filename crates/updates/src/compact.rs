@@ -4,7 +4,7 @@
 //! Several embedders may do either at once, and any may die at any point. That is safe, because an object is
 //! deleted only once one that replaces it is durable.
 
-use std::{mem, sync::Arc};
+use std::{collections::HashMap, mem, sync::Arc};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -79,11 +79,20 @@ pub async fn pack(store: &Store, at_least: usize) -> Result<()> {
 pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
     pack(store, 1).await?;
     let (mut walk, mut customers) = (Walk::after(store, 0), Customers::default());
+    let mut returns = HashMap::new();
     while let Some((_, index)) = walk.next().await?.filter(|(_, index)| index.first <= needs.served) {
-        index.entries.iter().filter(|it| it.position <= needs.served).for_each(|it| customers.note(it));
+        for entry in index.entries.iter().filter(|it| it.position <= needs.served) {
+            customers.note(entry);
+            for key in entry.keys().filter(|key| customers.erasures.contains_key(key)) {
+                match entry.erases {
+                    true => _ = returns.remove(&key),
+                    false => _ = returns.entry(key).or_insert(entry.position),
+                }
+            }
+        }
     }
     let forgotten = Ages::load(store).await?.forgotten_through();
-    let judge = Arc::new(Judge { needs, customers, forgotten });
+    let judge = Arc::new(Judge { needs, customers, returns, forgotten });
 
     // Oldest first, so that a crash cannot leave an old row behind after the one that superseded it has gone.
     let mut packs = shelf::packs(store).await?.into_iter().peekable();
@@ -167,6 +176,8 @@ struct Judge {
     needs: Needs,
     /// As of [`Needs::served`].
     customers: Customers,
+    /// For each customer who was added again after their latest erasure, where.
+    returns: HashMap<CustomerKey, u64>,
     /// An entry after this position stays without its rows, to show that its submission was applied.
     forgotten: u64,
 }
@@ -176,14 +187,17 @@ impl Judge {
         let fate = |key: CustomerKey| {
             let is_superseded = self.customers.row(&key).is_some_and(|latest| latest > entry.position);
             let is_erased = self.customers.is_erased_after(&key, entry.position);
+            let returned = self.returns.get(&key).copied();
             let is_needless = match entry.erases {
-                // An erasure stands for good, unless the bank has added the customer again.
-                true => is_erased || (is_superseded && entry.position <= self.needs.contained),
+                // An erasure stands until every kept version's table contains the customer's return.
+                true => is_erased || returned.is_some_and(|returned| returned <= self.needs.contained),
                 false => is_erased || (self.needs.is_needless)(&key, entry),
             };
             match is_superseded && !entry.erases {
                 _ if entry.position > self.needs.served => Fate::Kept,
                 _ if is_needless => Fate::Needless,
+                // This row shows which tables contain the return.
+                true if returned == Some(entry.position) => Fate::Kept,
                 true => Fate::Superseded,
                 false => Fate::Kept,
             }

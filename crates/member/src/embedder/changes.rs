@@ -2,7 +2,7 @@
 //! rollback, a failover and an empty disk are all that question asked again, so no answer is remembered.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
     time::Duration,
 };
@@ -146,7 +146,7 @@ impl Home {
             ensure!(unanswered == 0, "it was sent roster changes that the bank has yet to make");
             // The bank's files may make up for lost rows, but never for lost erasures.
             losses.open.filter(|loss| loss.first <= sealed.start).map_or(Ok(()), Err)?;
-            draft.erase_stragglers(losses.repaired).await;
+            draft.erase_stragglers(losses.repaired).await?;
         }
         // A version that is further behind takes entries first, and answers for new customers once it is near.
         // It must also reach the latest repair, whose rows may be theirs, and this very reply may get there.
@@ -262,19 +262,37 @@ impl<'a> Draft<'a> {
 
     /// A roster is made without the customers who were erased before it. This catches any that slipped through.
     /// Erasures that a repair has handed in again are made here too, before the version passes the loss.
-    async fn erase_stragglers(&mut self, repaired: u64) {
+    async fn erase_stragglers(&mut self, repaired: u64) -> Result<()> {
         if self.followed.vetted_at == Some(repaired) {
-            return;
+            return Ok(());
         }
+        let yet_to_return = self.yet_to_return().await?;
         let customers = self.home.log.customers().await;
         let stands = |&(key, &erased): &(&CustomerKey, &u64)| {
             erased <= self.followed.since.position.max(repaired)
-                && customers.row(key).is_none_or(|added| added < erased)
+                && (customers.row(key).is_none_or(|added| added < erased) || yet_to_return.contains(key))
         };
         let erased = customers.erasures.iter().filter(stands).map(|(&key, _)| key);
         let stragglers: Vec<_> = erased.filter(|key| self.row(key).is_some()).take(self.limit / 2).collect();
         self.followed.vetted_at = stragglers.is_empty().then_some(repaired);
         stragglers.into_iter().for_each(|key| self.change_roster(RosterChange::Erased(key)));
+        Ok(())
+    }
+
+    /// Those who stand erased at the cursor, and are on the roster only because a later entry adds them again.
+    async fn yet_to_return(&self) -> Result<HashSet<CustomerKey>> {
+        let (cursor, customers) = (self.followed.since.position, self.home.log.customers().await);
+        let may_be_one = |(key, &erased): (&CustomerKey, &u64)| {
+            erased <= cursor && customers.row(key).is_some_and(|row| row > cursor) && self.row(key).is_some()
+        };
+        let candidates: HashSet<_> =
+            customers.erasures.iter().filter(|&it| may_be_one(it)).map(|it| *it.0).collect();
+        drop(customers);
+        if candidates.is_empty() {
+            return Ok(candidates);
+        }
+        // Their latest row need not be the one that added them.
+        Ok(&candidates & &updates::position::erased_for(self.home.log.store(), cursor).await?)
     }
 
     /// Takes the entries after the cursor, in order, each whole or not at all. It stops at a loss that is not repaired.

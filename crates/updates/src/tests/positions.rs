@@ -133,3 +133,17 @@ async fn a_table_from_before_the_rows_that_were_dropped_is_refused() {
     assert_eq!(member.position("1,3", 9).await, Some(9));
     assert!(member.store.list(shelf::DROPPED).await.unwrap().len() < 6);
 }
+
+#[tokio::test]
+async fn a_sweep_keeps_what_shows_whether_a_table_contains_a_customers_return() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    append(&log, erasure("gone", 1)).await;
+    for debt in 2..=4 {
+        append(&log, member.rows(&debt.to_string(), &[(1, debt)])).await;
+    }
+    let needs = Needs { version: Version(1), served: 4, contained: 1, is_needless: Box::new(|_, _| false) };
+    compact::sweep(&member.store, needs).await.unwrap();
+    let is_erased = async |at| position::erased_for(&member.store, at).await.unwrap().contains(&key(1));
+    assert_eq!([is_erased(1).await, is_erased(2).await], [true, false]);
+}

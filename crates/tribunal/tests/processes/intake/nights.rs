@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use client::AlertKind;
 use cluster::config::RoleConfig;
 use local::{Change, Lifetime};
 
@@ -130,5 +131,28 @@ async fn an_added_customer_gets_the_row_of_the_table_that_contains_their_update(
             (notice.unwrap()["log_odds"].clone(), notice.unwrap()["reasons"].clone())
         };
         assert_eq!(reasons(replaced).await, reasons(risky).await, "after {order}");
+    }
+}
+
+#[tokio::test]
+async fn a_customer_whom_the_banks_table_has_yet_to_add_again_gets_no_row_from_before_the_erasure() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [early, late] = consortium.customers().as_chunks().0[0];
+    success(consortium.command(&["erase", early.as_str(), late.as_str()]).await);
+    // The table contains the first of these. The second adds the other customer again, and the third adds nobody.
+    for customer in [early, late, early] {
+        consortium.update_with("bank", customer, customer).await;
+    }
+    consortium.state_position("bank", 2);
+    for _ in 0..2 {
+        success(consortium.command(&["refresh"]).await);
+        let lacks_records = async |customer| {
+            let answer = consortium.ask_each(customer).await.remove(0);
+            assert!(answer.risk.is_some() || !answer.missing.is_empty(), "{answer:?}");
+            answer.alerts.iter().any(|alert| alert.kind == AlertKind::NoRecord)
+        };
+        eventually("the members' old rows are left out", async || lacks_records(late).await).await;
+        assert!(!lacks_records(early).await);
     }
 }
