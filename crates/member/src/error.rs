@@ -50,6 +50,12 @@ pub enum TrainerError {
          or they have different copies; give them the same table, and run the command again"
     )]
     TwoReadings,
+    #[error(
+        "column `{column}` is absent from an update that its table does not contain, or holds another kind of value \
+         there. Export a table that contains those updates or, to count it as null in them, \
+         run the command once with `--accept-data-change {member}`"
+    )]
+    UnreadableUpdate { column: String, member: String },
     #[error("no customer has a label")]
     NoLabels,
     #[error("nothing has been ingested in this term")]

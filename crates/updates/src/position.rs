@@ -8,7 +8,11 @@
 //! 3. The table has each customer's latest update since the last signed table's position, so it contains them all.
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
 
-use std::{collections::HashSet, sync::Arc, time::SystemTime};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::SystemTime,
+};
 
 use anyhow::Context;
 use charter::{CustomerKey, Digest};
@@ -17,7 +21,7 @@ use cluster::{
     store::{Store, StoreError},
     wire,
 };
-use data::{Comparison, DataError, Preprocessing, Source};
+use data::{Comparison, DataError, Preprocessing, RowBinner, Source};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -183,6 +187,31 @@ pub async fn erased_for(store: &Store, position: u64) -> anyhow::Result<HashSet<
         }
     }
     Ok(erased)
+}
+
+/// A column that a version with this preprocessing would read as null in some customer's latest update after this
+/// position, because the update lacks it or has another kind of value in it.
+pub async fn unreadable_column(
+    store: &Store,
+    position: u64,
+    preprocessing: &Preprocessing,
+) -> anyhow::Result<Option<String>> {
+    let (head, state) =
+        (Extent::of(store).await?.head, (RowBinner::new(preprocessing.clone()), HashMap::new()));
+    let (_, unreadable) = fold(store, position, head, state, |(binner, unreadable), segment, at| {
+        let entry = &segment.entries()[at];
+        match if entry.has_rows() { binner.unreadable(&segment.rows(at)?) } else { None } {
+            Some(column) => unreadable.extend(entry.keys().map(|key| (key, column))),
+            None => entry.keys().for_each(|key| _ = unreadable.remove(&key)),
+        }
+        Ok(())
+    })
+    .await?;
+    Ok(unreadable
+        .into_values()
+        .min()
+        .and_then(|column| preprocessing.columns().nth(column))
+        .map(String::from))
 }
 
 /// For how many of the customers who were updated after `since`, and up to `head`, the table lacks the latest row.

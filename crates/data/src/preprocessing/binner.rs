@@ -72,6 +72,11 @@ impl RowBinner {
         transpose(&columns.collect::<Vec<_>>(), rows.len())
     }
 
+    /// The first column that [`Self::bin`] would have to leave out.
+    pub fn unreadable(&self, rows: &Rows) -> Option<usize> {
+        self.columns(rows, 1).position(|bytes| bytes.is_err())
+    }
+
     /// Fails if [`Self::bin`] would have to leave a column out.
     pub(crate) fn check(&self, rows: &Rows, first_row: u64) -> Result<(), Problem> {
         self.columns(rows, first_row).try_for_each(|bytes| bytes.map(drop))

@@ -174,6 +174,7 @@ impl Session {
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
         let tables = async {
             let Files { preprocessing, current, history, position, warning } = self.home.read(wanted).await?;
+            self.require_readable_updates(order, &preprocessing, position).await?;
             let current = self.require_one_reading(current, order.roster, position).await?;
             let (current, waiting) = self.waiting(current, position).await?;
             let cache = self.home.cache.for_shards(&preprocessing);
@@ -202,6 +203,23 @@ impl Session {
         self.store().save(&self.listing_folder(), listing).await?;
         let doubts = warning.into_iter().chain(doubts.iter().map(Doubt::to_string)).collect();
         Ok((Ingested { preprocessing, table, position }, doubts))
+    }
+
+    /// Updates were checked against the columns of the version that was served, and new preprocessing may have others.
+    async fn require_readable_updates(
+        &self,
+        order: &Order,
+        preprocessing: &Preprocessing,
+        position: u64,
+    ) -> Result<(), TrainerError> {
+        if order.preprocessing.is_some() || order.pinned.is_some() || order.accept_change {
+            return Ok(());
+        }
+        let column = updates::position::unreadable_column(self.store(), position, preprocessing).await;
+        let member = self.charter().name(self.member()).into();
+        column
+            .map_err(TrainerError::Log)?
+            .map_or(Ok(()), |column| Err(TrainerError::UnreadableUpdate { column, member }))
     }
 
     /// The roster comes from the coordinator's reading of the bank's table, and the position from this one. If they

@@ -1,7 +1,11 @@
 //! Which updates a night's table contains.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
+use arrow_array::Int32Array;
 use client::AlertKind;
 use cluster::config::RoleConfig;
 use local::{Change, Lifetime};
@@ -155,4 +159,20 @@ async fn a_customer_whom_the_banks_table_has_yet_to_add_again_gets_no_row_from_b
         eventually("the members' old rows are left out", async || lacks_records(late).await).await;
         assert!(!lacks_records(early).await);
     }
+}
+
+#[tokio::test]
+async fn a_training_halts_on_a_new_column_that_a_pending_update_lacks() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", customer, donor).await;
+    let (file, table) = (consortium.file("payroll"), Records::read(&consortium.file("payroll")).unwrap());
+    let bonuses = Int32Array::from_iter_values((0..).take(table.customers().unwrap().len()));
+    table.with("bonus", Arc::new(bonuses)).unwrap().write(&file).unwrap();
+    consortium.state_position("payroll", 0);
+    assert_fails_naming(consortium.command(&["train"]).await, &["`bonus`", "--accept-data-change payroll"]);
+
+    consortium.update_with("payroll", customer, donor).await;
+    consortium.train().await;
 }
