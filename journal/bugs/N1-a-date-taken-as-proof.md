@@ -12,8 +12,10 @@ latest update since the last signed table. Otherwise the run halts and names the
 - `data::Comparison` compares parsed values in the columns that the update and the table share. Numbers below 2^24 are compared as `f32`, so that a CSV update equals its row in a Parquet table.
 - An absent row counts as nulls, except at the bank. A bank's row makes a customer even if it has no value, so there an absent row always differs.
 - A proof stops before an open loss, whose rows cannot be compared.
-- Two things remain the member's word, and draw a warning: a changed table that repeats its position and differs from later updates, and a table that no run has read whose date has fallen.
+- Three things remain the member's word, and draw a warning: a changed table that repeats its position and differs from later updates, an earlier table that is put back under a later position, and a table that no run has read whose date has fallen.
 - A time is refused by the run and not by the parser, since the intake reads the same description, and updates must go on.
+
+The first comparison began its walk at the last table's position. That failed when the position lay within one group of submissions, so it now walks from the start.
 
 Deciding for each customer would be unsound. A row that has not changed since an update may have missed it, or have gone back.
 

@@ -125,6 +125,14 @@ pub async fn find(
                      outrank its rows; raise that if the table was exported after them"
                 ));
             }
+            if let Some(known) = known.filter(|&known| known.position < stated && read.last() != Some(known))
+            {
+                warning = Some(format!(
+                    "its table has been put back to one that contained the updates up to position {}, but states \
+                     `contains_updates = {stated}`; correct that line unless it has the later ones",
+                    known.position
+                ));
+            }
             stated
         }
         (None, Some(known)) => known.position.min(log.head),
@@ -238,14 +246,18 @@ async fn fold<T: Send + 'static>(
     mut state: T,
     visit: fn(&mut T, &Segment, usize) -> anyhow::Result<()>,
 ) -> anyhow::Result<T> {
-    let mut walk = Walk::after(store, since);
-    while walk.position < until {
-        let wanted = walk.position + 1..=until;
+    // A walk cannot begin within a loose segment, and `since` may lie there.
+    let mut walk = Walk::after(store, 0);
+    while since.max(walk.position) < until {
+        let wanted = since.max(walk.position) + 1..=until;
         let (object, segment) = walk.advance().await?.context("it ends early")?;
-        // A walk leaves out a pack's cells, and the entries of a loose segment that are before its start.
+        if walk.position <= since {
+            continue;
+        }
+        // A walk leaves out a pack's cells.
         let segment = match object {
-            Object::Loose { .. } if segment.cells.len() == segment.entries().len() => segment,
-            _ => object.load(store).await?.context("it is being compacted")?,
+            Object::Loose { .. } => segment,
+            Object::Pack(_) => object.load(store).await?.context("it is being compacted")?,
         };
         let visit_all = move || {
             let mut places =

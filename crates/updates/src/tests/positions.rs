@@ -96,6 +96,8 @@ async fn a_stated_position_counts_unless_it_is_a_time_or_beyond_the_log() {
     assert!(matches!(state("1,9", "4", 0).await, Err(PositionError::BeyondTheLog { stated: 4, head: 3 })));
     assert!(state("1,9", "2030-01-31T02:00:00Z", 0).await.err().unwrap().to_string().contains("a time"));
     assert!(state("1,10", "2", 2).await.unwrap().warning.unwrap().contains("still states"));
+    state("1,11", "3", 2).await.unwrap();
+    assert!(state("1,10", "3", 3).await.unwrap().warning.unwrap().contains("put back"));
 }
 
 #[tokio::test]

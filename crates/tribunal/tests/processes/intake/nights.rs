@@ -21,7 +21,9 @@ async fn no_date_decides_which_updates_a_table_contains() {
     .await;
     consortium.train().await;
     let [safe, risky] = consortium.opposites().await;
-    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let sealed = consortium.held_from("payroll").await;
+    let differs = |it: &CustomerId| *it != safe && sealed[&it.key()] != sealed[&risky.key()];
+    let mut others = consortium.customers().into_iter().filter(differs);
     let (customer, file) = (others.next().unwrap(), consortium.file("payroll"));
     let first = fs::read(&file).unwrap();
     let night_gives = async |donor: CustomerId, why: &str| {
