@@ -37,7 +37,7 @@ pub fn check(evidence: &Evidence, history: &History, findings: &mut Findings) {
     for reply in evidence.record.replies.iter().filter(|reply| cast::is_changing(reply.customer)) {
         let (changes, answer) =
             (changes.entry(reply.customer).or_insert_with(|| filed(reply.customer)), reply.answer);
-        check_erasure(evidence, reply, &changes[BANK], findings);
+        check_erasure(reply, &changes[BANK], findings);
         let is_unknown =
             answer.status == REFUSED && (reply.http == 404 || reply.batched == 1 && answer.missing == 0);
         if answer.status >= DEGRADED {
@@ -102,20 +102,10 @@ fn check_revisions(evidence: &Evidence, findings: &mut Findings) {
     }
 }
 
-/// A gateway that is cut off from the ledger and the bank's embedders cannot know, and names the bank as missing.
-fn check_erasure(evidence: &Evidence, reply: &Reply, at_bank: &[Change], findings: &mut Findings) {
+fn check_erasure(reply: &Reply, at_bank: &[Change], findings: &mut Findings) {
     let is_due = |last: &&Change| last.row == 0 && last.promised_us < reply.sent_us;
     let Some(erasure) = at_bank[1..].last().filter(is_due) else { return };
-    let is_cut_off = || {
-        let mut faults = evidence.faults.iter().filter(|fault| fault.gateways.contains(&reply.gateway));
-        faults.any(|fault| {
-            fault.from_us < erasure.promised_us
-                && reply.sent_us < fault.lifted_us.unwrap_or(fault.to_us) + SECOND_US
-        })
-    };
-    let (is_scored, lacks_bank) = (reply.answer.status >= DEGRADED, reply.answer.missing == 1 << BANK);
-    findings.hold(ErasedCustomersStayErased, !is_scored || lacks_bank && is_cut_off(), (reply, erasure));
-    findings.count("erased customers scored by a gateway that was cut off", is_scored && lacks_bank);
+    findings.hold(ErasedCustomersStayErased, reply.answer.status < DEGRADED, (reply, erasure));
 }
 
 fn against_exemplars(

@@ -86,7 +86,8 @@ pub fn fair_refusal(
     let is_on_roster = reference.map(|reference| reference.risks(customer, FieldValues::NONE).is_some());
     let (is_true, http_status) = match answer.reason.as_deref() {
         Some("unknown customer") => (is_on_roster == Some(false), 404),
-        Some("too few members") => (answer.missing.len() >= 2, 503),
+        // A gateway that hears none of the bank's embedders names no version, and the bank may be all that it lacks.
+        Some("too few members") => (answer.missing.len() >= if reference.is_some() { 2 } else { 1 }, 503),
         Some("overload") => (reference.is_none(), 429),
         // The rest are about the gateway's own state, which a history does not show.
         Some(_) => (reference.is_none(), 503),

@@ -138,7 +138,8 @@ async fn blame(hub: &Hub, delay: Delay) -> (MemberSet, String) {
 }
 
 /// Records that no version had ever been served, so that a new consortium need not wait for old leases to expire. An
-/// empty record might only be a lost one, but the members would then refuse to sign another version 1.
+/// empty record might only be a lost one, but the members would then refuse to sign another version 1, and one that
+/// `restore-ledger` brings back is marked.
 pub async fn witness_founding(hub: &Hub) -> Infallible {
     // A spare server that is connected now can take over later without a break.
     hub.ledger.survey().await;

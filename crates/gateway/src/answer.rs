@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bundle::{NoReceipt, Receipt, Snapshot};
+use bundle::{Bundle, NoReceipt, Receipt, Snapshot};
 use charter::{Charter, CustomerId, FieldMap, FieldValues, MemberId, MemberSet, Revision, Version};
 use cluster::store::Store;
 use decisions::Decision;
@@ -29,6 +29,8 @@ pub struct Answer {
     pub application: FieldValues,
     /// Absent if the application was refused before it had one.
     pub version: Option<Arc<Snapshot>>,
+    /// The version whose members are in `missing`, if the answer is a refusal that must not name it.
+    pub withheld: Option<Arc<Bundle>>,
     pub verdict: Result<Verdict, Refusal>,
     /// Present unless the application was refused.
     pub advice: Option<Advice>,
@@ -112,6 +114,7 @@ impl Answer {
             application_id: None,
             application: FieldValues::NONE,
             version: None,
+            withheld: None,
             verdict: Err(refusal),
             advice: None,
             missing: MemberSet::EMPTY,
@@ -237,6 +240,11 @@ impl Answer {
         Ok(())
     }
 
+    /// The charter that gives the members in this answer their places.
+    pub fn charter(&self) -> Option<&Charter> {
+        self.version.as_ref().map(|it| &it.bundle).or(self.withheld.as_ref()).map(|bundle| &bundle.charter)
+    }
+
     /// Absent if the application was refused before it had a version.
     pub fn terms(&self) -> Option<Terms<'_>> {
         let Snapshot { bundle, revision, .. } = self.version.as_deref()?;
@@ -246,9 +254,10 @@ impl Answer {
 
     pub fn under<'a>(&'a self, terms: Option<Terms<'a>>) -> impl Serialize {
         let names = move |members: MemberSet| {
-            terms
+            let charter = terms.map(|terms| terms.charter).or(self.charter());
+            charter
                 .into_iter()
-                .flat_map(move |terms| members.iter().map(move |member| terms.charter.name(member)))
+                .flat_map(move |charter| members.iter().map(move |member| charter.name(member)))
         };
         let verdict = self.verdict.ok();
         let explained = terms.zip(self.explanation.as_deref());

@@ -110,8 +110,7 @@ impl Metrics {
         add_to(&self.refusals, &counts.refusals);
         add_to(std::slice::from_ref(&self.no_record), &[counts.no_record]);
         // The version's members may stand in other places than the gateway's, and an expelled one has no tally.
-        let names =
-            answers.iter().find_map(|answer| answer.version.as_ref()).map(|it| &it.bundle.charter.members);
+        let names = answers.iter().find_map(Answer::charter).map(|charter| &charter.members);
         for (member, marks) in names.into_iter().flatten().zip(&counts.marks) {
             if marks.iter().any(|&count| count > 0) {
                 let own = self.members.iter().find(|own| own.name == member.name);

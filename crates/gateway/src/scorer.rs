@@ -18,6 +18,8 @@ pub struct Scorer {
     missing: MemberSet,
     /// Whether every missing member was present within the charter's grace.
     recently_present: bool,
+    /// Whether one of the bank's embedders has answered a ping in time.
+    hears_the_bank: bool,
 }
 
 impl Scorer {
@@ -27,10 +29,16 @@ impl Scorer {
         let absence = presence.roll_call(versions.patience).await?;
         let snapshot = presence.stood_by(snapshot)?;
         // A member whose acknowledged updates the version lacks is missing too, and has no grace.
-        let missing = MemberSet::from_bits(absence.missing.bits() | snapshot.behind.bits());
-        let recently_present =
-            snapshot.behind.is_empty() && absence.longest < snapshot.bundle.charter.policy.absence_grace();
-        Ok(Self { snapshot, missing, recently_present })
+        let behind =
+            MemberSet::from_bits(snapshot.behind.bits() | presence.short_of_a_loss(&snapshot).bits());
+        let charter = &snapshot.bundle.charter;
+        if behind.contains(charter.bank()) {
+            return Err(Refusal::CatchingUp);
+        }
+        let missing = MemberSet::from_bits(absence.missing.bits() | behind.bits());
+        let recently_present = behind.is_empty() && absence.longest < charter.policy.absence_grace();
+        let hears_the_bank = !absence.unheard.contains(charter.bank());
+        Ok(Self { snapshot, missing, recently_present, hears_the_bank })
     }
 
     pub fn charter(&self) -> &Charter {
@@ -38,7 +46,12 @@ impl Scorer {
     }
 
     pub fn score(&self, customer: CustomerId, application: FieldValues, explain: bool) -> Answer {
-        let Self { ref snapshot, missing, recently_present } = *self;
+        let Self { ref snapshot, missing, recently_present, hears_the_bank } = *self;
+        // The bank's embedders keep the second copy of each decision. An answer with no version is not logged.
+        if !hears_the_bank {
+            let refused = Answer::refused(customer, Refusal::TooFewMembers);
+            return Answer { missing, withheld: Some(snapshot.bundle.clone()), ..refused };
+        }
         let (bundle, version) = (&snapshot.bundle, Some(snapshot.clone()));
         let Some(row) = snapshot.row(customer) else {
             // The bank may have added them without this gateway, and a client takes "unknown" as final.

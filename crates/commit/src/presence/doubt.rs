@@ -80,6 +80,10 @@ impl Doubt {
         }
     }
 
+    pub fn hears(&self, member: MemberId, now: Moment) -> bool {
+        now < self.lines[member.index()].prompt_until
+    }
+
     pub fn excuses(&self, member: MemberId, now: Moment) -> bool {
         let line = &self.lines[member.index()];
         let was_paused = self.is_paused(now) || now.since(self.woke) < self.timers.silence;

@@ -68,6 +68,8 @@ pub struct Absence {
     pub longest: Duration,
     /// The fault may be the gateway's own, so it must give no answer that names them.
     pub in_doubt: bool,
+    /// Those of them that have answered no ping in time, whether or not they would stand by the version.
+    pub unheard: MemberSet,
 }
 
 /// For each member, until when it is present, or last was.
@@ -169,7 +171,9 @@ impl Presence {
                 Some(until) => now.since(until),
                 None => Duration::MAX,
             };
+            let is_heard = self.doubt.hears(member, now);
             absence = Absence {
+                unheard: if is_heard { absence.unheard } else { absence.unheard.with(member) },
                 missing: absence.missing.with(member),
                 longest: absence.longest.max(away),
                 in_doubt: absence.in_doubt || self.doubt.excuses(member, now),

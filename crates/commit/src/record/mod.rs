@@ -47,6 +47,9 @@ pub struct Record {
     pub rejected: Option<Rejection>,
     /// The reports that stand, oldest first.
     pub reports: Vec<ReportEntry>,
+    /// Whether it has ever been put back from the bank's copy. See [`Self::restored`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_restored: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -235,10 +238,11 @@ impl Record {
     }
 
     /// Turns the bank's copy of a lost record into one that gateways will go on from. The copy may
-    /// lack the last write, which they may have seen.
+    /// lack the last write, which they may have seen. The mark keeps a coordinator that has seen the ledger empty
+    /// from taking the consortium for a new one.
     #[must_use]
     pub fn restored(self) -> Self {
-        Self { sequence: self.sequence + 2, ..self }
+        Self { sequence: self.sequence + 2, was_restored: true, ..self }
     }
 }
 

@@ -103,7 +103,9 @@ impl Rollout {
     /// How much longer a gateway that the ledger has forgotten could still serve an earlier version.
     fn forgotten_leases(&self, record: &Record, now: Moment) -> Option<Duration> {
         let is_first = record.serving.wanted().map(|it| it.version).eq([Version(1)]);
-        if is_first || Some(self.unbroken_since) <= self.founded {
+        // A ledger that was lost looks as empty as a new one, until `restore-ledger` fills it.
+        let is_new = !record.was_restored && Some(self.unbroken_since) <= self.founded;
+        if is_first || is_new {
             return None;
         }
         with_slack(record.serving.longest_lease.unwrap_or(self.lease))

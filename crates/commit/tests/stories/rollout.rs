@@ -207,3 +207,12 @@ fn a_gateway_goes_on_without_lost_writes_only_if_the_banks_store_lacks_them_too(
     assert_eq!(lease.observe(&backup, reading, Some(&copy(&backup))), Ok(()));
     assert_eq!(lease.remaining(at(3)), LEASE);
 }
+
+#[test]
+fn a_coordinator_that_saw_a_lost_ledger_empty_still_waits_for_the_leases_that_it_forgot() {
+    let (record, mut rollout) = (announced().restored(), founded());
+    rollout.observe(vec![seen("back", 1, None)], at(0), at(1));
+    assert_eq!(decide(&mut rollout, &record, at(1)), Decision::Wait(Delay::ForgottenLeases(LEASE)));
+    rollout.observe(vec![seen("back", 2, None)], at(0), at(17));
+    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Enter(Phase::Switching));
+}

@@ -49,6 +49,15 @@ pub struct Presence {
     /// The newest snapshot, whose positions the pings report. Pings leave the version out until there is one.
     pub applied: watch::Sender<Option<Arc<Snapshot>>>,
     may_lack_erasures: Arc<AtomicBool>,
+    logs: Arc<[LogNews]>,
+}
+
+/// The most that one member's embedders have said of its log of updates. A lie here harms only that member.
+#[derive(Default)]
+struct LogNews {
+    head: AtomicU64,
+    /// Versions go beyond a loss once it is repaired, so this need never be lowered.
+    lost_through: AtomicU64,
 }
 
 impl Presence {
@@ -96,6 +105,13 @@ impl Presence {
         }
     }
 
+    /// The members whose stores have lost acknowledged updates that this snapshot lacks, by place in the version.
+    pub fn short_of_a_loss(&self, snapshot: &Snapshot) -> MemberSet {
+        let lost_through = |own: MemberId| self.logs[own.index()].lost_through.load(SeqCst);
+        let places = (0..).map(MemberId).zip(self.places.iter().zip(&snapshot.positions));
+        places.filter(|&(_, (own, &at))| at < own.map_or(0, lost_through)).map(|(place, _)| place).collect()
+    }
+
     fn absence(&self, now: Moment) -> Absence {
         if now.0 < Duration::from_nanos(self.all_present_until.load(Relaxed)) {
             return Absence::default();
@@ -109,7 +125,8 @@ impl Presence {
         }
         let missing = places_where(&self.places, |it| it.is_none_or(|it| absence.missing.contains(it)));
         let longest = if self.expelled.is_empty() { absence.longest } else { Duration::MAX };
-        Absence { missing, longest, ..absence }
+        let unheard = places_where(&self.places, |it| it.is_some_and(|it| absence.unheard.contains(it)));
+        Absence { missing, longest, unheard, ..absence }
     }
 }
 
@@ -128,6 +145,8 @@ pub struct Members {
     /// The versions that pings ask about.
     versions: Mutex<BTreeMap<Version, Arc<Presence>>>,
     pools: Vec<Pool>,
+    /// By place in the gateway's charter.
+    logs: Arc<[LogNews]>,
     /// While this is set, pings do not name the gateway, so that no member waits for it to serve an update.
     pub is_refusing: AtomicBool,
     /// The members' floors, as the ledger last announced them.
@@ -174,6 +193,7 @@ impl Members {
             floors: watch::Sender::default(),
             current_at: Mutex::default(),
             may_lack_erasures: Arc::default(),
+            logs: node.charter.members.iter().map(|_| LogNews::default()).collect(),
             pools: node.charter.members.iter().map(pool).collect(),
             node,
             metrics,
@@ -195,6 +215,7 @@ impl Members {
                 machine: self.machine.subscribe(),
                 applied: watch::Sender::new(None),
                 may_lack_erasures: self.may_lack_erasures.clone(),
+                logs: self.logs.clone(),
             }
         };
         let mut versions = self.versions.lock();
@@ -202,6 +223,14 @@ impl Members {
         versions.retain(|version, _| wanted.contains(version));
         for publication in record.serving.wanted() {
             versions.entry(publication.version).or_insert_with(|| Arc::new(new(publication)));
+        }
+        // A member that is admitted anew may come with a new log.
+        for (member, log) in self.node.charter.members.iter().zip(&*self.logs) {
+            let lacks = |it: &Publication| it.manifest.contents.place(&member.name).is_none();
+            if !wanted.is_empty() && record.serving.wanted().all(lacks) {
+                log.head.store(0, SeqCst);
+                log.lost_through.store(0, SeqCst);
+            }
         }
         self.machine.send_modify(|machine| machine.on_ledger(&wanted, record.chain.clone(), read_at));
         versions.clone()
@@ -279,6 +308,7 @@ impl Members {
         let is_nameless = is_unseated || self.is_refusing.load(Relaxed);
         let gateway = if is_nameless { String::new() } else { self.node.name.clone() };
         let floor = self.floors.borrow().get(self.node.charter.name(member)).copied().unwrap_or(0);
+        let floor = floor.max(self.logs[member.index()].head.load(SeqCst));
         let mut ping = wire::PresenceRequest { gateway, floor, ..Default::default() };
         let mut asked = Vec::new();
         for presence in versions.values() {
@@ -308,6 +338,13 @@ impl Members {
             self.may_lack_erasures.store(may_lack, SeqCst);
         }
         may_lack
+    }
+
+    /// Call this before [`Self::hear`], so that a reply never makes its member present before its loss is known.
+    fn hear_of_log(&self, member: MemberId, reply: &wire::PresenceReply) {
+        let log = &self.logs[member.index()];
+        log.head.fetch_max(reply.head, SeqCst);
+        log.lost_through.fetch_max(reply.lost_through, SeqCst);
     }
 
     /// Takes in a reply. `waited` is the age of the oldest of the member's updates that the gateway lacks, and

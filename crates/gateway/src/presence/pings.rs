@@ -106,6 +106,7 @@ async fn ping(members: &Members, member: MemberId, address: &str, mut connection
     let ((request, asked), sent) = (members.ping_for(member), clock::now());
     let reply = connection.ping(request).await.ok()?.into_inner();
     let head = wire::document(&reply.head_json).ok()?;
+    members.hear_of_log(member, &reply);
     let limit = members.node.charter.serving.staleness();
     let waits = asked.iter().zip(&reply.waited_ms);
     let unsure = Vec::from_iter(waits.filter(|&(_, &ms)| Duration::from_millis(ms) > limit).map(|it| *it.0));

@@ -23,6 +23,8 @@ pub struct Gateways {
     pub next_version: Option<SignedVersion>,
     /// The highest position in this member's log that a gateway or a coordinator has reported.
     pub highest_position: u64,
+    /// The last position of the log's open loss, or 0. It is kept here so that a ping need not wait for the log.
+    pub lost_through: u64,
 }
 
 #[derive(Clone, Copy)]

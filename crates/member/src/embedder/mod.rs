@@ -212,13 +212,19 @@ impl embedder_server::Embedder for Embedder {
         let home = &self.0;
         home.admit(&request, Role::Gateway, request.get_ref().versions.len())?;
         let PresenceRequest { versions, positions, revision, mut gateway, floor } = request.into_inner();
-        let mut reply =
-            PresenceReply { head_json: wire::json(&*home.head.borrow()), ..PresenceReply::default() };
+        let mut reply = PresenceReply {
+            head_json: wire::json(&*home.head.borrow()),
+            head: home.log.head(),
+            lost_through: home.gateways().lost_through,
+            ..PresenceReply::default()
+        };
+        // A gateway that can load no version may still be the only node to remember a position.
+        home.note_position(floor);
         for (at, version) in versions.iter().enumerate() {
             let (version, position) = (version.try_into()?, positions.get(at).copied().unwrap_or(0));
             let (has_signed, waited_ms) = (home.has_signed(&version), home.log.waited_ms(position));
             if has_signed && at == 0 && !gateway.is_empty() {
-                home.note_position(floor.max(position));
+                home.note_position(position);
                 home.gateways().hear(std::mem::take(&mut gateway), &version, position, revision);
             } else if has_signed && at > 0 {
                 home.gateways().next_version = Some(version);

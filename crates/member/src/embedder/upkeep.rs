@@ -44,6 +44,7 @@ impl Home {
                 tracing::warn!("cannot follow the log of updates: {error:#}");
             }
             let open = self.log.customers().await.losses.open;
+            self.gateways().lost_through = open.map_or(0, |loss| loss.last);
             if std::mem::replace(&mut reported, open) != open
                 && let Some(loss) = open
             {

@@ -138,7 +138,7 @@ impl Elements {
 }
 
 fn names(answer: &Answer, members: MemberSet) -> Vec<String> {
-    answer.terms().map(|terms| terms.charter.names(members)).unwrap_or_default()
+    answer.charter().map(|charter| charter.names(members)).unwrap_or_default()
 }
 
 fn alerts(answer: &Answer) -> String {

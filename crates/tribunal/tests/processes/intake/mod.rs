@@ -4,6 +4,7 @@ mod cut_short;
 mod faults;
 mod old_stores;
 mod stories;
+mod unheard;
 mod waking;
 mod worst_moments;
 

@@ -1,0 +1,14 @@
+# V1. A lost ledger passed for a new one
+
+**How it showed.** One gateway was away, the ledger's file was lost, and the coordinators restarted. After `restore-ledger`, a rollback was served in under a second,
+and the returning gateway then certified answers from the version before. The case is `lost_ledger_skips_the_wait_for_leases.py`.
+
+**The cause.** A coordinator waits one lease after it connects to the ledger, in case the ledger has forgotten a gateway. It skips that wait in a new consortium,
+which it recognised by an empty record that was followed by one with version 1 among the kept versions. `restore-ledger` makes the same sequence.
+
+**The fix.** `Record::restored` marks the record for good, and `Rollout` never takes a marked record for a new consortium's. Checking that the bank's copy is empty too
+would not have been enough, since the store may be copied back after the coordinators have started.
+
+**The test** is `a_coordinator_that_saw_a_lost_ledger_empty_still_waits_for_the_leases_that_it_forgot`, in `crates/commit/tests/stories/rollout.rs`.
+
+**Cost.** A roll-out just after `restore-ledger` waits up to a lease, as it was always meant to. A restored record has one more field, `was_restored`.
