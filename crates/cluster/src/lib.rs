@@ -23,7 +23,7 @@ pub mod wire;
 use std::error::Error;
 
 pub use node::Node;
-pub use threads::{blocking, give_way, in_background, on_own_thread};
+pub use threads::{blocking, give_way, in_background, on_own_thread, vital};
 
 const MAX_QUOTED_CHARS: usize = 1000;
 

@@ -1,3 +1,19 @@
+use std::panic::AssertUnwindSafe;
+
+use futures::FutureExt;
+
+/// What a process returns when its main thread panics.
+const PANICKED: i32 = 101;
+
+/// For a task that nothing awaits, and that its node cannot do without. A panic in it ends the process, as one in the
+/// main task does, because a node that is gone is replaced and one that only seems well is not.
+pub async fn vital<T>(task: impl Future<Output = T>) -> T {
+    AssertUnwindSafe(task).catch_unwind().await.unwrap_or_else(|_| {
+        tracing::error!("stopping, because a task that this node needs has panicked");
+        std::process::exit(PANICKED)
+    })
+}
+
 /// Runs work that waits on a disk, or computes for long, away from the threads that serve sockets.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {

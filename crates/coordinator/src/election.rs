@@ -13,7 +13,7 @@ use control::{
     ledger::keys::{self, LEADER, PULSE, Pulse},
 };
 use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
     Hub, draws,
@@ -128,10 +128,35 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
             leader.update(|_| ()).await;
         }
         let gateways = rollout::Gateways::new(hub.charter());
-        let _updates = AbortOnDropHandle::new(tokio::spawn(overlay::lead(leader.clone())));
+        let _updates = spawn_duty(&leader.deposed, overlay::lead(leader.clone()));
         tokio::join!(runs::serve_orders(&leader, &gateways), gateways.watch(&leader))
     };
     // A task of its own, so that nothing in the work can delay the pulse.
-    let _pulse = AbortOnDropHandle::new(tokio::spawn(leader.clone().beat()));
+    let _pulse = spawn_duty(&leader.deposed, leader.clone().beat());
     leader.deposed.run_until_cancelled(work).await;
+}
+
+/// However the task ends, the leader is deposed, so that no coordinator keeps the lead with half of its work undone.
+fn spawn_duty<T: Send + 'static>(
+    deposed: &CancellationToken,
+    duty: impl Future<Output = T> + Send + 'static,
+) -> AbortOnDropHandle<T> {
+    let depose = deposed.clone().drop_guard();
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        let _depose = depose;
+        duty.await
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_duty_that_panics_deposes_the_leader() {
+        let deposed = CancellationToken::new();
+        let duty = spawn_duty::<()>(&deposed, async { panic!("as a library might") });
+        assert!(!deposed.is_cancelled());
+        assert!(duty.await.is_err() && deposed.is_cancelled());
+    }
 }

@@ -60,7 +60,11 @@ impl Registry {
             let writer = Writer { directory: directory.clone(), peer, account, heard: hear };
             (
                 peer,
-                WriterHandle { calls, heard, _task: AbortOnDropHandle::new(tokio::spawn(writer.run(queue))) },
+                WriterHandle {
+                    calls,
+                    heard,
+                    _task: AbortOnDropHandle::new(tokio::spawn(cluster::vital(writer.run(queue)))),
+                },
             )
         };
         Self {

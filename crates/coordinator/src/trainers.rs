@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, convert::Infallible, mem, pin::pin, time::Durat
 use charter::{MAX_MEMBERS, MemberId, MemberSet, Role};
 use cluster::{
     identity::Peer,
-    net,
+    net::{self, Channel},
     quota::Resource,
     wire::{self, trainer_client::TrainerClient},
 };
@@ -18,7 +18,7 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
-use tonic::{Status, transport::Channel};
+use tonic::Status;
 use tracing::{Instrument, Span};
 
 use super::{

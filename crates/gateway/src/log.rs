@@ -42,7 +42,7 @@ impl Log {
         let log = Arc::new(decisions::Log::open(settings, store.clone()).await?);
         let (checked, shipped) = (log.clone(), log.clone());
         node.ready_only_while(move || checked.is_writable());
-        let shipping = tokio::spawn(async move { shipped.ship().await });
+        let shipping = tokio::spawn(cluster::vital(async move { shipped.ship().await }));
         Ok((Self { log, gateway: node.name.clone(), members: node.charter.member_names(), store }, shipping))
     }
 

@@ -6,12 +6,11 @@ use charter::Role;
 use cluster::{
     Node,
     config::EnlistConfig,
-    net,
+    net::{self, Channel},
     wire::{EnlistRequest, directory_client::DirectoryClient},
 };
 use futures::future::select_ok;
 use tokio::time::{sleep, timeout};
-use tonic::transport::Channel;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);

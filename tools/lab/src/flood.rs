@@ -13,7 +13,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use cluster::{
     identity::{Identity, Peer},
-    net,
+    net::{self, Channel},
     wire::{self, EnlistRequest, directory_client::DirectoryClient, trainer_client::TrainerClient},
 };
 use futures::{StreamExt, stream};
@@ -28,7 +28,7 @@ use tokio::{
     time::sleep,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, client::TlsStream};
-use tonic::{Status, transport::Channel};
+use tonic::Status;
 use tower::ServiceExt;
 
 const ENLIST: &str = "/tribunal.Directory/Enlist";

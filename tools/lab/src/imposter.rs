@@ -2,11 +2,15 @@
 
 use anyhow::{Context, Result};
 use charter::Role;
-use cluster::{config, identity::Identity, net};
+use cluster::{
+    config,
+    identity::Identity,
+    net::{self, Channel},
+};
 use local::{Lifetime, LocalCluster, LocalNode};
 use tokio::net::TcpListener;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use tonic::{service::Routes, transport::Channel};
+use tonic::service::Routes;
 
 use crate::relay::move_behind;
 

@@ -3,16 +3,19 @@
 use std::time::Duration;
 
 use charter::Role;
-use cluster::wire::{
-    self, ChangesReply, ChangesRequest, PresenceReply, PresenceRequest,
-    embedder_client::EmbedderClient,
-    embedder_server::{Embedder, EmbedderServer},
+use cluster::{
+    net::Channel,
+    wire::{
+        self, ChangesReply, ChangesRequest, PresenceReply, PresenceRequest,
+        embedder_client::EmbedderClient,
+        embedder_server::{Embedder, EmbedderServer},
+    },
 };
 use commit::Link;
 use local::LocalCluster;
 use tokio::{sync::watch, time::sleep};
 use tokio_util::sync::DropGuard;
-use tonic::{Request, Response, Status, service::Routes, transport::Channel};
+use tonic::{Request, Response, Status, service::Routes};
 
 use crate::{
     forger::{Forger, Forgery},

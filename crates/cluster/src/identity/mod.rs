@@ -3,6 +3,7 @@
 
 mod authority;
 mod charter_file;
+mod direct;
 mod expiry;
 mod keys;
 mod pem;
@@ -28,6 +29,8 @@ use crate::{quota::Accounts, release::Release};
 
 /// For one member: the authority in use, and during a rotation its predecessor.
 const MAX_AUTHORITIES: usize = 2;
+/// Of one authority's certificate. Those from `tribunal keys` have about 400.
+const MAX_AUTHORITY_BYTES: usize = 2048;
 
 /// What a certificate proves about its holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -132,7 +135,7 @@ impl Identity {
 
     /// TLS that completes only with a certificate from `member`'s authority.
     pub fn client_tls(&self, member: MemberId) -> Result<ClientConfig, IdentityError> {
-        let mut tls = self.key.client(self.authorities.anchors(|owner| owner == member))?;
+        let mut tls = self.key.client_of_nodes(self.authorities.anchors(|owner| owner == member))?;
         tls.alpn_protocols = Release::ours().protocols();
         Ok(tls)
     }
@@ -173,6 +176,12 @@ impl Authorities {
                     what,
                     "it must be one certificate, or two in a rotation",
                 ));
+            }
+            if pem::certificates(&what, &member.authority)?.iter().any(|it| it.len() > MAX_AUTHORITY_BYTES) {
+                let reason = format!(
+                    "its certificate has over {MAX_AUTHORITY_BYTES} bytes; make one with `tribunal keys new-authority`"
+                );
+                return Err(IdentityError::unusable(what, reason));
             }
             for anchor in anchors {
                 let alike = |(_, other): &&(_, TrustAnchor)| {

@@ -6,7 +6,7 @@ use charter::Member;
 use parking_lot::RwLock;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig, SignatureScheme,
-    client::{ResolvesClientCert, Resumption},
+    client::{ResolvesClientCert, Resumption, WebPkiServerVerifier},
     crypto::CryptoProvider,
     pki_types::{CertificateDer, PrivateKeyDer, TrustAnchor, pem::PemObject},
     server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier},
@@ -14,7 +14,7 @@ use rustls::{
 };
 use webpki::EndEntityCert;
 
-use super::{Credentials, Expiry, IdentityError, bears, pem::certificates, signer_name};
+use super::{Credentials, Expiry, IdentityError, bears, direct::Direct, pem::certificates, signer_name};
 use crate::release::Release;
 
 const HTTP2: &[u8] = b"h2";
@@ -83,6 +83,18 @@ impl Key {
         Ok(config)
     }
 
+    /// Like [`Self::client`], but one of `roots` must itself have signed the server's certificate.
+    pub(crate) fn client_of_nodes(
+        &self,
+        roots: Vec<TrustAnchor<'static>>,
+    ) -> Result<ClientConfig, IdentityError> {
+        let mut config = self.client(Vec::new())?;
+        let roots = Arc::new(RootCertStore { roots });
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider().into()).build();
+        config.dangerous().set_certificate_verifier(Arc::new(Direct(verifier.map_err(unusable_settings)?)));
+        Ok(config)
+    }
+
     pub(crate) fn server(&self, roots: Vec<TrustAnchor<'static>>) -> Result<ServerConfig, IdentityError> {
         let provider = Arc::new(provider());
         let roots = Arc::new(RootCertStore { roots });
@@ -90,7 +102,7 @@ impl Key {
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .map_err(unusable_settings)?
-            .with_client_cert_verifier(verifier.map_err(unusable_settings)?)
+            .with_client_cert_verifier(Arc::new(Direct(verifier.map_err(unusable_settings)?)))
             .with_cert_resolver(Arc::new(self.clone()));
         config.alpn_protocols = Release::ours().protocols();
         Ok(config)

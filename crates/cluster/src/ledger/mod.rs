@@ -24,13 +24,14 @@ use parking_lot::Mutex;
 pub use records::Records;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use tonic::{Response, Status, transport::Channel};
+use tonic::{Response, Status};
 
 use crate::{
     clock, explain,
     failover::{Attempt, FailoverList},
     identity::Identity,
     metrics::ERRORS,
+    net::Channel,
     net::NetError,
 };
 
@@ -256,13 +257,15 @@ mod tests {
     use std::cell::RefCell;
 
     use tokio::time::{Instant, sleep};
+    use tonic::transport::Endpoint;
 
     use super::*;
+    use crate::net::client::in_the_clear;
 
     fn ledger() -> Ledger {
         let server = |url: &'static str| Server {
             url: url.into(),
-            client: KvClient::new(Channel::from_static(url).connect_lazy()),
+            client: KvClient::new(in_the_clear(Endpoint::from_static(url)).0),
             connected: Arc::default(),
         };
         let servers = FailoverList::new(["http://a", "http://b", "http://c"].map(server).into()).unwrap();

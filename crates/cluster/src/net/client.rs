@@ -8,10 +8,11 @@ use parking_lot::Mutex;
 use rustls::{ClientConfig, pki_types::ServerName};
 use tokio::{
     net::{TcpSocket, TcpStream},
+    sync::Semaphore,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Endpoint;
 use tower::util::MapResponse;
 
 use super::*;
@@ -19,7 +20,7 @@ use crate::{
     clock,
     identity::{Identity, Peer, role_name},
     quota::{
-        Account,
+        Account, CONNECTIONS_PER_CHANNEL, Resource,
         meter::{MeteredSocket, Opener},
     },
     release::{self, Incompatible},
@@ -71,11 +72,16 @@ pub(crate) fn over_tls(
     let opener = if is_for_runs { Opener::ThisNodeToATrainer } else { Opener::ThisNode };
     let name = ServerName::try_from(name.to_owned()).map_err(|_| NetError::Address(name.to_owned()))?;
     let connector = TlsConnector::from(Arc::new(tls));
+    let (payer, connections) = (account.clone(), Arc::new(Semaphore::new(CONNECTIONS_PER_CHANNEL)));
     let connect = tower::service_fn(move |uri: http::Uri| {
-        let (connector, name, account) = (connector.clone(), name.clone(), account.clone());
+        let (connector, name, account) = (connector.clone(), name.clone(), payer.clone());
+        let place = connections.clone().try_acquire_owned().ok();
         async move {
             let address = uri.authority().map_or("", Authority::as_str);
             let connected = timeout(CONNECT_TIMEOUT, async {
+                if let Some(account) = &account {
+                    account.require(place.is_some(), Resource::Connections).map_err(io::Error::other)?;
+                }
                 let socket = match &account {
                     Some(account) if is_for_pings => {
                         connect_low_delay(account.resolve(address).await?).await?
@@ -95,7 +101,7 @@ pub(crate) fn over_tls(
                     return Err(io::Error::other(refusal));
                 }
                 if let Some(account) = account {
-                    stream.get_mut().0.charge_to(account, opener);
+                    stream.get_mut().0.charge_to(account, opener, place);
                 }
                 Ok(TokioIo::new(stream))
             });
@@ -105,14 +111,16 @@ pub(crate) fn over_tls(
         }
     });
     let connected = Arc::default();
-    Ok((endpoint.connect_with_connector_lazy(MapResponse::new(connect, noting(&connected))), connected))
+    let connect = MapResponse::new(connect, noting(&connected));
+    Ok((Channel::open(endpoint, account, |it| it.connect_with_connector_lazy(connect)), connected))
 }
 
 /// Connects lazily and without TLS, which is for loopback alone.
 pub(crate) fn in_the_clear(endpoint: Endpoint) -> Watched {
     let (mut connect, connected) = (HttpConnector::new(), Arc::default());
     connect.set_nodelay(true);
-    (endpoint.connect_with_connector_lazy(MapResponse::new(connect, noting(&connected))), connected)
+    let connect = MapResponse::new(connect, noting(&connected));
+    (Channel::open(endpoint, None, |it| it.connect_with_connector_lazy(connect)), connected)
 }
 
 fn noting<T>(connected: &Arc<Mutex<Moment>>) -> impl Fn(T) -> T + Clone + use<T> {

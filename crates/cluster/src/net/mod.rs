@@ -1,5 +1,6 @@
 //! gRPC over mutual TLS, with both ends checked against the charter, and HTTP for everyone else.
 
+mod channel;
 pub(crate) mod client;
 mod connection_table;
 mod pace;
@@ -11,6 +12,7 @@ mod server;
 
 use std::{net::IpAddr, os::fd::AsFd, time::Duration};
 
+pub use channel::Channel;
 pub use client::channel;
 pub use connection_table::Caller;
 pub use pace::Owner;

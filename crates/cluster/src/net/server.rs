@@ -20,7 +20,6 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::{
     io::AsyncBufReadExt,
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::OwnedSemaphorePermit,
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -100,7 +99,6 @@ struct Connection {
     stream: TlsStream<MeteredSocket>,
     peer: Peer,
     account: Arc<Account>,
-    _permit: OwnedSemaphorePermit,
 }
 
 impl Server {
@@ -155,10 +153,10 @@ impl Server {
         let mut stream = self.acceptor.accept(MeteredSocket::new(socket)).await?;
         let peer = self.identity.recognise(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
         let account = self.identity.accounts().of_caller(peer).clone();
-        let Ok(_permit) = account.admit_handshake().and_then(|()| account.admit_connection()) else {
+        let Ok(place) = account.admit_handshake().and_then(|()| account.admit_connection()) else {
             return Ok(None);
         };
-        stream.get_mut().0.charge_to(account.clone(), Opener::Member);
+        stream.get_mut().0.charge_to(account.clone(), Opener::Member, Some(place));
         let protocol = stream.get_ref().1.alpn_protocol().unwrap_or(release::INCOMPATIBLE);
         if probe::is_probe(protocol) {
             return Ok(probe::state_release(&mut stream).await.map(|()| None)?);
@@ -173,7 +171,7 @@ impl Server {
         }
         // Pings begin only once the client has spoken, so until then the handshake's timeout applies.
         stream.fill_buf().await?;
-        Ok(Some(Connection { stream, peer, account, _permit }))
+        Ok(Some(Connection { stream, peer, account }))
     }
 }
 
@@ -214,7 +212,7 @@ impl PendingHandshakes {
 
 impl Connection {
     async fn serve(self, routes: Routes, shutdown: CancellationToken) {
-        let Self { stream, peer, account, _permit } = self;
+        let Self { stream, peer, account } = self;
         let quota = account.quota;
         let service = hyper::service::service_fn(move |mut request: http::Request<Incoming>| {
             request.extensions_mut().insert(peer);

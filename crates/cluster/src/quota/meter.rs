@@ -9,13 +9,15 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures::StreamExt;
 use http::{Request, Response};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
-use hyper::body::Incoming;
+use hyper::body::{Frame, Incoming};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
+    sync::OwnedSemaphorePermit,
     time::{Sleep, sleep},
 };
 use tonic::{Status, body::Body, service::Routes};
@@ -41,8 +43,12 @@ impl MeteredSocket {
         Self { socket, payer: None, pause: None }
     }
 
-    pub fn charge_to(&mut self, account: Arc<Account>, opener: Opener) {
-        self.payer = Some(Box::new(move |bytes| account.charge_bytes(opener, bytes)));
+    /// The socket keeps its `place` among the member's connections until it is closed.
+    pub fn charge_to(&mut self, account: Arc<Account>, opener: Opener, place: Option<OwnedSemaphorePermit>) {
+        self.payer = Some(Box::new(move |bytes| {
+            let _place = &place;
+            account.charge_bytes(opener, bytes)
+        }));
     }
 
     pub fn paced_by(socket: TcpStream, payer: Payer) -> Self {
@@ -98,16 +104,25 @@ pub(crate) async fn call(
     request: Request<Incoming>,
 ) -> Result<Response<Body>, Infallible> {
     let permit = match account.admit_call() {
-        Ok(permit) => permit,
+        Ok(permit) => Arc::new(permit),
         Err(exceeded) => return Ok(Status::from(exceeded).into_http()),
     };
     let response = routes.oneshot(request.map(|body| limit_messages(body, account))).await?;
     // A reply that its caller does not read takes memory too, so the permit lives as long as the reply.
-    let holding_the_permit = move |frame| {
-        let _permit = &permit;
-        frame
-    };
+    let holding_the_permit = move |frame: Frame<Bytes>| frame.map_data(|data| holding(data, permit.clone()));
     Ok(response.map(|body| Body::new(body.map_frame(holding_the_permit))))
+}
+
+/// The same bytes, which keep `permit` for as long as any of them is kept. HTTP/2 drops a body once it has queued the
+/// body's data, whether or not the peer ever lets that be sent.
+pub(crate) fn holding(data: Bytes, permit: impl Send + 'static) -> Bytes {
+    struct Held<P>(Bytes, P);
+    impl<P> AsRef<[u8]> for Held<P> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    Bytes::from_owner(Held(data, permit))
 }
 
 /// Fails the body as soon as it announces a message that is too long, before any room is set aside for it.

@@ -140,6 +140,17 @@ pub const RELAYED_CHANGES: Rate = Rate::per_second(50_000).with_burst(10_000_000
 /// Exceeding it is no breach, because a proxy in front of an honest member's dead nodes has the same effect.
 const DIALS: Rate = Rate::per_second(100).with_burst(256);
 
+/// The requests on one channel that its server has yet to read. Further calls wait. An honest server leaves a
+/// gateway's 16 pings unread at most, while it is paused.
+pub(crate) const UNREAD_CALLS: usize = 256;
+
+/// A request counts as one call more for each of these that it holds.
+pub(crate) const UNREAD_CALL_BYTES: usize = 512 << 10;
+
+/// A server may send a channel on to a new connection, and keep the old one open with a call that it never finishes.
+/// An honest one does so only as it stops.
+pub(crate) const CONNECTIONS_PER_CHANNEL: usize = 4;
+
 /// The host names of one member that this node may be looking up at once. A look-up holds a thread until
 /// the member's name server answers. Waiting for a turn is no breach, since the resolver may be to blame.
 const NAME_LOOKUPS: usize = MAX_ADDRESSES;
@@ -155,6 +166,8 @@ pub enum Resource {
     MessageBytes,
     BytesPerSecond,
     ReplyBytesPerSecond,
+    /// This node's requests that the member has left unread.
+    UnreadCalls,
     Addresses,
     AddressChanges,
     /// Messages in a training stream beyond those that its steps and its retries account for.
@@ -191,7 +204,7 @@ impl Resource {
         Self::BufferBytes,
         Self::Overhead,
     ];
-    const OF_MEMBERS: [Self; 14] = [
+    const OF_MEMBERS: [Self; 15] = [
         Self::Handshakes,
         Self::Connections,
         Self::CallsInFlight,
@@ -199,6 +212,7 @@ impl Resource {
         Self::MessageBytes,
         Self::BytesPerSecond,
         Self::ReplyBytesPerSecond,
+        Self::UnreadCalls,
         Self::Addresses,
         Self::AddressChanges,
         Self::TrainingMessages,

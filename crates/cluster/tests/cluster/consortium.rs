@@ -5,11 +5,11 @@ use std::{net::SocketAddr, sync::Arc};
 use charter::{Charter, Member, MemberId, PublicKey, Role, Secret};
 use cluster::{
     identity::{Authority, Identity, Peer},
-    net,
+    net::{self, Channel},
 };
 use tokio::{net::TcpListener, task::JoinHandle};
 use tokio_util::sync::CancellationToken;
-use tonic::{service::Routes, transport::Channel};
+use tonic::service::Routes;
 use tower::ServiceExt;
 
 pub const NAMES: [&str; 3] = ["insurer", "bank", "telecom"];

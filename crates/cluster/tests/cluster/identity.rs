@@ -1,10 +1,11 @@
 use std::sync::Arc;
 
 use charter::{Role, Secret};
-use cluster::identity::{Authority, Credentials, Identity, IdentityError, Keys, Peer, provider};
+use cluster::identity::{Authority, Credentials, Identity, IdentityError, Key, Keys, Peer, provider};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rustls::{
-    ClientConfig, RootCertStore,
+    CertificateError, ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig,
+    ServerConnection,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
 use tokio::{
@@ -134,4 +135,79 @@ fn a_rotation_that_was_cut_short_issues_nothing_until_it_is_begun_again() {
     assert!(format!("{refusal:#}").contains("new-authority"), "{refusal:#}");
     keys.add_authority().unwrap();
     keys.issue("gateway", Role::Gateway, 1).unwrap();
+}
+
+/// An authority with this name, which `issuer` vouches for, or else it itself.
+fn authority_named(name: &str, issuer: Option<&Authority>) -> Authority {
+    let (mut params, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let certificate = match issuer {
+        Some(issuer) => {
+            let issuer_key = KeyPair::from_pem(&issuer.key_pem()).unwrap();
+            params.signed_by(&key, &Issuer::from_ca_cert_pem(&issuer.certificate_pem(), issuer_key).unwrap())
+        }
+        None => params.self_signed(&key),
+    };
+    Authority::from_pem(&certificate.unwrap().pem(), &key.serialize_pem()).unwrap()
+}
+
+#[test]
+fn a_charter_with_an_outsized_authority_is_refused() {
+    let consortium = Consortium::of(["a", "b", &"c".repeat(1500)].map(|name| authority_named(name, None)));
+    let credentials = consortium.authorities[BANK.index()].issue("gateway", Role::Gateway).unwrap();
+    let refusal = Identity::new(consortium.charter, &credentials).err().unwrap().to_string();
+    assert!(refusal.contains("authority of telecom") && refusal.contains("new-authority"), "{refusal}");
+}
+
+/// Shakes hands in memory, and returns what the server sent.
+fn shake_hands(client: ClientConfig, server: ServerConfig) -> Result<usize, rustls::Error> {
+    let name = "embedder.tribunal".try_into().unwrap();
+    let mut client = Connection::from(ClientConnection::new(client.into(), name)?);
+    let mut server = Connection::from(ServerConnection::new(server.into())?);
+    let pass = |from: &mut Connection, to: &mut Connection| {
+        let mut sent = Vec::new();
+        while from.wants_write() {
+            from.write_tls(&mut sent).unwrap();
+        }
+        let mut rest = &sent[..];
+        while !rest.is_empty() {
+            to.read_tls(&mut rest).unwrap();
+            to.process_new_packets()?;
+        }
+        Ok::<_, rustls::Error>(sent.len())
+    };
+    pass(&mut client, &mut server)?;
+    let sent = pass(&mut server, &mut client)?;
+    pass(&mut client, &mut server).map(|_| sent)
+}
+
+#[test]
+fn a_handshake_does_not_grow_with_the_names_of_other_members_authorities() {
+    let sent_beside = |name: &str| {
+        let consortium = Consortium::of([name, "b", "c"].map(|name| authority_named(name, None)));
+        let client = consortium.identity(GATEWAY).client_tls(TELECOM).unwrap();
+        shake_hands(client, consortium.identity(EMBEDDER).server_tls().unwrap()).unwrap()
+    };
+    assert!(sent_beside(&"a".repeat(700)) < sent_beside("a") + 100);
+}
+
+/// A peer that may offer intermediates can offer so many that the search for a path takes a thread for a long time.
+#[test]
+fn no_handshake_looks_for_a_path_through_intermediates() {
+    let consortium = Consortium::new();
+    let (gateway, embedder) = (consortium.identity(GATEWAY), consortium.identity(EMBEDDER));
+    let shown_by = |peer: Peer| {
+        let between = authority_named("between", Some(&consortium.authorities[peer.member.index()]));
+        let mut credentials = between.issue("node", peer.role).unwrap();
+        credentials.certificate_pem += &between.certificate_pem();
+        Arc::new(Key::new(&credentials).unwrap())
+    };
+    let (client, server) = (gateway.client_tls(TELECOM).unwrap(), embedder.server_tls().unwrap());
+    let (mut devious_client, mut devious_server) = (client.clone(), server.clone());
+    devious_client.client_auth_cert_resolver = shown_by(GATEWAY);
+    devious_server.cert_resolver = shown_by(EMBEDDER);
+    let unknown = Err(CertificateError::UnknownIssuer.into());
+    assert_eq!(shake_hands(devious_client, server), unknown);
+    assert_eq!(shake_hands(client, devious_server), unknown);
 }

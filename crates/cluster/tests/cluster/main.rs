@@ -2,7 +2,9 @@
 
 mod cache;
 mod consortium;
+mod hostile;
 mod identity;
 mod ledger;
 mod net;
 mod store;
+mod tasks;

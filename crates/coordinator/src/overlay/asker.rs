@@ -16,7 +16,7 @@ use charter::{MemberId, Role, RosterChange, Version};
 use cluster::{
     blocking, explain,
     identity::Peer,
-    net,
+    net::{self, Channel},
     quota::{
         CHANGED_ROWS, CHANGED_ROWS_PER_VERSION, CHANGED_ROWS_TRICKLE, RELAYED_CHANGES, Resource, TokenBucket,
     },
@@ -25,7 +25,6 @@ use cluster::{
 use commit::overlay::{Misconduct, Offer, Question};
 use futures::{FutureExt, future::Fuse};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tonic::transport::Channel;
 
 use super::{State, Stint, replica::Track};
 

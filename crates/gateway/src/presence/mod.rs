@@ -255,7 +255,8 @@ impl Members {
             listed.contains(address)
                 || has_room && self.replied_within(member, address, limits::EMBEDDER_REMEMBERED_FOR)
         };
-        pinging.retain(|address, _| is_kept(address));
+        // A task ends only if it panics, and is then replaced below.
+        pinging.retain(|address, task| is_kept(address) && !task.is_finished());
         self.pools[member.index()].replies.lock().retain(|address, _| pinging.contains_key(address));
         self.machine.send_modify(|machine| machine.retain(member, |address| pinging.contains_key(address)));
         for address in listed {

@@ -10,7 +10,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use charter::{MemberId, Role};
 use cluster::{
     identity::Peer,
-    net,
+    net::{self, Channel},
     wire::{self, embedder_client::EmbedderClient},
 };
 use commit::presence::{Reply, Timers};
@@ -20,7 +20,6 @@ use tokio::{
     sync::Mutex,
     time::{Instant, Interval, MissedTickBehavior, interval, sleep_until, timeout},
 };
-use tonic::transport::Channel;
 
 use super::Members;
 use crate::limits;

@@ -333,6 +333,8 @@ impl Versions {
     fn follow(self: &Arc<Self>, record: &Record, read_at: Moment, loading: &mut Loading) {
         let wanted: Vec<_> = record.serving.wanted().collect();
         let presences = self.members.follow(record, read_at);
+        // A task ends only if it panics, and its version is then loaded anew.
+        loading.retain(|_, task| !task.is_finished());
         if wanted.iter().map(|publication| &publication.version).eq(loading.keys()) {
             return;
         }

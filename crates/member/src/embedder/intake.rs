@@ -91,7 +91,7 @@ pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
         runtimes: vec![Handle::current()],
     };
     let (queue, waiting) = mpsc::unbounded_channel();
-    tokio::spawn(commit(home.clone(), waiting));
+    tokio::spawn(cluster::vital(commit(home.clone(), waiting)));
     let owner = Owner::new(node.identity.accounts().of_token("updates"));
     let (buffers, parsers) = (Semaphore::new(BUFFER_BYTES), Semaphore::new(PARSERS).into());
     let intake = Intake { home, data, tokens, owner, buffers, parsers, queue, unnamed: 0.into() };

@@ -65,8 +65,10 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         metrics: Metrics::of(&node),
         node: node.clone(),
     });
-    let _following = AbortOnDropHandle::new(tokio::spawn(home.clone().follow_log()));
-    let _loading = AbortOnDropHandle::new(tokio::spawn(home.clone().load_ahead(config.intake.is_some())));
+    let _following = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().follow_log())));
+    let _loading = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
+        home.clone().load_ahead(config.intake.is_some()),
+    )));
     let tending = on_own_thread(home.clone().tend_log());
     let tend = async {
         node.stopping.run_until_cancelled(tending).await;
@@ -113,14 +115,14 @@ async fn recall(store: Store) -> (watch::Receiver<Link>, AbortOnDropHandle<()>) 
         sleep(RECALL_EVERY / 3).await;
     };
     let (latest, head) = watch::channel(first);
-    let recalling = tokio::spawn(async move {
+    let recalling = tokio::spawn(cluster::vital(async move {
         loop {
             sleep(RECALL_EVERY).await;
             if let Ok(link) = witness::remembered(&store).await {
                 latest.send_replace(link);
             }
         }
-    });
+    }));
     (head, AbortOnDropHandle::new(recalling))
 }
 

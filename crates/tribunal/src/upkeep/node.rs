@@ -74,8 +74,8 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
     let data_dir = &config.data_dir;
     std::fs::create_dir_all(data_dir).with_context(|| format!("cannot make {}", data_dir.display()))?;
     let listener = net::listen(config.listen)?;
-    tokio::spawn(node.clone().serve_metrics(net::listen(config.metrics)?));
-    tokio::spawn(node.clone().renew_certificates(config.clone()));
+    tokio::spawn(cluster::vital(node.clone().serve_metrics(net::listen(config.metrics)?)));
+    tokio::spawn(cluster::vital(node.clone().renew_certificates(config.clone())));
     let stopping = node.stopping.clone();
     tokio::spawn(async move {
         interruption.await;

@@ -12,11 +12,12 @@ use cluster::{
         kv_server::{Kv, KvServer},
         request_op,
     },
+    net::Channel,
 };
 use local::LocalCluster;
 use tokio::{sync::watch, time::sleep};
 use tokio_util::sync::DropGuard;
-use tonic::{Request, Response, Status, service::Routes, transport::Channel};
+use tonic::{Request, Response, Status, service::Routes};
 
 use crate::imposter::Imposter;
 

@@ -1,10 +1,13 @@
 //! The `Trainer` service, answered by asking the real one.
 
 use charter::{Manifest, Secret, Version};
-use cluster::wire::{self, trainer_client::TrainerClient, trainer_server::Trainer};
+use cluster::{
+    net::Channel,
+    wire::{self, trainer_client::TrainerClient, trainer_server::Trainer},
+};
 use futures::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tokio::sync::{mpsc, watch};
-use tonic::{Request, Response, Status, Streaming, transport::Channel};
+use tonic::{Request, Response, Status, Streaming};
 
 use super::{Call, Meddler, Message};
 

@@ -9,13 +9,13 @@ use std::{
 use anyhow::Result;
 use axum::extract::{Request, State};
 use charter::Role;
-use cluster::identity::Peer;
+use cluster::{identity::Peer, net::Channel};
 use http::{HeaderMap, Response, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Frame;
 use local::{LocalCluster, LocalNode};
 use tokio_util::sync::DropGuard;
-use tonic::{body::Body, transport::Channel};
+use tonic::body::Body;
 use tower::ServiceExt;
 
 use crate::imposter::Imposter;

@@ -15,11 +15,10 @@ use client::Client;
 use cluster::{
     config::Limits,
     identity::{Identity, Peer},
-    net,
+    net::{self, Channel},
 };
 use http::StatusCode;
 use serde_json::json;
-use tonic::transport::Channel;
 
 use crate::support::*;
 
