@@ -125,12 +125,22 @@ impl<'a> Founding<'a> {
                 (next, keys)
             }
         } else {
-            let keys = names.iter().map(|name| new_keys(&folder(name), name, settings.seed));
-            let keys = keys.collect::<Result<Vec<_>, _>>()?;
-            let members = keys.iter().map(|keys| keys.card().clone()).collect();
-            let seed = settings.seed.map_or_else(|| random().map(u64::from_le_bytes), Ok)?;
-            let charter = Charter::new(members, &label_holder(&data, &names)?, seed);
-            (charter.amended(&settings.amendments).with_context(unfit)?, keys)
+            let holder = label_holder(&data, &names)?;
+            let mut keys = Vec::new();
+            let mut draft = || {
+                for name in &names {
+                    keys.push(new_keys(&folder(name), name, settings.seed)?);
+                }
+                let members = keys.iter().map(|keys| keys.card().clone()).collect();
+                let seed = settings.seed.map_or_else(|| random().map(u64::from_le_bytes), Ok)?;
+                Charter::new(members, &holder, seed).amended(&settings.amendments).with_context(unfit)
+            };
+            let charter = draft();
+            if charter.is_err() {
+                // These were made just now and have signed nothing. They would stand in the way of the next try.
+                names[..keys.len()].iter().for_each(|name| drop(fs::remove_dir_all(folder(name))));
+            }
+            (charter?, keys)
         };
         sign(&file, &charter, &keys)?;
         Ok(Self { settings, machines, dir, data, charter, keys })
@@ -322,9 +332,13 @@ fn keep_credentials(folder: &Path, name: &str, credentials: &Credentials) -> any
     Ok(files)
 }
 
+/// Refuses a folder that holds anything, since that may be the only copy of a member's secret.
 pub(crate) fn new_keys(folder: &Path, member: &str, seed: Option<u64>) -> anyhow::Result<Keys> {
-    // There is no charter yet, so any keys here are only what a failed `up` left.
-    fs::remove_dir_all(folder).ok();
+    ensure!(
+        !folder.exists() || fs::read_dir(folder).is_ok_and(|mut files| files.next().is_none()),
+        "{} is not empty, and keys are never overwritten; move it away, or choose another `--dir`",
+        folder.display()
+    );
     let secret = seed.map_or_else(|| random().map(Secret::new), |seed| Ok(Secret::of_trial(seed, member)))?;
     Keys::create(folder, member, secret)
 }

@@ -24,6 +24,7 @@ mod kubernetes;
 mod monitor;
 mod movable_clock;
 mod no_record;
+mod nothing_overwritten;
 mod observability;
 mod onboarding;
 mod policies;
