@@ -55,6 +55,8 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let deadline = Duration::from_millis(limits.deadline_ms);
     let listener = listener::open(socket, node.https.clone(), limits.max_connections)?;
     let tokens = Arc::new(Tokens::read(node.clone(), config.tokens)?);
+    let watched = Arc::downgrade(&tokens);
+    node.ready_only_while(move || watched.upgrade().is_some_and(|tokens| tokens.are_readable()));
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
     let cache = node.cache(&config.store)?;
     let store = cache.store().clone();

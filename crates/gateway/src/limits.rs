@@ -142,6 +142,10 @@ pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 // The file of tokens, and the console.
 
 pub const TOKENS_REFRESH: Duration = Duration::from_secs(1);
+/// A file that is empty or faulty is read again after this long, before it is believed.
+pub const TOKENS_SECOND_LOOK: Duration = Duration::from_millis(250);
+/// A file that takes this long to read counts as unreadable.
+pub const TOKENS_TIMEOUT: Duration = Duration::from_secs(5);
 pub const OVERVIEW_REFRESH: Duration = Duration::from_secs(1);
 /// An overview is handed out for this long. A reader that finds an older one waits for the next.
 pub const OVERVIEW_MAX_AGE: Duration = Duration::from_millis(1500);

@@ -38,6 +38,13 @@ pub struct Tokens {
     pub tokens: Vec<Token>,
 }
 
+/// The sound entries of a file of tokens, and what is wrong with each of the others.
+#[derive(Default)]
+pub struct SiftedTokens {
+    pub sound: Vec<Token>,
+    pub faults: Vec<String>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Token {
@@ -102,27 +109,56 @@ impl IdentityConfig {
 }
 
 impl Tokens {
+    /// Fails unless every entry is sound. An empty file has no tokens.
     pub fn read(file: &Path) -> anyhow::Result<Vec<Token>> {
-        let Self { tokens } = read_private_toml(file)?;
-        for (at, Token { name, token, quota_factor, .. }) in tokens.iter().enumerate() {
-            let which = format!("token number {} in {}", at + 1, file.display());
-            anyhow::ensure!(token.len() >= 16, "{which} must have at least 16 characters");
-            anyhow::ensure!(
-                (1..=MAX_TOKEN_NAME_BYTES).contains(&name.len()) && !name.contains(token),
-                "{which} needs a `name` of 1 to {MAX_TOKEN_NAME_BYTES} bytes, which must not hold the token"
-            );
-            anyhow::ensure!(name != NO_TOKEN, "{which} needs another `name`, since {NO_TOKEN} is reserved");
-            anyhow::ensure!(
-                quota_factor.is_none_or(|factor| (0.001..=1000.0).contains(&factor))
-                    && tokens.iter().all(|other| other.name != *name || other.quota_factor == *quota_factor),
-                "{which} needs a `quota_factor` from 0.001 to 1000, and the same as any other token of its name"
-            );
-            anyhow::ensure!(
-                tokens[..at].iter().all(|earlier| earlier.token != *token),
-                "{which} repeats an earlier one; give each holder a token of its own"
-            );
+        let SiftedTokens { sound, faults } = Self::sift(file)?;
+        faults.into_iter().next().map_or(Ok(sound), |fault| Err(anyhow::anyhow!(fault)))
+    }
+
+    /// Judges each entry by itself, so that a mistake in one neither keeps another alive nor takes it away.
+    pub fn sift(file: &Path) -> anyhow::Result<SiftedTokens> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Entries {
+            #[serde(default)]
+            tokens: Vec<toml::Table>,
         }
-        Ok(tokens)
+        let Entries { tokens: entries } = read_private_toml(file)?;
+        let mut sifted = SiftedTokens::default();
+        for (at, entry) in entries.iter().enumerate() {
+            // Two entries for one token may grant different things, so neither is believed.
+            let copies = entries.iter().filter(|other| other.get("token") == entry.get("token")).count();
+            let checked = match entry.clone().try_into::<Token>() {
+                Err(error) => Err(format!("is not valid: {}", error.message())),
+                Ok(_) if copies > 1 => Err("is repeated; give each holder a token of its own".into()),
+                Ok(token) => token.check(&sifted.sound).map(|()| token).map_err(|error| error.to_string()),
+            };
+            match checked {
+                Ok(token) => sifted.sound.push(token),
+                Err(fault) => {
+                    sifted.faults.push(format!("token number {} in {} {fault}", at + 1, file.display()));
+                }
+            }
+        }
+        Ok(sifted)
+    }
+}
+
+impl Token {
+    fn check(&self, earlier: &[Self]) -> anyhow::Result<()> {
+        let Self { name, token, quota_factor, .. } = self;
+        anyhow::ensure!(token.len() >= 16, "must have at least 16 characters");
+        anyhow::ensure!(
+            (1..=MAX_TOKEN_NAME_BYTES).contains(&name.len()) && !name.contains(token),
+            "needs a `name` of 1 to {MAX_TOKEN_NAME_BYTES} bytes, which must not hold the token"
+        );
+        anyhow::ensure!(name != NO_TOKEN, "needs another `name`, since {NO_TOKEN} is reserved");
+        anyhow::ensure!(
+            quota_factor.is_none_or(|factor| (0.001..=1000.0).contains(&factor))
+                && earlier.iter().all(|other| other.name != *name || other.quota_factor == *quota_factor),
+            "needs a `quota_factor` from 0.001 to 1000, and the same as any other token of its name"
+        );
+        Ok(())
     }
 }
 

@@ -82,7 +82,7 @@ fn scoring() -> Vec<Operation> {
 }
 
 fn health(live_path: &str, ready_path: &str, [live, ready]: [&str; 2]) -> [Operation; 2] {
-    let not_ready = "It is catching up, cannot write its decision log, or is stopping.";
+    let not_ready = "It is catching up, cannot write its decision log or read its tokens, or is stopping.";
     [
         Operation::get(live_path, live, "Whether the process answers").replies(
             StatusCode::OK,
@@ -127,7 +127,7 @@ struct Operation {
     summary: &'static str,
     /// Only a `POST` has one.
     request: Option<Body>,
-    replies: Vec<(StatusCode, String, Option<Body>)>,
+    replies: Vec<(StatusCode, String, Vec<Body>)>,
     needs_token: bool,
     allows_raw_tensors: bool,
 }
@@ -151,6 +151,7 @@ impl Operation {
                 Rejection::Forbidden(Permission::Score).status(),
                 "The token lacks a permission, which the error names.",
             )
+            .fails(Rejection::NoTokens.status(), "This gateway cannot read its tokens. Try another.")
     }
 
     fn takes_at_most(self, limit: &str) -> Self {
@@ -170,11 +171,14 @@ impl Operation {
         self.replies(status, description, Some(body::<ErrorJson>))
     }
 
-    /// A second reply with the same status adds to the description of the first.
+    /// A second reply with the same status adds to the description of the first, and to its possible bodies.
     fn replies(mut self, status: StatusCode, description: &str, body: Option<Body>) -> Self {
         match self.replies.iter_mut().find(|(earlier, ..)| *earlier == status) {
-            Some((_, earlier, _)) => *earlier += &format!(" {description}"),
-            None => self.replies.push((status, description.into(), body)),
+            Some((_, earlier, bodies)) => {
+                *earlier += &format!(" {description}");
+                bodies.extend(body);
+            }
+            None => self.replies.push((status, description.into(), Vec::from_iter(body))),
         }
         self
     }
@@ -193,11 +197,15 @@ impl Operation {
             described["requestBody"] =
                 json!({"required": true, "content": {JSON: {"schema": request(requests)}}});
         }
-        for (status, description, body) in &self.replies {
+        for (status, description, bodies) in &self.replies {
             let reply = &mut described["responses"][status.as_str()];
             reply["description"] = json!(description);
-            if let Some(body) = body {
-                reply["content"][JSON] = json!({"schema": body(replies)});
+            let mut schemas: Vec<_> = bodies.iter().map(|body| body(replies)).collect();
+            schemas.dedup();
+            match &schemas[..] {
+                [] => {}
+                [only] => reply["content"][JSON] = json!({"schema": only}),
+                several => reply["content"][JSON] = json!({"schema": {"anyOf": several}}),
             }
             if *status == StatusCode::UNAUTHORIZED {
                 reply["headers"]["WWW-Authenticate"] =

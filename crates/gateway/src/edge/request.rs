@@ -233,6 +233,8 @@ fn flag(name: &'static str, asked: &Value) -> Result<bool, Rejection> {
 pub enum Rejection {
     #[error("send a valid token, as `Authorization: Bearer <token>`")]
     BadToken,
+    #[error("this gateway cannot read its file of tokens; try another, and see its log for what to mend")]
+    NoTokens,
     #[error("this token lacks the `{0}` permission, which the gateway's file of tokens can grant")]
     Forbidden(Permission),
     #[error("there is nothing at this path; send applications to POST /v1/score or /v1/score/batch")]

@@ -1,16 +1,25 @@
 //! Who may do what. The file is read again each second, so tokens rotate without a restart.
+//!
+//! A token works only while the file can be seen to list it. So a gateway that cannot read the file knows no
+//! tokens, is not ready, and sends its clients to another.
 
-use std::{convert::Infallible, path::PathBuf, sync::Arc};
+use std::{convert::Infallible, path::PathBuf, pin::pin, sync::Arc};
 
 use cluster::{
     Node,
-    config::{self, NO_TOKEN, Token},
+    config::{self, NO_TOKEN, SiftedTokens, Token},
 };
 use parking_lot::RwLock;
-use tokio::runtime::Handle;
+use tokio::{
+    runtime::Handle,
+    time::{sleep, timeout},
+};
 
-use super::request::Permissions;
-use crate::{limits::TOKENS_REFRESH, quota::Account};
+use super::request::{Permissions, Rejection};
+use crate::{
+    limits::{TOKENS_REFRESH, TOKENS_SECOND_LOOK, TOKENS_TIMEOUT},
+    quota::Account,
+};
 
 /// What a token stands for.
 #[derive(Clone, Copy)]
@@ -33,6 +42,9 @@ struct Known {
     holders: Vec<(blake3::Hash, Holder)>,
     /// One for each name that the file has ever had, so that a new token does not bring a new quota.
     accounts: Vec<&'static Account>,
+    is_unreadable: bool,
+    /// What was wrong with the file when it was last read, so that the log says it only once.
+    faults: Vec<String>,
 }
 
 impl Tokens {
@@ -43,20 +55,53 @@ impl Tokens {
         Ok(Self { node, file, strangers, known: RwLock::new(known) })
     }
 
-    pub fn holder(&self, token: &[u8]) -> Option<Holder> {
+    pub fn holder(&self, token: &[u8]) -> Result<Holder, Rejection> {
         let hash = blake3::hash(token);
         let known = self.known.read();
-        known.holders.iter().find(|(known, _)| *known == hash).map(|&(_, holder)| holder)
+        let found = known.holders.iter().find(|(known, _)| *known == hash).map(|&(_, holder)| holder);
+        found.ok_or(if known.is_unreadable { Rejection::NoTokens } else { Rejection::BadToken })
+    }
+
+    pub fn are_readable(&self) -> bool {
+        !self.known.read().is_unreadable
     }
 
     pub async fn watch(&self) -> Infallible {
         loop {
-            tokio::time::sleep(TOKENS_REFRESH).await;
-            let file = self.file.clone();
-            match cluster::blocking(move || config::Tokens::read(&file)).await {
-                Ok(read) => self.known.write().replace(&self.node, read),
-                Err(error) => tracing::warn!("keeping the old tokens: {error:#}"),
+            sleep(TOKENS_REFRESH).await;
+            let mut read = self.look().await;
+            // The file may be half written, so whatever looks amiss must be seen twice.
+            if !read.as_ref().is_ok_and(|it| it.faults.is_empty() && !it.sound.is_empty()) {
+                sleep(TOKENS_SECOND_LOOK).await;
+                read = self.look().await;
             }
+            self.apply(read);
+        }
+    }
+
+    /// A read that hangs is waited for, so that no more pile up behind it, but the tokens do not outlast it.
+    async fn look(&self) -> anyhow::Result<SiftedTokens> {
+        let file = self.file.clone();
+        let mut read = pin!(cluster::blocking(move || config::Tokens::sift(&file)));
+        if let Ok(read) = timeout(TOKENS_TIMEOUT, &mut read).await {
+            return read;
+        }
+        self.apply(Err(anyhow::anyhow!("reading {} hangs", self.file.display())));
+        read.await
+    }
+
+    fn apply(&self, read: anyhow::Result<SiftedTokens>) {
+        let is_unreadable = read.is_err();
+        let SiftedTokens { sound, faults } = read
+            .unwrap_or_else(|error| SiftedTokens { sound: Vec::new(), faults: vec![format!("{error:#}")] });
+        let mut known = self.known.write();
+        known.replace(&self.node, sound);
+        known.is_unreadable = is_unreadable;
+        let reported = std::mem::replace(&mut known.faults, faults.clone());
+        drop(known);
+        let effect = if is_unreadable { "no token works" } else { "a token does not work" };
+        for fault in faults.iter().filter(|fault| !reported.contains(fault)) {
+            tracing::warn!("{effect} until the file is mended: {fault}");
         }
     }
 }

@@ -7,7 +7,7 @@
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use axum::{body::HttpBody, response::Response};
@@ -26,6 +26,8 @@ use crate::{
 pub struct Visit {
     pub caller: Arc<Caller>,
     holder: OnceLock<Holder>,
+    /// The request showed a token while the gateway could not tell whether any is valid.
+    is_unchecked: AtomicBool,
     strangers: &'static Account,
     /// The bytes of the body that have been read and not yet paid for.
     body_bytes: AtomicUsize,
@@ -34,21 +36,27 @@ pub struct Visit {
 
 impl Visit {
     pub fn new(caller: Arc<Caller>, tokens: &Tokens) -> Self {
-        let (holder, body_bytes, applications) = Default::default();
-        Self { caller, holder, strangers: tokens.strangers, body_bytes, applications }
+        let (holder, is_unchecked, body_bytes, applications) = Default::default();
+        Self { caller, holder, is_unchecked, strangers: tokens.strangers, body_bytes, applications }
     }
 
     /// If the token is valid, charges this request and its connection to the token's account.
     pub fn identify(&self, tokens: &Tokens, token: Option<&[u8]>) {
-        if let Some(holder) = token.and_then(|token| tokens.holder(token)) {
-            self.caller.vouch_for(&holder.account.owner);
-            self.holder.get_or_init(|| holder);
+        match token.map(|token| tokens.holder(token)) {
+            Some(Ok(holder)) => {
+                self.caller.vouch_for(&holder.account.owner);
+                self.holder.get_or_init(|| holder);
+            }
+            Some(Err(Rejection::NoTokens)) => self.is_unchecked.store(true, Relaxed),
+            _ => {}
         }
     }
 
     /// Checks the token's permission. Call this before any of the body is read.
     pub fn authorize(&self, needed: Permission) -> Result<Holder, Rejection> {
-        let holder = *self.holder.get().ok_or(Rejection::BadToken)?;
+        let unknown =
+            || if self.is_unchecked.load(Relaxed) { Rejection::NoTokens } else { Rejection::BadToken };
+        let holder = *self.holder.get().ok_or_else(unknown)?;
         holder.permissions.require(needed).map(|()| holder)
     }
 

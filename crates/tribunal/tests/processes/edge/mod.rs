@@ -8,6 +8,7 @@ mod proxy;
 mod prying;
 mod security;
 mod tokens;
+mod withdrawal;
 
 use bytes::Bytes;
 use charter::CustomerId;

@@ -99,8 +99,9 @@ async fn tokens_rotate_without_a_restart() {
 
     fs::write(&file, "[[tokens]]\ntoken = \"a secret, cut sho").unwrap();
     let log = || consortium.nodes("gateway")[0].log();
-    eventually("the bad file is noticed", async || log().contains("keeping the old tokens")).await;
-    assert_eq!(ask(&new, false).await, UNTRAINED);
+    eventually("the bad file is noticed", async || log().contains("no token works")).await;
+    let (refused, reason) = new.post(0, "/v1/score", single(CustomerId::from(1), false)).await.unwrap();
+    assert!(refused == 503 && String::from_utf8_lossy(&reason).contains("file of tokens"));
     assert!(!log().contains("a secret"));
 }
 
