@@ -3,6 +3,8 @@
 //! A receipt shows that each member signed its contribution for this customer and version, and had done so by this
 //! revision. It cannot show that the member had sent nothing newer. It does give the member's position in its log at
 //! that revision, over the bank's signature, so the member itself can tell.
+//!
+//! The contributions and the alerts must also belong together: some revision held exactly these for the customer.
 
 use std::{borrow::Cow, io};
 
@@ -16,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Snapshot, Subject,
     changes::ChangeOpening,
-    entries::{ReadError, Shelf, SignedHead, authors},
+    entries::{Basis, ReadError, Shelf, SignedHead, authors},
     seal::Opening,
 };
 
@@ -70,6 +72,8 @@ pub enum Unproven {
     Unsealed(String),
     #[error("the proof of its alerts does not lead to the manifest, or to the bank's signature")]
     Alerts,
+    #[error("its alerts were worked out from other contributions than those that it shows")]
+    Spliced,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -91,11 +95,14 @@ impl Snapshot {
             let head = head.filter(|it| it.is_by(&self.bundle.bank_keys));
             revision = Some(head.ok_or(ReadError::Lost(self.revision))?);
         }
-        let mut contributions = Vec::new();
-        for member in charter.everyone().iter() {
-            contributions.push(self.prove(Subject::Embeddings(member), row, &shelf).await?);
+        let (mut contributions, mut last_change) = (Vec::new(), self.source(Subject::Alerts, row));
+        for subject in charter.everyone().iter().map(Subject::Embeddings) {
+            let source = self.source(subject, row);
+            contributions.push(self.prove(subject, row, source, &shelf).await?);
+            last_change = last_change.max(source);
         }
-        let alerts = self.prove(Subject::Alerts, row, &shelf).await?;
+        // Every entry signs the alerts of each row that it changes, even if they stay as they were.
+        let alerts = self.prove(Subject::Alerts, row, last_change, &shelf).await?;
         Ok(Receipt {
             publication: self.bundle.publication.clone(),
             revision,
@@ -105,10 +112,17 @@ impl Snapshot {
         })
     }
 
-    async fn prove(&self, subject: Subject, row: Row, shelf: &Shelf) -> Result<Proof, NoReceipt> {
+    /// Cites the entry of the revision `source`, or else the seal.
+    async fn prove(
+        &self,
+        subject: Subject,
+        row: Row,
+        source: Option<Revision>,
+        shelf: &Shelf,
+    ) -> Result<Proof, NoReceipt> {
         let (bundle, member) = (&self.bundle, subject.member());
         let Publication { version, ref manifest, .. } = bundle.publication;
-        let Some(revision) = self.source(subject, row) else {
+        let Some(revision) = source else {
             if row.0 >= manifest.customers {
                 return Ok(Proof::Awaited);
             }
@@ -152,9 +166,22 @@ impl Receipt {
             let embedding = claim.check(Subject::Embeddings(member), proof);
             embedding.ok_or_else(|| Unproven::Unsealed(charter.name(member).into()))
         });
-        let embeddings = embeddings.collect::<Result<_, _>>()?;
-        let alerts = claim.check(Subject::Alerts, &self.alerts).and_then(|it| it[..].try_into().ok());
-        let alerts = Alerts::from_bytes(alerts.ok_or(Unproven::Alerts)?);
+        let embeddings = embeddings.collect::<Result<Vec<_>, _>>()?;
+        let signed = claim.check(Subject::Alerts, &self.alerts).ok_or(Unproven::Alerts)?;
+        let (&alerts, basis) = signed.split_first_chunk().ok_or(Unproven::Alerts)?;
+        let alerts = Alerts::from_bytes(alerts);
+
+        let changed = charter.everyone().iter().zip(&embeddings);
+        let mut changed = changed
+            .filter(|(member, _)| matches!(self.contributions[member.index()], Proof::Changed(_)))
+            .map(|(member, embedding)| (member, &embedding[..]));
+        let belong_together = match self.alerts {
+            Proof::Changed(_) => basis == Basis::of(changed).0,
+            _ => changed.next().is_none(),
+        };
+        if !belong_together {
+            return Err(Unproven::Spliced);
+        }
         let proofs = charter.everyone().iter().zip(&self.contributions);
         let awaited = proofs.filter(|(_, proof)| matches!(proof, Proof::Awaited) && !alerts.no_record);
         let behind =

@@ -35,6 +35,8 @@ pub enum Forgery {
     Contributions,
     #[error("the data of {0} was out of date at that revision, so it must be missing")]
     Behind(String),
+    #[error("a member's data was out of date at that revision, so it cannot be `within_grace`")]
+    Grace,
     #[error("no answer is given while two members are missing")]
     TooFewMembers,
     #[error("its `{field}` is {stated}, but should be {due}")]
@@ -77,6 +79,9 @@ impl Auditor {
         let due = self.recompute((publication.version, revision), &stated, &embeddings, alerts)?;
         if let Some(member) = behind.iter().find(|&member| !self.missing(&stated).contains(member)) {
             return Err(Forgery::Behind(self.charter.name(member).into()));
+        }
+        if !behind.is_empty() && stated.get("within_grace") == Some(&Value::Bool(true)) {
+            return Err(Forgery::Grace);
         }
         compare(due.keys().chain(stated.keys()).map(String::as_str), &stated, &due)
     }

@@ -3,6 +3,7 @@
 //! A [`Reader`] gives one version's part of each entry, once it has checked the chain of digests, the bank's
 //! signature, and every member's signature on its own changes.
 
+mod basis;
 mod shelf;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ use futures::future::try_join_all;
 use model::{Layout, alerts::Alerts};
 use rayon::prelude::*;
 
+pub use self::basis::{Bases, Basis};
 pub(crate) use self::shelf::SignedHead;
 use self::shelf::{ALWAYS_LOOSE, Span};
 pub use self::shelf::{Shelf, Stored};
@@ -44,7 +46,8 @@ pub struct Entry {
     pub behind: MemberSet,
     /// The bank's come first, since the others' rows may be among those that it adds.
     pub changes: Vec<(MemberId, VerifiedChanges)>,
-    /// The alerts of every added or changed row. The bank signs them as changes, with alerts in place of embeddings.
+    /// The alerts of every added or changed row. The bank signs them as changes, with the alerts and their [`Basis`]
+    /// in place of an embedding.
     pub alerts: Vec<VerifiedChanges>,
 }
 
@@ -125,19 +128,22 @@ impl Base {
     pub fn sign_alerts(
         &self,
         revision: Revision,
-        alerts: &[(Row, Alerts)],
+        alerts: &[(Row, Alerts, Basis)],
         customers: impl Customers,
         secret: &Secret,
     ) -> Result<Vec<wire::EntryPart>, BadChanges> {
         let version = self.origin.version;
-        let part = |(nth, alerts): (usize, &[(Row, Alerts)])| {
+        let part = |(nth, alerts): (usize, &[(Row, Alerts, Basis)])| {
             let changes = Changes {
                 version,
                 since: Cursor::default(),
                 until: Cursor { position: revision.0, roster_changes: 0 },
                 roster_changes: Vec::new(),
-                rows: alerts.iter().map(|&(row, _)| row).collect(),
-                embeddings: alerts.iter().flat_map(|(_, alerts)| alerts.to_bytes()).collect(),
+                rows: alerts.iter().map(|&(row, ..)| row).collect(),
+                embeddings: alerts
+                    .iter()
+                    .flat_map(|(_, it, basis)| it.to_bytes().into_iter().chain(basis.0))
+                    .collect(),
                 records: vec![false; alerts.len()],
                 salt_key: secret
                     .derive(&format!("salts of alerts {nth} at version {version}, revision {revision}")),
@@ -172,7 +178,7 @@ pub fn authors<'a>(
         manifest: if member.is_some() { manifest } else { alerts_of(manifest) },
         key,
         is_bank: member == Some(charter.bank()),
-        embedding_bytes: member.map_or(Alerts::BYTES, |member| layout.embedding_bytes(member)),
+        embedding_bytes: member.map_or(Alerts::BYTES + Basis::BYTES, |member| layout.embedding_bytes(member)),
     })
 }
 

@@ -225,7 +225,7 @@ impl Writer {
         for Change { row, embedding: value, .. } in alerts.iter().flat_map(|alerts| alerts.iter()) {
             let before = next.newest((row, ALERTS), |_, value| alerts_in(value)).or(next.sealed_alerts(row));
             if before != Some(alerts_in(value)) {
-                write((row, ALERTS), value);
+                write((row, ALERTS), &value[..Alerts::BYTES]);
             }
         }
         self.earlier.push_back(Arc::downgrade(&self.newest));

@@ -10,7 +10,7 @@ use std::{
 use bundle::{
     Bundle, BundleError,
     changes::VerifiedChanges,
-    entries::{Base, ReadError, Reader, Stored},
+    entries::{Base, Bases, ReadError, Reader, Stored},
 };
 use charter::{
     Charter, Fingerprint, MemberId, Publication, Revision, RosterChange, Row, Secret, SignedVersion, Version,
@@ -67,6 +67,7 @@ pub struct Tally {
     pub added: Vec<Fingerprint>,
     /// How many rows each member has sent.
     pub rows: BTreeMap<MemberId, u64>,
+    bases: Bases,
     /// The members' floors at moments when no erasure from this index on had been acknowledged. Only a leader notes them.
     floors_before: BTreeMap<usize, BTreeMap<String, u64>>,
 }
@@ -239,6 +240,7 @@ impl Track {
             let mut tally = self.tally.write();
             tally.roster_changes.extend(&changes.roster_changes);
             tally.added.extend(added);
+            tally.bases.note(*member, changes);
             *tally.rows.entry(*member).or_default() += changes.rows.len() as u64;
         }
         touched
@@ -255,7 +257,8 @@ impl Track {
         touched.sort_unstable();
         touched.dedup();
         let (watch, tally) = (self.watch.lock(), self.tally());
-        let alerts: Vec<_> = touched.into_iter().map(|row| (row, watch.alerts(row))).collect();
+        let alerts: Vec<_> =
+            touched.into_iter().map(|row| (row, watch.alerts(row), tally.bases.of(row))).collect();
         let alerts =
             self.base.sign_alerts(revision, &alerts, self.base.customers([&tally.added, &[]]), secret);
         let part = |(member, changes): &(MemberId, VerifiedChanges)| wire::EntryPart {

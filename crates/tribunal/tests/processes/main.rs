@@ -31,6 +31,7 @@ mod policies;
 mod receipts;
 mod replays;
 mod serving;
+mod spliced_receipts;
 mod support;
 mod tables;
 mod training;
