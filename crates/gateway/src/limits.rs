@@ -29,6 +29,7 @@ pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Extra time after the timeout, since a gateway that was itself paused may wake to a body that it has yet to read.
 pub const BODY_EXTRA_TIME: Duration = Duration::from_millis(500);
 /// What one token's batch calls may hold: their bodies as they come, and their answers until they are sent.
+/// Its receipts and reports count too.
 pub const BUFFER_BYTES_PER_TOKEN: usize = 256 << 20;
 /// The same for all tokens together.
 pub const BUFFER_BYTES: usize = 2 * BUFFER_BYTES_PER_TOKEN;

@@ -23,7 +23,7 @@ use crate::{
 
 static ALL_BUFFER_BYTES: Semaphore = Semaphore::const_new(BUFFER_BYTES);
 
-/// The memory that one batch call holds, for its body and its reply.
+/// The memory that one call holds: a batch's body and its reply, a receipt, or a report.
 pub struct Share {
     account: &'static Account,
     bytes: usize,
@@ -55,6 +55,13 @@ pub async fn read_batch<T: Send + 'static, E: From<Rejection> + Send + 'static>(
         parse(&body)
     });
     Ok((parsed.await?, share))
+}
+
+/// Counts a large reply against its token until it has been sent.
+pub fn hold(visit: &Visit, reply: Vec<u8>) -> Result<Bytes, Rejection> {
+    let mut share = Share { account: visit.account(), bytes: 0 };
+    share.grow(reply.capacity())?;
+    Ok(share.hold_until_sent(reply, visit.caller.clone()))
 }
 
 /// Reads on past the limit without keeping anything: a client that is cut off while it is still

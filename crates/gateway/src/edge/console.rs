@@ -98,7 +98,10 @@ async fn report(
         (status, headers("text/plain; charset=utf-8", REPORT_POLICY), text).into_response()
     };
     Ok(match edge.console.report(run).await {
-        Ok(Some(page)) => (headers("text/html; charset=utf-8", REPORT_POLICY), page).into_response(),
+        Ok(Some(page)) => {
+            (headers("text/html; charset=utf-8", REPORT_POLICY), body::hold(&visit, page.into())?)
+                .into_response()
+        }
         Ok(None) => complain(StatusCode::NOT_FOUND, format!("Run {run} has no report.")),
         Err(error) => {
             tracing::warn!(%run, "cannot show a report: {error:#}");

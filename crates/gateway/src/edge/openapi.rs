@@ -64,8 +64,9 @@ fn scoring() -> Vec<Operation> {
     let single = Refusal::ALL.into_iter().fold(single, |single, refusal| {
         single.replies(refusal.status(), &format!("Refused: {}.", refusal.reason()), Some(body::<AnswerJson>))
     });
-    let single =
-        single.fails(StatusCode::BAD_GATEWAY, "The bank's store cannot give what a receipt must cite.");
+    let single = single
+        .fails(StatusCode::BAD_GATEWAY, "The bank's store cannot give what a receipt must cite.")
+        .fails(Rejection::Busy.status(), "The token is over its quota.");
     let batch = Operation::post(
         "/v1/score/batch",
         "scoreBatch",

@@ -23,8 +23,10 @@ pub fn json(status: StatusCode, body: impl Into<Body>) -> Response {
         .into_response()
 }
 
+/// An error may quote the request, and no quota counts it while it waits to be read, so it is cut short.
 pub fn error(status: StatusCode, error: &impl ToString) -> Response {
-    let mut response = json(status, serde_json::json!(ErrorJson { error: error.to_string() }).to_string());
+    let error = cluster::quote(error.to_string());
+    let mut response = json(status, serde_json::json!(ErrorJson { error }).to_string());
     if status == StatusCode::UNAUTHORIZED {
         response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }

@@ -41,9 +41,11 @@ pub async fn score(edge: &Edge, visit: &Visit, request: Request) -> Result<Respo
     let permissions = visit.authorize(Permission::Score)?.permissions;
     let application = request::single(&body::read_small(visit, request.into_body()).await?, permissions)?;
     let reply_bytes = ANSWER_BYTES + application.fields.len() * FIELD_BYTES;
+    let wants_receipt = application.receipt;
     let answers = edge.score(vec![application], visit).await?;
     let status = answers[0].verdict.map_or_else(Refusal::status, |_| StatusCode::OK);
-    Ok(json(status, encode(&answers[0], reply_bytes)?))
+    let reply = encode(&answers[0], reply_bytes)?;
+    Ok(if wants_receipt { json(status, body::hold(visit, reply)?) } else { json(status, reply) })
 }
 
 pub async fn score_batch(

@@ -202,6 +202,6 @@ impl From<Failure> for Status {
             StatusCode::SERVICE_UNAVAILABLE => Code::Unavailable,
             _ => Code::Internal,
         };
-        Self::new(code, failure.to_string())
+        Self::new(code, cluster::quote(failure.to_string()))
     }
 }

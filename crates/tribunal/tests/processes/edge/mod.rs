@@ -6,6 +6,7 @@ mod mutations;
 mod overload;
 mod proxy;
 mod prying;
+mod refusals;
 mod security;
 mod tokens;
 mod withdrawal;

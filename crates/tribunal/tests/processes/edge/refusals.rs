@@ -1,0 +1,31 @@
+//! What a gateway says to a request that it will not score.
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use super::*;
+
+/// The whole reply, with its head.
+async fn exchange(consortium: &Consortium, request: &[u8]) -> String {
+    let mut stream = TcpStream::connect(address(consortium, "gateway")).await.unwrap();
+    let at = request.iter().position(|&byte| byte == b'\n').unwrap() + 1;
+    stream.write_all(&[&request[..at], b"connection: close\r\n", &request[at..]].concat()).await.unwrap();
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).await.unwrap();
+    reply
+}
+
+#[tokio::test]
+async fn an_error_quotes_only_a_little_of_its_request() {
+    let consortium = Consortium::without_standbys().await;
+    let long = "\x7f".repeat(100_000);
+    for (path, body) in
+        [("/v2/models/tribunal/infer", json!({"inputs": long})), ("/v1/score/batch", json!({&long: 1}))]
+    {
+        let reply =
+            exchange(&consortium, &post(path, &consortium.cluster.token, body.to_string().as_bytes())).await;
+        assert!(reply.starts_with("HTTP/1.1 400") && reply.len() < 2000, "{} bytes from {path}", reply.len());
+    }
+}
