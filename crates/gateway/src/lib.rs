@@ -78,6 +78,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         versions: versions.clone(),
         log: log.clone(),
         store: store.clone(),
+        receipt_timeout: deadline * limits::RECEIPT_DEADLINES,
         metrics: metrics.clone(),
         console: console.clone(),
     });

@@ -38,10 +38,13 @@ pub const BUFFER_BYTES: usize = 2 * BUFFER_BYTES_PER_TOKEN;
 
 /// A call of more applications than this is large. A worker scores it and writes its reply, so that the
 /// threads that serve clients never work on one call for long. A worker also parses any body that is
-/// larger than a single request's, and makes every receipt.
+/// larger than a single request's.
 pub const SMALL_CALL_APPLICATIONS: usize = 64;
 /// An application that asks for an explanation counts as this many, here and in admission.
 pub const EXPLANATION_WEIGHT: usize = 4;
+/// Receipts have as many workers again. A request gets 502 once it has waited for this many deadlines for its
+/// receipt, which is 5 s by default.
+pub const RECEIPT_DEADLINES: u32 = 50;
 
 // Admission.
 

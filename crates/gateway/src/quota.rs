@@ -33,6 +33,7 @@ pub struct Account {
     pub owner: Arc<Owner>,
     pub buffer_bytes: Semaphore,
     workers: Semaphore,
+    receipt_workers: Semaphore,
     buckets: Mutex<Buckets>,
 }
 
@@ -50,6 +51,7 @@ impl Account {
             owner: Owner::new(breaches),
             buffer_bytes: Semaphore::new(BUFFER_BYTES_PER_TOKEN),
             workers: Semaphore::new(workers),
+            receipt_workers: Semaphore::new(workers),
             buckets: Mutex::new(Buckets::new(1.0)),
         }))
     }
@@ -83,14 +85,29 @@ impl Account {
         if !is_large {
             return job();
         }
-        let worker = self.workers.acquire().await;
-        cluster::blocking(move || {
-            // The worker stays taken until the job ends, even if the client hangs up.
-            let _worker = worker;
-            job()
-        })
-        .await
+        on_one_of(&self.workers, job).await
     }
+
+    /// Receipts wait for the bank's store, so they have workers of their own, and can hold up only each other.
+    pub async fn make_receipts<T: Send + 'static>(
+        &'static self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        on_one_of(&self.receipt_workers, job).await
+    }
+}
+
+async fn on_one_of<T: Send + 'static>(
+    workers: &'static Semaphore,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let worker = workers.acquire().await;
+    cluster::blocking(move || {
+        // The worker stays taken until the job ends, even if the client hangs up.
+        let _worker = worker;
+        job()
+    })
+    .await
 }
 
 impl Buckets {

@@ -12,7 +12,10 @@ pub mod tokens;
 mod v1;
 mod visit;
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Router,
@@ -28,7 +31,7 @@ use cluster::{
     quota::{Exceeded, Resource},
     store::Store,
 };
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::timeout};
 use tracing::Instrument;
 
 use self::{
@@ -66,6 +69,8 @@ pub struct Edge {
     pub log: Arc<Log>,
     /// The bank's store.
     pub store: Store,
+    /// How long a request waits for its receipt.
+    pub receipt_timeout: Duration,
     pub metrics: Arc<Metrics>,
     pub console: Arc<Console>,
 }
@@ -159,6 +164,8 @@ impl Edge {
         self.log.record(&mut answers, &account.name).await;
         tracing::debug!(elapsed = ?began.elapsed(), "logged");
         self.metrics.note_request(&answers, began.elapsed());
+        // The store may be silent for long, and others can have the place meanwhile.
+        drop(permit);
         if wants_receipt {
             let (runtime, store) = (Handle::current(), self.store.clone());
             let add = async move {
@@ -171,7 +178,9 @@ impl Edge {
                 Ok::<_, NoReceipt>(answers)
             };
             // The worker stays taken while the store is read, which bounds what a token can have read at once.
-            return account.work(true, move || runtime.block_on(add)).await.map_err(|_| Rejection::NoReceipt);
+            let made =
+                timeout(self.receipt_timeout, account.make_receipts(move || runtime.block_on(add))).await;
+            return made.ok().and_then(Result::ok).ok_or(Rejection::NoReceipt);
         }
         Ok(answers)
     }

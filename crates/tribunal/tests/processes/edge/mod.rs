@@ -8,6 +8,7 @@ mod proxy;
 mod prying;
 mod refusals;
 mod security;
+mod silent_store;
 mod tokens;
 mod withdrawal;
 
