@@ -2,6 +2,7 @@
 
 pub(crate) mod client;
 mod connection_table;
+mod handshakes;
 mod pace;
 mod page;
 mod probe;
@@ -13,10 +14,11 @@ use std::{net::IpAddr, os::fd::AsFd, time::Duration};
 
 pub use client::channel;
 pub use connection_table::Caller;
+pub use handshakes::Tls;
 pub use pace::Owner;
 pub use page::metrics_page;
 pub use probe::{ProbeReply, probe};
-pub use public::{PublicListener, Site, Tls};
+pub use public::{PublicListener, Site};
 pub use server::{listen, serve};
 
 use crate::identity::IdentityError;

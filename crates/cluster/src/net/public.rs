@@ -1,7 +1,7 @@
 //! HTTP for callers who have no certificate: the gateway's clients, and whoever reads metrics.
 //! Each connection's memory is bounded here, and their number by the [`ConnectionTable`].
 
-use std::{convert::Infallible, pin::pin, sync::Arc};
+use std::{convert::Infallible, net::IpAddr, pin::pin, sync::Arc};
 
 use axum::{Router, body::Body, response::Response};
 use http::{Request, Version};
@@ -19,21 +19,14 @@ use tokio::{
     task::yield_now,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsAcceptor;
-use tokio_util::{
-    sync::CancellationToken,
-    task::{AbortOnDropHandle, TaskTracker},
-};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tower::ServiceExt;
 
 use super::{
-    ACCEPT_PAUSE, DRAIN_TIMEOUT,
+    ACCEPT_PAUSE, DRAIN_TIMEOUT, Tls,
     connection_table::{Caller, ConnectionTable},
 };
-use crate::{
-    identity::{Key, provider},
-    quota::meter::MeteredSocket,
-};
+use crate::quota::meter::MeteredSocket;
 
 /// How many new connections may wait in one runtime's queue. An idle runtime takes them as fast as they
 /// come. A saturated one takes only this many each time its queue comes round, and the rest stay in the
@@ -53,24 +46,6 @@ pub struct PublicListener {
     pub max_connections: usize,
     /// Connections are dealt to these in turn.
     pub runtimes: Vec<Handle>,
-}
-
-pub struct Tls {
-    acceptor: TlsAcceptor,
-    /// Handshakes run here. One costs as much as many requests, and when a gateway dies, all its
-    /// clients arrive at the others at once.
-    runtime: Handle,
-}
-
-impl Tls {
-    pub fn new(key: Key, runtime: Handle) -> Result<Self, rustls::Error> {
-        let mut tls = rustls::ServerConfig::builder_with_provider(provider().into())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_cert_resolver(Arc::new(key));
-        tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Self { acceptor: Arc::new(tls).into(), runtime })
-    }
 }
 
 pub trait Site: Send + Sync + 'static {
@@ -112,13 +87,13 @@ impl PublicListener {
         for (runtime, arrivals) in runtimes.iter().cycle() {
             let next = async { (arrivals.clone().acquire_owned().await, socket.accept().await) };
             let Some((arrival, accepted)) = stopping.run_until_cancelled(next).await else { break };
-            match accepted.and_then(|(stream, _)| stream.into_std()) {
-                Ok(stream) => {
+            match accepted.and_then(|(stream, from)| Ok((stream.into_std()?, from.ip()))) {
+                Ok((stream, from)) => {
                     let (server, caller) = (server.clone(), server.table.enter());
                     let connection = async move {
                         yield_now().await;
                         drop(arrival);
-                        server.attend(stream, caller).await;
+                        server.attend(stream, from, caller).await;
                     };
                     connections.spawn_on(connection, runtime);
                 }
@@ -133,17 +108,16 @@ impl PublicListener {
 }
 
 impl<S: Site> Server<S> {
-    async fn attend(self: Arc<Self>, stream: std::net::TcpStream, caller: Arc<Caller>) {
+    async fn attend(self: Arc<Self>, stream: std::net::TcpStream, from: IpAddr, caller: Arc<Caller>) {
         let conversation = async {
             let Ok(stream) = TcpStream::from_std(stream) else { return };
             stream.set_nodelay(true).ok();
             let paced = caller.clone();
             let stream = MeteredSocket::paced_by(stream, Box::new(move |bytes| paced.pace.charge(bytes)));
             let Some(tls) = &self.tls else { return self.converse(stream, &caller).await };
-            let handshake = AbortOnDropHandle::new(tls.runtime.spawn(tls.acceptor.accept(stream)));
             // Boxed, or every plain connection would carry the room for TLS.
             let secure = async {
-                if let Ok(Ok(stream)) = handshake.await {
+                if let Some(stream) = tls.accept(stream, from).await {
                     self.converse(stream, &caller).await;
                 }
             };

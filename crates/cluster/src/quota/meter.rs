@@ -48,6 +48,12 @@ impl MeteredSocket {
     pub fn paced_by(socket: TcpStream, payer: Payer) -> Self {
         Self { socket, payer: Some(payer), pause: None }
     }
+
+    /// Whether the peer is known to have closed its end, even if some of its bytes are still unread.
+    pub fn peer_has_hung_up(&self) -> bool {
+        let ready = futures::FutureExt::now_or_never(self.socket.ready(tokio::io::Interest::READABLE));
+        ready.is_some_and(|ready| ready.map_or(true, |ready| ready.is_read_closed()))
+    }
 }
 
 impl AsyncRead for MeteredSocket {

@@ -2,6 +2,7 @@
 
 mod cache;
 mod consortium;
+mod handshakes;
 mod identity;
 mod ledger;
 mod net;

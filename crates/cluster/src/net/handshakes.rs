@@ -1,0 +1,72 @@
+//! TLS for callers who have no certificate.
+//!
+//! Answering a hello takes a key exchange and a signature, and sending a recorded one again takes nothing. So the
+//! callers' addresses take turns, and a flood from one delays another by a single answer. Nobody is turned away,
+//! since thousands of honest clients come from one host when a gateway dies, and all do from behind a proxy.
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    net::IpAddr,
+    sync::Arc,
+};
+
+use rustls::{ServerConfig, server::Acceptor};
+use tokio::{runtime::Handle, sync::Mutex, task::yield_now};
+use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    identity::{Key, provider},
+    quota::meter::MeteredSocket,
+};
+
+/// Addresses are hashed to this many queues, so that any number of them takes the same memory.
+const QUEUES: usize = 4096;
+
+pub struct Tls {
+    config: Arc<ServerConfig>,
+    /// Handshakes run here. One costs as much as many requests, and when a gateway dies, all its
+    /// clients arrive at the others at once.
+    runtime: Handle,
+    /// These locks are fair, so each is a queue.
+    queues: Arc<[Mutex<()>]>,
+    hasher: RandomState,
+}
+
+impl Tls {
+    pub fn new(key: Key, runtime: Handle) -> Result<Self, rustls::Error> {
+        let mut config = ServerConfig::builder_with_provider(provider().into())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(key));
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        let queues = (0..QUEUES).map(|_| Mutex::new(())).collect();
+        Ok(Self { config: config.into(), runtime, queues, hasher: RandomState::new() })
+    }
+
+    pub(super) async fn accept(
+        &self,
+        socket: MeteredSocket,
+        from: IpAddr,
+    ) -> Option<TlsStream<MeteredSocket>> {
+        let (config, queues) = (self.config.clone(), self.queues.clone());
+        let queue = match from.to_canonical() {
+            IpAddr::V4(host) => self.hasher.hash_one(host),
+            // One host may have a whole network of these.
+            IpAddr::V6(host) => self.hasher.hash_one(&host.octets()[..8]),
+        };
+        let handshake = async move {
+            let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await.ok()?;
+            let turn = queues[queue as usize % QUEUES].lock().await;
+            // Every other address that waits has its turn before this one has another.
+            yield_now().await;
+            if hello.io.peer_has_hung_up() {
+                return None;
+            }
+            let rest = hello.into_stream(config);
+            drop(turn);
+            rest.await.ok()
+        };
+        AbortOnDropHandle::new(self.runtime.spawn(handshake)).await.ok()?
+    }
+}
