@@ -3,6 +3,7 @@
 //! | layer | bounds | beyond it | in |
 //! |---|---|---|---|
 //! | connections | their number, and each one's streams and head | whoever holds the most loses some | `cluster::net` |
+//! | strangers | the requests under way on a connection with no token | it is closed | `cluster::net` |
 //! | the socket | one token's bytes that belong to no request | they are read slowly | `cluster::net` |
 //! | the body | its size, its memory, and the time that it takes to come | 413, 429 or 400 | `edge::body` |
 //! | workers | the cores that one token's large calls take | the call waits | `quota` |

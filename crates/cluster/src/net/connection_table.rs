@@ -10,7 +10,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::Poll,
     time::Duration,
@@ -28,6 +28,8 @@ const MULTIPLEXED_WEIGHT: usize = 32;
 const STRANGERS_PART: usize = 4;
 /// One part in this many is cleared at a time, or a flood would pay for a sort with each connection.
 const CLEARED_PART: usize = 32;
+/// The most requests that a stranger may have under way. A browser that opens the console needs fewer.
+const STRANGERS_REQUESTS: usize = 16;
 
 pub(super) struct ConnectionTable {
     capacity: usize,
@@ -51,9 +53,19 @@ pub struct Caller {
     pub(super) pace: Pace,
     health_checks: Mutex<Option<TokenBucket>>,
     multiplexed: AtomicBool,
+    strangers_requests: AtomicUsize,
     pub(super) dismissed: Signal,
     /// The listener is stopping, so the connection should end after the requests under way.
     pub(super) draining: Signal,
+}
+
+/// Counts a request against its connection while that has shown no token, until this is dropped.
+pub struct Underway(Option<Arc<Caller>>);
+
+impl Drop for Underway {
+    fn drop(&mut self) {
+        self.0.as_ref().inspect(|caller| _ = caller.strangers_requests.fetch_sub(1, Relaxed));
+    }
 }
 
 /// Tells a connection's task to stop. That task looks at it whenever it wakes, which is several times for
@@ -85,6 +97,18 @@ impl Caller {
     /// The caller has proved who it is, and is no longer a stranger.
     pub fn vouch_for(&self, owner: &Arc<Owner>) {
         self.pace.owner.get_or_init(|| owner.clone());
+    }
+
+    /// Call this once the request's token has been looked at, and begin no work on `None`. A stranger that has too
+    /// many requests under way is dismissed, since one that hangs up is not slowed by having its replies held back.
+    pub fn begin_request(self: &Arc<Self>) -> Option<Underway> {
+        if self.pace.owner.get().is_some() {
+            return Some(Underway(None));
+        }
+        if self.strangers_requests.fetch_add(1, Relaxed) >= STRANGERS_REQUESTS {
+            self.dismiss();
+        }
+        Some(Underway(Some(self.clone()))).filter(|_| !self.dismissed.raised.load(Relaxed))
     }
 
     /// Says that a handler has taken these bytes of a body. They account for their framing too.
@@ -122,6 +146,7 @@ impl ConnectionTable {
             pace: Pace::default(),
             health_checks: Mutex::default(),
             multiplexed: false.into(),
+            strangers_requests: 0.into(),
             dismissed: Signal::default(),
             draining: Signal::default(),
         });

@@ -98,6 +98,8 @@ impl Api {
 
     /// Every request passes here, so none can cost anything that its token is not charged for.
     async fn attend(&self, visit: Arc<Visit>, mut request: Request) -> Response {
+        // The connection is being closed, which ends this too.
+        let Some(_underway) = visit.caller.begin_request() else { return std::future::pending().await };
         let is_health_check = HEALTH_PATHS.contains(&request.uri().path());
         // Nearly every request is this one, and the router would add a tenth to its cost.
         let mut reply = if request.uri().path() == "/v1/score" {

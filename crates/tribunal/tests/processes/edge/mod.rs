@@ -9,6 +9,7 @@ mod prying;
 mod refusals;
 mod security;
 mod silent_store;
+mod strangers;
 mod tokens;
 mod withdrawal;
 
