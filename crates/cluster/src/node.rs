@@ -14,7 +14,7 @@ use prometheus_client::{
     metrics::{gauge::Gauge, info::Info},
     registry::{Metric, Registry},
 };
-use tokio::{net::TcpListener, runtime::Handle};
+use tokio::{net::TcpListener, runtime::Handle, sync::Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -43,6 +43,8 @@ pub struct Node {
     conditions: Mutex<Vec<Box<dyn Fn() -> bool + Send>>>,
     ready_gauge: Gauge,
     registry: Mutex<Registry>,
+    /// Has one permit, so that requests for metrics take one of the threads that do the node's reading and writing.
+    scraping: Arc<Semaphore>,
 }
 
 impl Node {
@@ -89,6 +91,7 @@ impl Node {
             conditions: Mutex::default(),
             ready_gauge,
             registry: Mutex::new(registry),
+            scraping: Semaphore::new(1).into(),
         }))
     }
 
@@ -154,12 +157,70 @@ impl Node {
 
 /// In the classic text format, which every scraper reads. `promtool` does not read OpenMetrics.
 async fn scrape(State(node): State<Arc<Node>>) -> impl axum::response::IntoResponse {
+    let turn = node.scraping.clone().acquire_owned().await;
     node.ready_gauge.set(node.readiness().is_success().into());
     // Counting a gateway's thousands of sockets must not hold up its scoring.
     let text = crate::blocking(move || {
+        // The turn lasts until the job ends, even if the caller hangs up.
+        let _turn = turn;
         let (mut text, registry) = (String::new(), node.registry.lock());
         prometheus_text::encode(&mut text, &registry).expect("a string takes any write");
         text
     });
     ([("content-type", "text/plain; version=0.0.4; charset=utf-8")], text.await)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use charter::{Member, PublicKey, Secret};
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::identity::Authority;
+
+    fn node() -> Arc<Node> {
+        let (names, authority) = (["bank", "insurer", "telecom"], |name| Authority::generate(name).unwrap());
+        let authorities = names.map(authority);
+        let member = |(name, authority): (&str, &Authority)| Member {
+            name: name.into(),
+            public_key: PublicKey::of(&Secret::of_trial(0, name)),
+            authority: authority.certificate_pem(),
+        };
+        let charter =
+            Arc::new(Charter::new(names.into_iter().zip(&authorities).map(member).collect(), "bank", 0));
+        let credentials = authorities[0].issue("gateway", Role::Gateway).unwrap();
+        Arc::new(Node {
+            name: "gateway".into(),
+            identity: Identity::new(charter.clone(), &credentials).unwrap(),
+            charter,
+            https: None,
+            data_dir: PathBuf::new(),
+            stopping: CancellationToken::new(),
+            ready: Mutex::new(Box::new(|| false)),
+            conditions: Mutex::default(),
+            ready_gauge: Gauge::default(),
+            registry: Mutex::default(),
+            scraping: Semaphore::new(1).into(),
+        })
+    }
+
+    #[test]
+    fn callers_that_hang_up_leave_no_work_on_metrics_behind() {
+        let (runtime, node, scrapes) =
+            (tokio::runtime::Runtime::new().unwrap(), node(), Arc::new(AtomicUsize::new(0)));
+        let counted = scrapes.clone();
+        node.register("scrapes", "", Reading::new(move || counted.fetch_add(1, Relaxed) as f64));
+        let (_within, busy) = (runtime.enter(), node.registry.lock());
+        for _ in 0..20 {
+            assert!(scrape(State(node.clone())).now_or_never().is_none());
+        }
+        drop(busy);
+        // Each job holds the node until it ends.
+        while Arc::strong_count(&node) > 1 {
+            std::thread::yield_now();
+        }
+        assert_eq!(scrapes.load(Relaxed), 1);
+    }
 }
