@@ -5,7 +5,7 @@
 //! | connections | their number, and each one's streams and head | whoever holds the most loses some | `cluster::net` |
 //! | strangers | the requests under way on a connection with no token | it is closed | `cluster::net` |
 //! | the socket | one token's bytes that belong to no request | they are read slowly | `cluster::net` |
-//! | the body | its size, its memory, and the time that it takes to come | 413, 429 or 400 | `edge::body` |
+//! | the body | its size, its memory, and the time that it takes to come | 413, 429 or 503 | `edge::body` |
 //! | workers | the cores that one token's large calls take | the call waits | `quota` |
 //! | admission | the applications in progress, shared evenly among tokens | the call waits, and then 429 | `admission` |
 //! | rates | one token's applications, log bytes, receipts and reports | 429 | `quota` |
@@ -27,8 +27,6 @@ pub const MAX_APPLICATION_ID_CHARS: usize = 128;
 /// How much of a body that is too large is read and thrown away.
 pub const MAX_DISCARDED_BYTES: usize = 128 << 20;
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
-/// Extra time after the timeout, since a gateway that was itself paused may wake to a body that it has yet to read.
-pub const BODY_EXTRA_TIME: Duration = Duration::from_millis(500);
 /// What one token's batch calls may hold: their bodies as they come, and their answers until they are sent.
 /// Its receipts and reports count too.
 pub const BUFFER_BYTES_PER_TOKEN: usize = 256 << 20;

@@ -15,8 +15,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{request::Rejection, visit::Visit};
 use crate::{
     limits::{
-        BODY_EXTRA_TIME, BODY_TIMEOUT, BUFFER_BYTES, DISCARDED_BYTES_DISCOUNT, LEAST_CHUNK_BYTES,
-        MAX_BATCH_BYTES, MAX_DISCARDED_BYTES, MAX_SINGLE_BYTES, REPLY_TIMEOUT,
+        BODY_TIMEOUT, BUFFER_BYTES, DISCARDED_BYTES_DISCOUNT, LEAST_CHUNK_BYTES, MAX_BATCH_BYTES,
+        MAX_DISCARDED_BYTES, MAX_SINGLE_BYTES, REPLY_TIMEOUT,
     },
     quota::Account,
 };
@@ -77,7 +77,7 @@ async fn read(
         while seen < MAX_DISCARDED_BYTES
             && let Some(frame) = body.frame().await
         {
-            let data = frame.map_err(|_| Rejection::SlowBody)?.into_data().unwrap_or_default();
+            let data = frame.map_err(|_| Rejection::BrokenBody)?.into_data().unwrap_or_default();
             seen += data.len();
             visit.caller.note_read(data.len());
             if seen > max_bytes {
@@ -96,11 +96,7 @@ async fn read(
         }
         kept
     };
-    tokio::pin!(reading);
-    match timeout(BODY_TIMEOUT, &mut reading).await {
-        Ok(read) => read,
-        Err(_) => timeout(BODY_EXTRA_TIME, reading).await.map_err(|_| Rejection::SlowBody)?,
-    }
+    timeout(BODY_TIMEOUT, reading).await.map_err(|_| Rejection::SlowBody)?
 }
 
 impl Share {

@@ -142,6 +142,7 @@ impl Operation {
         Self { request: Some(request), ..Self::get(path, id, summary) }
             .needs_token()
             .fails(Rejection::NotAnObject.status(), "The request is malformed.")
+            .fails(Rejection::SlowBody.status(), "The body did not arrive in time.")
             .fails(Rejection::Unwritable.status(), "The answer could not be written.")
     }
 

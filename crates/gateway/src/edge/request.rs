@@ -241,7 +241,10 @@ pub enum Rejection {
     NoSuchPath,
     #[error("this path takes another method; send applications with POST")]
     WrongMethod,
-    #[error("the body did not arrive whole and in time")]
+    #[error("the body was cut short, or its chunks are malformed")]
+    BrokenBody,
+    /// The fault may be the network's, or that of a gateway that was paused, so the client should try again.
+    #[error("the body did not arrive in time; send the request again")]
     SlowBody,
     #[error("too many batch calls are under way; try again shortly")]
     Busy,

@@ -29,3 +29,18 @@ async fn an_error_quotes_only_a_little_of_its_request() {
         assert!(reply.starts_with("HTTP/1.1 400") && reply.len() < 2000, "{} bytes from {path}", reply.len());
     }
 }
+
+#[tokio::test]
+async fn a_body_that_is_late_is_not_called_malformed() {
+    let consortium = Consortium::without_standbys().await;
+    let request = post("/v1/score", &consortium.cluster.token, &single(CustomerId::from(1), false));
+    let reply = exchange(&consortium, &request[..request.len() - 1]).await;
+    assert!(reply.starts_with("HTTP/1.1 503") && reply.contains("in time"), "{reply}");
+
+    let token = &consortium.cluster.token;
+    let broken = format!(
+        "POST /v1/score HTTP/1.1\r\nauthorization: Bearer {token}\r\ntransfer-encoding: chunked\r\n\r\nxyz\r\n"
+    );
+    let reply = exchange(&consortium, broken.as_bytes()).await;
+    assert!(reply.starts_with("HTTP/1.1 400"), "{reply}");
+}
