@@ -16,6 +16,7 @@ mod quota;
 #[cfg(test)]
 mod races;
 mod scorer;
+pub mod strict_json;
 mod versions;
 
 use std::{sync::Arc, time::Duration};

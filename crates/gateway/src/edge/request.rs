@@ -8,7 +8,10 @@ use schemars::{JsonSchema, Schema};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use crate::limits::{MAX_APPLICATION_ID_CHARS, MAX_BATCH_CUSTOMERS};
+use crate::{
+    limits::{MAX_APPLICATION_ID_CHARS, MAX_BATCH_CUSTOMERS},
+    strict_json::strictly,
+};
 
 // The fields are read loosely and checked by hand, so that every error can name its field.
 #[derive(Deserialize, JsonSchema)]
@@ -24,7 +27,7 @@ pub struct Single {
     application_id: Value,
     /// The terms of the loan, under the names in the charter's `application`. A field that is left out, or
     /// null, draws the alert `incomplete`. One that the charter does not name is an error.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "strictly")]
     #[schemars(with = "Option<BTreeMap<String, Option<f64>>>")]
     application: Value,
     /// Adds what lies behind the answer. The token must allow it.
@@ -48,7 +51,7 @@ pub struct Batch {
     #[serde(default)]
     #[schemars(with = "Option<Vec<CustomerId>>", length(max = MAX_BATCH_CUSTOMERS))]
     customer_ids: Value,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "strictly")]
     #[schemars(with = "Option<Vec<Single>>", length(max = MAX_BATCH_CUSTOMERS), transform = without_receipts)]
     applications: Value,
     /// Adds what lies behind every answer. The token must allow it.
@@ -282,4 +285,30 @@ pub enum Rejection {
     InApplication(usize, Box<Self>),
     #[error("`{0}` must be true or false")]
     NotAFlag(&'static str),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_that_appears_twice_is_refused_at_any_depth() {
+        let permissions = Permissions::of(&Permission::ALL);
+        let read = |application: &str| {
+            let in_batch = format!(r#"{{"applications": [{application}]}}"#);
+            [single(application.as_bytes(), permissions).err(), batch(in_batch.as_bytes(), permissions).err()]
+        };
+        assert!(matches!(
+            read(r#"{"customer_id": "1", "application": {"amount": 1, "term": null}}"#),
+            [None, None]
+        ));
+        for (key, application) in [
+            ("amount", r#"{"customer_id": "1", "application": {"amount": 90000, "\u0061mount": 1}}"#),
+            ("customer_id", r#"{"customer_id": "1", "customer_id": "2"}"#),
+        ] {
+            for rejection in read(application) {
+                assert!(rejection.is_some_and(|it| it.to_string().contains(key)), "{application}");
+            }
+        }
+    }
 }

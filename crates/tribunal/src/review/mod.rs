@@ -5,7 +5,6 @@ mod fairness;
 mod members;
 mod monitor;
 mod report;
-mod strict_json;
 mod verify;
 
 use clap::Subcommand;

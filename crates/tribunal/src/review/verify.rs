@@ -9,10 +9,8 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use charter::Charter;
 use clap::Args;
-use gateway::auditor::Auditor;
+use gateway::{auditor::Auditor, strict_json::Strict};
 use serde_json::{Deserializer, Value};
-
-use super::strict_json::Strict;
 
 #[derive(Args)]
 pub struct Verify {

@@ -1,7 +1,8 @@
 //! Reads JSON that can be understood in only one way.
 //!
 //! JSON lets an object repeat a key. Some readers then take the first value and others the last, so a
-//! forger could show one value to `verify` and another to whoever reads the answer afterwards.
+//! forger could show one value to `verify` and another to whoever reads the answer afterwards. In the same way,
+//! a lender's own systems could record one amount of a loan while a gateway scores another.
 
 use std::fmt;
 
@@ -13,8 +14,13 @@ pub struct Strict(pub Value);
 
 impl<'de> Deserialize<'de> for Strict {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(StrictVisitor).map(Self)
+        strictly(deserializer).map(Self)
     }
+}
+
+/// For a field's `deserialize_with`.
+pub(crate) fn strictly<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Value, D::Error> {
+    deserializer.deserialize_any(StrictVisitor)
 }
 
 struct StrictVisitor;
@@ -30,9 +36,7 @@ impl<'de> Visitor<'de> for StrictVisitor {
         let mut object = Map::new();
         while let Some((key, Strict(value))) = entries.next_entry::<String, _>()? {
             if object.contains_key(&key) {
-                return Err(Error::custom(format!(
-                    "the key `{key}` appears twice, which no gateway writes,"
-                )));
+                return Err(Error::custom(format!("the key `{key}` appears twice")));
             }
             object.insert(key, value);
         }
