@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf, absolute},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use client::Gateways;
 use cluster::{
@@ -17,6 +17,7 @@ use cluster::{
     store::Store,
 };
 use control::operator::Operator;
+use data::Description;
 
 #[derive(Args)]
 pub struct Target {
@@ -113,6 +114,25 @@ pub async fn write_whole<T>(
     let written = write(draft.as_file()).await?;
     draft.persist(&out).with_context(unwritable)?;
     Ok(written)
+}
+
+/// Refuses an `out` that would replace one of the command's inputs. A raw table and its graded file, for one,
+/// tend to have the same name.
+pub fn keep_inputs<'a>(out: &Path, inputs: impl IntoIterator<Item = &'a PathBuf>) -> anyhow::Result<()> {
+    let folder = absolute(out)?.with_file_name("").canonicalize();
+    let real = out.canonicalize().or_else(|_| folder.map(|it| it.join(out.file_name().unwrap_or_default())));
+    let holds_out = |input: &Path| {
+        input.canonicalize().is_ok_and(|it| real.as_ref().is_ok_and(|real| real.starts_with(it)))
+    };
+    let is_read = inputs
+        .into_iter()
+        .any(|input| holds_out(input) || Description::at(input).is_ok_and(|it| holds_out(&it.source)));
+    ensure!(
+        !is_read,
+        "{} is one of this command's inputs, or within one; give --out another file",
+        out.display()
+    );
+    Ok(())
 }
 
 /// Reads a node's configuration, and moves to its folder, which its paths start from.

@@ -7,14 +7,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use charter::{Charter, CustomerId, Epsilon};
 use clap::{Args, Subcommand};
 use cluster::files::Readers;
 use data::{Description, Source, reasons::Reason};
 use grade::{Findings, Grader, Notice, Settings};
 
-use crate::common::{print, read_input, share, write_whole};
+use crate::common::{keep_inputs, print, read_input, share, write_whole};
 
 /// Without `--json`, only so many of the most exposed columns are listed.
 const LISTED_COLUMNS: usize = 20;
@@ -188,22 +188,4 @@ impl Reasons {
 pub fn read_grader(file: &Path) -> anyhow::Result<Grader> {
     Grader::from_json(&read_input(file)?)
         .with_context(|| format!("{} is not what `tribunal grade fit` writes", file.display()))
-}
-
-/// A raw table and its graded file tend to have the same name, so one slip could replace the first.
-fn keep_inputs<'a>(out: &Path, inputs: impl IntoIterator<Item = &'a PathBuf>) -> anyhow::Result<()> {
-    let folder = std::path::absolute(out)?.with_file_name("").canonicalize();
-    let real = out.canonicalize().or_else(|_| folder.map(|it| it.join(out.file_name().unwrap_or_default())));
-    let holds_out = |input: &Path| {
-        input.canonicalize().is_ok_and(|it| real.as_ref().is_ok_and(|real| real.starts_with(it)))
-    };
-    let is_read = inputs
-        .into_iter()
-        .any(|input| holds_out(input) || Description::at(input).is_ok_and(|it| holds_out(&it.source)));
-    ensure!(
-        !is_read,
-        "{} is one of this command's inputs, or within one; give --out another file",
-        out.display()
-    );
-    Ok(())
 }

@@ -1,6 +1,6 @@
 //! One member's Parquet file, made a row group at a time with the columns shared among threads.
 
-use std::{fs::File, io::BufWriter, ops::Range, sync::Arc};
+use std::{fs::File, io::BufWriter, ops::Range, path::Path, sync::Arc};
 
 use arrow_array::{ArrayRef, Int8Array, RecordBatch, UInt32Array, UInt64Array};
 use arrow_schema::{DataType, Field, Schema};
@@ -9,7 +9,10 @@ use parquet::{
     arrow::{ArrowWriter, arrow_writer::compute_leaves},
     basic::Compression,
     errors::Result,
-    file::properties::{EnabledStatistics, WriterProperties},
+    file::{
+        metadata::ParquetMetaDataReader,
+        properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder},
+    },
 };
 use rayon::prelude::*;
 
@@ -179,14 +182,27 @@ pub(super) fn write_outcomes(world: &World, file: File) -> Result<()> {
         (ID_COLUMN, Arc::new(ids) as ArrayRef),
         (LABEL_COLUMN, Arc::new(labels)),
     ])?;
-    let mut writer = ArrowWriter::try_new(file, batch.schema(), None)?;
+    let mut writer = ArrowWriter::try_new(file, batch.schema(), Some(marked().build()))?;
     writer.write(&batch)?;
     writer.close().map(drop)
 }
 
+/// What every file that is written here gives as its writer.
+const CREATED_BY: &str = "tribunal synth version 1";
+
+fn marked() -> WriterPropertiesBuilder {
+    WriterProperties::builder().set_created_by(CREATED_BY.into())
+}
+
+pub(super) fn is_synthetic(path: &Path) -> bool {
+    let footer =
+        File::open(path).ok().and_then(|file| ParquetMetaDataReader::new().parse_and_finish(&file).ok());
+    footer.is_some_and(|footer| footer.file_metadata().created_by() == Some(CREATED_BY))
+}
+
 fn properties(schema: &Schema) -> WriterProperties {
     // Statistics and page indexes would be held in memory until the footer, and nothing here reads them.
-    let properties = WriterProperties::builder()
+    let properties = marked()
         .set_compression(Compression::SNAPPY)
         .set_statistics_enabled(EnabledStatistics::None)
         .set_offset_index_disabled(true);

@@ -9,7 +9,11 @@ mod file;
 mod risk;
 mod rng;
 
-use std::{fs, io, ops::Range, path::Path};
+use std::{
+    fs, io,
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 use charter::{CustomerId, MAX_MEMBERS, MIN_MEMBERS};
 
@@ -224,10 +228,23 @@ impl World {
                 write_whole(&path, |file| MemberFile::new(world, member).write(file, &mut advance))?;
             }
         }
-        if self.settings.history || self.settings.arrears > 0.0 {
+        if self.has_outcomes() {
             write_whole(&folder.join(OUTCOMES), |file| file::write_outcomes(self, file))?;
         }
         Ok(())
+    }
+
+    /// A file that [`Self::write`] would replace, and that no world wrote. It may be a member's real table.
+    pub fn foreign_file_in(&self, folder: &Path) -> Option<PathBuf> {
+        let folders = self.settings.history.then(|| folder.join(HISTORY)).into_iter().chain([folder.into()]);
+        let tables =
+            folders.flat_map(|it| self.members().map(move |name| it.join(format!("{name}.parquet"))));
+        let mut files = tables.chain(self.has_outcomes().then(|| folder.join(OUTCOMES)));
+        files.find(|path| path.symlink_metadata().is_ok() && !file::is_synthetic(path))
+    }
+
+    fn has_outcomes(&self) -> bool {
+        self.settings.history || self.settings.arrears > 0.0
     }
 
     /// Writes `<member>.world` for each member, which ingests as its Parquet file would and takes no room.

@@ -13,7 +13,7 @@ use report::{Served, Tallies};
 
 use crate::{
     answers::decisions::{NO_APPLICATIONS, action_named, witnessed_up_to_now},
-    common::Reporting,
+    common::{Reporting, keep_inputs},
 };
 
 #[derive(Args)]
@@ -37,6 +37,7 @@ pub struct Monitor {
 
 impl Monitor {
     pub async fn run(self) -> anyhow::Result<()> {
+        self.out.as_ref().map_or(Ok(()), |out| keep_inputs(out, &self.outcomes))?;
         let (applications, defaulted) = self.outcomes.as_deref().map(read_outcomes).transpose()?.unzip();
         let store = self.target.cluster.store()?;
         let baselines = self.target.cluster.operator()?.reports().baselines().await?;

@@ -38,6 +38,12 @@ impl Synth {
 }
 
 pub fn write(world: &World, folder: &Path) -> anyhow::Result<()> {
+    if let Some(file) = world.foreign_file_in(folder) {
+        anyhow::bail!(
+            "{} was not written by `synth`, so it is never overwritten; delete it, or choose another folder",
+            file.display()
+        );
+    }
     let bar = progress_bar().with_message("writing");
     bar.set_length(world.rows());
     Ok(world.write(folder, |rows| bar.set_position(rows))?)

@@ -30,3 +30,27 @@ async fn up_keeps_the_keys_that_it_finds_and_takes_back_only_its_own() {
     assert_fails_naming(up, &[text(&keys), "never overwritten"]);
     assert_eq!(fs::read_dir(dir.join("keys")).unwrap().count(), 1, "a second try would be refused");
 }
+
+#[tokio::test]
+async fn synth_replaces_only_its_own_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let synth = |customers| tribunal(&["synth", "--out", text(folder.path()), "--customers", customers]);
+    success(synth("1000").await);
+    success(synth("1100").await);
+
+    let table = folder.path().join("telecom.parquet");
+    local::Records::read(&table).unwrap().write(&table).unwrap();
+    let before = files_in(folder.path());
+    assert_fails_naming(synth("1200").await, &["telecom.parquet", "never overwritten"]);
+    assert!(files_in(folder.path()) == before, "some files were replaced before the refusal");
+}
+
+#[tokio::test]
+async fn monitor_does_not_put_its_page_in_the_place_of_the_outcomes() {
+    let folder = tempfile::tempdir().unwrap();
+    let outcomes = folder.path().join("outcomes.csv");
+    fs::write(&outcomes, "application_id,default\nA-1,0\n").unwrap();
+    let (dir, file) = (text(folder.path()), text(&outcomes));
+    let monitor = tribunal(&["monitor", "--dir", dir, "--outcomes", file, "--out", file]).await;
+    assert_fails_naming(monitor, &["outcomes.csv", "inputs"]);
+}
