@@ -211,7 +211,7 @@ impl Source {
     }
 
     /// Gives `visit` each row's customer, and a way to read the named columns' cells as text, by their
-    /// position in `names`. Nothing seen may be relied on until this returns `Ok`.
+    /// position in `names`. A null is empty, however the file spells it. Nothing seen may be relied on until this returns `Ok`.
     pub fn for_each_row(
         &self,
         names: &[&str],
@@ -219,7 +219,10 @@ impl Source {
     ) -> Result<(), DataError> {
         self.scan_distinct(names, |batch| {
             for (at, &customer) in batch.ids.keys.iter().enumerate() {
-                visit(customer, &|column| batch.columns[column].value(at));
+                visit(customer, &|column| match &batch.columns[column] {
+                    cells if cells.is_null(at) => String::new(),
+                    cells => cells.value(at),
+                });
             }
             Ok(())
         })?;

@@ -3,6 +3,7 @@ mod decoding;
 mod descriptions;
 mod formats;
 mod movement;
+mod nulls_as_text;
 mod roster;
 mod support;
 mod synth;

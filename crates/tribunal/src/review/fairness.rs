@@ -21,7 +21,7 @@ use crate::{
 const MAX_GROUPS: usize = 100;
 /// The rates of a smaller group are mostly chance, so no other group is compared with it.
 const FEW_APPLICATIONS: u64 = 30;
-/// Stands for an empty cell.
+/// Stands for a null.
 const UNSTATED: &str = "(unstated)";
 
 /// Applications, in the order of [`Action::ALL`].
