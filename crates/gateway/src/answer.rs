@@ -164,6 +164,7 @@ impl Answer {
             (Mark::Replay, _) => self.alerts.replay,
             (Mark::Anomaly, _) => self.alerts.anomaly,
             (Mark::NoRecord, _) => self.alerts.withdrawn,
+            (Mark::Alerted, _) => self.alerts.named(),
             (Mark::CouldFlip, _) => could_flip,
             (Mark::Dissent, Some(version))
                 if could_flip.len() + 1 == version.bundle.charter.members.len() =>

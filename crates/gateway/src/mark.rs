@@ -12,15 +12,24 @@ pub enum Mark {
     /// The panels disagreed, and only leaving out this member makes them agree. A liar that forces
     /// a referral is the one member who could *not* flip it, so this is the mark that points at it.
     Dissent,
+    /// Some alert names the member. An answer may have several kinds, so their counts do not add up to this.
+    Alerted,
 }
 
 impl Mark {
-    pub const ALL: [Self; 6] =
-        [Self::Silent, Self::Replay, Self::Anomaly, Self::NoRecord, Self::CouldFlip, Self::Dissent];
+    pub const ALL: [Self; 7] = [
+        Self::Silent,
+        Self::Replay,
+        Self::Anomaly,
+        Self::NoRecord,
+        Self::CouldFlip,
+        Self::Dissent,
+        Self::Alerted,
+    ];
     /// The kinds of alert.
     pub(crate) const ALERTS: [Self; 3] = [Self::Replay, Self::Anomaly, Self::NoRecord];
 
     pub fn name(self) -> &'static str {
-        ["silent", "replay", "anomaly", "no_record", "could_flip", "dissent"][self as usize]
+        ["silent", "replay", "anomaly", "no_record", "could_flip", "dissent", "alerted"][self as usize]
     }
 }

@@ -89,10 +89,11 @@ impl Sheet {
         }
     }
 
-    /// The share of answers that gave a member one of these marks.
+    /// The share of answers that gave a member the commonest of these marks.
     pub(crate) fn share(&self, member: &str, marks: &[&str]) -> Option<f64> {
         let count = |mark: &&str| self.members.get(member)?.marks.get(*mark);
-        (self.answers > 0).then(|| marks.iter().filter_map(count).sum::<u64>() as f64 / self.answers as f64)
+        (self.answers > 0)
+            .then(|| marks.iter().filter_map(count).max().copied().unwrap_or(0) as f64 / self.answers as f64)
     }
 }
 

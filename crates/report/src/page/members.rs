@@ -7,9 +7,13 @@ use maud::{Markup, PreEscaped, html};
 use super::{document, number, plots};
 use crate::{Dossier, Sheet, Valuation, VetoKind, day_of};
 
-/// Each is a share of the answers: its title, and the gateways' marks that it adds up.
-const SHARES: [(&str, &[&str]); 3] =
-    [("Alerts", &["replay", "anomaly", "no_record"]), ("Absent", &["silent"]), ("Dissents", &["dissent"])];
+/// Each is a share of the answers: its title, and the gateways' marks of which it takes the commonest. That is
+/// `alerted`, except in sheets from before that mark was counted.
+const SHARES: [(&str, &[&str]); 3] = [
+    ("Alerts", &["alerted", "replay", "anomaly", "no_record"]),
+    ("Absent", &["silent"]),
+    ("Dissents", &["dissent"]),
+];
 
 impl Dossier {
     pub fn page(&self) -> Result<String> {
@@ -61,7 +65,7 @@ impl Dossier {
                 }
             }
             p.note {
-                b { "Alerts" } " are the replays, anomalies and withdrawn records that name the member, for each answer. It was "
+                b { "Alerts" } " are the answers in which a replay, an anomaly or a withdrawn record names the member. It was "
                 b { "absent" } " from an answer that lists it as missing. A " b { "dissent" } " is a flagged answer on which only the \
                 panels without it agreed. A member that forces referrals has many, but so has one that knows more than the rest. "
                 b { "Steps kept waiting" } " is the time for which training waited for that member alone. The bank's figures include \
@@ -185,5 +189,23 @@ fn duration(seconds: f64) -> String {
         ..100.0 => format!("{seconds:.0} s"),
         ..6000.0 => format!("{:.0} min", seconds / 60.0),
         _ => format!("{:.1} h", seconds / 3600.0),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_with_two_alerts_counts_once() {
+        let shown = |marks: &[(&str, u64)]| {
+            let mut total = Sheet { answers: 100, ..Sheet::default() };
+            total.of("telecom").marks = marks.iter().map(|&(mark, count)| (mark.into(), count)).collect();
+            Dossier { total, days: Default::default(), damaged_sheets: 0, valuations: None }
+                .summary()
+                .into_string()
+        };
+        assert!(shown(&[("alerted", 71), ("replay", 70), ("anomaly", 69)]).contains("<td>71.00%"));
+        assert!(shown(&[("replay", 70), ("anomaly", 69)]).contains("<td>70.00%"));
     }
 }

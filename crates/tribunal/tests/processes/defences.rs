@@ -76,6 +76,7 @@ async fn a_replay_before_sealing_is_flagged_under_its_member_and_tallied() {
     let replays = attacked.iter().filter(|answer| answer.alerts.contains(&replay)).count() + 2 * replayed;
     assert_eq!(tally["answers"], 2 * honest.len() + 2 * victims.len());
     assert_eq!(tally["members"]["telecom"]["marks"]["replay"], replays);
+    assert!(tally["members"]["telecom"]["marks"]["alerted"].as_u64() >= Some(replays as u64), "{tally}");
     let members = tally["members"].as_object().unwrap();
     let dissenter = members.iter().max_by_key(|(_, its)| its["marks"]["dissent"].as_u64()).unwrap().0;
     assert_eq!(dissenter, "telecom", "{tally}");
