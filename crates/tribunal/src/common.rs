@@ -100,7 +100,7 @@ pub fn write_file(file: &Path, bytes: impl AsRef<[u8]>) -> anyhow::Result<()> {
     fs::write(file, bytes).with_context(|| format!("cannot write {}", file.display()))
 }
 
-/// Has `write` fill a draft, which replaces `out` only once it is complete. The umask narrows `readers`.
+/// Has `write` fill a draft, which replaces `out` only once it is complete and on the disk. The umask narrows `readers`.
 pub async fn write_whole<T>(
     out: &Path,
     readers: Readers,
@@ -112,7 +112,9 @@ pub async fn write_whole<T>(
         .tempfile_in(out.parent().unwrap_or(&out))
         .with_context(unwritable)?;
     let written = write(draft.as_file()).await?;
+    draft.as_file().sync_all().with_context(unwritable)?;
     draft.persist(&out).with_context(unwritable)?;
+    cluster::files::sync(&out)?;
     Ok(written)
 }
 

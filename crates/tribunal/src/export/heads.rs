@@ -1,11 +1,12 @@
 //! `tribunal heads`.
 
-use std::path::PathBuf;
+use std::{io::Write, path::PathBuf};
 
 use charter::Version;
 use clap::Args;
+use cluster::files::Readers;
 
-use crate::common::{Target, write_file};
+use crate::common::{Target, write_whole};
 
 #[derive(Args)]
 pub struct Heads {
@@ -25,6 +26,6 @@ impl Heads {
         eprintln!(
             "These heads were fitted to true labels. Give them to an auditor, and never to another member."
         );
-        write_file(&self.out, heads)
+        write_whole(&self.out, Readers::Owner, async |mut file| Ok(file.write_all(&heads)?)).await
     }
 }

@@ -35,3 +35,4 @@ mod spliced_receipts;
 mod support;
 mod tables;
 mod training;
+mod written_files;

@@ -1,0 +1,38 @@
+//! How the commands leave the files that they write.
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use tokio::process::Command;
+
+use crate::support::*;
+
+/// Prints the present name of each file and folder that is synced.
+const PRINTED_SYNCS: &str = r#"
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+    char link[64], name[4096] = {0};
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, name, sizeof name - 1) > 0) dprintf(1, "%s\n", name);
+    return syscall(SYS_fsync, file);
+}"#;
+
+#[tokio::test]
+async fn the_heads_are_private_and_on_the_disk_before_they_take_their_name() {
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    let folder = consortium.cluster.dir.canonicalize().unwrap().join("audit");
+    fs::create_dir(&folder).unwrap();
+    let (out, preload) = (folder.join("heads"), consortium.preload("printed-syncs", PRINTED_SYNCS));
+    let heads = [&preload, PROGRAM, "heads", "--dir", text(&consortium.cluster.dir), "--out", text(&out)];
+    let printed = success(Command::new("env").args(heads).output().await.unwrap());
+
+    assert_eq!(fs::metadata(&out).unwrap().permissions().mode() & 0o077, 0, "others can read the heads");
+    let synced: Vec<_> = printed.lines().collect();
+    let is_draft = |name: &str| name.starts_with(text(&folder.join(".tmp")));
+    assert!(
+        matches!(synced[..], [first, .., last] if is_draft(first) && last == text(&folder)),
+        "{synced:?}"
+    );
+}
