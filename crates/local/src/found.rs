@@ -48,7 +48,7 @@ pub struct Settings {
 
 impl LocalCluster {
     /// Starts a consortium, and returns when every node is ready. In a folder that has held one
-    /// before, the keys, the charter's other terms and the published versions carry over.
+    /// before, the keys, the tokens, the charter's other terms and the published versions carry over.
     pub async fn up(settings: &Settings, lifetime: Lifetime) -> anyhow::Result<Self> {
         ensure!((1..=8).contains(&settings.replicas), "there must be 1 to 8 replicas of each role");
         let dir = absolute(&settings.dir)?;
@@ -153,16 +153,7 @@ impl<'a> Founding<'a> {
             self.settings.ledger.clone().or(addresses(Role::Ledger).next().map(LedgerConfig::embedded));
         let ledger = ledger.context("give one machine the role `ledger`, or use etcd")?;
         let coordinators: Vec<_> = addresses(Role::Coordinator).collect();
-        let token = former.map_or_else(|| random::<24>().map(hex::encode), |former| Ok(former.token))?;
-        let tokens = [("trial", token.clone()), (OPERATOR_TOKEN, Digest::of(token.as_bytes()).to_string())];
-        let tokens = tokens.map(|(name, token)| Token {
-            name: name.into(),
-            token,
-            permissions: Permission::ALL.into(),
-            quota_factor: None,
-        });
-        write_toml(&self.dir.join("tokens.toml"), &Tokens { tokens: tokens.into() })?;
-
+        let token = self.write_tokens(former)?;
         let scheme = self.scheme();
         self.write_intakes(posts)?;
         let cluster = LocalCluster {
@@ -185,6 +176,30 @@ impl<'a> Founding<'a> {
         };
         write_toml(&self.dir.join("operator.toml"), &operator)?;
         cluster.save().map(|()| cluster)
+    }
+
+    /// Returns the trial's token. The file is the user's once it exists, so no token in it is dropped, and a
+    /// later `up` brings back none that has been withdrawn.
+    fn write_tokens(&self, former: Option<LocalCluster>) -> anyhow::Result<String> {
+        let file = self.dir.join("tokens.toml");
+        let token = match former {
+            Some(former) if file.exists() => return Ok(former.token),
+            Some(former) => former.token,
+            None => hex::encode(random::<24>()?),
+        };
+        let mut tokens = if file.exists() { Tokens::read(&file)? } else { Vec::new() };
+        for (name, token) in
+            [("trial", token.clone()), (OPERATOR_TOKEN, Digest::of(token.as_bytes()).to_string())]
+        {
+            let quota_factor = tokens.iter().find(|it| it.name == name).and_then(|it| it.quota_factor);
+            tokens.push(Token {
+                name: name.into(),
+                token,
+                permissions: Permission::ALL.into(),
+                quota_factor,
+            });
+        }
+        write_toml(&file, &Tokens { tokens }).map(|()| token)
     }
 
     /// Gives each member a token of its own for updates, and tells the commands where its embedders take them.

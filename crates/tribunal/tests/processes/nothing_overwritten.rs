@@ -7,6 +7,7 @@ use std::{
 };
 
 use data::synth::World;
+use local::{Lifetime, LocalCluster};
 
 use crate::support::*;
 
@@ -53,4 +54,18 @@ async fn monitor_does_not_put_its_page_in_the_place_of_the_outcomes() {
     let (dir, file) = (text(folder.path()), text(&outcomes));
     let monitor = tribunal(&["monitor", "--dir", dir, "--outcomes", file, "--out", file]).await;
     assert_fails_naming(monitor, &["outcomes.csv", "inputs"]);
+}
+
+#[tokio::test]
+async fn a_second_up_leaves_the_tokens_as_the_user_left_them() {
+    let mut consortium = Consortium::without_standbys().await;
+    consortium.cluster.down().unwrap();
+    let file = consortium.cluster.dir.join("tokens.toml");
+    let edited = fs::read_to_string(&file)
+        .unwrap()
+        .replace(&consortium.cluster.token, "a token in the place of the trial's")
+        + "\n[[tokens]]\nname = 'branches'\ntoken = 'a token that the user added'\n";
+    fs::write(&file, &edited).unwrap();
+    consortium.cluster = LocalCluster::up(&consortium.settings, Lifetime::Tethered).await.unwrap();
+    assert_eq!(fs::read_to_string(&file).unwrap(), edited);
 }
