@@ -82,6 +82,17 @@ def test_application_ids_come_back(cluster):
                 client.score_many([UNKNOWN, UNKNOWN], application_ids=["x" * 128, bad])
 
 
+def test_application_ids_that_have_turned_into_floats_are_refused(cluster):
+    frame = pd.DataFrame({"customer_id": cluster.customers[:2], "application_id": [1001, None]})
+    with patient(cluster) as client:
+        with pytest.raises(TypeError, match="application_id.*Int64"):
+            client.score_frame(frame)
+        frame["application_id"] = pd.array([2**53 + 1, None], dtype="Int64")
+        assert client.score_frame(frame)["application_id"].dropna().tolist() == [str(2**53 + 1)]
+        frame["application_id"] = np.nan
+        assert client.score_frame(frame)["application_id"].isna().all()
+
+
 def test_a_frame_keeps_its_ids_order_and_index(cluster):
     customers = [*cluster.customers, UNKNOWN, *cluster.customers[::-1]]
     index = pd.Index([f"application {row // 2}" for row in range(len(customers))])

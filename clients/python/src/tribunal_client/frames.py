@@ -11,7 +11,14 @@ from .answer import Answer
 def application_ids(frame: pandas.DataFrame) -> list[str | None] | None:
     if "application_id" not in frame.columns:
         return None
-    return [None if pandas.isna(each) else each for each in frame["application_id"].astype("string")]
+    ids = frame["application_id"]
+    # A float may already have lost digits, and would be sent as "1001.0".
+    if any(pandas.api.types.is_float(each) for each in ids.dropna()):
+        raise TypeError(
+            "`application_id` holds floats, which pandas makes of integers with nulls; "
+            'read that column with dtype="Int64" or "string"'
+        )
+    return [None if pandas.isna(each) else each for each in ids.astype("string")]
 
 
 def applications(frame: pandas.DataFrame, fields: Sequence[str]) -> list[dict[str, float]] | None:
