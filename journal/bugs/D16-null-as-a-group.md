@@ -1,0 +1,13 @@
+# D16: `review fairness` took a CSV file's nulls for a group
+
+**How it showed.** `NULL` became the reference group, so the same data gave other ratios as CSV than as Parquet (`fairness_takes_a_null_for_a_group.py`).
+
+**Cause.** `Source::for_each_row` handed over each cell's text, and the command took only an empty one for unstated.
+
+**Fix.** It hands over an empty string for whatever the readers take to be null.
+
+**Test.** `nulls_as_text::every_spelling_of_a_null_is_empty`, in `data`.
+
+**What failed.** Nothing else was tried.
+
+**Cost.** In CSV, a group cannot be called `NA`, as no category in a member's table can.

@@ -1,0 +1,13 @@
+# D22: a loss of power could empty a grader
+
+**How it showed.** `grade fit` and `grade apply` renamed their output into place with no sync.
+
+**Cause.** `write_whole`, which they share with the exports, never synced its draft.
+
+**Fix.** It syncs the draft before the rename, and the folder after it.
+
+**Test.** `written_files::the_heads_are_private_and_on_the_disk_before_they_take_their_name` watches the calls to `fsync` of one command that uses it.
+
+**What failed.** Nothing else was tried.
+
+**Cost.** These commands wait for the disk before they end.

@@ -1,0 +1,13 @@
+# D24: a second `up` dropped the user's tokens
+
+**How it showed.** Tokens that had been added to `tokens.toml` were gone after the next `up`. A trial token that had been withdrawn came back too.
+
+**Cause.** `up` always wrote the file afresh.
+
+**Fix.** A later `up` leaves the file alone. The first adds its two tokens to any that are there.
+
+**Test.** `nothing_overwritten::a_second_up_leaves_the_tokens_as_the_user_left_them`.
+
+**What failed.** Nothing else was tried.
+
+**Cost.** `up` no longer mends a broken `tokens.toml`, unless the user deletes it.

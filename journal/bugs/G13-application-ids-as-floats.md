@@ -1,0 +1,13 @@
+# G13: the Python client sent application IDs as floats
+
+**How it showed.** pandas makes floats of an integer column with a null. `score_frame` then sent 1001 as "1001.0", and large IDs lost digits, so the decision log could not be searched by them.
+
+**Cause.** The column was turned into text whatever it held.
+
+**Fix.** A float among the IDs is a `TypeError`, as it is for customers, and the error says how to read the column. A column with only nulls still passes.
+
+**Test.** `test_application_ids_that_have_turned_into_floats_are_refused`, in the client's `test_client.py`.
+
+**What failed.** Nothing else was tried.
+
+**Cost.** None.

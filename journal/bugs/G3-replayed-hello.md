@@ -1,0 +1,14 @@
+# G3: one replayed hello locked every new client out
+
+**How it showed.** A process with no token sent one recorded TLS hello over and over, and hung up. No new client was answered meanwhile, nor for many seconds after (`replayed_tls_hello_locks_out_new_clients.py`).
+
+**Cause.** All handshakes queued on one thread, oldest first, and each cost a key exchange and a signature even if its peer had gone.
+
+**Fix.** The listener reads the whole hello, which is cheap, and then waits for its address's turn before it answers (`cluster/src/net/handshakes.rs`). A peer that has hung up by then gets no answer.
+Addresses are hashed to 4,096 queues, so there is no table to fill or to tidy, and IPv6 addresses count by their first 64 bits. Nobody is turned away. Clients that share an address with the flood, as behind a proxy, still share its queue.
+
+**Test.** `handshakes::addresses_take_turns_and_a_caller_that_has_left_gets_no_answer`, in `cluster`. It turns the runtimes by hand, and counts the answers that come before a latecomer's.
+
+**What failed.** We thought of taking the turn only for a handshake's first poll, and did not build it. A hello that came in two pieces would then be answered outside any turn.
+
+**Cost.** Each handshake yields to the others once more. We did not measure that.

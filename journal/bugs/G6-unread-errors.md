@@ -1,0 +1,13 @@
+# G6: unread errors filled a gateway's memory
+
+**How it showed.** A token that may only score sent bad requests and never read the replies. The gateway held several times that token's quota of memory, and did not name it (`unread_errors_fill_a_gateways_memory.py`).
+
+**Cause.** An error quoted the bad part of its request whole, at up to seven times its size, and only a batch's answers counted against the quota or timed out.
+
+**Fix.** Every error, in JSON and in gRPC, is cut to 1,000 characters. Receipts and reports were held in the same way, so they now count against the token's `buffer_bytes` until they are sent, and a client that leaves one unread for 10 s loses its connection.
+
+**Test.** `edge::refusals::an_error_quotes_only_a_little_of_its_request`. Receipts and reports use the mechanism that is tested for batches, and have no test of their own.
+
+**What failed.** Nothing else was tried.
+
+**Cost.** A very long error loses its end. A token whose memory is full gets 429 for a receipt or a report.

@@ -1,0 +1,13 @@
+# G8: a sound request that arrived late was called malformed
+
+**How it showed.** A body that came a second after a frozen gateway had woken got 400, which tells a client to try no other gateway (`delayed_request_is_called_malformed.py`).
+
+**Cause.** A late body and a broken one were the same error.
+
+**Fix.** A late body gets 503, and one with broken framing still gets 400. The extra half second that had been added for paused gateways only moved the limit, and is gone.
+
+**Test.** `edge::refusals::a_body_that_is_late_is_not_called_malformed`.
+
+**What failed.** Nothing else was tried. The usual status, 408, makes neither client fail over.
+
+**Cost.** A gateway that was paused for over 5 s may answer 503 to a request whose body came during the pause, where it scored it.
