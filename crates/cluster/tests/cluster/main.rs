@@ -2,7 +2,10 @@
 
 mod cache;
 mod consortium;
+mod handshakes;
+mod hostile;
 mod identity;
 mod ledger;
 mod net;
 mod store;
+mod tasks;

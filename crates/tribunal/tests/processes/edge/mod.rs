@@ -6,8 +6,12 @@ mod mutations;
 mod overload;
 mod proxy;
 mod prying;
+mod refusals;
 mod security;
+mod silent_store;
+mod strangers;
 mod tokens;
+mod withdrawal;
 
 use bytes::Bytes;
 use charter::CustomerId;
@@ -15,11 +19,10 @@ use client::Client;
 use cluster::{
     config::Limits,
     identity::{Identity, Peer},
-    net,
+    net::{self, Channel},
 };
 use http::StatusCode;
 use serde_json::json;
-use tonic::transport::Channel;
 
 use crate::support::*;
 

@@ -6,6 +6,7 @@ mod nights;
 mod old_stores;
 mod stories;
 mod sweeps;
+mod unheard;
 mod waking;
 mod worst_moments;
 
