@@ -27,7 +27,7 @@ const PROBES: &str = "doctor";
 const PROBE_ROUNDS: usize = 4;
 const PROBE_OBJECTS: usize = 8;
 const PROBE_BYTES: usize = 1 << 20;
-/// SeaweedFS lets the writers of one name through a second apart.
+/// Writers of one name give way to each other, so more would only take longer.
 const RACERS: u8 = 4;
 
 pub async fn works(member: &str, config: &StoreConfig) -> Finding {
@@ -54,8 +54,10 @@ pub async fn works(member: &str, config: &StoreConfig) -> Finding {
         let Some(first) = failures.first() else {
             let races = timeout(PATIENCE, try_join_all((0..PROBE_ROUNDS).map(|_| race(&servers)))).await;
             if let Err(error) = races.with_context(|| format!("put-if-absent took over {PATIENCE:?}"))? {
-                return Ok(subject
-                    .failed(error, "use a store that honours `If-None-Match: *`, or updates can be lost"));
+                return Ok(subject.failed(
+                    error,
+                    "use a store whose servers all list an object at once, or updates can be lost",
+                ));
             }
             return Ok(subject.ok(format!("{} can be written and read", config.url)));
         };
@@ -96,6 +98,7 @@ async fn race(servers: &[Store]) -> anyhow::Result<()> {
         join_all(writers.map(|(writer, server)| server.put_if_absent(&name, vec![writer].into()))).await;
     let taken_late = store.put_if_absent(&name, "late".into()).await;
     store.delete(&name).await?;
+    store.delete_ballots(PROBES, |other| other == name).await?;
     // S3 may answer a write that overlaps another with an error.
     let winners = taken.into_iter().flatten().chain([taken_late?]).filter(|&won| won).count();
     ensure!(winners <= 1, "it does not honour put-if-absent: {winners} writers each took the same name");

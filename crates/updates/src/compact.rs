@@ -139,6 +139,7 @@ async fn tidy(store: &Store) -> Result<()> {
         move |name: &str| number_at(name, 2).is_some_and(|number| number <= last)
     };
     delete_where(store, LOOSE, through(marks.last())).await?;
+    store.delete_ballots(LOOSE, through(marks.last())).await?;
     // A listing that overlaps this must still find one of the marks.
     delete_where(store, PACKED, through(marks.iter().rev().nth(shelf::LOOKS))).await?;
     let is_replaced = |name: &str| Pack::parse(name).is_some_and(|it| packs.iter().any(|by| by.replaces(it)));

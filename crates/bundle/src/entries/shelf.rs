@@ -252,7 +252,7 @@ impl Shelf {
         for name in loose.chain(packs).collect::<Vec<_>>() {
             self.0.delete(&name).await?;
         }
-        Ok(())
+        self.0.delete_ballots(LOOSE, |name| *name <= *loose_name(spare)).await
     }
 }
 

@@ -85,7 +85,7 @@ impl Bucket {
         self.write(name, bytes, PutMode::Overwrite).await.map(drop)
     }
 
-    /// Returns `false` if the name is taken.
+    /// Returns `false` if the name is taken. In a fault, a server may return `true` to two callers.
     pub async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Failure> {
         self.write(name, bytes, PutMode::Create).await
     }

@@ -6,6 +6,7 @@
 //! a paused server can apply the first copy long after the second succeeded. Whatever must never go
 //! backwards needs a new name each time, such as a digest or a sequence number.
 
+mod ballots;
 pub(crate) mod bucket;
 pub(crate) mod folder;
 mod quota;
@@ -164,11 +165,23 @@ impl Store {
 
     /// Writes the object unless there is one of that name, and returns whether the name now holds these
     /// very bytes. So a call may be repeated after an error. Whichever object has the name is durable.
+    ///
+    /// Whoever deletes such objects must see to it that a later put of the name does not count, and should
+    /// also call [`Self::delete_ballots`].
     pub async fn put_if_absent(&self, name: &str, bytes: Bytes) -> Result<bool, StoreError> {
         check(name)?;
         if let Some(quota) = &self.quota {
             quota.reserve(self, name, bytes.len()).await?;
         }
+        let held = match self.place {
+            Place::Folder(_) => self.create(name, bytes.clone()).await?,
+            Place::Bucket(_) => self.agree(name, bytes.clone()).await?,
+        };
+        Ok(held == bytes)
+    }
+
+    /// Leaves it to the store to refuse a name that is taken, and returns the bytes that the name now holds.
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<Bytes, StoreError> {
         // The object in the way may be deleted before it is read. S3 also refuses a write that overlaps another,
         // which may then fail.
         for _ in 0..3 {
@@ -181,10 +194,10 @@ impl Store {
                 Place::Bucket(bucket) => bucket.create(name, ours).await,
             };
             if created.map_err(|failure| self.unwritten(name, &failure))? {
-                return Ok(true);
+                return Ok(bytes);
             }
             if let Some(found) = self.get(name).await? {
-                return Ok(found == bytes);
+                return Ok(found);
             }
         }
         Err(self.unwritten(name, &"another write of it got in the way".into()))

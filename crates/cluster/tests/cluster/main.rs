@@ -3,6 +3,7 @@
 mod cache;
 mod consortium;
 mod identity;
+mod late_puts;
 mod ledger;
 mod net;
 mod store;

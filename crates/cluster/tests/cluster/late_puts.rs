@@ -1,0 +1,135 @@
+//! Put-if-absent against an S3 server that looks for a name and only later writes it, as SeaweedFS does in a fault.
+
+use std::{collections::BTreeMap, fs, sync::Arc};
+
+use axum::{
+    Router,
+    extract::State,
+    http::{HeaderMap, Method, StatusCode, Uri},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use cluster::store::{Store, StoreConfig};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::{sync::Notify, task::JoinHandle};
+
+const NAME: &str = "log/7";
+
+#[derive(Default)]
+struct Server {
+    objects: Mutex<BTreeMap<String, Bytes>>,
+    /// After so many more puts, one stalls between its look and its write.
+    stall_after: Mutex<Option<usize>>,
+    stalled: Notify,
+    woken: Notify,
+}
+
+async fn answer(
+    State(server): State<Arc<Server>>,
+    method: Method,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Response {
+    let name = uri.path().trim_start_matches("/bucket").trim_start_matches('/').to_owned();
+    let prefix = uri.query().and_then(|query| query.split('&').find_map(|it| it.strip_prefix("prefix=")));
+    let found = server.objects.lock().get(&name).cloned();
+    let (status, body) = match (method, found) {
+        (Method::PUT, Some(_)) if headers.contains_key("if-none-match") => {
+            (StatusCode::PRECONDITION_FAILED, Bytes::new())
+        }
+        (Method::PUT, _) => {
+            let before = server.stall_after.lock().take();
+            *server.stall_after.lock() = before.and_then(|puts| puts.checked_sub(1));
+            if before == Some(0) {
+                server.stalled.notify_one();
+                server.woken.notified().await;
+            }
+            server.objects.lock().insert(name, body);
+            (StatusCode::OK, Bytes::new())
+        }
+        (Method::DELETE, _) => {
+            server.objects.lock().remove(&name);
+            (StatusCode::OK, Bytes::new())
+        }
+        _ if name.is_empty() => {
+            let (prefix, objects) = (prefix.unwrap_or_default().replace("%2F", "/"), server.objects.lock());
+            let rest = "<Size>0</Size><LastModified>2030-01-01T00:00:00Z</LastModified>";
+            let names = objects.keys().filter(|name| name.starts_with(&prefix));
+            let list: String =
+                names.map(|it| format!("<Contents><Key>{it}</Key>{rest}</Contents>")).collect();
+            (StatusCode::OK, format!("<ListBucketResult>{list}</ListBucketResult>").into())
+        }
+        (_, Some(object)) => (StatusCode::OK, object),
+        (_, None) => (StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>".into()),
+    };
+    (status, [("etag", "\"0\""), ("last-modified", "Tue, 01 Jan 2030 00:00:00 GMT")], body).into_response()
+}
+
+fn start() -> (Arc<Server>, Store) {
+    let (server, (listener, address)) = (Arc::<Server>::default(), crate::consortium::listen_anywhere());
+    tokio::spawn(
+        axum::serve(listener, Router::new().fallback(answer).with_state(server.clone())).into_future(),
+    );
+    let dir = TempDir::new().unwrap();
+    let credentials = dir.path().join("key.toml");
+    fs::write(&credentials, "access_key_id = 'a'\nsecret_access_key = 'b'").unwrap();
+    let (url, endpoints) = ("s3://bucket".into(), vec![format!("http://{address}")]);
+    let config = StoreConfig { url, endpoints, credentials: Some(credentials), ..StoreConfig::default() };
+    (server, Store::open(&config).unwrap())
+}
+
+/// Begins a put-if-absent, and returns once one of its puts has stalled.
+async fn stall(server: &Server, store: &Store, after: usize) -> JoinHandle<bool> {
+    *server.stall_after.lock() = Some(after);
+    let store = store.clone();
+    let put = tokio::spawn(async move { store.put_if_absent(NAME, "first".into()).await.unwrap() });
+    server.stalled.notified().await;
+    put
+}
+
+#[tokio::test]
+async fn a_put_that_lands_late_does_not_overwrite_an_acknowledged_one() {
+    // The claim, the vote, and the object itself.
+    for after in 0..3 {
+        let (server, store) = start();
+        let first = stall(&server, &store, after).await;
+        let second = store.put_if_absent(NAME, "second".into()).await.unwrap();
+        let read = store.get(NAME).await.unwrap().unwrap();
+        server.woken.notify_one();
+        assert_eq!([first.await.unwrap(), second], [read == "first", read == "second"], "put {after}");
+        assert_eq!(store.get(NAME).await.unwrap().unwrap(), read);
+    }
+}
+
+#[tokio::test]
+async fn a_name_is_free_again_once_its_object_is_deleted() {
+    let (_server, store) = start();
+    for bytes in ["first", "second"] {
+        assert!(store.put_if_absent(NAME, bytes.into()).await.unwrap());
+        assert_eq!(store.list("").await.unwrap(), [NAME]);
+        store.delete(NAME).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_dead_writers_ballots_go_only_when_their_name_is_chosen() {
+    let (server, store) = start();
+    stall(&server, &store, 2).await.abort();
+    store.delete_ballots("log", |name| name != NAME).await.unwrap();
+    assert_eq!(store.list("").await.unwrap().len(), 2);
+    store.delete_ballots("log", |name| name == NAME).await.unwrap();
+    assert_eq!(store.list("").await.unwrap(), [""; 0]);
+}
+
+#[tokio::test]
+async fn a_damaged_vote_is_named_and_never_published() {
+    let (server, store) = start();
+    stall(&server, &store, 2).await.abort();
+    let vote = store.list("").await.unwrap().pop().unwrap();
+    store.put(&vote, "rot".into()).await.unwrap();
+    let error = store.put_if_absent(NAME, "second".into()).await.unwrap_err().to_string();
+    assert!(error.contains(&format!("{vote} is damaged")), "{error}");
+    assert_eq!(store.get(NAME).await.unwrap(), None);
+}
