@@ -30,6 +30,14 @@ pub struct Cache {
     store: Store,
 }
 
+/// An object that is to be read from the disk as it is needed.
+pub struct InPlace {
+    /// A copy that has matched its digest. Take checksums from it, and then drop it.
+    pub intact: Bytes,
+    /// The file, aligned to a page. The disk may give other bytes at any later read, so check each one.
+    pub mapped: Bytes,
+}
+
 impl Cache {
     /// `dir` must be the cache's alone: [`Self::retain`] deletes whatever else is there.
     pub fn open(dir: &Path, store: Store) -> io::Result<Self> {
@@ -48,25 +56,26 @@ impl Cache {
         Self { disk: self.disk.clone(), store: self.store.for_shards(preprocessing) }
     }
 
-    /// The object, mapped into memory and so aligned to a page. One that is on the disk needs no store.
-    pub async fn load(&self, folder: &str, digest: Digest) -> Result<Bytes, StoreError> {
+    /// For objects that together may not fit in memory. One that is on the disk needs no store.
+    pub async fn load_in_place(&self, folder: &str, digest: Digest) -> Result<InPlace, StoreError> {
         let name = name_by_digest(folder, digest)?;
         let cached = self.disk.run(&name, move |disk, name| {
-            disk.file(name)?.map(|file| map_if_intact(&file, digest)).transpose()
+            disk.file(name)?.map(|file| InPlace::of(read_if_intact(&file, digest)?, &file)).transpose()
         });
         match cached.await {
-            Ok(Some(bytes)) => return Ok(bytes),
+            Ok(Some(object)) => return Ok(object),
             Ok(None) => {}
             Err(error) => tracing::warn!("fetching {name} again: {error}"),
         }
 
-        let fetched = self.store.load(folder, digest).await?;
-        let bytes = fetched.clone();
-        let kept = self.disk.run(&name, move |disk, name| map_if_intact(&disk.put(name, &bytes)?, digest));
+        let intact = self.store.load(folder, digest).await?;
+        let bytes = intact.clone();
+        let kept =
+            self.disk.run(&name, move |disk, name| InPlace::of(bytes.clone(), &disk.put(name, &bytes)?));
         match kept.await {
-            Err(error) if fetched.len() <= MAX_IN_MEMORY_BYTES => {
+            Err(error) if intact.len() <= MAX_IN_MEMORY_BYTES => {
                 tracing::warn!("{}", self.disk_error(&name, &error));
-                Resident::read(&fetched[..], fetched.len())
+                Resident::read(&intact[..], intact.len()).map(|mapped| InPlace { intact, mapped })
             }
             kept => kept,
         }
@@ -79,10 +88,14 @@ impl Cache {
         let (name, disk) = (name_by_digest(folder, digest)?, self.disk.paced());
         match disk.run(&name, Folder::file).await {
             Ok(None) => {}
-            file => match in_background(move || read_if_intact(file?, digest)).await {
-                Ok(bytes) => return Ok(bytes),
-                Err(error) => tracing::warn!("fetching {name} again: {error}"),
-            },
+            file => {
+                match in_background(move || read_if_intact(&file?.ok_or(io::ErrorKind::NotFound)?, digest))
+                    .await
+                {
+                    Ok(bytes) => return Ok(bytes),
+                    Err(error) => tracing::warn!("fetching {name} again: {error}"),
+                }
+            }
         }
         let fetched = self.store.load(folder, digest).await?;
         let bytes = in_background(move || Resident::read(&fetched[..], fetched.len())).await;
@@ -105,7 +118,7 @@ impl Cache {
     }
 
     /// Deletes the copies in every folder that `keep` does not want, each folder named as it was
-    /// to [`Self::load`]. Objects that are already loaded stay readable.
+    /// when it was loaded. Objects that are already loaded stay readable.
     pub async fn retain(&self, keep: impl Fn(&str) -> bool) {
         let mut unwanted = self.disk.run("", Folder::list).await.unwrap_or_default();
         unwanted.retain(|name| name.rsplit_once('/').is_some_and(|(folder, _)| !keep(folder)));
@@ -132,20 +145,21 @@ impl Cache {
     }
 }
 
-#[expect(unsafe_code, reason = "tables larger than memory are read in place")]
-fn map_if_intact(file: &File, digest: Digest) -> io::Result<Bytes> {
-    // SAFETY: the cache is this node's alone, and a `Folder` never changes a file in place. It
-    // renames a new one over it or unlinks it, and neither disturbs a map.
-    let map = unsafe { Mmap::map(file) }?;
-    if_intact(Bytes::from_owner(map), digest)
+impl InPlace {
+    #[expect(unsafe_code, reason = "tables larger than memory are read in place")]
+    fn of(intact: Bytes, file: &File) -> io::Result<Self> {
+        // SAFETY: the cache is this node's alone, and a `Folder` never changes a file in place. It
+        // renames a new one over it or unlinks it, and neither disturbs a map.
+        let mapped = Bytes::from_owner(unsafe { Mmap::map(file) }?);
+        if mapped != intact {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the copy on disk has changed"));
+        }
+        Ok(Self { intact, mapped })
+    }
 }
 
-fn read_if_intact(file: Option<File>, digest: Digest) -> io::Result<Bytes> {
-    let file = file.ok_or(io::ErrorKind::NotFound)?;
-    if_intact(Resident::read(&file, file.metadata()?.len() as usize)?, digest)
-}
-
-fn if_intact(copy: Bytes, digest: Digest) -> io::Result<Bytes> {
+fn read_if_intact(file: &File, digest: Digest) -> io::Result<Bytes> {
+    let copy = Resident::read(file, file.metadata()?.len() as usize)?;
     if Digest::of(&copy) != digest {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the copy on disk does not match its digest"));
     }

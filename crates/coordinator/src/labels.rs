@@ -103,7 +103,7 @@ pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError>
 
 async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Pinned, RunError> {
     let folder = folders::scratch(run.id, "labels");
-    let load = |digest| hub.cache.load(&folder, digest);
+    let load = |digest| hub.cache.load_resident(&folder, digest);
     let (labelled, labels, held_out, trained) = tokio::try_join!(
         load(inputs.labelled),
         load(inputs.labels),

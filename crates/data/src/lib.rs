@@ -41,7 +41,7 @@ pub use source::{
     ContainsUpdates, Description, Doubt, Entry, Kind, MAX_COLUMNS, S3Access, Source, Storage, Survey,
     history_in, members_in,
 };
-pub use table::Table;
+pub use table::{Shard, Table};
 pub use tensor::Tensor;
 
 /// Every shard of a table but the last has this many rows.

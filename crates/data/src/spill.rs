@@ -11,6 +11,7 @@ use std::{
 
 use charter::CustomerKey;
 use rayon::prelude::*;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const PART_BITS: u32 = 7;
 const WRITE_BYTES: usize = 512 << 10;
@@ -26,6 +27,8 @@ pub(crate) struct Spill {
 pub(crate) struct Part {
     pub entries: Vec<Entry>,
     file: Option<File>,
+    /// The checksum of all that has gone to the file.
+    written: Xxh3Default,
     buffer: Vec<u8>,
 }
 
@@ -63,6 +66,7 @@ impl Spill {
                     none => none.insert(tempfile::tempfile_in(&self.scratch)?),
                 };
                 file.write_all(&part.buffer)?;
+                part.written.update(&part.buffer);
                 part.buffer.clear();
             }
             Ok(())
@@ -90,8 +94,22 @@ impl Part {
         if let Some(mut file) = self.file.as_ref() {
             file.rewind()?;
             file.read_to_end(cells)?;
+            if xxh3_64(cells) != self.written.digest() {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "what was written there has changed"));
+            }
         }
         cells.extend(&self.buffer);
         Ok(())
     }
+}
+
+#[test]
+fn cells_that_change_on_the_disk_are_refused() {
+    let (scratch, mut cells) = (tempfile::tempdir().unwrap(), Vec::new());
+    let mut spill = Spill::new(scratch.path(), WRITE_BYTES).unwrap();
+    spill.put(&[CustomerKey([0; 32]); 2], &vec![1; 2 * WRITE_BYTES]).unwrap();
+    let part = &spill.parts[0];
+    part.read(&mut cells).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(part.file.as_ref().unwrap(), &[2], 7).unwrap();
+    assert_eq!(part.read(&mut cells).unwrap_err().kind(), io::ErrorKind::InvalidData);
 }

@@ -1,10 +1,13 @@
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use bytes::Bytes;
 use charter::{Input, Row};
 use rayon::prelude::*;
 use safetensors::Dtype;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    DataError, Preprocessing, SHARD_ROWS,
+    DataError, MISSING, Preprocessing, SHARD_ROWS,
     preprocessing::{Layout, has_record},
     tensor::Tensor,
 };
@@ -19,18 +22,54 @@ const CACHE_LINE_BYTES: usize = 64;
 /// A member's features for every customer of a roster, at one byte a cell.
 pub struct Table {
     layout: Layout,
-    shards: Vec<Bytes>,
+    shards: Vec<Shard>,
     columns: usize,
     rows: usize,
+    has_gone_bad: AtomicBool,
+}
+
+/// Up to [`SHARD_ROWS`] consecutive rows of a table.
+pub struct Shard {
+    shape: [usize; 2],
+    cells: Bytes,
+    /// One for each row, if the cells lie on a disk.
+    checksums: Option<Vec<u32>>,
+}
+
+impl Shard {
+    fn in_memory(file: &Bytes) -> Result<Self, DataError> {
+        let (shape, cells) = SHARD.read(file)?;
+        Ok(Self { shape, cells, checksums: None })
+    }
+
+    /// A shard whose rows are read from `mapped`, and held to what they are in `intact`, which is not kept.
+    ///
+    /// # Panics
+    /// If `mapped` is shorter than `intact`.
+    pub fn in_place(intact: &Bytes, mapped: &Bytes) -> Result<Self, DataError> {
+        let Self { shape: [height, width], cells, .. } = Self::in_memory(intact)?;
+        let checksums = (0..height).map(|row| checksum(&cells[row * width..][..width])).collect();
+        // The cells are the file's only tensor, and so its end.
+        let cells = mapped.slice(intact.len() - cells.len()..intact.len());
+        Ok(Self { shape: [height, width], cells, checksums: Some(checksums) })
+    }
+}
+
+fn checksum(cells: &[u8]) -> u32 {
+    xxh3_64(cells) as u32
 }
 
 impl Table {
     /// Takes the shards in the order that a [`SortedFile`](crate::SortedFile) emitted them, and does not copy them.
-    pub fn new(preprocessing: Preprocessing, mut shards: Vec<Bytes>) -> Result<Self, DataError> {
+    pub fn new(preprocessing: Preprocessing, shards: Vec<Bytes>) -> Result<Self, DataError> {
+        Self::of(&preprocessing, shards.iter().map(Shard::in_memory).collect::<Result<_, _>>()?)
+    }
+
+    /// The same, for shards that may lie on a disk. See [`Self::is_intact`].
+    pub fn of(preprocessing: &Preprocessing, shards: Vec<Shard>) -> Result<Self, DataError> {
         let columns = preprocessing.columns().len();
         let mut rows = 0;
-        for (index, shard) in shards.iter_mut().enumerate() {
-            let ([height, width], cells) = SHARD.read(shard)?;
+        for (index, &Shard { shape: [height, width], .. }) in shards.iter().enumerate() {
             if width != columns {
                 return Err(SHARD.damaged(format!("it has {width} columns, not {columns}")));
             }
@@ -38,9 +77,13 @@ impl Table {
                 return Err(SHARD.damaged(format!("number {index} has {height} rows and follows {rows}")));
             }
             rows += height;
-            *shard = cells;
         }
-        Ok(Self { layout: Layout::of(&preprocessing), shards, columns, rows })
+        Ok(Self { layout: Layout::of(preprocessing), shards, columns, rows, has_gone_bad: false.into() })
+    }
+
+    /// Whether every row that has been read so far matched its checksum. If not, all that was made from them is void.
+    pub fn is_intact(&self) -> bool {
+        !self.has_gone_bad.load(Relaxed)
     }
 
     pub fn rows(&self) -> usize {
@@ -57,22 +100,24 @@ impl Table {
     /// If a row is not in the table, or `out` does not hold exactly `rows.len() * inputs()` values.
     pub fn decode(&self, rows: &[Row], out: &mut [Input]) {
         assert_eq!(out.len(), rows.len() * self.inputs(), "the output must fit the rows exactly");
+        let mut copy = Vec::new();
         for (index, inputs) in out.chunks_exact_mut(self.inputs().max(1)).enumerate() {
             if index % PAGE_WALK_ROWS == 0 {
                 let soon = rows[index..].iter().skip(PREFETCH_ROWS).take(PAGE_WALK_ROWS);
-                soon.filter_map(|&row| self.cells(row).first()).for_each(prefetch);
+                soon.filter_map(|&row| self.unchecked(row).0.first()).for_each(prefetch);
             }
             if let Some(&ahead) = rows.get(index + PREFETCH_ROWS) {
-                let cells = self.cells(ahead);
+                let (cells, checksum) = self.unchecked(ahead);
+                checksum.into_iter().for_each(prefetch);
                 cells.iter().step_by(CACHE_LINE_BYTES).chain(cells.last()).for_each(prefetch);
             }
-            self.layout.decode(self.cells(rows[index]), inputs);
+            self.layout.decode(self.checked(rows[index], &mut copy), inputs);
         }
     }
 
     /// Whether the member's file had a row for this customer, with at least one value that is not null.
     pub fn has_record(&self, row: Row) -> bool {
-        has_record(self.cells(row))
+        has_record(self.checked(row, &mut Vec::new()))
     }
 
     /// How many rows [have a record](Self::has_record).
@@ -81,19 +126,40 @@ impl Table {
     }
 
     /// One byte for each of [`Preprocessing::columns`].
+    ///
+    /// # Panics
+    /// If the row lies on a disk, where it could change while it is borrowed.
     pub fn cells(&self, row: Row) -> &[u8] {
-        let row = row.0 as usize;
-        &self.shards[row / SHARD_ROWS][row % SHARD_ROWS * self.columns..][..self.columns]
+        let (cells, checksum) = self.unchecked(row);
+        assert!(checksum.is_none(), "only a table in memory lends its cells");
+        cells
+    }
+
+    /// A row on a disk is copied first, so that the bytes which are checked are the ones that are used.
+    fn checked<'a>(&'a self, row: Row, copy: &'a mut Vec<u8>) -> &'a [u8] {
+        let (cells, expected) = self.unchecked(row);
+        let Some(&expected) = expected else { return cells };
+        cells.clone_into(copy);
+        if checksum(copy) != expected {
+            self.has_gone_bad.store(true, Relaxed);
+            copy.fill(MISSING);
+        }
+        copy
+    }
+
+    fn unchecked(&self, row: Row) -> (&[u8], Option<&u32>) {
+        let (shard, row) = (&self.shards[row.0 as usize / SHARD_ROWS], row.0 as usize % SHARD_ROWS);
+        (&shard.cells[row * self.columns..][..self.columns], shard.checksums.as_ref().map(|all| &all[row]))
     }
 }
 
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code, reason = "safe Rust has no prefetch")]
-fn prefetch(byte: &u8) {
+fn prefetch<T>(value: &T) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 processor has SSE, and a prefetch changes nothing that a program can see.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast()) }
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn prefetch(_: &u8) {}
+fn prefetch<T>(_: &T) {}

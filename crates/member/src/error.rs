@@ -29,6 +29,8 @@ pub enum TrainerError {
     Superseded,
     #[error("its store lost a table at once")]
     TableNotKept,
+    #[error("the copy of its table on its trainer's own disk has gone bad; check that disk")]
+    DiskWentBad,
     #[error("its store has lost this run's table, and its file has changed since; start a new run")]
     TableLost,
     #[error("{0}; restore it, or train afresh")]
@@ -68,6 +70,8 @@ impl TrainerError {
             Self::Data(error) => !error.is_bad_input(),
             Self::Call(status) => wire::is_retryable(status),
             Self::Store(_) | Self::Log(_) | Self::Task(_) | Self::Superseded | Self::TableNotKept => true,
+            // The next term checks the disk's copy against its digest, and fetches it again.
+            Self::DiskWentBad => true,
             // A `Begin` that arrives late, after the coordinator has repeated it, empties the session.
             Self::NotIngested | Self::NotFrozen => true,
             _ => false,

@@ -14,12 +14,12 @@ async fn a_saved_or_loaded_object_needs_no_store() {
     let (cache, dir) = cache();
     let saved = cache.save("runs/1", "towers".into()).await.unwrap();
     let loaded = cache.store().save("runs/1", Bytes::new()).await.unwrap();
-    cache.load("runs/1", loaded).await.unwrap();
+    cache.load_in_place("runs/1", loaded).await.unwrap();
 
     fs::remove_dir_all(dir.path().join("store")).unwrap();
-    let towers = cache.load("runs/1", saved).await.unwrap();
+    let towers = cache.load_in_place("runs/1", saved).await.unwrap().mapped;
     assert_eq!((&towers[..], towers.as_ptr().addr() % 4096), (&b"towers"[..], 0));
-    assert_eq!(cache.load("runs/1", loaded).await.unwrap(), "");
+    assert_eq!(cache.load_in_place("runs/1", loaded).await.unwrap().mapped, "");
 }
 
 #[tokio::test]
@@ -28,10 +28,10 @@ async fn a_corrupt_or_wiped_disk_is_refilled() {
     let digest = cache.save("runs/1", "towers".into()).await.unwrap();
     let copy = dir.path().join(format!("disk/runs/1/{digest}"));
     fs::write(&copy, "tower$").unwrap();
-    assert_eq!(cache.load("runs/1", digest).await.unwrap(), "towers");
+    assert_eq!(cache.load_in_place("runs/1", digest).await.unwrap().mapped, "towers");
 
     fs::remove_dir_all(dir.path().join("disk")).unwrap();
-    assert_eq!(cache.load("runs/1", digest).await.unwrap(), "towers");
+    assert_eq!(cache.load_in_place("runs/1", digest).await.unwrap().mapped, "towers");
     assert_eq!(fs::read(&copy).unwrap(), b"towers");
 }
 
@@ -43,9 +43,9 @@ async fn a_broken_disk_serves_small_objects_and_does_not_call_large_ones_lost() 
     let small = cache.save("runs/1", "towers".into()).await.unwrap();
     let large = cache.save("runs/1", vec![0; MAX_IN_MEMORY_BYTES + 1].into()).await.unwrap();
 
-    let towers = cache.load("runs/1", small).await.unwrap();
+    let towers = cache.load_in_place("runs/1", small).await.unwrap().mapped;
     assert_eq!((&towers[..], towers.as_ptr().addr() % 4096), (&b"towers"[..], 0));
-    let error = cache.load("runs/1", large).await.err().unwrap();
+    let error = cache.load_in_place("runs/1", large).await.err().unwrap();
     assert!(!error.is_lost() && error.to_string().contains("this node's disk"), "{error}");
 }
 
@@ -54,11 +54,20 @@ async fn retain_drops_other_folders_but_not_what_is_in_use() {
     let (cache, dir) = cache();
     let old = cache.save("runs/1/tables", "old".into()).await.unwrap();
     let new = cache.save("runs/2/tables", "new".into()).await.unwrap();
-    let in_use = cache.load("runs/1/tables", old).await.unwrap();
+    let in_use = cache.load_in_place("runs/1/tables", old).await.unwrap().mapped;
 
     cache.retain(|folder| folder == "runs/2/tables").await;
     assert!(!dir.path().join("disk/runs/1").exists());
     assert!(dir.path().join(format!("disk/runs/2/tables/{new}")).exists());
     assert_eq!(in_use, "old");
     assert_eq!(cache.store().load("runs/1/tables", old).await.unwrap(), "old");
+}
+
+#[tokio::test]
+async fn a_resident_object_of_any_size_needs_no_disk() {
+    let (cache, dir) = cache();
+    fs::remove_dir_all(dir.path().join("disk")).unwrap();
+    fs::write(dir.path().join("disk"), "not a directory").unwrap();
+    let large = cache.save("runs/1", vec![0; MAX_IN_MEMORY_BYTES + 1].into()).await.unwrap();
+    assert_eq!(cache.load_resident("runs/1", large).await.unwrap().len(), MAX_IN_MEMORY_BYTES + 1);
 }

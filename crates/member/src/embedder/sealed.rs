@@ -68,7 +68,9 @@ impl Versions {
     pub async fn roster_of(&self, contents: &Contents) -> Result<Roster> {
         let (cache, folder, digest) =
             (self.cache.clone(), folders::sealed(contents.run, "roster"), contents.roster);
-        Ok(Roster::from_bytes(on_own_thread(async move { cache.load(&folder, digest).await }).await?)?)
+        Ok(Roster::from_bytes(
+            on_own_thread(async move { cache.load_resident(&folder, digest).await }).await?,
+        )?)
     }
 
     /// Deletes the copies of rosters that are not in use.

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use charter::{Digest, RunId};
 use cluster::{blocking, cache::Cache, folders, store::unless_lost, wire};
 use commit::Ingested;
-use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, SortedFile, Table};
+use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, Shard, SortedFile, Table};
 use futures::{
     FutureExt, StreamExt, TryFutureExt, TryStreamExt,
     future::{BoxFuture, Shared},
@@ -145,13 +145,14 @@ impl Session {
         let preprocessing: Preprocessing = wire::document(&preprocessing)?;
         let cache = self.home.cache.for_shards(&preprocessing);
         let rows = async |Part { roster, shards, profile }, folder: String| {
-            let shards = stream::iter(shards).map(|shard| cache.load(&folder, shard));
-            let shards = unless_lost(
-                shards.buffered(PARALLEL_SHARDS).inspect(|_| self.home.note_headway()).try_collect().await,
-            )?;
-            let Some(shards) = shards else { return Ok(None) };
+            let shards = stream::iter(shards).map(|shard| load_shard(&cache, &folder, shard));
+            let shards = shards.buffered(PARALLEL_SHARDS).inspect(|_| self.home.note_headway());
+            let shards = match shards.try_collect().await {
+                Err(TrainerError::Store(error)) if error.is_lost() => return Ok(None),
+                shards => shards?,
+            };
             let (roster, table) =
-                (Roster::from_bytes(self.input(roster).await?)?, Table::new(preprocessing.clone(), shards)?);
+                (Roster::from_bytes(self.input(roster).await?)?, Table::of(&preprocessing, shards)?);
             Ok::<_, TrainerError>(Some(Rows { roster, table, profile }))
         };
         let Some(current) = rows(current, self.current_folder()).await? else { return Ok(None) };
@@ -221,4 +222,9 @@ impl Session {
         let ((profile, doubts), shards) = tokio::try_join!(place, saved.try_collect::<BTreeMap<_, _>>())?;
         Ok((Part { roster, shards: shards.into_values().collect(), profile }, doubts))
     }
+}
+
+async fn load_shard(cache: &Cache, folder: &str, digest: Digest) -> Result<Shard, TrainerError> {
+    let shard = cache.load_in_place(folder, digest).await?;
+    Ok(blocking(move || Shard::in_place(&shard.intact, &shard.mapped)).await?)
 }

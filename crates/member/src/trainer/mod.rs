@@ -259,7 +259,7 @@ impl trainer_server::Trainer for Trainer {
             ingested: Some(ingested.into()),
             warning: check::summarise(&warnings),
             columns: material.preprocessing.columns().map(String::from).collect(),
-            records: blocking(move || material.current.table.records() as u64).await,
+            records: blocking(move || material.vouch(material.current.table.records() as u64)).await?,
         }))
     }
 

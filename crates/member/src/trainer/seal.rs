@@ -36,12 +36,12 @@ impl Session {
         for start in (0..customers).step_by(SHARD_ROWS) {
             let (material, towers) = (material.clone(), towers.clone());
             let rows: Vec<_> = (start as u32..customers as u32).take(SHARD_ROWS).map(Row).collect();
-            values.extend(blocking(move || material.current.embed(&towers, &rows)).await);
+            values.extend(blocking(move || material.vouch(material.current.embed(&towers, &rows))).await?);
             self.home.note_headway();
         }
 
         let values = Bytes::from(values);
-        let view = View::of(&material.current.roster, &material.current.table, &values);
+        let view = material.vouch(View::of(&material.current.roster, &material.current.table, &values))?;
         view.keep(self.store(), towers_digest).await?;
         let seal = {
             let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());

@@ -56,6 +56,12 @@ impl Material {
         self.history.as_ref().unwrap_or(&self.current)
     }
 
+    /// The tables are read from the disk. Nothing made from them may leave this node, or be stored, until this has passed.
+    pub fn vouch<T>(&self, made: T) -> Result<T, TrainerError> {
+        let is_intact = self.current.table.is_intact() && self.training().table.is_intact();
+        if is_intact { Ok(made) } else { Err(TrainerError::DiskWentBad) }
+    }
+
     pub fn plan(&self, charter: &Charter) -> Result<Plan, TrainerError> {
         match self.labelled.count() {
             0 => Err(TrainerError::NoLabels),
@@ -119,7 +125,7 @@ impl Session {
     }
 
     pub async fn input(&self, digest: Digest) -> Result<Bytes, cluster::store::StoreError> {
-        self.home.cache.load(&folders::scratch(self.run, "inputs"), digest).await
+        self.home.cache.load_resident(&folders::scratch(self.run, "inputs"), digest).await
     }
 
     pub async fn has_input(&self, digest: Digest) -> Result<bool, TrainerError> {
@@ -170,11 +176,10 @@ impl Session {
     pub async fn records(&self) -> Result<Bytes, TrainerError> {
         let material = self.material()?;
         let records = blocking(move || {
-            Records::from_fn(material.current.roster.len(), |row| {
-                material.current.table.has_record(Row(row as u32))
-            })
+            let Rows { roster, table, .. } = &material.current;
+            material.vouch(Records::from_fn(roster.len(), |row| table.has_record(Row(row as u32))))
         });
-        Ok(records.await.into_bytes().into())
+        Ok(records.await?.into_bytes().into())
     }
 
     /// The frozen embeddings of these rows of the history, or else of the refit's rows.
@@ -186,6 +191,6 @@ impl Session {
         } else if !rows.is_sorted_by(|a, b| a < b) || rows.iter().any(|row| row.0 as usize >= history_rows) {
             return Err(Status::invalid_argument("the rows must be the history's, in rising order").into());
         }
-        Ok(blocking(move || material.training().embed(&towers, &rows).into()).await)
+        blocking(move || material.vouch(material.training().embed(&towers, &rows).into())).await
     }
 }

@@ -54,10 +54,10 @@ async fn drive(
     mut inbox: Streaming<wire::ToTrainer>,
     outbox: mpsc::Sender<wire::FromTrainer>,
 ) -> Result<(), TrainerError> {
-    let checkpoints = session.checkpoints();
+    let (checkpoints, material) = (session.checkpoints(), session.material()?);
     let mut storing = JoinSet::new();
     loop {
-        for action in actions {
+        for action in material.vouch(actions)? {
             match action {
                 // A full queue loses the message, as a network might. It will be repeated.
                 TrainerAction::Send(message) => drop(outbox.try_send(message.into())),

@@ -2,6 +2,7 @@
 //! faults, and its committed step never falls. [`trial::Trial`] checks both.
 
 mod approval;
+mod bad_caches;
 mod crashes;
 mod damage;
 mod disks;
