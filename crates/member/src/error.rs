@@ -27,7 +27,7 @@ pub enum TrainerError {
 
     #[error("a later term has begun")]
     Superseded,
-    #[error("its store lost a table at once")]
+    #[error("its store has lost the table that it was just given")]
     TableNotKept,
     #[error("the copy of its table on its trainer's own disk has gone bad; check that disk")]
     DiskWentBad,

@@ -138,6 +138,9 @@ impl Session {
         {
             return Err(TrainerError::OtherRoster);
         }
+        if !self.store_holds(ingested).await? {
+            return Ok(None);
+        }
         let Some(preprocessing) = load(folders::sealed(self.run, "preprocessing"), preprocessing).await?
         else {
             return Ok(None);
@@ -161,6 +164,21 @@ impl Session {
             None => Some(None),
         };
         Ok(history.map(|history| Loaded { preprocessing, current, history }))
+    }
+
+    /// Whether the store itself, and not only the cache, has all of the table that a version will need. The shards
+    /// are too large to read again, and are only looked for.
+    pub async fn store_holds(&self, ingested: Ingested) -> Result<bool, TrainerError> {
+        let load = async |kind, digest| {
+            unless_lost(self.store().load(&folders::sealed(self.run, kind), digest).await)
+        };
+        let Some(listing) = load("listing", ingested.table).await? else { return Ok(false) };
+        let Listing { preprocessing, current, .. } = wire::document(&listing)?;
+        let folder = self.current_folder();
+        let stored = self.store().list(&folder).await?;
+        Ok(current.shards.iter().all(|shard| stored.binary_search(&format!("{folder}/{shard}")).is_ok())
+            && load("preprocessing", preprocessing).await?.is_some()
+            && load("roster", current.roster).await?.is_some())
     }
 
     async fn read_files(&self, order: &Order) -> Result<(Ingested, Vec<Doubt>), TrainerError> {

@@ -43,6 +43,7 @@ impl Session {
         let values = Bytes::from(values);
         let view = material.vouch(View::of(&material.current.roster, &material.current.table, &values))?;
         view.keep(self.store(), towers_digest).await?;
+        let ingested = material.ingested;
         let seal = {
             let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());
             blocking(move || {
@@ -53,6 +54,11 @@ impl Session {
         // The embedders need this charter to round the version's updates, whatever is amended later.
         self.store().save(&folders::sealed(self.run, "charter"), self.charter().to_toml().into()).await?;
         self.store().save(&seals(contents), statement(contents, &seal.await)).await?;
+        // The store may have been put back since the term began. If that happens after this, the seal's note goes too.
+        self.store().load(&folders::sealed(self.run, "towers"), towers_digest).await?;
+        if !self.store_holds(ingested).await? {
+            return Err(TrainerError::TableNotKept);
+        }
         Ok((values, salt_key))
     }
 

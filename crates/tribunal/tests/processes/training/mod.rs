@@ -16,6 +16,7 @@ mod nights;
 mod old_ledger;
 mod orders;
 mod pauses;
+mod put_back;
 mod real_servers;
 mod retention;
 mod retries;
