@@ -63,6 +63,12 @@ pub enum BundleError {
     Misshapen(&'static str),
 }
 
+/// The objects in a version's [`folder`] that a gateway needs.
+pub fn parts(manifest: &charter::Manifest, heads: charter::Digest) -> Vec<charter::Digest> {
+    let (contents, embeddings) = (&manifest.contents, manifest.seals.iter().map(|seal| seal.embeddings));
+    embeddings.chain([contents.charter, heads, contents.roster, manifest.alerts]).collect()
+}
+
 impl Bundle {
     /// Checks the manifest against its own charter's members, and every part against the manifest. That charter
     /// must be one that `trusted` has replaced, or else have the same members. The parts are then held in memory,

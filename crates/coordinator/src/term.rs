@@ -86,6 +86,9 @@ pub async fn work(
             Task::Sign
         }
     };
+    if let Task::Sign = task {
+        require_bundle(leader).await?;
+    }
     let head_start = began.elapsed();
     let term = leader.update(|record| record.term = record.term.next()).await.term;
     leader.hub.metrics.terms.inc();
@@ -166,6 +169,18 @@ async fn served(leader: &Leader, record: &Record) -> Result<Served, RunError> {
     let heads =
         Heads::from_bytes(&Layout::of(leader.hub.charter()), &heads.map_err(RunError::irreplaceable)?)?;
     Ok(Served { contents: manifest.contents, heads })
+}
+
+/// Fails if the store has lost any part of a candidate that was made before this term. No gateway could load it, and its
+/// roll-out would wait for them for ever.
+async fn require_bundle(leader: &Leader) -> Result<(), RunError> {
+    let candidate = leader.record().active_run().and_then(|run| run.candidate.clone());
+    let Candidate { manifest, heads } = candidate.expect("a candidate is nominated before it is signed");
+    let folder = bundle::folder(manifest.contents.run);
+    for part in bundle::parts(&manifest, heads.digest) {
+        leader.promptly(leader.hub.store().load(&folder, part)).await.map_err(RunError::irreplaceable)?;
+    }
+    Ok(())
 }
 
 /// What a kept version was made of, or the served one.

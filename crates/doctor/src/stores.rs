@@ -135,10 +135,8 @@ pub async fn holds(
         ensure!(unmade_folder(config).is_none(), "{} does not exist", config.url);
         let store = Store::open(config)?;
         if member == charter.bank() {
-            let embeddings = manifest.seals.iter().map(|seal| seal.embeddings);
-            let parts =
-                embeddings.chain([contents.charter, served.heads.digest, contents.roster, manifest.alerts]);
-            all_there(&store, &bundle::folder(contents.run), parts.collect(), began).await?;
+            let parts = bundle::parts(manifest, served.heads.digest);
+            all_there(&store, &bundle::folder(contents.run), parts, began).await?;
         }
         let towers =
             *contents.towers.get(place.index()).context("the version has no towers of this member")?;

@@ -1,6 +1,10 @@
 //! Stores that are put back, or lose objects, while their nodes stay up.
 
+use charter::Version;
+use control::operator::Published;
+
 use super::{damage::*, trial::*};
+use crate::support::*;
 
 #[tokio::test]
 async fn what_a_store_loses_in_mid_run_is_stored_again_before_the_version_is_published() {
@@ -14,4 +18,18 @@ async fn what_a_store_loses_in_mid_run_is_stored_again_before_the_version_is_pub
     for folder in folders {
         assert!(folder.exists() && !files(&folder).is_empty(), "{} is lost", folder.display());
     }
+}
+
+#[tokio::test]
+async fn a_rollback_to_a_damaged_bundle_halts_and_spends_no_number() {
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    for _ in 0..2 {
+        success(consortium.command(&["refresh"]).await);
+    }
+    let part = files(&consortium.cluster.store("bank").join("sealed/2/bundle"));
+    part.iter().for_each(|file| std::fs::write(file, "rot").unwrap());
+    let rollback = consortium.command(&["rollback", "--to", "2"]).await;
+    assert_fails_naming(rollback, &["sealed/2/bundle", "restore it"]);
+    assert_eq!(consortium.json::<Published>(&["rollback", "--to", "1"]).await.version, Version(4));
 }
