@@ -52,7 +52,7 @@ pub struct Waivers {
 
 impl Operator {
     /// Has `job` carried out, and waits through any fault until its version is served. Training
-    /// attaches to an active run, and other jobs wait for it to end, unless it gives way to a
+    /// attaches to an active training. Otherwise the job waits for the active run to end, unless that gives way to a
     /// rollback.
     pub async fn run(&self, job: Job, report: impl Fn(Progress)) -> anyhow::Result<Published> {
         self.run_waiving(job, Waivers::default(), report).await
@@ -95,7 +95,7 @@ impl Operator {
             let ours = |&(run, its): &(RunId, Job)| Some(run) == ordered && its == job;
             let attaches = seen
                 .active()
-                .filter(|&(_, its)| matches!(job, Job::Train { .. }) && its != Job::ExportLabels);
+                .filter(|&(_, its)| matches!((job, its), (Job::Train { .. }, Job::Train { .. })));
             // A rollback does not wait for approval of another run, nor for a member that holds it up.
             let Training { stage, waiting_for, .. } = &status.training;
             if waiting_for.iter().any(|member| *member != self.charter.label_holder) {
@@ -104,7 +104,10 @@ impl Operator {
             let gives_way = stalled > STALLED || *stage == Some(Stage::Approval);
             let overtakes = gives_way && matches!(job, Job::Rollback { .. });
             let mut known = seen.record.runs.iter().map(|run| (run.id, run.job)).chain(seen.active());
-            following = following.or(known.find(ours).or(attaches).map(|(run, _)| run));
+            if let (None, Some((run, its))) = (following, known.find(ours).or(attaches)) {
+                require_flags(&seen, (run, its), job, waivers)?;
+                following = Some(run);
+            }
             match following {
                 Some(run) if seen.active().is_none_or(|(active, _)| active != run) => {
                     return ended(seen, run);
@@ -205,6 +208,23 @@ impl Operator {
             sleep(POLL).await;
         }
     }
+}
+
+/// Fails if another command ordered this run, and without something that this one was asked for.
+fn require_flags(seen: &Seen, (run, its): (RunId, Job), job: Job, waivers: &Waivers) -> anyhow::Result<()> {
+    let begun = seen.record.runs.iter().find(|it| it.id == run).map(|it| it.accepted_changes);
+    let accepted = begun.or(seen.order.as_ref().map(|it| it.accepted_changes)).unwrap_or_default();
+    let flag = match job {
+        Job::Train { epochs: Some(_) } if job != its => "--epochs",
+        _ if !waivers.accepted_changes.iter().all(|member| accepted.contains(member)) => {
+            "--accept-data-change"
+        }
+        _ => return Ok(()),
+    };
+    bail!(
+        "run {run} is under way, and was not ordered with this `{flag}`; wait for it to end, or run `tribunal cancel`, \
+        and then try again"
+    )
 }
 
 fn ended(seen: Seen, run: RunId) -> anyhow::Result<Run> {

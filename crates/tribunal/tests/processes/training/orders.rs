@@ -90,3 +90,23 @@ async fn old_checkpoints_are_collected_and_never_a_committed_or_later_one() {
         eventually("the trainer drops its table", async || files(&trainer.data_dir).is_empty()).await;
     }
 }
+
+#[tokio::test]
+async fn train_waits_for_a_refresh_and_drops_no_flag_to_attach_to_a_training() {
+    let mut trial = Trial::up().await;
+    let train = trial.order_until(10).await;
+    // Were the flag dropped, the command would say what the run waits for, and wait too.
+    for [flag, value] in [["--epochs", "1"], ["--accept-data-change", "payroll"]] {
+        assert_fails_naming(trial.command(&["train", flag, value]).await, &["under way", flag]);
+    }
+    trial.finish(train).await;
+
+    trial.crash(&["insurer-trainer"]).await;
+    let mut refresh = saying(&trial, "refresh", "paused for insurer").await;
+    let mut train = saying(&trial, "train", "paused for insurer").await;
+    trial.revive(&["insurer-trainer"]).await;
+    assert!(refresh.wait().await.unwrap().success() && train.wait().await.unwrap().success());
+    let status = trial.status().await;
+    assert_eq!(status.version, Some(Version(3)));
+    assert!(status.training.committed_step.0 > 0);
+}
