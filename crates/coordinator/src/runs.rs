@@ -262,6 +262,7 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
         chain_json: wire::json(&record.chain),
         through_version: record.numbered.0,
         kept_versions: record.serving.kept().flat_map(numbers).map(|version| version.0).collect(),
+        unix_ms: clock::unix_ms(),
     };
     let (members, own, draws, reports) = tokio::join!(
         trainers::retire_everywhere(&hub, request),

@@ -27,9 +27,10 @@ use crate::signed;
 
 /// For each version that the bank no longer keeps, the time at which this member first heard so.
 const RETIRED: &str = "retired";
-/// With this limit, a clock that has jumped ahead costs the two oldest versions a night, and not all of them.
-const MAX_EXPIRED_AT_ONCE: usize = 2;
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+/// One tidying forgets only versions that were retired within this time of each other. So even if the member's clock
+/// and the bank's jump ahead together, that costs the oldest days' versions, and not all of them.
+const EXPIRED_AT_ONCE: Duration = DAY.saturating_mul(2);
 
 /// What the bank has said that it still keeps.
 #[derive(Clone)]
@@ -38,6 +39,8 @@ pub struct Kept {
     /// Versions up to this one are retired, unless they are in `versions`. Later ones are still undecided.
     pub through: Version,
     pub versions: Vec<Version>,
+    /// When it said so, by its own clock.
+    pub said: Option<SystemTime>,
 }
 
 /// Several of a member's trainers may tidy the archive at once, and any may die at any point. That is safe, because a
@@ -68,23 +71,31 @@ impl Archive {
         self.sweep(kept, tables).await.map(drop)
     }
 
-    /// Forgets having signed the versions that the bank retired more than [`Self::days`] ago.
+    /// Forgets the versions that the bank retired more than [`Self::days`] ago. A version is stamped by the later of the
+    /// member's clock and the bank's, and aged by the earlier, so that no one wrong clock cuts its days short.
     async fn expire(&self, kept: &Kept, now: SystemTime) -> Result<()> {
-        let (mut versions, mut expired) = (signed::versions(&self.store).await?, Vec::new());
+        let banks = kept.said.unwrap_or(now);
+        let (earlier, later) = (now.min(banks), now.max(banks));
+        if earlier + DAY < later {
+            tracing::warn!(
+                "this clock is over a day from the coordinator's, so old tables may be kept too long"
+            );
+        }
+        let (mut versions, mut due) = (signed::versions(&self.store).await?, Vec::new());
         // The highest is never forgotten.
         versions.pop();
         for &version in versions.iter().filter(|&it| *it <= kept.through && !kept.versions.contains(it)) {
             let name = format!("{RETIRED}/{version}");
-            let since = self.store.get_json(&name).await?;
-            if since.is_none() && self.days > 0 {
-                self.store.put(&name, wire::json(&now)).await?;
-            }
-            let is_due =
-                since.is_some_and(|it| now.duration_since(it).is_ok_and(|age| age > DAY * self.days));
-            if self.days == 0 || (is_due && expired.len() < MAX_EXPIRED_AT_ONCE) {
-                expired.push(version);
+            // A stamp that both clocks put in the future came from one that has since been set.
+            match self.store.get_json::<SystemTime>(&name).await?.filter(|&since| since <= later + DAY) {
+                _ if self.days == 0 => due.push((earlier, version)),
+                Some(since) if since + DAY * self.days < earlier => due.push((since, version)),
+                Some(_) => {}
+                None => self.store.put(&name, wire::json(&later)).await?,
             }
         }
+        let newest = due.iter().map(|&(since, _)| since + EXPIRED_AT_ONCE).min();
+        let expired: Vec<_> = due.into_iter().filter(|it| Some(it.0) <= newest).map(|it| it.1).collect();
         signed::forget(&self.store, &expired).await?;
         if let Some(&oldest) = signed::versions(&self.store).await?.first() {
             updates::compact::expire(&self.store, oldest).await?;

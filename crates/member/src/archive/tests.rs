@@ -64,11 +64,16 @@ impl Nights {
 
     /// The bank keeps only these versions. Two trainers hear so.
     async fn tidy(&self, versions: &[u64], day: u32) {
+        self.tidy_by_clocks(versions, day, day).await;
+    }
+
+    async fn tidy_by_clocks(&self, versions: &[u64], day: u32, banks_day: u32) {
         let last = self.tables.len() as u64;
         let kept = Kept {
             runs: Retirement { through: RunId(last), kept: versions.iter().copied().map(RunId).collect() },
             through: Version(last),
             versions: versions.iter().copied().map(Version).collect(),
+            said: Some(SystemTime::UNIX_EPOCH + DAY * banks_day),
         };
         let tidy = || self.archive.tidy(&kept, SystemTime::UNIX_EPOCH + DAY * day);
         tokio::try_join!(tidy(), tidy()).unwrap();
@@ -87,6 +92,18 @@ impl Nights {
         }
         assert_eq!(sample.peers()[5], table.cells(charter::Row(5)));
         true
+    }
+
+    async fn of(versions: u64) -> Self {
+        let mut nights = Self::new();
+        for night in 1..=versions {
+            nights.seal(0..50, "a", |id| ((id + night) % 50).to_string()).await;
+        }
+        nights
+    }
+
+    async fn signed(&self) -> Vec<u64> {
+        signed::versions(&self.archive.store).await.unwrap().into_iter().map(|version| version.0).collect()
     }
 
     async fn bytes(&self, run: u64) -> usize {
@@ -129,15 +146,12 @@ async fn a_version_lasts_for_its_days_once_retired_and_longer_if_another_leans_o
     };
     // The bank retires version 2 by mistake, and then says that it is kept.
     nights.tidy(&[1, 3, 4, 5, 6, 7, 8, 9], 0).await;
-    for day in [1000, 0, 1090] {
-        nights.tidy(&[2, 9], day).await;
+    for (day, banks_day) in [(1000, 1000), (0, 1000), (1090, 1090)] {
+        nights.tidy_by_clocks(&[2, 9], day, banks_day).await;
         assert_eq!(left().await, [1, 2, 3, 4, 5, 6, 7, 8, 9]);
     }
     nights.tidy(&[2, 9], 1091).await;
-    assert!(!nights.has(1).await && nights.bytes(1).await == 0 && nights.has(8).await);
-    for _ in 0..3 {
-        nights.tidy(&[2, 9], 1091).await;
-    }
+    assert_eq!(nights.bytes(1).await, 0);
     assert_eq!(left().await, [2, 9]);
 
     nights.tidy(&[9], 1091).await;
@@ -149,4 +163,33 @@ async fn a_version_lasts_for_its_days_once_retired_and_longer_if_another_leans_o
         names.iter().all(|name| name.starts_with("sealed/9/") || name.starts_with("signed/9-")),
         "{names:?}"
     );
+}
+
+#[tokio::test]
+async fn no_one_wrong_clock_shortens_a_versions_days_or_lengthens_them_once_it_is_set() {
+    for (day, banks_day) in [(2000, 1000), (1000, 2000), (0, 1000), (1000, 0)] {
+        let nights = Nights::of(3).await;
+        nights.tidy(&[2, 3], 1000).await;
+        for _ in 0..2 {
+            nights.tidy_by_clocks(&[3], day, banks_day).await;
+        }
+        nights.tidy(&[3], 1000).await;
+        nights.tidy(&[3], 1090).await;
+        assert_eq!(nights.signed().await, [1, 2, 3], "{day} and {banks_day}");
+        nights.tidy(&[3], 1091).await;
+        assert_eq!(nights.signed().await, [3], "{day} and {banks_day}");
+    }
+}
+
+#[tokio::test]
+async fn all_of_a_days_versions_expire_together_and_two_wrong_clocks_cost_only_the_oldest_days() {
+    let nights = Nights::of(9).await;
+    nights.tidy(&[7, 8, 9], 0).await;
+    nights.tidy(&[8, 9], 3).await;
+    nights.tidy(&[9], 6).await;
+    let runs = Retirement { through: RunId(9), kept: vec![RunId(9)] };
+    let now = SystemTime::UNIX_EPOCH + DAY * 1000;
+    let kept = Kept { runs, through: Version(9), versions: vec![Version(9)], said: Some(now) };
+    nights.archive.tidy(&kept, now).await.unwrap();
+    assert_eq!(nights.signed().await, [7, 8, 9]);
 }

@@ -351,7 +351,9 @@ impl trainer_server::Trainer for Trainer {
         }
         let versions = request.kept_versions.into_iter().map(Version).collect();
         let through = Version(request.through_version);
-        self.kept.send_replace(Some(Kept { runs: retirement.clone(), through, versions }));
+        let said = (request.unix_ms > 0)
+            .then(|| SystemTime::UNIX_EPOCH + std::time::Duration::from_millis(request.unix_ms));
+        self.kept.send_replace(Some(Kept { runs: retirement.clone(), through, versions, said }));
         retirement.apply(&self.home.cache).await.map_err(TrainerError::from)?;
         Ok(Response::new(wire::Empty {}))
     }
