@@ -140,10 +140,14 @@ pub async fn holds(
         }
         let towers =
             *contents.towers.get(place.index()).context("the version has no towers of this member")?;
-        all_there(&store, &folders::sealed(contents.run, "towers"), vec![towers], began).await
+        all_there(&store, &folders::sealed(contents.run, "towers"), vec![towers], began).await?;
+        Ok(store)
     };
     match timeout(PATIENCE, look).await {
-        Ok(Ok(())) => subject.ok(format!("it holds version {version}")),
+        Ok(Ok(store)) => match timeout(READING, member::check_patches(&store, charter.name(member))).await {
+            Ok(Err(error)) => subject.warning(format!("{error:#}"), "restore that object from a backup"),
+            _ => subject.ok(format!("it holds version {version}")),
+        },
         Ok(Err(error)) => subject.failed(
             error.context(format!("version {version} cannot be loaded from it")),
             "check that all this member's nodes share one store. If they do, restore the store from its backup, \

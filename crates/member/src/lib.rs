@@ -14,4 +14,5 @@ pub mod trainer;
 mod weights;
 mod witness;
 
+pub use archive::check_patches;
 pub use weights::Weights;

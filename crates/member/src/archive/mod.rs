@@ -112,7 +112,15 @@ impl Archive {
             tables.iter().flat_map(|table| ["preprocessing", "towers"].map(|kind| (table.run, kind)));
         let (mut needed, mut whole) = (BTreeSet::from_iter(signed), Vec::new());
         while let Some(table) = tables.pop_first() {
-            if let Some(patch) = Patch::load(&self.store, table).await? {
+            // A damaged patch is as good as none, and must not keep everything else from being deleted.
+            let patch = match Patch::load(&self.store, table).await {
+                Err(error) if !error.is::<StoreError>() => {
+                    tracing::warn!("{error:#}");
+                    None
+                }
+                loaded => loaded?,
+            };
+            if let Some(patch) = patch {
                 needed.insert((table.run, "patch"));
                 tables.insert(patch.next);
             } else {
@@ -136,6 +144,14 @@ impl Archive {
         delete_where(&self.store, "sealed", is_needless).await?;
         Ok(whole)
     }
+}
+
+/// Fails if a signed version's table has been replaced by a patch that can no longer be read.
+pub async fn check_patches(store: &Store, member: &str) -> Result<()> {
+    for manifest in signed::manifests(store).await? {
+        Patch::load(store, TableId::of(&manifest.contents, member)).await?;
+    }
+    Ok(())
 }
 
 /// Whether an object was missing, as it is when another trainer has just replaced its table by a patch.

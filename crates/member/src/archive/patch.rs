@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use charter::Digest;
 use cluster::{folders, store::Store, wire};
 use data::{SHARD_ROWS, Tensor};
@@ -33,7 +33,13 @@ pub struct Patch {
 impl Patch {
     /// `None` if the table is stored whole.
     pub async fn load(store: &Store, table: TableId) -> Result<Option<Self>> {
-        Ok(store.get(&name(table)).await?.map(|json| wire::document(&json)).transpose()?)
+        let patch = store.get(&name(table)).await?.map(|json| wire::document(&json)).transpose();
+        patch.with_context(|| {
+            format!(
+                "{} is damaged, so no reasons can be given for that run's version or older ones",
+                name(table)
+            )
+        })
     }
 
     /// Compares two whole tables, with a shard of each in memory at a time.

@@ -193,3 +193,18 @@ async fn all_of_a_days_versions_expire_together_and_two_wrong_clocks_cost_only_t
     nights.archive.tidy(&kept, now).await.unwrap();
     assert_eq!(nights.signed().await, [7, 8, 9]);
 }
+
+#[tokio::test]
+async fn a_damaged_patch_is_reported_and_costs_no_later_version_nor_any_room() {
+    let mut nights = Nights::of(2).await;
+    nights.tidy(&[2], 0).await;
+    let store = nights.archive.store.clone();
+    check_patches(&store, "bank").await.unwrap();
+    let patch = store.list("sealed/1/patch").await.unwrap().pop().unwrap();
+    store.put(&patch, "{".into()).await.unwrap();
+    nights.seal(0..50, "a", |id| id.to_string()).await;
+    nights.tidy(&[3], 1).await;
+    assert_eq!(store.list("sealed/2/table").await.unwrap(), [""; 0]);
+    assert_eq!([nights.has(1).await, nights.has(2).await, nights.has(3).await], [false, true, true]);
+    assert!(check_patches(&store, "bank").await.unwrap_err().to_string().contains(&patch));
+}
