@@ -29,6 +29,9 @@ use super::{
 };
 
 pub const BEAT: Duration = Duration::from_millis(200);
+/// How often a leader that has refused the ledger looks at the bank's copy again.
+const COMPARE_EVERY: Duration = Duration::from_secs(2);
+
 pub struct Leader {
     pub hub: Arc<Hub>,
     pub progress: Progress,
@@ -171,7 +174,12 @@ impl Leader {
         if !self.is_current(&record).await {
             tracing::error!("{}", mirror::STALE_LEDGER);
             self.progress.refuse(mirror::STALE_LEDGER);
-            // Repairing the record deposes this leader, and the next one looks again.
+            // Repairing the record deposes this leader, and the next one looks again. So must one whose bank
+            // has meanwhile put its store back as well.
+            while !self.is_current(&record).await {
+                sleep(COMPARE_EVERY).await;
+            }
+            self.deposed.cancel();
             std::future::pending::<()>().await;
         }
         self.mirror(record).await;

@@ -1,7 +1,7 @@
 //! Stores that are put back, or lose objects, while their nodes stay up.
 
 use charter::Version;
-use control::operator::Published;
+use control::operator::{Published, State};
 
 use super::{damage::*, trial::*};
 use crate::support::*;
@@ -32,4 +32,30 @@ async fn a_rollback_to_a_damaged_bundle_halts_and_spends_no_number() {
     let rollback = consortium.command(&["rollback", "--to", "2"]).await;
     assert_fails_naming(rollback, &["sealed/2/bundle", "restore it"]);
     assert_eq!(consortium.json::<Published>(&["rollback", "--to", "1"]).await.version, Version(4));
+}
+
+#[tokio::test]
+async fn a_leader_that_has_refused_the_ledger_relents_once_the_banks_store_is_put_back_too() {
+    let mut trial = Trial::up().await;
+    trial.finish(trial.order()).await;
+    let ledger = trial.store("ledger.redb");
+    trial.crash(&["ledger"]).await;
+    let store = Backup::of(&trial.store("bank").join("ledger"));
+    let old = std::fs::read(&ledger).unwrap();
+    trial.revive(&["ledger"]).await;
+    success(trial.command(&["refresh"]).await);
+
+    trial.crash(&["ledger", "gateway", "trainer"]).await;
+    std::fs::write(&ledger, old).unwrap();
+    trial.revive(&["ledger"]).await;
+    let refuses =
+        async || trial.nodes("coordinator").iter().any(|node| node.log().contains("restore-ledger"));
+    eventually("a coordinator refuses the ledger", refuses).await;
+    store.restore();
+    trial.forget_history();
+    trial.world.members().for_each(|member| empty(&trial.store(member).join("chain")));
+    trial.revive(&["trainer", "gateway"]).await;
+    let relents = async || trial.operator.status().await.is_ok_and(|it| it.training.state == State::Idle);
+    eventually("the leader relents", relents).await;
+    assert_eq!(trial.finish(trial.order()).await, Version(3));
 }
