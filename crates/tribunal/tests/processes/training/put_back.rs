@@ -1,7 +1,7 @@
 //! Stores that are put back, or lose objects, while their nodes stay up.
 
 use charter::Version;
-use control::operator::{Published, State};
+use control::operator::Published;
 
 use super::{damage::*, trial::*};
 use crate::support::*;
@@ -55,7 +55,13 @@ async fn a_leader_that_has_refused_the_ledger_relents_once_the_banks_store_is_pu
     trial.forget_history();
     trial.world.members().for_each(|member| empty(&trial.store(member).join("chain")));
     trial.revive(&["trainer", "gateway"]).await;
-    let relents = async || trial.operator.status().await.is_ok_and(|it| it.training.state == State::Idle);
+    let relents = async || {
+        trial
+            .operator
+            .status()
+            .await
+            .is_ok_and(|it| !it.training.reason.unwrap_or_default().contains("restore-ledger"))
+    };
     eventually("the leader relents", relents).await;
     assert_eq!(trial.finish(trial.order()).await, Version(3));
 }

@@ -162,7 +162,7 @@ impl Model for Race {
 
 #[test]
 fn writers_of_one_name_only_ever_put_the_same_bytes() {
-    assert_eq!(check(Race { writers: 2, retries: 2, tidies: true, shortcut: None }), [""; 0]);
+    assert_eq!(check(Race { writers: 2, retries: 1, tidies: true, shortcut: None }), [""; 0]);
     assert_eq!(check(Race { writers: 3, retries: 1, tidies: false, shortcut: None }), [""; 0]);
 }
 

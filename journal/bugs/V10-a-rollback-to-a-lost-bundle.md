@@ -1,0 +1,14 @@
+# V10. A rollback to a damaged bundle waited for ever
+
+**How it showed.** The rollback was signed and announced, no gateway could load it, and every other run waited behind it. The case is
+`rollback_to_a_lost_bundle_never_ends.py`.
+
+**Cause.** A rollback, and a candidate that has been approved, are signed without anything reading their bundle. A rollback has no deadline, since a
+member could otherwise block it.
+
+**Fix.** Such a term first reads every part that a gateway needs from the bank's store. If one is lost, the run halts, names it, and spends no
+number. A store that is only down is still a pause. A bundle that is lost after the announcement still needs `tribunal cancel`.
+
+**Test.** `a_rollback_to_a_damaged_bundle_halts_and_spends_no_number`.
+
+**Cost.** Each term of a rollback or an approval reads the bundle once more, which is some gigabytes at full size.

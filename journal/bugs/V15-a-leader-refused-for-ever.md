@@ -1,0 +1,13 @@
+# V15. A leader refused for ever if the ledger was put back before the bank's store
+
+**How it showed.** After both had been put back, `train` said to run `restore-ledger`, which said that the ledger was not behind. The case is
+`leader_refuses_for_ever_after_both_restores.py`.
+
+**Cause.** A leader that had found the ledger behind the bank's copy never compared them again.
+
+**Fix.** It compares them every two seconds, and stands for the seat afresh once they agree, as it would after a restart. The members still dispute an
+old ledger.
+
+**Test.** `a_leader_that_has_refused_the_ledger_relents_once_the_banks_store_is_put_back_too`.
+
+**Cost.** None.

@@ -1,0 +1,21 @@
+# V8. One trainer's wrong clock deleted the tables that reasons need
+
+This also covers N12.
+
+**How it showed.** A standby trainer's clock was 100 days ahead, and versions that had been retired seconds earlier lost their reasons for good. The
+case is `clock_jump_deletes_tables_that_reasons_need.py`. The guard against that, two versions at a time, in turn kept an erased customer's cells
+beyond `explain_days` when a day had many versions (N12, `erased_rows_outlast_explain_days.py`).
+
+**Cause.** The archive trusted one wall clock.
+
+**Fix.** The coordinator sends its time when it retires runs. A version is stamped by the later of the two clocks and aged by the earlier. A stamp
+that both put more than a day ahead is written again. A trainer warns while the two are over a day apart, since tables are then kept too long.
+
+One tidying now forgets all the due versions that were retired within two days of the oldest. That limit matters only if both clocks leap together.
+It counts for each tidying and not for each run, so two wrong clocks still cost more the longer they stay wrong.
+
+**Tests.** `no_one_wrong_clock_shortens_a_versions_days_or_lengthens_them_once_it_is_set` and
+`all_of_a_days_versions_expire_together_and_two_wrong_clocks_cost_only_the_oldest_days`. The older test of a version's days pinned the limit of two
+versions. It now expects all that are due to go at once, and its clock that goes back is the member's alone.
+
+**Cost.** `RetireRequest` has a new field. Without it, a member goes by its own clock.
