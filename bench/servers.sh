@@ -8,8 +8,9 @@
 #   servers.sh bucket KEYS A,B,C          once, when that store's servers are up
 #
 # `keys` writes KEYS/ledger.toml for `tribunal up --ledger`, and KEYS/store.toml for the machines file.
+# `s3` starts its server again whenever that dies, so stop it by ending the script's whole process group.
 set -euo pipefail
-[ $# -ge 3 ] || { sed -n '2,10s/^# \?//p' "$0" >&2; exit 2; }
+[ $# -ge 3 ] || { sed -n '2,11s/^# \?//p' "$0" >&2; exit 2; }
 command=$1 keys=$(realpath -m "$2") host=${4:-} dir=${5:-}
 IFS=, read -ra hosts <<<"$3"
 
@@ -71,13 +72,18 @@ tls_ca_file = "$keys/authority.pem"
 tls_client_crt_file = "$keys/client.pem"
 tls_client_key_file = "$keys/client.key"
 END
+  # The death of one server can make another panic, and the third alone takes no writes.
+  while true; do serve_s3 || true; sleep 1; done >>weed.log 2>&1 &
+}
+
+serve_s3() {
   for volume in volumes/*.dat; do [ -s "$volume" ] || rm -f "${volume%.dat}".{dat,idx,vif}; done
-  weed fix volumes >>weed.log 2>&1
+  weed fix volumes || return
   weed server -dir=volumes -ip="$host" -ip.bind=0.0.0.0 -master.telemetry=false \
     -master.peers="$(each @:9333.9334)" -master.electionTimeout=2s -master.defaultReplication=001 \
     -master.volumeSizeLimitMB=1024 -master.port.grpc=9334 -volume.max=1000 -volume.port.grpc=8081 \
     -filer -filer.port.grpc=8889 -s3 -s3.port.grpc=8334 -s3.port.iceberg=0 -s3.port.lance=0 \
-    -s3.config="$keys/access.json" -s3.cert.file="$keys/etcd.pem" -s3.key.file="$keys/etcd.key" >>weed.log 2>&1 &
+    -s3.config="$keys/access.json" -s3.cert.file="$keys/etcd.pem" -s3.key.file="$keys/etcd.key"
 }
 
 case $command in

@@ -111,6 +111,18 @@ impl S3 {
         Ok(())
     }
 
+    /// Kills a server and deletes its volumes. Its etcd keeps its data.
+    pub fn lose_disk(&mut self, server: usize) -> Result<()> {
+        self.kill(server);
+        for file in fs::read_dir(&self.servers[server].process.dir)? {
+            let file = file?.path();
+            if file.extension().is_some_and(|it| ["dat", "idx", "vif"].iter().any(|kind| it == *kind)) {
+                fs::remove_file(file)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Starts killed servers on their old data, and returns once they answer. That takes a majority.
     pub fn restart(&mut self, servers: &[usize]) -> Result<()> {
         self.names.restart(servers)?;
@@ -156,7 +168,8 @@ impl S3 {
         wait_for("SeaweedFS to start", ready).with_context(|| process.last_words())
     }
 
-    fn shell(&self, commands: &str) -> Result<String> {
+    /// Runs `weed shell`.
+    pub fn shell(&self, commands: &str) -> Result<String> {
         let script = self.dir.path().join("commands");
         fs::write(&script, commands)?;
         let mut shell = Command::new(&self.weed);

@@ -173,6 +173,23 @@ async fn s3_keeps_every_acknowledged_put_without_any_one_server_and_after_a_powe
 }
 
 #[tokio::test]
+async fn s3_has_two_copies_again_after_the_documented_repair_of_a_lost_disk() {
+    let repair = include_str!("../../../../docs/etcd-and-s3.md").split("REPAIR").nth(1).unwrap();
+    let mut s3 = S3::start(&["bank"]).unwrap();
+    let mut witness = Witness { store: Store::open(&s3.config("bank")).unwrap(), saved: Vec::new() };
+    for _ in 0..4 {
+        witness.save_more_and_check_all().await;
+    }
+    s3.lose_disk(1).unwrap();
+    s3.restart(&[1]).unwrap();
+    // A write shows that the masters have a leader, which the repair needs.
+    witness.save_more_and_check_all().await;
+    s3.shell(repair).unwrap();
+    s3.kill(2);
+    witness.save_more_and_check_all().await;
+}
+
+#[tokio::test]
 #[ignore = "SeaweedFS takes minutes to give up on a silent server"]
 async fn s3_carries_on_without_a_silent_server() {
     let s3 = S3::start(&["bank"]).unwrap();

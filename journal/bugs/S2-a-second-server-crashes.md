@@ -1,0 +1,12 @@
+# S2. The death of one store server crashed a second
+
+**How it showed.** Under many writers, killing one SeaweedFS server made another panic. The third had no quorum, and took no writes until somebody
+started one of them. The case is `one_lost_store_server_crashes_a_second.py`.
+
+**Cause.** The panic is SeaweedFS's own. Our recipe and `bench/servers.sh` started each server once.
+
+**Fix.** Both now run the server, with the `weed fix` before it, under a supervisor: a unit with `Restart=always` in the document, and a loop in the script.
+
+**Test.** `the_script_mends_and_starts_a_store_server_again_when_it_dies` runs the script with a stand-in for the server.
+
+**Cost.** None. Each such panic still costs an election, and the document says so.

@@ -1,0 +1,12 @@
+# S4. The repair for a store's lost disk only simulated
+
+**How it showed.** After the documented `volume.fix.replication`, and with a second server down, some objects could not be read.
+
+**Cause.** Without `lock` and `-apply`, SeaweedFS only prints what it would do. The step had never been tested.
+
+**Fix.** The document gives the three commands. It also warns against starting a server from an old folder (S5), and says what to do about an object
+whose name has outlived its bytes (S6). Those two are not mended.
+
+**Test.** `s3_has_two_copies_again_after_the_documented_repair_of_a_lost_disk` takes the commands from the document, and runs them on real servers.
+
+**Cost.** None.
