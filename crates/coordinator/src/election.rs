@@ -113,8 +113,9 @@ impl Watch {
 }
 
 async fn lead(hub: &Arc<Hub>, seat: Revision) {
-    let written =
-        keys::record(&hub.ledger).await.inspect_err(|error| tracing::warn!(%error, "cannot read the record"));
+    let written = keys::record_as_stored(&hub.ledger)
+        .await
+        .inspect_err(|error| tracing::warn!(%error, "cannot read the record"));
     let Ok(written) = written else { return sleep(BEAT).await };
     let coin_key =
         draws::random_coin_key().inspect_err(|error| tracing::error!(%error, "cannot get random numbers"));

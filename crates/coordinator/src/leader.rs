@@ -5,7 +5,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use bytes::Bytes;
 use charter::{MemberSet, Secret};
 use cluster::{
-    ledger::{LedgerError, Revision},
+    ledger::{Entry, LedgerError, Revision},
     store::StoreError,
     wire,
 };
@@ -38,8 +38,8 @@ pub struct Leader {
     /// Random. The coins of noisy labels and the nonces of runs derive from it.
     pub coin_key: Secret,
     seat: Revision,
-    /// The record as the ledger has it. The lock is held across each write.
-    written: Arc<Mutex<(Record, Revision)>>,
+    /// The record as the ledger has it. The lock is held across each write, which that entry fences.
+    written: Arc<Mutex<(Record, Entry)>>,
     mirrored: watch::Sender<Arc<Record>>,
     /// When the record was last checked against the copy in the bank's store, and found to be up to date.
     compared: Mutex<Moment>,
@@ -48,7 +48,7 @@ pub struct Leader {
 
 impl Leader {
     /// `seat` is the revision at which the ledger came to name this coordinator, and `written` its record.
-    pub fn new(hub: Arc<Hub>, seat: Revision, written: (Record, Revision), coin_key: Secret) -> Self {
+    pub fn new(hub: Arc<Hub>, seat: Revision, written: (Record, Entry), coin_key: Secret) -> Self {
         Self {
             progress: Progress::new(hub.charter()),
             hub,
@@ -98,7 +98,8 @@ impl Leader {
 
     /// One try at writing another key than the record, if that is still at this revision.
     pub async fn put(&self, key: &str, value: Bytes, at: Revision) -> Result<Option<Revision>, LedgerError> {
-        self.hub.ledger.put(key, value, &[(LEADER, self.seat), (key, at)]).await
+        let written = self.written.lock().await;
+        self.hub.ledger.put_while(key, value, &[(LEADER, self.seat), (key, at)], Some(&written.1)).await
     }
 
     /// Waits for the writes of callers that gave up, and returns the record after them.
@@ -111,19 +112,24 @@ impl Leader {
 
     async fn write(
         &self,
-        mut written: OwnedMutexGuard<(Record, Revision)>,
+        mut written: OwnedMutexGuard<(Record, Entry)>,
         wanted: impl Fn() -> bool,
         change: impl FnOnce(&mut Record),
     ) -> Option<Record> {
         let unchanged = Record { sequence: written.0.sequence + 1, ..written.0.clone() };
         let mut changed = unchanged.clone();
         change(&mut changed);
-        let fence = [(LEADER, self.seat), (RECORD, written.1)];
         *written = loop {
             // An unwanted change may still land from an earlier try. Rewriting the old record prevents that.
             let record = if wanted() { &changed } else { &unchanged };
-            match self.hub.ledger.put(RECORD, wire::json(record), &fence).await {
-                Ok(Some(revision)) => break (record.clone(), revision),
+            let value = wire::json(record);
+            match self
+                .hub
+                .ledger
+                .put_while(RECORD, value.clone(), &[(LEADER, self.seat)], Some(&written.1))
+                .await
+            {
+                Ok(Some(revision)) => break (record.clone(), Entry { key: RECORD.into(), value, revision }),
                 Ok(None) => match self.earlier_try([&changed, &unchanged]).await {
                     Ok(landed) => break landed?,
                     Err(_) => sleep(BEAT).await,
@@ -148,11 +154,11 @@ impl Leader {
 
     /// What got in a write's way may be an earlier try of it, whose reply was lost. But a successor
     /// can write the very same bytes, so they are ours only if we still lead after reading them.
-    async fn earlier_try(&self, tried: [&Record; 2]) -> Result<Option<(Record, Revision)>, LedgerError> {
+    async fn earlier_try(&self, tried: [&Record; 2]) -> Result<Option<(Record, Entry)>, LedgerError> {
         let Some(found) = self.hub.ledger.get(RECORD).await? else { return Ok(None) };
         let leading = self.hub.ledger.get(LEADER).await?.is_some_and(|leader| leader.revision == self.seat);
         let landed = tried.into_iter().find(|record| leading && found.value == wire::json(record));
-        Ok(landed.map(|record| (record.clone(), found.revision)))
+        Ok(landed.map(|record| (record.clone(), found)))
     }
 
     async fn mirror(&self, record: Record) -> Arc<Record> {
@@ -221,8 +227,8 @@ impl Leader {
             let pulse = Pulse { lagging: self.hub.overlay.lagging(), ..pulse };
             self.hub.metrics.show(&written.0, &pulse);
             self.hub.metrics.count_pause(&written.0, &pulse, BEAT);
-            let fence = [(LEADER, self.seat), (RECORD, written.1)];
-            let put = self.hub.ledger.put(PULSE, wire::json(&pulse), &fence).await;
+            let seat = [(LEADER, self.seat)];
+            let put = self.hub.ledger.put_while(PULSE, wire::json(&pulse), &seat, Some(&written.1)).await;
             drop(written);
             match put {
                 Ok(Some(_)) => self.hub.node.note_contact(),

@@ -97,7 +97,11 @@ impl Gateways {
         rollout.founded = leader.hub.founded.get().copied();
         let sightings = entries.iter().map(sighting).collect();
         for expired in rollout.observe(sightings, ledger.unbroken_since(), clock::now()) {
-            ledger.delete(&expired.gateway, &[(&expired.gateway, Revision(expired.revision))]).await?;
+            let is_it =
+                |entry: &&Entry| entry.key == expired.gateway && entry.revision == Revision(expired.revision);
+            if let Some(entry) = entries.iter().find(is_it) {
+                ledger.delete_exactly(entry).await?;
+            }
         }
         let loading = entries.into_iter().filter(|entry| GatewayStatus::of(entry).loading);
         Ok((rollout, loading.map(|entry| entry.key).collect()))

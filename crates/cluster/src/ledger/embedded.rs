@@ -98,8 +98,10 @@ impl kv_server::Kv for Arc<Embedded> {
     }
 
     async fn txn(&self, request: Request<etcd::TxnRequest>) -> Reply<etcd::TxnResponse> {
-        if request.get_ref().compare.iter().any(|condition| condition.target() != Target::Mod) {
-            return Err(Status::unimplemented("the embedded ledger compares only `mod_revision`"));
+        if request.get_ref().compare.iter().any(|it| !matches!(it.target(), Target::Mod | Target::Value)) {
+            return Err(Status::unimplemented(
+                "the embedded ledger compares only `mod_revision` and `value`",
+            ));
         }
         let written = self.with_records(move |records| records.write(request.get_ref())).await;
         if let Ok(etcd::TxnResponse { header: Some(header), .. }) = &written {

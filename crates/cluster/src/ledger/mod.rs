@@ -142,16 +142,33 @@ impl Ledger {
         value: Bytes,
         unchanged: &[(&str, Revision)],
     ) -> Result<Option<Revision>, LedgerError> {
+        self.put_while(key, value, unchanged, None).await
+    }
+
+    /// The same, but `exact` must also have its revision and its very bytes. A restored ledger gives revisions out again.
+    pub async fn put_while(
+        &self,
+        key: &str,
+        value: Bytes,
+        unchanged: &[(&str, Revision)],
+        exact: Option<&Entry>,
+    ) -> Result<Option<Revision>, LedgerError> {
         if value.len() > MAX_VALUE_BYTES {
             return Err(LedgerError::TooLarge { key: key.to_owned(), bytes: value.len() });
         }
-        self.write(Change::Put(etcd::PutRequest { key: self.full_key(key), value }), unchanged).await
+        self.write(Change::Put(etcd::PutRequest { key: self.full_key(key), value }), unchanged, exact).await
     }
 
     /// Returns whether the conditions held, even if `key` was already absent.
     pub async fn delete(&self, key: &str, unchanged: &[(&str, Revision)]) -> Result<bool, LedgerError> {
         let change = Change::DeleteRange(etcd::DeleteRangeRequest { key: self.full_key(key) });
-        Ok(self.write(change, unchanged).await?.is_some())
+        Ok(self.write(change, unchanged, None).await?.is_some())
+    }
+
+    /// Deletes an entry if it still has this revision and these bytes, and returns whether it did.
+    pub async fn delete_exactly(&self, entry: &Entry) -> Result<bool, LedgerError> {
+        let change = Change::DeleteRange(etcd::DeleteRangeRequest { key: self.full_key(&entry.key) });
+        Ok(self.write(change, &[], Some(entry)).await?.is_some())
     }
 
     /// Each server's URL, and whether it answers a read. One that has lost its quorum does not.
@@ -184,14 +201,24 @@ impl Ledger {
         &self,
         change: Change,
         unchanged: &[(&str, Revision)],
+        exact: Option<&Entry>,
     ) -> Result<Option<Revision>, LedgerError> {
-        let condition = |&(key, revision): &(&str, Revision)| etcd::Compare {
+        let at = |(key, revision): (&str, Revision)| etcd::Compare {
             target: etcd::compare::Target::Mod.into(),
             key: self.full_key(key),
             mod_revision: Some(revision.0),
+            value: None,
         };
+        // No value equals that of an absent key.
+        let holding = exact.filter(|entry| entry.revision != Revision::ABSENT).map(|entry| etcd::Compare {
+            target: etcd::compare::Target::Value.into(),
+            key: self.full_key(&entry.key),
+            mod_revision: None,
+            value: Some(entry.value.clone()),
+        });
+        let revisions = unchanged.iter().copied().chain(exact.map(|entry| (&entry.key[..], entry.revision)));
         let request = etcd::TxnRequest {
-            compare: unchanged.iter().map(condition).collect(),
+            compare: revisions.map(at).chain(holding).collect(),
             success: vec![etcd::RequestOp { request: Some(change) }],
         };
         let call = |mut client: KvClient<Channel>| {

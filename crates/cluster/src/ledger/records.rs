@@ -65,9 +65,14 @@ impl Records {
         let transaction = self.0.begin_write()?;
         let mut entries = transaction.open_table(ENTRIES)?;
         for condition in &request.compare {
-            let revision =
-                entries.get(&condition.key[..])?.map_or(Revision::ABSENT.0, |found| found.value().0);
-            if revision != condition.mod_revision() {
+            let found = entries.get(&condition.key[..])?;
+            let holds = match condition.target() {
+                etcd::compare::Target::Value => {
+                    found.is_some_and(|found| found.value().1 == condition.value())
+                }
+                _ => found.map_or(Revision::ABSENT.0, |found| found.value().0) == condition.mod_revision(),
+            };
+            if !holds {
                 return Ok(etcd::TxnResponse { header: None, succeeded: false });
             }
         }

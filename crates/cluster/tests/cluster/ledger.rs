@@ -27,6 +27,7 @@ use crate::consortium::*;
 /// What every ledger must do. It starts and ends with `ledger` empty.
 async fn conforms(ledger: &Ledger) {
     writes_hold_only_while_their_conditions_do(ledger).await;
+    an_exact_condition_needs_the_revision_and_the_bytes(ledger).await;
     a_list_has_exactly_the_keys_with_the_prefix(ledger).await;
     the_largest_value_fits(ledger).await;
     no_racing_increment_is_lost(ledger).await;
@@ -56,6 +57,18 @@ async fn writes_hold_only_while_their_conditions_do(ledger: &Ledger) {
     assert!(ledger.delete("term", &[]).await.unwrap());
     assert_eq!(put("term", "3", &[("term", second)]).await, None);
     assert!(put("term", "3", &[("term", Revision::ABSENT)]).await.unwrap() > second);
+}
+
+async fn an_exact_condition_needs_the_revision_and_the_bytes(ledger: &Ledger) {
+    let put = async |exact| ledger.put_while("record", "new".into(), &[], Some(&exact)).await.unwrap();
+    let absent = Entry { key: "record".into(), value: Bytes::new(), revision: Revision::ABSENT };
+    let first = Entry { revision: put(absent.clone()).await.unwrap(), value: "new".into(), ..absent.clone() };
+    let second = Entry { revision: put(first.clone()).await.unwrap(), ..first.clone() };
+    for stale in [absent, first, Entry { value: "other".into(), ..second.clone() }] {
+        assert!(!ledger.delete_exactly(&stale).await.unwrap());
+        assert_eq!(put(stale).await, None);
+    }
+    assert!(ledger.delete_exactly(&second).await.unwrap());
 }
 
 async fn a_list_has_exactly_the_keys_with_the_prefix(ledger: &Ledger) {

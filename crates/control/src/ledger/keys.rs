@@ -117,6 +117,17 @@ pub async fn record(ledger: &Ledger) -> Result<(commit::Record, Revision), ReadE
     read(ledger, RECORD).await.map(|(record, revision)| (record.unwrap_or_default(), revision))
 }
 
+/// The record with the bytes that it was read from, which another release may have written.
+pub async fn record_as_stored(
+    ledger: &Ledger,
+) -> Result<(commit::Record, cluster::ledger::Entry), ReadError> {
+    let Some(entry) = ledger.get(RECORD).await? else {
+        let (key, value) = (RECORD.to_owned(), bytes::Bytes::new());
+        return Ok((<_>::default(), cluster::ledger::Entry { key, value, revision: Revision::ABSENT }));
+    };
+    Ok((serde_json::from_slice(&entry.value).map_err(|error| ReadError::Malformed(RECORD, error))?, entry))
+}
+
 pub async fn overlay(ledger: &Ledger) -> Result<(commit::overlay::Head, Revision), ReadError> {
     read(ledger, OVERLAY).await.map(|(head, revision)| (head.unwrap_or_default(), revision))
 }

@@ -1,7 +1,12 @@
 //! Stores that are put back, or lose objects, while their nodes stay up.
 
 use charter::Version;
-use control::operator::Published;
+use cluster::{
+    ledger::{Records, etcd},
+    wire,
+};
+use commit::Record;
+use control::{ledger::keys::RECORD, operator::Published};
 
 use super::{damage::*, trial::*};
 use crate::support::*;
@@ -64,4 +69,35 @@ async fn a_leader_that_has_refused_the_ledger_relents_once_the_banks_store_is_pu
     };
     eventually("the leader relents", relents).await;
     assert_eq!(trial.finish(trial.order()).await, Version(3));
+}
+
+#[tokio::test]
+async fn a_leader_does_not_write_over_another_record_that_has_its_revision() {
+    let mut consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    consortium.kill("ledger").await;
+    let file = consortium.cluster.store("ledger.redb");
+    let everything = etcd::RangeRequest { key: vec![0].into(), range_end: vec![0xff].into() };
+    let entries = Records::open(&file).unwrap().read(&everything).unwrap().kvs;
+
+    // A ledger in which every key has the revision that it had, as a restore can bring about, and the record is a later one.
+    std::fs::remove_file(&file).unwrap();
+    let (records, mut later) = (Records::open(&file).unwrap(), 0);
+    for revision in 1..=entries.iter().map(|entry| entry.mod_revision).max().unwrap() {
+        let put = entries.iter().find(|entry| entry.mod_revision == revision).map(|entry| {
+            let mut value = entry.value.clone();
+            if entry.key.ends_with(RECORD.as_bytes()) {
+                let record: Record = wire::document(&value).unwrap();
+                later = record.sequence + 1000;
+                value = wire::json(&Record { sequence: later, ..record });
+            }
+            let put = etcd::PutRequest { key: entry.key.clone(), value };
+            etcd::RequestOp { request: Some(etcd::request_op::Request::Put(put)) }
+        });
+        records.write(&etcd::TxnRequest { compare: Vec::new(), success: Vec::from_iter(put) }).unwrap();
+    }
+    drop(records);
+    consortium.start("ledger");
+    success(consortium.command(&["refresh"]).await);
+    assert!(later > 0 && consortium.operator().record().await.unwrap().sequence > later);
 }

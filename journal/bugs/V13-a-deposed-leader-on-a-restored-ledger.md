@@ -1,0 +1,16 @@
+# V13. A deposed leader's write landed on a restored ledger
+
+**How it showed.** `restore-ledger` got the very revision that a frozen leader had last written. That leader woke, led again, and took the ledger from
+version 3 to 2. The case is `deposed_leader_overwrites_a_restored_ledger.py`.
+
+**Cause.** Writes were fenced by revisions alone, and a restored ledger gives revisions out again.
+
+**Fix.** A leader's writes and pulses also hold only while the record has the very bytes that it last read or wrote. An expired lease is deleted only
+while it has the bytes that were seen to expire. The embedded ledger has learnt etcd's comparison of values.
+
+The simulator's ledger still lets the record's sequence number stand for its revision, so it cannot show this bug.
+
+**Tests.** `a_leader_does_not_write_over_another_record_that_has_its_revision`, and a new part of what every ledger must do.
+
+**Cost.** Every pulse and write carries a copy of the record. With etcd's default limit of 1.5 MB for a request, that bounds the record at about
+750 kB. An older embedded ledger refuses the comparison, so it must be upgraded before the coordinators.
