@@ -205,6 +205,7 @@ async fn a_damaged_patch_is_reported_and_costs_no_later_version_nor_any_room() {
     nights.seal(0..50, "a", |id| id.to_string()).await;
     nights.tidy(&[3], 1).await;
     assert_eq!(store.list("sealed/2/table").await.unwrap(), [""; 0]);
-    assert_eq!([nights.has(1).await, nights.has(2).await, nights.has(3).await], [false, true, true]);
+    assert!(nights.has(2).await && nights.has(3).await);
+    assert!(Snapshot::load(store.clone(), "bank", Version(1)).await.unwrap().sample(&[]).await.is_err());
     assert!(check_patches(&store, "bank").await.unwrap_err().to_string().contains(&patch));
 }
