@@ -61,14 +61,15 @@ async fn a_leader_that_has_refused_the_ledger_relents_once_the_banks_store_is_pu
     trial.world.members().for_each(|member| empty(&trial.store(member).join("chain")));
     trial.revive(&["trainer", "gateway"]).await;
     let relents = async || {
-        trial
-            .operator
-            .status()
-            .await
-            .is_ok_and(|it| !it.training.reason.unwrap_or_default().contains("restore-ledger"))
+        let train = trial.command(&["train"]).await;
+        let has_trained = train.status.success();
+        if !has_trained {
+            assert_fails_naming(train, &["restore-ledger"]);
+        }
+        has_trained
     };
     eventually("the leader relents", relents).await;
-    assert_eq!(trial.finish(trial.order()).await, Version(3));
+    assert_eq!(trial.status().await.version, Some(Version(3)));
 }
 
 #[tokio::test]
