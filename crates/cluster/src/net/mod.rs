@@ -1,7 +1,9 @@
 //! gRPC over mutual TLS, with both ends checked against the charter, and HTTP for everyone else.
 
+mod channel;
 pub(crate) mod client;
 mod connection_table;
+mod handshakes;
 mod pace;
 mod page;
 mod probe;
@@ -11,12 +13,14 @@ mod server;
 
 use std::{net::IpAddr, os::fd::AsFd, time::Duration};
 
+pub use channel::Channel;
 pub use client::channel;
 pub use connection_table::Caller;
+pub use handshakes::Tls;
 pub use pace::Owner;
 pub use page::metrics_page;
 pub use probe::{ProbeReply, probe};
-pub use public::{PublicListener, Site, Tls};
+pub use public::{PublicListener, Site};
 pub use server::{listen, serve};
 
 use crate::identity::IdentityError;

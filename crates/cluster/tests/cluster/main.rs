@@ -2,8 +2,11 @@
 
 mod cache;
 mod consortium;
+mod handshakes;
+mod hostile;
 mod identity;
 mod late_puts;
 mod ledger;
 mod net;
 mod store;
+mod tasks;

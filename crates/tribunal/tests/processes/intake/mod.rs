@@ -2,8 +2,11 @@
 
 mod cut_short;
 mod faults;
+mod nights;
 mod old_stores;
 mod stories;
+mod sweeps;
+mod unheard;
 mod waking;
 mod worst_moments;
 
