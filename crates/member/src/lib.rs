@@ -15,4 +15,5 @@ mod waiting;
 mod weights;
 mod witness;
 
+pub use archive::check_patches;
 pub use weights::Weights;

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use charter::{Digest, RunId};
 use cluster::{blocking, cache::Cache, folders, store::unless_lost, wire};
 use commit::Ingested;
-use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, SortedFile, Table};
+use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, Shard, SortedFile, Table};
 use futures::{
     FutureExt, StreamExt, TryFutureExt, TryStreamExt,
     future::{BoxFuture, Shared},
@@ -139,6 +139,9 @@ impl Session {
         {
             return Err(TrainerError::OtherRoster);
         }
+        if !self.store_holds(ingested).await? {
+            return Ok(None);
+        }
         let Some(preprocessing) = load(folders::sealed(self.run, "preprocessing"), preprocessing).await?
         else {
             return Ok(None);
@@ -146,13 +149,14 @@ impl Session {
         let preprocessing: Preprocessing = wire::document(&preprocessing)?;
         let cache = self.home.cache.for_shards(&preprocessing);
         let rows = async |Part { roster, shards, profile }, folder: String| {
-            let shards = stream::iter(shards).map(|shard| cache.load(&folder, shard));
-            let shards = unless_lost(
-                shards.buffered(PARALLEL_SHARDS).inspect(|_| self.home.note_headway()).try_collect().await,
-            )?;
-            let Some(shards) = shards else { return Ok(None) };
+            let shards = stream::iter(shards).map(|shard| load_shard(&cache, &folder, shard));
+            let shards = shards.buffered(PARALLEL_SHARDS).inspect(|_| self.home.note_headway());
+            let shards = match shards.try_collect().await {
+                Err(TrainerError::Store(error)) if error.is_lost() => return Ok(None),
+                shards => shards?,
+            };
             let (roster, table) =
-                (Roster::from_bytes(self.input(roster).await?)?, Table::new(preprocessing.clone(), shards)?);
+                (Roster::from_bytes(self.input(roster).await?)?, Table::of(&preprocessing, shards)?);
             Ok::<_, TrainerError>(Some(Rows { roster, table, profile }))
         };
         let Some(current) = rows(current, self.current_folder()).await? else { return Ok(None) };
@@ -161,6 +165,21 @@ impl Session {
             None => Some(None),
         };
         Ok(history.map(|history| Loaded { preprocessing, current, history }))
+    }
+
+    /// Whether the store itself, and not only the cache, has all of the table that a version will need. The shards
+    /// are too large to read again, and are only looked for.
+    pub async fn store_holds(&self, ingested: Ingested) -> Result<bool, TrainerError> {
+        let load = async |kind, digest| {
+            unless_lost(self.store().load(&folders::sealed(self.run, kind), digest).await)
+        };
+        let Some(listing) = load("listing", ingested.table).await? else { return Ok(false) };
+        let Listing { preprocessing, current, .. } = wire::document(&listing)?;
+        let folder = self.current_folder();
+        let stored = self.store().list(&folder).await?;
+        Ok(current.shards.iter().all(|shard| stored.binary_search(&format!("{folder}/{shard}")).is_ok())
+            && load("preprocessing", preprocessing).await?.is_some()
+            && load("roster", current.roster).await?.is_some())
     }
 
     async fn read_files(&self, order: &Order) -> Result<(Ingested, Vec<String>), TrainerError> {
@@ -278,4 +297,9 @@ impl Session {
         let ((profile, doubts), shards) = tokio::try_join!(place, saved.try_collect::<BTreeMap<_, _>>())?;
         Ok((Part { roster, shards: shards.into_values().collect(), profile }, doubts))
     }
+}
+
+async fn load_shard(cache: &Cache, folder: &str, digest: Digest) -> Result<Shard, TrainerError> {
+    let shard = cache.load_in_place(folder, digest).await?;
+    Ok(blocking(move || Shard::in_place(&shard.intact, &shard.mapped)).await?)
 }

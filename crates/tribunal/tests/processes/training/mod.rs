@@ -2,6 +2,7 @@
 //! faults, and its committed step never falls. [`trial::Trial`] checks both.
 
 mod approval;
+mod bad_caches;
 mod crashes;
 mod damage;
 mod disks;
@@ -15,6 +16,7 @@ mod nights;
 mod old_ledger;
 mod orders;
 mod pauses;
+mod put_back;
 mod real_servers;
 mod retention;
 mod retries;
