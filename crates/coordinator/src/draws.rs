@@ -4,6 +4,11 @@
 //! change. So coins are random, each is tossed once and forgotten, and only the noisy label is kept.
 //! It is in the store, and pinned in the ledger, before any member hears of it. A coordinator that
 //! crashes or is deposed before that has spent nothing.
+//!
+//! A kept label goes out of date when the true one changes. Drawing again for just those customers, or leaving them
+//! out, would show the members who has defaulted. So [`review`] only notices, and a new draw has to be asked for.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, Epsilon, LabelPrivacy, RunId, Secret};
@@ -13,10 +18,10 @@ use cluster::{
     store::{Store, StoreError, unless_lost},
     wire,
 };
-use commit::{Draw, DrawNote, Record, Run};
+use commit::{Draw, DrawNote, Job, Record, Run};
 use control::{clock, ledger::keys};
 use data::Tensor;
-use model::randomised_response;
+use model::{Agreement, randomised_response};
 use rayon::prelude::*;
 use safetensors::Dtype;
 
@@ -26,33 +31,109 @@ use super::{Hub, error::RunError, leader::Leader};
 const FOLDER: &str = "draws";
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
+pub const IS_STALE: &str = "its noisy labels are stale, since many true labels have changed. Nights refit the heads and \
+    keep the towers, until `tribunal repair redraw-labels` spends more label privacy on a new draw";
+const LOOKS_STALE: &str = "its noisy labels no longer agree with its true ones, so the towers learn little or the wrong \
+    thing. Run `tribunal repair redraw-labels`, which spends more label privacy, and then `tribunal train`";
+
 /// A row for each customer ever drawn for, in order: the 32 bytes of their key, then the noisy label.
 const DRAW: Tensor = Tensor { name: "draw", dtype: Dtype::U8 };
+
+/// The draw that the ledger's record names, with its file unless that is lost or is not needed.
+pub struct Stored {
+    draw: Draw,
+    rows: Option<Bytes>,
+}
+
+/// Compares the last draw with today's labels, and halts a run that would learn the wrong thing. Returns that draw, and
+/// any warning for the bank. Members can see a halt, so only a verdict that [`Agreement`] has blurred may cause one.
+pub async fn review(
+    leader: &Arc<Leader>,
+    run: &Run,
+    known: &Arc<Vec<(CustomerKey, bool)>>,
+) -> Result<(Option<Stored>, Option<&'static str>), RunError> {
+    let hub = &leader.hub;
+    let Some(mut draw) = leader.record().draw.clone() else { return Ok((None, None)) };
+    let (epsilon, is_refit) = (draw.privacy.epsilon, run.job == Job::Refit);
+    let file = match is_refit && draw.is_stale {
+        true => None,
+        false => unless_lost(hub.store().load(&folder(draw.run), draw.digest).await)?,
+    };
+    let rows = file.map(|file| DRAW.read::<2>(&file)).transpose()?.map(|(_, rows)| rows);
+    // A run that reads the bank's file a second time has been through this already.
+    if run.inputs.is_some() {
+        return Ok((Some(Stored { draw, rows }), None));
+    }
+
+    let mut looks_stale = false;
+    if let Some(rows) = rows.clone().filter(|_| !draw.is_stale) {
+        let known = known.clone();
+        let agreement = blocking(move || Agreement::of(epsilon, pairs(rows.as_chunks().0, &known))).await;
+        let coins = coins(leader, run.id, draw.privacy).derive(&format!("verdict of run {}", run.id));
+        let is_judged_below = |level| {
+            draw.threshold_seed
+                .is_some_and(|seed| agreement.is_judged_below(level, &Secret::new(seed.0), &coins))
+        };
+        // Only one yes is paid for, so the graver question comes first.
+        let is_reversed = is_judged_below(Agreement::REVERSED);
+        if is_reversed || epsilon != Epsilon::Off && is_judged_below(Agreement::STALE) {
+            leader.update(move |record| record.condemn_draw(is_reversed)).await;
+            draw.is_stale = true;
+        }
+        looks_stale = epsilon != Epsilon::Off && agreement.is_below(Agreement::STALE);
+    }
+    if is_refit && leader.record().serves_reversed_towers() {
+        return Err(RunError::TowersReversed {
+            needs_a_draw: is_stale_and_in_force(hub, &leader.record()).await?,
+        });
+    }
+    if !is_refit && is_stale_and_in_force(hub, &leader.record()).await? {
+        return Err(RunError::DrawStale);
+    }
+    let warning = match looks_stale && !draw.is_stale && is_in_force(hub, &draw).await? {
+        true => Some(LOOKS_STALE),
+        false => None,
+    };
+    Ok((Some(Stored { draw, rows }), warning))
+}
+
+/// The true and the noisy label of each customer who has both. Both lists are in the order of their keys.
+fn pairs(stored: &[[u8; 33]], known: &[(CustomerKey, bool)]) -> impl Iterator<Item = (bool, bool)> {
+    let mut stored = stored.iter().peekable();
+    known.iter().filter_map(move |&(customer, label)| {
+        while stored.next_if(|entry| customer_of(entry) < customer).is_some() {}
+        stored.next_if(|entry| customer_of(entry) == customer).map(|entry| (label, entry[32] == 1))
+    })
+}
+
+fn customer_of(&[key @ .., _]: &[u8; 33]) -> CustomerKey {
+    CustomerKey(key)
+}
 
 /// Gives each customer the noisy label that they already have, or their first. Returns the stored
 /// draw, and each customer's true label followed by the noisy one.
 pub async fn add_noise(
     leader: &Leader,
     run: &Run,
-    last: Option<Draw>,
-    known: Vec<(CustomerKey, bool)>,
+    last: Option<Stored>,
+    known: Arc<Vec<(CustomerKey, bool)>>,
 ) -> Result<(Draw, Vec<u8>), RunError> {
     let hub = &leader.hub;
     let epsilon = hub.charter().privacy.label_epsilon;
-    let (kept, privacy) = match last {
-        Some(last) if is_in_force(hub, run, &last).await? => (Some(last.clone()), last.privacy),
-        Some(last) => (None, last.privacy.and_draw(epsilon)),
-        None => (None, LabelPrivacy::first_draw(epsilon)),
+    // A run that reads the bank's file a second time must arrive at the labels that it has pinned.
+    let (kept, rows, privacy) = match last {
+        Some(Stored { draw, rows }) if run.inputs.is_some() || is_in_force(hub, &draw).await? => {
+            (Some(draw.clone()), rows, draw.privacy)
+        }
+        Some(last) => (None, None, last.draw.privacy.and_draw(epsilon)),
+        None => (None, None, LabelPrivacy::first_draw(epsilon)),
     };
 
     let reused = kept.as_ref().filter(|_| epsilon != Epsilon::Off);
-    let stored = match reused {
-        Some(draw) => unless_lost(hub.store().load(&folder(draw.run), draw.digest).await)?,
-        None => None,
-    };
-    let lost = reused.filter(|_| stored.is_none());
-    let stored = stored.map(|file| DRAW.read::<2>(&file)).transpose()?.unwrap_or_default().1;
+    let lost = reused.filter(|_| rows.is_none());
+    let stored = reused.and(rows).unwrap_or_default();
     let coins = coins(leader, run.id, privacy);
+    let seed = Digest(*coins.derive("threshold").expose());
     let (drawn, labels) = blocking(move || extend(stored.as_chunks().0, &known, &coins, epsilon)).await;
     let file = DRAW.write(&[drawn.len(), 33], drawn.as_flattened())?;
     let (digest, file) = blocking(move || (Digest::of(&file), file)).await;
@@ -66,15 +147,20 @@ pub async fn add_noise(
     if lost.is_some() || reused.is_none_or(|reused| reused.digest != digest) {
         hub.store().save(&folder(filed_under), file).await?;
     }
-    let drawn_unix_ms = kept.map_or_else(clock::unix_ms, |kept| kept.drawn_unix_ms);
-    Ok((Draw { privacy, drawn_unix_ms, run: filed_under, digest }, labels))
+    let (drawn_unix_ms, threshold_seed) =
+        kept.map_or_else(|| (clock::unix_ms(), Some(seed)), |kept| (kept.drawn_unix_ms, kept.threshold_seed));
+    Ok((Draw { privacy, drawn_unix_ms, run: filed_under, digest, threshold_seed, is_stale: false }, labels))
 }
 
-async fn is_in_force(hub: &Hub, run: &Run, draw: &Draw) -> Result<bool, RunError> {
-    // A run that reads the bank's file a second time must arrive at the labels that it has pinned.
-    if run.inputs.is_some() {
-        return Ok(true);
+/// Whether new towers would have to learn from noisy labels that have been judged stale.
+pub async fn is_stale_and_in_force(hub: &Hub, record: &Record) -> Result<bool, RunError> {
+    match record.draw.as_ref().filter(|draw| draw.is_stale && draw.privacy.epsilon != Epsilon::Off) {
+        Some(draw) => is_in_force(hub, draw).await,
+        None => Ok(false),
     }
+}
+
+async fn is_in_force(hub: &Hub, draw: &Draw) -> Result<bool, RunError> {
     let terms = &hub.charter().privacy;
     let age_ms = clock::unix_ms().saturating_sub(draw.drawn_unix_ms);
     let has_expired = terms.redraw_days.is_some_and(|days| age_ms >= u64::from(days) * DAY_MS);
@@ -111,7 +197,6 @@ fn extend(
     coins: &Secret,
     epsilon: Epsilon,
 ) -> (Vec<[u8; 33]>, Vec<u8>) {
-    let customer_of = |&[key @ .., _]: &[u8; 33]| CustomerKey(key);
     let mut stored = stored.iter().copied().peekable();
     let (mut drawn, mut labels) = (Vec::with_capacity(known.len()), Vec::with_capacity(2 * known.len()));
     let toss =
@@ -190,6 +275,17 @@ mod tests {
         assert!(first.contains(&true) && first.contains(&false));
         assert_eq!(third, first);
         assert_eq!(drawn.len(), 300);
+    }
+
+    #[test]
+    fn only_those_who_are_both_drawn_and_labelled_are_compared() {
+        let known = |customers: std::ops::Range<u64>, label| {
+            let mut known: Vec<_> = customers.map(|id| (CustomerId::from(id).key(), label)).collect();
+            known.sort();
+            known
+        };
+        let (drawn, _) = extend(&[], &known(0..200, false), &Secret::new([1; 32]), Epsilon::Off);
+        assert_eq!(Vec::from_iter(pairs(&drawn, &known(150..400, true))), [(true, false); 50]);
     }
 
     #[test]

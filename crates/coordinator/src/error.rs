@@ -46,6 +46,11 @@ pub enum RunError {
     #[error("every `default` in {bank}'s file is null, so there is nothing to learn")]
     NoLabels { bank: String },
     #[error(
+        "every `default` that training would use in {bank}'s file is {}, so every customer would get the same answer; \
+         export the loans with the other outcome too", u8::from(*.outcome)
+    )]
+    OneOutcome { bank: String, outcome: bool },
+    #[error(
         "the application field `{field}` is null for every labelled customer in {bank}'s file; fill it in"
     )]
     FieldUnrecorded { bank: String, field: String },
@@ -62,6 +67,18 @@ pub enum RunError {
          more label privacy on a new draw with `tribunal repair redraw-labels`"
     )]
     DrawLost { folder: String, digest: Digest },
+    #[error(
+        "the noisy labels are stale: so many true labels have changed since they were drawn that new towers would learn \
+         little or the wrong thing. If today's labels are right, spend more label privacy on a new draw with \
+         `tribunal repair redraw-labels`"
+    )]
+    DrawStale,
+    #[error(
+        "the served towers learned from labels that say the opposite of today's, as when good and bad are swapped, so \
+         no heads can be fitted to them. If today's labels are right, run {}`tribunal train`",
+        if *.needs_a_draw { "`tribunal repair redraw-labels`, which spends more label privacy, and then " } else { "" }
+    )]
+    TowersReversed { needs_a_draw: bool },
     #[error("{}: recomputing step {step} gave other results than before", suspects.join(" or "))]
     Diverged { step: Step, suspects: Vec<String> },
 

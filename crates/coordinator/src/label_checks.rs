@@ -1,9 +1,11 @@
-//! Noticing that the bank's roster or labels are broken, or that a member's data gives the labels away.
+//! Noticing that the bank's roster, labels or application fields are broken, or that a member's data gives the labels away.
+
+use std::collections::BTreeMap;
 
 use charter::{Digest, RunId};
 use cluster::{folders, wire};
-use commit::{Record, Run};
-use data::{DataError, Fall, Roster};
+use commit::{Job, Record, Run};
+use data::{DataError, Fall, FieldProfile, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::{Hub, error::RunError};
@@ -19,19 +21,22 @@ struct Counts {
     customers: u64,
     repaid: u64,
     defaulted: u64,
+    /// By name: the application fields that the version's heads were fitted to.
+    #[serde(default)]
+    fields: BTreeMap<String, FieldProfile>,
 }
 
 impl Counts {
-    fn of(roster: &Roster, labels: &[Option<bool>]) -> Self {
+    fn of(roster: &Roster, labels: &[Option<bool>], fields: BTreeMap<String, FieldProfile>) -> Self {
         let count = |outcome| labels.iter().filter(|&&label| label == Some(outcome)).count() as u64;
-        Self { customers: roster.len() as u64, repaid: count(false), defaulted: count(true) }
+        Self { customers: roster.len() as u64, repaid: count(false), defaulted: count(true), fields }
     }
 
     fn name(run: RunId, roster: Digest) -> String {
         format!("{}/{roster}", folders::sealed(run, "label-counts"))
     }
 
-    /// Each count that has fallen, in words. One that only fell in step with a wider one is left out.
+    /// Each count that has fallen and each field that has moved, in words. One that only fell in step with a wider one is left out.
     fn falls_since(&self, served: &Self) -> Vec<(Fall, String)> {
         let [before, now] = [served, self].map(|counts| {
             let labelled = counts.repaid + counts.defaulted;
@@ -42,6 +47,8 @@ impl Counts {
                 ("repaid loans in `default`", (counts.repaid, labelled)),
             ]
         });
+        let of_field =
+            |(name, now): (&String, &FieldProfile)| now.change_since(served.fields.get(name)?, name);
         before
             .into_iter()
             .zip(now)
@@ -51,6 +58,7 @@ impl Counts {
                     format!("it has {} {what}, down from {}", now.0, before.0),
                 ))
             })
+            .chain(self.fields.iter().filter_map(of_field))
             .collect()
     }
 }
@@ -63,17 +71,23 @@ pub async fn check(
     (record, run): (&Record, &Run),
     roster: &Roster,
     labels: &[Option<bool>],
+    mut fields: BTreeMap<String, FieldProfile>,
 ) -> Result<Vec<String>, RunError> {
-    let (charter, counts) = (hub.charter(), Counts::of(roster, labels));
-    let file = roster.to_bytes();
+    let (charter, active) = (hub.charter(), record.serving.active.as_ref().map(|it| &it.manifest.contents));
+    let served: Option<Counts> = match active {
+        Some(active) => hub.store().get_json(&Counts::name(active.run, active.roster)).await?,
+        None => None,
+    };
+    // A refresh keeps the heads, so it also keeps the fields that the next heads are held to.
+    if let Some(served) = served.as_ref().filter(|it| run.job == Job::Refresh && !it.fields.is_empty()) {
+        fields.clone_from(&served.fields);
+    }
+    let (counts, file) = (Counts::of(roster, labels, fields), roster.to_bytes());
     let roster = cluster::blocking(move || Digest::of(&file)).await;
     hub.store().put(&Counts::name(run.id, roster), wire::json(&counts)).await?;
-    let Some(served) = &record.serving.active else { return Ok(Vec::new()) };
-    let served = &served.manifest.contents;
-    let Some(served) = hub.store().get_json(&Counts::name(served.run, served.roster)).await? else {
-        return Ok(vec![
-            "its labels were not checked, as its store has lost the served version's counts".into(),
-        ]);
+    let Some(served) = served else {
+        let lost = "its labels were not checked, as its store has lost the served version's counts";
+        return Ok(active.map(|_| lost.into()).into_iter().collect());
     };
     let (falls, words): (Vec<_>, Vec<_>) = counts.falls_since(&served).into_iter().unzip();
     if falls.contains(&Fall::Collapse) && !run.accepted_changes.contains(charter.bank()) {

@@ -13,8 +13,7 @@ use rayon::prelude::*;
 use safetensors::Dtype;
 
 use super::{
-    Hub,
-    draws::add_noise,
+    Hub, draws,
     error::RunError,
     held_out::{HoldOutHash, Sample},
     label_checks,
@@ -71,16 +70,19 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
         }
     }
     let (file, warnings) = read_file(hub, &leader.record(), run).await?;
-    let (inputs, draw) = read(leader, run, file, leader.record().draw.clone()).await?;
+    let (inputs, draw, doubt) = read(leader, run, file).await?;
     if run.inputs.as_ref().is_some_and(|pinned| *pinned != inputs) {
         return Err(RunError::LabelsLost(run.id));
     }
     let pinned = load(hub, run, &inputs).await?;
     let (bank, warning) = (hub.charter().label_holder.clone(), cluster::quote(warnings.join("; ")));
+    let is_stale = draw.is_none() && draws::is_stale_and_in_force(hub, &leader.record()).await?;
+    let doubt = if is_stale { Some(draws::IS_STALE) } else { doubt };
     let pin = move |record: &mut Record| {
         record.run_mut().inputs = Some(inputs);
         record.run_mut().warn(&bank, &warning);
-        record.draw = draw;
+        record.run_mut().warn(&bank, doubt.unwrap_or_default());
+        record.draw = draw.or(record.draw.take());
     };
     leader.update(pin).await;
     Ok(pinned)
@@ -166,27 +168,29 @@ async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, V
         let customers = customers.without(&erased, &mut outcomes);
         let roster = Roster::new(&customers, &secret)?;
         let loan_terms = LoanTerms::read(&source, &fields, &roster)?;
+        let profiles = fields.into_iter().zip(loan_terms.profiles(&outcomes)).collect();
         source
             .label_copies(true, &roster, &outcomes)
-            .map(|copies| (BankFile { current, roster, customers, outcomes, loan_terms }, copies))
+            .map(|copies| (BankFile { current, roster, customers, outcomes, loan_terms }, profiles, copies))
     };
-    let (file, copies) = blocking(read).await?;
+    let (file, profiles, copies) = blocking(read).await?;
     let scored = file.current.as_ref().map_or(&file.roster, |(roster, _)| roster);
-    let mut warnings = label_checks::check(hub, (record, run), scored, &file.outcomes).await?;
+    let mut warnings = label_checks::check(hub, (record, run), scored, &file.outcomes, profiles).await?;
     warnings.extend(copies.iter().map(ToString::to_string));
     Ok((file, warnings))
 }
 
+/// Also returns the draw, if the run needs noisy labels, and any warning about the last one.
 async fn read(
-    leader: &Leader,
+    leader: &Arc<Leader>,
     run: &Run,
     BankFile { current, roster, customers, outcomes, loan_terms }: BankFile,
-    mut draw: Option<Draw>,
-) -> Result<(Inputs, Option<Draw>), RunError> {
+) -> Result<(Inputs, Option<Draw>, Option<&'static str>), RunError> {
     let (hub, charter) = (&leader.hub, leader.hub.charter());
     let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, customers.clone());
     let split = blocking(move || hash.split(share, &everyone, outcomes)).await;
     let (mut rows, mut labels, mut plan) = (Vec::new(), Vec::new(), None);
+    let (mut draw, mut doubt) = (None, None);
     let draw_labels = async {
         if run.job == Job::Refresh {
             return Ok(());
@@ -198,8 +202,11 @@ async fn read(
         };
         let known: Vec<_> =
             blocking(|| training.into_par_iter().enumerate().filter_map(keyed).collect()).await;
-        if known.is_empty() {
+        let Some(&(_, outcome)) = known.first() else {
             return Err(RunError::NoLabels { bank: charter.label_holder.clone() });
+        };
+        if known.iter().all(|&(_, label)| label == outcome) {
+            return Err(RunError::OneOutcome { bank: charter.label_holder.clone(), outcome });
         }
         if let Some(field) = loan_terms.unrecorded(&rows) {
             let (bank, field) = (charter.label_holder.clone(), charter.application[field].clone());
@@ -208,11 +215,14 @@ async fn read(
         if let Job::Train { epochs } = run.job {
             plan = Some(Plan::new(charter, known.len(), epochs));
         }
+        let known = Arc::new(known);
+        let (last, warning) = draws::review(leader, run, &known).await?;
+        doubt = warning;
         if run.job == Job::Refit {
             // A refit sends no gradient, so nobody needs a noisy label.
             labels = known.iter().flat_map(|&(_, label)| [label.into(), 0]).collect();
         } else {
-            let (extended, both) = add_noise(leader, run, draw.take(), known).await?;
+            let (extended, both) = draws::add_noise(leader, run, last, known).await?;
             (draw, labels) = (Some(extended), both);
         }
         Ok(())
@@ -253,5 +263,5 @@ async fn read(
         steps: plan.as_ref().map_or(0, |plan| plan.steps),
         warning: plan.and_then(|plan| plan.warning(charter.privacy.label_epsilon)),
     };
-    Ok((inputs, draw))
+    Ok((inputs, draw, doubt))
 }

@@ -6,7 +6,7 @@ use charter::{Night, RunId};
 use commit::{Order, Record, Tonight, UnchangedTimer};
 use control::clock;
 
-use super::leader::Leader;
+use super::{draws, leader::Leader};
 
 /// A night must last this long, with no run active, to count. So a clock's flicker starts nothing,
 /// and an operator gets a word in even if runs take longer than the period.
@@ -24,12 +24,14 @@ impl Scheduler {
         if self.0.observe((night, record.last_run()), clock::now()) < STEADY {
             return None;
         }
-        let order =
-            Order::new(record.last_run().next(), record.nightly_job(schedule, leader.hub.charter().digest()));
         match record.nights.judge(night) {
             Tonight::Done => {}
             Tonight::First => drop(leader.update(move |record| record.nights.mark(night)).await),
-            Tonight::Due => return Some((order, night)),
+            Tonight::Due => {
+                let labels_are_stale = draws::is_stale_and_in_force(&leader.hub, record).await.ok()?;
+                let job = record.nightly_job(schedule, leader.hub.charter().digest(), labels_are_stale);
+                return Some((Order::new(record.last_run().next(), job), night));
+            }
         }
         None
     }

@@ -30,7 +30,7 @@ pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use error::{DataError, Problem};
 pub use ingest::SortedFile;
 pub use labelled::Labelled;
-pub use loan_terms::LoanTerms;
+pub use loan_terms::{FieldProfile, LoanTerms};
 pub use packing::Packing;
 pub use preprocessing::{MISSING, Preprocessing, RowBinner, has_record};
 pub use profile::{Change, Fall, Profile};

@@ -2,11 +2,14 @@
 
 use bytes::Bytes;
 use charter::Row;
+use rayon::slice::ParallelSliceMut;
 use safetensors::Dtype;
+use serde::{Deserialize, Serialize};
 
-use crate::{DataError, Problem, Roster, Source, Tensor, source::Misfit};
+use crate::{DataError, Fall, Problem, Roster, Source, Tensor, source::Misfit};
 
 const LOAN_TERMS: Tensor = Tensor { name: "loan_terms", dtype: Dtype::F32 };
+const QUANTILES: usize = 256;
 
 /// A value of each field for each row of the roster, or NaN. It has no wire encoding.
 #[derive(Clone, Default)]
@@ -56,6 +59,24 @@ impl LoanTerms {
         (0..self.fields).find(|&field| rows.iter().all(|&row| self.pick(&[row])[field].is_nan()))
     }
 
+    /// A profile of each field over the rows that have a label, since the heads are fitted to no others.
+    pub fn profiles(&self, labels: &[Option<bool>]) -> Vec<FieldProfile> {
+        let profile = |field: usize| {
+            let column = self.values.as_chunks().0.iter().skip(field).step_by(self.fields);
+            let mut values: Vec<_> = column
+                .zip(labels)
+                .filter_map(|(&value, label)| label.map(|_| f32::from_le_bytes(value)))
+                .collect();
+            let rows = values.len() as u64;
+            values.retain(|value| !value.is_nan());
+            values.par_sort_unstable_by(f32::total_cmp);
+            let all = Quantiles::of(&values);
+            values.retain(|&value| value != 0.0);
+            FieldProfile { rows, all, not_zero: Quantiles::of(&values) }
+        };
+        (0..self.fields).map(profile).collect()
+    }
+
     /// `None` if there are no fields.
     pub fn to_bytes(&self) -> Result<Option<Bytes>, DataError> {
         let rows = self.values.len().checked_div(self.fields * size_of::<f32>());
@@ -64,5 +85,84 @@ impl LoanTerms {
 
     pub fn from_bytes(file: &Bytes) -> Result<Self, DataError> {
         LOAN_TERMS.read(file).map(|([_, fields], values)| Self { fields, values })
+    }
+}
+
+/// How one field's values are spread. Requests keep their unit whatever the heads are refitted to, so a file
+/// in another unit would make every loan look larger or smaller than it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FieldProfile {
+    rows: u64,
+    all: Quantiles,
+    /// A change of unit leaves zeros alone, and they may be most of the values.
+    not_zero: Quantiles,
+}
+
+impl FieldProfile {
+    /// The worst change, if there is one, and words for it that give no value.
+    pub fn change_since(&self, earlier: &Self, name: &str) -> Option<(Fall, String)> {
+        let lost = Fall::of_part((earlier.all.count, earlier.rows), (self.all.count, self.rows))
+            .map(|fall| (fall, format!("the application field `{name}` has lost {fall} of its values")));
+        let moved = [self.all.shift_since(&earlier.all), self.not_zero.shift_since(&earlier.not_zero)];
+        let moved = moved.into_iter().flatten().map(|fall| {
+            (fall, format!("{fall} of the values in the application field `{name}` have moved together, as when a unit changes"))
+        });
+        moved.chain(lost).max_by_key(|&(fall, _)| fall == Fall::Collapse)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Quantiles {
+    count: u64,
+    values: Vec<f32>,
+}
+
+impl Quantiles {
+    fn of(sorted: &[f32]) -> Self {
+        let middle_of = |part| sorted.get((2 * part + 1) * sorted.len() / (2 * QUANTILES)).copied();
+        Self { count: sorted.len() as u64, values: (0..QUANTILES).filter_map(middle_of).collect() }
+    }
+
+    /// The measure is the largest share that must have crossed any one value: Kolmogorov's distance.
+    fn shift_since(&self, earlier: &Self) -> Option<Fall> {
+        let up_to = |quantiles: &Self, value: f32| quantiles.values.partition_point(|&it| it <= value);
+        let gaps =
+            self.values.iter().chain(&earlier.values).map(|&it| up_to(self, it).abs_diff(up_to(earlier, it)));
+        let count = self.count.min(earlier.count);
+        Fall::of(count, count - count * gaps.max()? as u64 / QUANTILES as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn profile(rows: std::ops::Range<u32>, value: impl Fn(u32) -> f32) -> FieldProfile {
+        let labels = vec![Some(false); rows.len()];
+        let values = rows.flat_map(|row| value(row).to_le_bytes()).collect();
+        LoanTerms { fields: 1, values }.profiles(&labels).remove(0)
+    }
+
+    #[test]
+    fn a_field_may_turn_over_but_not_change_its_unit_or_lose_its_values() {
+        let amount = |row: u32| (1000 + row * 7919 % 30_000) as f32;
+        let term = |row: u32| [12.0, 24.0, 36.0, 36.0, 60.0][row as usize % 5];
+        let deposit = |row: u32| if row.is_multiple_of(7) { amount(row) } else { 0.0 };
+        for field in [&amount as &dyn Fn(u32) -> f32, &term, &deposit] {
+            let change = |now: FieldProfile| now.change_since(&profile(0..5000, field), "it").map(|it| it.0);
+            for rows in [0..5000, 4000..20_000, 9000..9040] {
+                assert_eq!(change(profile(rows, field)), None);
+            }
+            for unit in [10.0, 1.0 / 12.0, -1.0] {
+                assert_eq!(change(profile(0..5000, |row| unit * field(row))), Some(Fall::Collapse));
+            }
+            let emptied = |every: u32| {
+                profile(0..5000, |row| if row / 35 % every == 0 { f32::NAN } else { field(row) })
+            };
+            assert_eq!(
+                [1, 2, 5].map(|every| change(emptied(every))),
+                [Fall::Collapse, Fall::Collapse, Fall::Notable].map(Some)
+            );
+        }
     }
 }

@@ -40,7 +40,7 @@ impl Member {
                 height,
                 region: ["north", "south", "west"][rng.random_range(0..3)],
                 defaults: rng.random_bool(1.0 / (1.0 + (2.0 - 1.2 * late + 0.5 * income).exp())),
-                is_flipped: rng.random_bool(1.0 / (1.0 + 1f64.exp())),
+                is_flipped: rng.random_bool(1.0 / (1.0 + 0.95f64.exp())),
             }
         };
         Self { people: (0..ROWS).map(person).collect(), folder: tempfile::tempdir().unwrap() }

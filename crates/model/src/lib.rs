@@ -30,6 +30,7 @@ mod refit;
 mod rng;
 mod schedule;
 pub mod scoring;
+mod staleness;
 
 pub mod slopes;
 mod sum_head;
@@ -49,5 +50,6 @@ pub use lone_tower::LoneTower;
 pub use plan::Plan;
 pub use privacy::{auc_behind, is_plausible, randomised_response};
 pub use schedule::Schedule;
+pub use staleness::Agreement;
 pub use tensors::WeightsError;
 pub use towers::{TowerTraining, Towers};

@@ -306,7 +306,7 @@ mod tests {
 
     #[test]
     fn head_gradients_match_finite_differences() {
-        for (epsilon, flip) in [(charter::Epsilon::Off, 0.0), (charter::Epsilon::Of(1.0), 0.268_941_4)] {
+        for (epsilon, flip) in [(charter::Epsilon::Off, 0.0), (charter::Epsilon::Of(1.0), 0.278_884_8)] {
             let label = |row: usize| row.is_multiple_of(3);
             let loss = |row, logit: f32| {
                 let risk = 1.0 / (1.0 + (-logit).exp());

@@ -2,6 +2,9 @@
 
 use charter::{CustomerKey, Epsilon, Secret};
 
+/// The share of a draw's ε that is kept back from its coins, to pay for the verdict on whether it has gone stale.
+pub const VERDICT_SHARE: f64 = 0.05;
+
 /// The label that training may see. The same coins always give a customer the same toss.
 pub fn randomised_response(coins: &Secret, epsilon: Epsilon, customer: CustomerKey, label: bool) -> bool {
     let mut toss = [0; 8];
@@ -47,12 +50,17 @@ impl Noise {
     pub fn of(epsilon: Epsilon) -> Self {
         match epsilon {
             Epsilon::Off => Self::NONE,
-            Epsilon::Of(epsilon) => Self { flip: 1.0 / (1.0 + libm::exp(epsilon)) },
+            Epsilon::Of(epsilon) => Self { flip: 1.0 / (1.0 + libm::exp((1.0 - VERDICT_SHARE) * epsilon)) },
         }
     }
 
     pub fn is_some(self) -> bool {
         self.flip > 0.0
+    }
+
+    /// How much likelier a defaulter is to have a noisy label of 1 than someone who repaid.
+    pub fn signal(self) -> f64 {
+        1.0 - 2.0 * self.flip
     }
 
     /// The chance that a customer with this logit has a noisy label of 1.
@@ -99,7 +107,7 @@ mod tests {
     fn labels_are_kept_at_the_promised_rate() {
         let coins = Secret::new([7; 32]);
         for (epsilon, promised) in
-            [(Epsilon::Of(0.1), 0.525), (Epsilon::Of(1.0), 0.731), (Epsilon::Of(3.0), 0.953)]
+            [(Epsilon::Of(0.1), 0.524), (Epsilon::Of(1.0), 0.721), (Epsilon::Of(3.0), 0.945)]
         {
             for label in [false, true] {
                 let kept = |&id: &u64| {

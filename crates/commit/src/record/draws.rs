@@ -17,6 +17,13 @@ pub struct Draw {
     /// The run that last added customers to it, under which the bank's store files it.
     pub run: RunId,
     pub digest: Digest,
+    /// Random, and kept from the members. It blurs the threshold below which the draw is judged stale. A draw that
+    /// has none spent all of its ε on its coins, and is never judged.
+    #[serde(default)]
+    pub threshold_seed: Option<Digest>,
+    /// So many true labels have changed that no more towers may learn from it. This is never taken back.
+    #[serde(default)]
+    pub is_stale: bool,
 }
 
 /// Says which noisy labels were in use, and what had been spent by then.
@@ -31,6 +38,23 @@ pub struct DrawNote {
 impl Record {
     pub fn label_privacy(&self) -> Option<LabelPrivacy> {
         self.draw.as_ref().map(|draw| draw.privacy)
+    }
+
+    /// Takes in the verdict that the draw is stale, or even says the opposite of today's labels.
+    pub fn condemn_draw(&mut self, is_reversed: bool) {
+        self.draw.iter_mut().for_each(|draw| draw.is_stale = true);
+        if is_reversed {
+            self.reversed_towers = self.served_towers();
+        }
+    }
+
+    /// Whether the served towers rank customers backwards, so that monotone heads on them could only be flat.
+    pub fn serves_reversed_towers(&self) -> bool {
+        self.reversed_towers.is_some() && self.reversed_towers == self.served_towers()
+    }
+
+    fn served_towers(&self) -> Option<Digest> {
+        self.serving.active.as_ref().map(|active| Digest::of_json(&active.manifest.contents.towers))
     }
 
     /// Takes in the notes that the members hold, and brings [`Self::draw_note`] up to date.
@@ -64,7 +88,14 @@ mod tests {
     fn train(record: &mut Record, labels: u8, redraw: Option<f64>, held: &[DrawNote]) -> Vec<DrawNote> {
         let privacy = record.label_privacy().unwrap_or(LabelPrivacy::first_draw(Epsilon::Of(1.0)));
         let privacy = redraw.map_or(privacy, |epsilon| privacy.and_draw(Epsilon::Of(epsilon)));
-        record.draw = Some(Draw { privacy, drawn_unix_ms: 0, run: RunId(1), digest: Digest::of(&[labels]) });
+        record.draw = Some(Draw {
+            privacy,
+            drawn_unix_ms: 0,
+            run: RunId(1),
+            digest: Digest::of(&[labels]),
+            threshold_seed: None,
+            is_stale: false,
+        });
         record.reconcile_draws(held);
         vec![record.draw_note.clone().unwrap(); 3]
     }

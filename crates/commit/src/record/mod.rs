@@ -35,6 +35,9 @@ pub struct Record {
     pub draw: Option<Draw>,
     /// What the members are asked to remember about the draws.
     pub draw_note: Option<DrawNote>,
+    /// The digest of the towers that were served when a draw was last found to say the opposite of the true labels.
+    #[serde(default)]
+    pub reversed_towers: Option<Digest>,
     /// The highest number ever offered for signing. None is offered twice.
     pub numbered: Version,
     pub serving: Serving,
@@ -147,13 +150,18 @@ impl Record {
         push_bounded(&mut self.runs, run, KEPT_RUNS);
     }
 
-    /// What the next scheduled night should do, under the charter with this digest.
-    pub fn nightly_job(&self, schedule: &Schedule, charter: Digest) -> Job {
+    /// What the next scheduled night should do, under the charter with this digest. While training
+    /// would have to use stale noisy labels, nights keep the towers, and the heads learn today's labels at no ε.
+    pub fn nightly_job(&self, schedule: &Schedule, charter: Digest, labels_are_stale: bool) -> Job {
         // An amendment may have changed the model's shape, or what the members are willing to disclose.
         let has_towers =
             self.serving.active.as_ref().is_some_and(|it| it.manifest.contents.charter == charter);
-        let are_due = self.refit_nights >= schedule.towers_every_nights - 1;
-        if has_towers && !are_due { Job::Refit } else { Job::Train { epochs: None } }
+        let are_due = self.refit_nights >= schedule.towers_every_nights - 1 && !labels_are_stale;
+        if has_towers && !are_due && !self.serves_reversed_towers() {
+            Job::Refit
+        } else {
+            Job::Train { epochs: None }
+        }
     }
 
     /// Starts a night's run. Towers stay due until a run publishes some, so a failed night is tried again.
@@ -210,6 +218,10 @@ impl Record {
         self.rejected = None;
         if let Job::Train { .. } = self.run_mut().job {
             self.refit_nights = 0;
+            // Training repeats itself to the bit, so the same towers come back if it was the labels that were wrong.
+            if self.serves_reversed_towers() {
+                self.reversed_towers = None;
+            }
         }
         self.end(Outcome::Served);
     }

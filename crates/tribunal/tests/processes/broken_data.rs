@@ -201,3 +201,23 @@ async fn the_bank_notices_a_member_whose_ids_do_not_match_or_whose_values_are_al
     with_zeros(1000);
     assert_stops(consortium.command(&["train"]).await, &["telecom", "1000 of the roster's customers"]);
 }
+
+#[tokio::test]
+async fn an_application_field_in_another_unit_stops_every_run_that_would_fit_heads_to_it() {
+    let consortium = consortium(&["application = ['amount']"]).await;
+    let in_unit = |unit: u64| {
+        let cells = |customer| format!("{},{RAW_VALUE}.{}e{unit}", bank(customer), customer * 17 % 991);
+        write(&consortium.settings.data, "bank", "debt,default,amount", CUSTOMERS, cells);
+    };
+    in_unit(0);
+    consortium.train().await;
+    in_unit(1);
+    // A refresh keeps the heads, so it does no harm. It must not make the new unit the usual one.
+    success(consortium.command(&["refresh"]).await);
+    for order in [&["refresh", "--refit"][..], &["train"]] {
+        assert_stops(consortium.command(order).await, &["bank", "`amount`", "unit"]);
+    }
+    let accepted = consortium.command(&["refresh", "--refit", "--accept-data-change", "bank"]).await;
+    assert_warns(accepted, &["bank", "`amount`", "unit"]);
+    success(consortium.command(&["refresh", "--refit"]).await);
+}

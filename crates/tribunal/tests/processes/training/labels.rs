@@ -128,7 +128,7 @@ async fn the_exported_labels_are_those_that_a_later_training_discloses() {
     let first = export(&bank).await;
     let flipped = first.iter().filter(|&(id, &label)| label != Some(bank.regulars[id])).count();
     assert_eq!(first.len(), bank.regulars.len());
-    assert!((0.22..0.32).contains(&(flipped as f64 / first.len() as f64)), "{flipped} were flipped");
+    assert!((0.23..0.33).contains(&(flipped as f64 / first.len() as f64)), "{flipped} were flipped");
 
     // A new coordinator has new coins.
     bank.consortium.kill("coordinator").await;
@@ -173,7 +173,7 @@ async fn restoring_old_backups_does_not_show_who_has_defaulted_since() {
     let after = bank.train_overheard().await;
 
     // The telecom accuses everyone whose noisy label has changed. With independent coins at ε = 1,
-    // that is 61% of the defaulters and 39% of the others.
+    // that is 60% of the defaulters and 40% of the others.
     let accused = |group: &[CustomerId]| {
         group.iter().filter(|&id| before[id] != after[id]).count() as f64 / group.len() as f64
     };
@@ -181,7 +181,7 @@ async fn restoring_old_backups_does_not_show_who_has_defaulted_since() {
     let [regulars, defaulters, repayers] = [&regulars[..], defaulters, repayers].map(accused);
     println!("accused: {regulars} of regulars, {defaulters} of defaulters, {repayers} of repayers");
     assert!(regulars < 0.05, "the attack is too blunt to prove anything");
-    assert!((0.5..0.72).contains(&defaulters) && (0.33..0.46).contains(&repayers));
+    assert!((0.49..0.71).contains(&defaulters) && (0.34..0.47).contains(&repayers));
     assert_eq!(bank.draws().await, 2);
     bank.consortium.train().await;
     assert_eq!(bank.draws().await, 2);

@@ -18,6 +18,7 @@ mod pauses;
 mod real_servers;
 mod retention;
 mod retries;
+mod stale_labels;
 mod stalls;
 mod takeovers;
 mod trap;

@@ -1,0 +1,33 @@
+# D1. As the loan book turned over, the nights replaced good towers with noise
+
+**How it showed.** A bank marks running loans 0, and some default later. As the old loans left the book, scheduled nights took the served AUC from .84 to .53, and nothing mentioned the draw
+(`nightly_towers_learn_from_labels_that_are_out_of_date.py`).
+
+**Cause.** A customer keeps their first noisy label, so a later default never reached the towers. Nothing compared the stored labels with today's.
+
+**Fix.** No fix can teach the towers a changed label without a new draw for everyone, which only the charter or an operator may order. So every run that reads labels now measures the draw's *agreement*
+with them (`model/src/staleness.rs`), over the customers who have been drawn already. Below two thirds the draw is marked stale in the ledger, for good. Training then halts, nights refit the heads
+under the towers that they have, and `status` warns. Towers fall due again when `repair redraw-labels` or `privacy.redraw_days` ends the draw. If the night that reaches the verdict was to train towers, that one night halts.
+
+Members can see the verdict, so it is reached by the sparse vector technique.
+
+- The measure is a count that no one label moves by more than 1. Its allowance for the coins' chance is a constant from Hoeffding's bound. Four standard errors would have depended on the true labels, and so needed more noise.
+- The threshold's noise is drawn once for each draw, and its seed stays in the bank's ledger. The measure's noise is new in each run. Both are exponential, which is all that the proof needs.
+- Any number of noes and one yes cost 0.05 ε. Every coin is now tossed at 0.95 ε, so the total is still ε.
+- The threshold is set so that the noise gives a false yes about once in e²⁰ runs. At ε = 1 that is a margin of 1,000 on the count.
+- A draw that was made before this change spent all of its ε on its coins, so it is never judged.
+
+**What remains.** A small book cannot clear that margin. By arithmetic, at ε = 1 with one default in ten, a draw that has lost all meaning is noticed from about 50,000 labelled customers. Some such limit is forced:
+a verdict that keeps to 0.05 ε can become at most e^(0.05 × d) times likelier when d labels change. The exact measure needs no noise, as long as only the bank sees it, so in a smaller book each run warns and goes on.
+The default ε is meant for 110,000 labelled customers or more.
+
+A ledger that is put back to before the verdict forgets it, and reaches it again. That second yes costs another 0.04 ε, which `status` does not count.
+
+**Tests.** `training::stale_labels::nights_keep_the_towers_while_the_draw_is_stale_and_spend_nothing_unasked` shows the bug. The tests in `staleness.rs` check the verdict, its sensitivity, and how far ten labels move its odds.
+`labels_are_kept_at_the_promised_rate`, `head_gradients_match_finite_differences`, the noisy labels of `grade`'s tests and three ranges in `training::labels` now use the coins' new rate, with the same tolerances.
+
+**What was ruled out.** Drawing again for the changed customers, or leaving them out, shows members who has defaulted. An automatic new draw spends ε unasked. Halting alone would stop every later night, since towers stay due.
+
+**Cost.** At ε = 1 a coin flips 27.9% of labels, where it flipped 26.9%, so towers need about a tenth more labels to learn as much. Figures that were measured at ε = 1 before this change were not measured again.
+`grade fit` assumes the new rate too, so it overstates the AUC on labels from an older draw.
+A refit now reads the draw, which is about a gigabyte at full size. The ledger's draw has two new fields, with defaults.

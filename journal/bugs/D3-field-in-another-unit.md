@@ -1,0 +1,17 @@
+# D3. An application field in another unit turned certified declines into certified approvals
+
+**How it showed.** The bank exported `amount` ten times too large for one night. The refit passed five gates, since the held-out rows had the same unit, and 93 of 429 certified declines became certified approvals
+(`application_field_in_another_unit_is_published.py`).
+
+**Cause.** The fields are left out of the table that the bank's trainer profiles, and the coordinator read them with no comparison. Every refit fits new quantiles to them, but requests keep their unit.
+
+**Fix.** The counts that the coordinator files beside each version now hold a `FieldProfile` for each field: how many labelled customers have a value, and 256 quantiles. A run halts if over a third of the values are lost,
+or if over a third must have crossed some one value, unless the bank's change is accepted. Over a tenth draws a warning. The values other than zero are also compared by themselves, since a change of unit leaves zeros alone.
+
+A `train` halts as a refit does. A plain `refresh` keeps the heads, so it does not halt, and it hands on the served profile. Otherwise it would make the wrong unit the one that the next refit is held to.
+
+**What remains.** The first version to have a field has nothing to be compared with. A unit that changes only for new loans moves the distribution too slowly to be noticed, as in any other column.
+
+**Tests.** `broken_data::an_application_field_in_another_unit_stops_every_run_that_would_fit_heads_to_it`, and the test in `data/src/loan_terms.rs`.
+
+**Cost.** A run sorts each field once. The file of counts has a new field, with a default, so the first run after an upgrade compares no fields.
