@@ -102,6 +102,15 @@ pub enum Problem {
     Ragged { row: u64, found: usize, expected: usize },
     #[error("row {row} never ends; close its quotes")]
     Endless { row: u64 },
+    #[error(
+        "row {row} has a stray quote, which would take later rows into one of its cells; remove it, or quote that \
+         cell and double the quotes within it"
+    )]
+    StrayQuote { row: u64 },
+    #[error(
+        "has a line break within a column's name; remove any stray quote from the header, or rename the column"
+    )]
+    BreakInHeader,
     #[error("has more than {limit} {what}; remove some")]
     TooMany { what: &'static str, limit: usize },
     #[error(
@@ -175,6 +184,7 @@ impl Problem {
             Self::CorruptColumn { row, .. }
             | Self::Ragged { row, .. }
             | Self::Endless { row }
+            | Self::StrayQuote { row }
             | Self::FieldNotNumber { row, .. }
             | Self::BadId { row, .. }
             | Self::DuplicateId { row, .. }

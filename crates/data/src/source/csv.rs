@@ -19,8 +19,10 @@ const MAX_ROW_BYTES: u64 = 16 << 20;
 /// in silence; it then swallows this one too, which is how we can tell.
 const LAST_LINE: &[u8] = b"\n\0end";
 
+type Lines = csv::Reader<Take<Quotes<Chain<Cursor, &'static [u8]>>>>;
+
 pub(super) struct CsvReader {
-    lines: csv::Reader<Take<Chain<Cursor, &'static [u8]>>>,
+    lines: Lines,
     header: ByteRecord,
     mark: DecimalMark,
     columns: Vec<usize>,
@@ -35,13 +37,17 @@ impl CsvReader {
             .has_headers(false)
             .flexible(true)
             .buffer_capacity(1 << 18)
-            .from_reader(file.cursor(0).chain(LAST_LINE).take(MAX_ROW_BYTES));
+            .from_reader(Quotes::new(file.cursor(0).chain(LAST_LINE), delimiter).take(MAX_ROW_BYTES));
         let mut header = ByteRecord::new();
         // Excel takes a first line such as `sep=;` for a note to itself.
         while header.is_empty() || (header[0].starts_with(b"sep=") && header.as_slice().len() <= 5) {
             if !next_record(&mut lines, &mut header, 0)? {
                 return Err(Problem::Empty);
             }
+        }
+        // Such a name may hold whole rows, and names are shown to the bank.
+        if header.iter().any(|name| name.trim_ascii().iter().any(|byte| b"\r\n".contains(byte))) {
+            return Err(Problem::BreakInHeader);
         }
         Ok(Self { lines, header, mark, columns: columns.to_vec(), records: Vec::new(), finished: false })
     }
@@ -86,15 +92,76 @@ impl Reader for CsvReader {
 }
 
 /// Returns false at the end of the file.
-fn next_record(
-    lines: &mut csv::Reader<Take<impl Read>>,
-    record: &mut ByteRecord,
-    row: u64,
-) -> Result<bool, Problem> {
+fn next_record(lines: &mut Lines, record: &mut ByteRecord, row: u64) -> Result<bool, Problem> {
     lines.get_mut().set_limit(MAX_ROW_BYTES);
     let found = lines.read_byte_record(record).map_err(io::Error::from)?;
     if !found || lines.get_ref().limit() == 0 || record.as_slice().ends_with(LAST_LINE) {
         return Err(Problem::Endless { row });
     }
+    if lines.get_ref().get_ref().stray_at.is_some_and(|at| at < lines.position().byte()) {
+        return Err(if row == 0 { Problem::BreakInHeader } else { Problem::StrayQuote { row } });
+    }
     Ok(record.as_slice() != &LAST_LINE[1..])
+}
+
+/// Follows the quotes on their way to the csv crate, which allows text after a closing one. On one line, as in
+/// `"Best" Bakery`, that is harmless. Over several, it means that two stray quotes have swallowed the rows between them.
+struct Quotes<R> {
+    bytes: R,
+    delimiter: u8,
+    position: u64,
+    place: Place,
+    /// Where text first follows a quoted cell that spans lines.
+    stray_at: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+enum Place {
+    StartOfCell,
+    Unquoted,
+    Quoted {
+        spans_lines: bool,
+    },
+    /// The next byte shows whether that quote closed the cell, or was the first of a pair.
+    AfterQuote {
+        spans_lines: bool,
+    },
+}
+
+impl<R> Quotes<R> {
+    fn new(bytes: R, delimiter: u8) -> Self {
+        Self { bytes, delimiter, position: 0, place: Place::StartOfCell, stray_at: None }
+    }
+
+    fn follow(&mut self, byte: u8) {
+        let ends_line = matches!(byte, b'\r' | b'\n');
+        self.place = match (self.place, byte) {
+            (Place::Quoted { spans_lines }, b'"') => Place::AfterQuote { spans_lines },
+            (Place::Quoted { spans_lines }, _) => Place::Quoted { spans_lines: spans_lines || ends_line },
+            (Place::AfterQuote { spans_lines }, b'"') => Place::Quoted { spans_lines },
+            (Place::StartOfCell, b'"') => Place::Quoted { spans_lines: false },
+            _ if ends_line || byte == self.delimiter => Place::StartOfCell,
+            (Place::AfterQuote { spans_lines: true }, _) => {
+                self.stray_at.get_or_insert(self.position);
+                Place::Unquoted
+            }
+            _ => Place::Unquoted,
+        };
+        self.position += 1;
+    }
+}
+
+impl<R: Read> Read for Quotes<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.bytes.read(buffer)?;
+        let read = &buffer[..count];
+        // The csv crate drops a byte order mark. And where there is no quote, only the last byte matters.
+        let mut skipped = if self.position == 0 && read.starts_with("\u{feff}".as_bytes()) { 3 } else { 0 };
+        if matches!(self.place, Place::StartOfCell | Place::Unquoted) && !read.contains(&b'"') {
+            skipped = skipped.max(count.saturating_sub(1));
+        }
+        self.position += skipped as u64;
+        read[skipped..].iter().for_each(|&byte| self.follow(byte));
+        Ok(count)
+    }
 }

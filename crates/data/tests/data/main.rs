@@ -2,6 +2,7 @@ mod bad_input;
 mod decoding;
 mod descriptions;
 mod formats;
+mod misreadings;
 mod movement;
 mod roster;
 mod support;
