@@ -66,6 +66,11 @@ pub enum Problem {
     #[error("holds no Parquet or CSV files; check the path, or export the table again")]
     NoParts,
     #[error(
+        "holds {0}, which is not named as Parquet or plain CSV; export it as the others are or, if it holds no rows, \
+         move it or begin its name with `_`"
+    )]
+    StrangeFile(String),
+    #[error(
         "has a `_temporary` folder, so its export is still running or has failed; wait, or export it again"
     )]
     Unfinished,

@@ -25,6 +25,9 @@ use crate::Problem;
 /// Where pandas leaves its row numbers. They would only teach the export's order.
 const INDEX_COLUMNS: [&str; 3] = ["", "Unnamed: 0", "__index_level_0__"];
 const PARQUET_EXTENSIONS: [&str; 3] = ["parquet", "parq", "pq"];
+/// What exports and people leave beside a table's files, by extension and by name.
+const COMPANION_EXTENSIONS: [&str; 5] = ["crc", "json", "md", "metadata", "toml"];
+const COMPANION_NAMES: [&str; 4] = ["license", "manifest", "readme", "success"];
 /// How Hive and Spark write a null in a folder's name.
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
@@ -55,14 +58,26 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
     match (files.iter().any(is_parquet), files.iter().any(is_csv)) {
         (true, true) => return Err(Problem::Foreign("a mixture of Parquet and CSV", "keep only one kind")),
         (false, false) => return Err(Problem::NoParts),
-        _ => files.retain(|file| is_parquet(file) || is_csv(file)),
+        _ => files.sort_by(|a, b| a.name.cmp(&b.name)),
     }
-    files.sort_by(|a, b| a.name.cmp(&b.name));
-    Ok(files)
+    let (parts, others): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| is_parquet(it) || is_csv(it));
+    // Any other file may hold rows, whose customers would be taken to have no record.
+    match others.iter().find(|file| file.len > 0 && !is_companion(&file.name)) {
+        Some(file) => Err(Problem::StrangeFile(discreet_name(file))),
+        None => Ok(parts),
+    }
 }
 
+fn is_companion(name: &str) -> bool {
+    let stem = Path::new(name).file_stem().unwrap_or_default().to_string_lossy().to_lowercase();
+    COMPANION_NAMES.contains(&stem.as_str())
+        || extension(name).is_some_and(|it| COMPANION_EXTENSIONS.contains(&it.as_str()))
+}
+
+/// The `.c000` with which Spark ends a name for Hive is a counter, and says nothing of the format.
 fn extension(name: impl AsRef<Path>) -> Option<String> {
-    Some(name.as_ref().extension()?.to_string_lossy().to_lowercase())
+    let is_counter = |it: &str| it.strip_prefix('c').is_some_and(|digits| digits.parse::<u32>().is_ok());
+    Some(name.as_ref().extension()?.to_string_lossy().to_lowercase()).filter(|it| !is_counter(it))
 }
 
 /// A file's name without the values of its partition, which are cells.
