@@ -5,7 +5,7 @@ use std::{cmp::Reverse, ops::Range};
 use serde::{Deserialize, Serialize};
 
 use super::{MISSING, is_common};
-use crate::source::Category;
+use crate::source::{Category, Cells, Misfit};
 
 pub(crate) const MAX_FREQUENT: usize = 24;
 pub(crate) const OTHER: u8 = 1;
@@ -44,8 +44,18 @@ impl CategoryBins {
         FIRST_FREQUENT + self.frequent.len().min(MAX_FREQUENT) as u8
     }
 
-    pub fn bin(&self, categories: &[Option<Category>]) -> Vec<u8> {
-        categories.iter().map(|category| category.map_or(MISSING, |category| self.byte(category))).collect()
+    /// One rule for Parquet and CSV, since an update need not come in its table's format. A name that these bins
+    /// know is taken as it is written, even if it is padded or is `NA`. Any other is read as CSV would read it.
+    pub fn bin(&self, cells: &Cells) -> Result<Vec<u8>, Misfit> {
+        let Some(names) = cells.text() else {
+            // A column of another type will do only if it is all null.
+            return cells.categories(0..cells.len()).map(|nulls| vec![MISSING; nulls.len()]);
+        };
+        let byte = |name: &[u8]| match self.byte(Category::named(name)) {
+            OTHER => Category::tidied(name).map_or(MISSING, |category| self.byte(category)),
+            known => known,
+        };
+        Ok(names.iter().map(|name| name.map_or(MISSING, byte)).collect())
     }
 
     /// The byte that these bins give to one of `old`'s. Its "other" may be any category that it did not know.

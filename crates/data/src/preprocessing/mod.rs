@@ -170,7 +170,7 @@ impl Bins {
     fn bin(&self, cells: &Cells, index: &OnceLock<NumberIndex>) -> Result<Vec<u8>, Misfit> {
         Ok(match self {
             Self::Numbers(bins) => index.get_or_init(|| bins.index()).bin(&cells.numbers()?),
-            Self::Categories(bins) => bins.bin(&cells.categories(0..cells.len())?),
+            Self::Categories(bins) => bins.bin(cells)?,
             Self::Nothing => vec![MISSING; cells.len()],
         })
     }

@@ -26,6 +26,17 @@ const NO_NUMBER: [&str; 16] = [
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Category(u64);
 
+impl Category {
+    pub fn named(name: &[u8]) -> Self {
+        Self(xxh3_64(name))
+    }
+
+    /// As CSV is read: without padding, and `None` for a spelling of null.
+    pub fn tidied(name: &[u8]) -> Option<Self> {
+        unless_null(name).map(Self::named)
+    }
+}
+
 /// The position within its batch of the first cell that is not of the kind asked for.
 pub(crate) struct Misfit(pub usize);
 
@@ -86,14 +97,13 @@ impl Cells {
 
     /// The categories at some positions. An empty string counts as null.
     pub fn categories(&self, at: impl Iterator<Item = usize>) -> Result<Vec<Option<Category>>, Misfit> {
-        let category = |name: &[u8]| Category(xxh3_64(name));
         match self {
-            Self::Text(cells, _) => Ok(at.map(|at| unless_null(cells.value(at)).map(category)).collect()),
+            Self::Text(cells, _) => Ok(at.map(|at| Category::tidied(cells.value(at))).collect()),
             Self::Typed(cells) => match strings(cells) {
                 Some(cells) => {
                     let name =
                         |at| cells.is_valid(at).then(|| cells.value(at)).filter(|name| !name.is_empty());
-                    Ok(at.map(|at| name(at).map(category)).collect())
+                    Ok(at.map(|at| name(at).map(Category::named)).collect())
                 }
                 None => match self.numbers()?.iter().position(|number| !number.is_nan()) {
                     None => Ok(at.map(|_| None).collect()),
@@ -137,7 +147,7 @@ impl Cells {
         numbers.into_iter().enumerate().map(label).collect()
     }
 
-    pub(super) fn text(&self) -> Option<BinaryArray> {
+    pub fn text(&self) -> Option<BinaryArray> {
         match self {
             Self::Text(cells, _) => Some(cells.clone()),
             Self::Typed(cells) => strings(cells),

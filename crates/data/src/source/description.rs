@@ -192,8 +192,12 @@ impl Description {
     /// ignored columns, and may also be plain, with `customer_id` and commas. Errors call them `name`.
     pub fn open_rows(&self, name: &Path, rows: Bytes) -> Result<Source, DataError> {
         let open = |like: Self| Source::open(Self { source: name.into(), ..like }, Arc::new(rows.clone()));
-        open(self.clone()).or_else(|error| {
-            open(Self { id: None, csv: Dialect::default(), ..self.clone() }).map_err(|_| error)
+        // The table's decimal mark goes with its delimiter, even if only its extension gives that.
+        let is_tsv = self.source.extension().is_some_and(|it| it.eq_ignore_ascii_case("tsv"));
+        let csv = Dialect { delimiter: self.csv.delimiter.or(is_tsv.then_some('\t')), ..self.csv };
+        open(Self { csv, ..self.clone() }).or_else(|error| {
+            let plain = Self { csv: Dialect::default(), ..self.clone() };
+            open(plain.clone()).or_else(|_| open(Self { id: None, ..plain })).map_err(|_| error)
         })
     }
 

@@ -1,6 +1,9 @@
 //! Files that could be read in two ways are read as their owner meant them, or refused.
 
-use std::fs;
+use std::{fs, path::Path};
+
+use arrow_array::StringArray;
+use data::{Description, RowBinner};
 
 use crate::support::*;
 
@@ -48,4 +51,45 @@ fn no_file_of_a_folder_is_skipped_in_silence() {
     assert_eq!(["README.txt", "branch=1/part-0.parquet.crc", "_old/part-1.orc"].map(customers), [30; 3]);
     assert_refused(with("branch=31337/part-1.csv.gz").source(), &["branch=*/part-1.csv.gz"]);
     assert_refused(with("data").source(), &["holds data,"]);
+}
+
+/// The cells that an update would give, under bins that were fitted to the table.
+fn updated(table: &Export, rows: impl Into<bytes::Bytes>) -> Vec<u8> {
+    let (binner, description) =
+        (RowBinner::new(table.fit().unwrap()), Description::find(table.0.path(), "bank"));
+    let rows = description.unwrap().open_rows(Path::new("rows"), rows.into()).unwrap();
+    rows.whole_rows(true, &binner, 100).unwrap().iter().flat_map(|rows| binner.bin(rows)).collect()
+}
+
+#[test]
+fn a_row_gets_the_same_cells_in_either_format() {
+    let name = |id: u64| ["NA", "lapsed  ", "EU", ""][id as usize % 4];
+    let parquet = |rows| {
+        parquet_bytes(
+            vec![ids(0..rows), column("state", StringArray::from_iter_values((0..rows).map(name)))],
+            64,
+        )
+    };
+    let csv = |rows| {
+        format!(
+            "customer_id,state\n{}",
+            String::from_iter((0..rows).map(|id| format!("{id},{}\n", name(id))))
+        )
+    };
+    for (table, nulls) in [(Export::of("bank.parquet", parquet(400)), 1), (Export::csv(csv(400)), 2)] {
+        let cells = updated(&table, csv(4));
+        assert_eq!(cells, updated(&table, parquet(4)));
+        assert_eq!(cells.iter().filter(|&&cell| cell == data::MISSING).count(), nulls);
+    }
+}
+
+#[test]
+fn a_plain_update_does_not_take_the_decimal_mark_of_a_table_with_tabs() {
+    let table = Export::of("bank.toml", "source = \"cover.tsv\"\ncsv = { decimal = \",\" }");
+    let rows: String = (0..900).map(|id| format!("{id}\t1,{id:03}\n")).collect();
+    fs::write(table.0.path().join("cover.tsv"), format!("customer_id\tcover\n{rows}")).unwrap();
+    let expected = table.fit().unwrap().bin_numbers(&[1.25]);
+    for rows in ["customer_id,cover\n7,1.250\n", "customer_id\tcover\n7\t1,250\n"] {
+        assert_eq!(updated(&table, rows), expected);
+    }
 }

@@ -1,0 +1,15 @@
+# D4. An unchanged row got another answer when it was handed in as CSV
+
+**How it showed.** 300 unchanged rows were sent as CSV. With a Parquet table's category `NA`, 93 declines became approvals, and with padded text 92. With a `.tsv` table under `decimal = ","`, a plain 1.897 was read as 1897
+(`same_row_gets_another_answer_as_csv.py`).
+
+**Cause.** CSV's cells were trimmed and `NA` was null, while Parquet's were taken as they were. And an update was opened with the table's decimal mark, but without the tab that the table's extension implies.
+
+**Fix.** Both formats are binned by one rule (`data/src/preprocessing/categories.rs`). A name that the bins know is taken exactly, and any other is trimmed or null. Fitting is unchanged, so Parquet keeps a real category called `NA`,
+and stored bins need no migration. An update is now opened with the table's real delimiter, so a file with commas falls through to the plain dialect.
+
+**What remains.** If a table has commas both between its cells and as its decimal mark, an update with commas is read in that dialect, since nothing tells the two apart. A plain 1.25 is then refused, but 1.250 is 1250.
+
+**Tests.** `misreadings::a_row_gets_the_same_cells_in_either_format` and `a_plain_update_does_not_take_the_decimal_mark_of_a_table_with_tabs`, in `data`.
+
+**Cost.** In Parquet, a spelling of null that is too rare to have a bin is now missing, where it was "other".
