@@ -85,10 +85,10 @@ pub enum RunError {
     #[error("at step {step} it {breach}")]
     Breach { step: Step, breach: Breach },
     #[error(
-        "it has data on none of the roster's customers; its `customer_id` must hold the label holder's IDs, \
+        "{0} has data on none of the roster's customers; its `customer_id` must hold the label holder's IDs, \
          with the same case, spaces and leading zeros"
     )]
-    NoRecords,
+    NoRecords(&'static str),
     #[error("it now names other data than this run has pinned")]
     DataChanged,
     #[error("it has sent other {0} than earlier in this run, which no honest trainer does")]

@@ -13,18 +13,30 @@ use super::{attempt::Attempt, error::RunError};
 /// A roster's first rows are a fair sample of it.
 const MAX_EXAMINED_ROWS: usize = 65_536;
 
+/// Which of a member's tables a count is of. Each has a roster of its own.
+#[derive(Clone, Copy)]
+pub enum Table {
+    Current,
+    History,
+}
+
 impl Attempt<'_> {
     /// Files how many of the roster's customers a member has a record of, and compares that with the served
     /// version's. Returns any warning, or halts the run on a collapse that it does not accept.
     pub async fn check_coverage(
         &self,
         member: MemberId,
+        table: Table,
         records: u64,
         roster: u64,
     ) -> Result<Option<String>, RunError> {
         let (hub, records) = (&self.leader.hub, records.min(roster));
         let (store, name) = (hub.store(), hub.charter().name(member));
-        let file = |run: RunId| format!("{}/{name}", folders::sealed(run, "coverage"));
+        let (kind, subject) = match table {
+            Table::Current => ("coverage", "it"),
+            Table::History => ("history-coverage", "its history"),
+        };
+        let file = |run: RunId| format!("{}/{name}", folders::sealed(run, kind));
         let (own, served) = (
             file(self.run),
             self.leader.record().serving.active.as_ref().map(|it| file(it.manifest.contents.run)),
@@ -37,13 +49,14 @@ impl Attempt<'_> {
         let before: Option<(u64, u64)> = before.await;
         let is_accepted = self.pinned(|run| run.accepted_changes.contains(member));
         if records == 0 && !is_accepted {
-            return Err(RunError::NoRecords);
+            return Err(RunError::NoRecords(subject));
         }
         let Some((before, fall)) = before.and_then(|it| Some((it.0, Fall::of_part(it, (records, roster))?)))
         else {
             return Ok(None);
         };
-        let changes = format!("it has data on {records} of the roster's customers, down from {before}");
+        let changes =
+            format!("{subject} has data on {records} of the roster's customers, down from {before}");
         if fall == Fall::Collapse && !is_accepted {
             return Err(DataError::Collapsed { member: name.into(), changes }.into());
         }

@@ -17,6 +17,7 @@ use super::{
     draws,
     error::RunError,
     labels::Pinned,
+    member_checks::Table,
     trainers::{Client, TrainerQueues},
 };
 
@@ -116,7 +117,7 @@ impl Attempt<'_> {
             pinned: known.map(Into::into),
             accept_change: self.pinned(|run| run.accepted_changes.contains(member)),
         };
-        let wire::IngestReply { ingested, warning, columns, records } =
+        let wire::IngestReply { ingested, warning, columns, records, history_records } =
             trainer.ingest(request).await?.into_inner();
         let ingested = Ingested::try_from(ingested.unwrap_or_default())?;
         let name = self.charter().name(member).to_owned();
@@ -124,15 +125,21 @@ impl Attempt<'_> {
         if let Some(known) = known {
             return if known == ingested { Ok(()) } else { Err(RunError::DataChanged) };
         }
+        let history = history_records.zip(pinned.history.as_ref());
+        let history = history.map(|(records, (roster, _))| (Table::History, records, roster.len()));
+        let mut coverage = Vec::new();
         // A member with no columns takes part without data.
-        let coverage = match columns.is_empty() {
-            true => None,
-            false => self.check_coverage(member, records, pinned.roster.len() as u64).await?,
-        };
+        if !columns.is_empty() {
+            for (table, records, roster) in
+                [(Table::Current, records, pinned.roster.len())].into_iter().chain(history)
+            {
+                coverage.extend(self.check_coverage(member, table, records, roster as u64).await?);
+            }
+        }
         let pin = move |record: &mut Record| {
             record.run_mut().ingested[at] = Some(ingested);
             record.run_mut().warn(&name, &cluster::quote(warning));
-            record.run_mut().warn(&name, &coverage.unwrap_or_default());
+            record.run_mut().warn(&name, &coverage.join("; "));
         };
         self.leader.update(pin).await;
         Ok(())

@@ -255,11 +255,18 @@ impl trainer_server::Trainer for Trainer {
         let session = self.session(request.term)?;
         let (ingested, warnings) = session.in_turn(session.ingest(order)).await?;
         let material = session.material()?;
+        let counted = material.clone();
+        let (records, history_records) = blocking(move || {
+            let history = counted.history.as_ref().map(|history| history.table.records() as u64);
+            (counted.current.table.records() as u64, history)
+        })
+        .await;
         Ok(Response::new(wire::IngestReply {
             ingested: Some(ingested.into()),
             warning: check::summarise(&warnings),
             columns: material.preprocessing.columns().map(String::from).collect(),
-            records: blocking(move || material.current.table.records() as u64).await,
+            records,
+            history_records,
         }))
     }
 

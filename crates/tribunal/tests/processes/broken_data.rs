@@ -221,3 +221,29 @@ async fn an_application_field_in_another_unit_stops_every_run_that_would_fit_hea
     assert_warns(accepted, &["bank", "`amount`", "unit"]);
     success(consortium.command(&["refresh", "--refit"]).await);
 }
+
+/// Gives every member a sound history, and returns its folder.
+fn write_sound_history(consortium: &Consortium) -> std::path::PathBuf {
+    let history = consortium.settings.data.join("history");
+    fs::create_dir_all(&history).unwrap();
+    write_sound_files(&history);
+    history
+}
+
+#[tokio::test]
+async fn the_bank_notices_a_history_whose_ids_do_not_match() {
+    let consortium = consortium(&[]).await;
+    let file = write_sound_history(&consortium).join("telecom.csv");
+    let with_fractions = |from| {
+        let row = |id| format!("{id}{},{}\n", if id < from { "" } else { ".0" }, telecom(id));
+        fs::write(&file, format!("customer_id,minutes,plan\n{}", String::from_iter((0..CUSTOMERS).map(row))))
+            .unwrap();
+    };
+    with_fractions(0);
+    assert_stops(consortium.command(&["train"]).await, &["telecom", "its history has data on none"]);
+    with_fractions(CUSTOMERS);
+    consortium.train().await;
+    with_fractions(1000);
+    let refit = consortium.command(&["refresh", "--refit"]).await;
+    assert_stops(refit, &["telecom", "its history has data on 1000"]);
+}
