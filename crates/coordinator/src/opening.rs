@@ -116,6 +116,7 @@ impl Attempt<'_> {
             preprocessing: served.map(|served| wire::Earlier::new(served.run, served.preprocessing[at])),
             pinned: known.map(Into::into),
             accept_change: self.pinned(|run| run.accepted_changes.contains(member)),
+            served_run: self.leader.record().serving.active.as_ref().map(|it| it.manifest.contents.run.0),
         };
         let wire::IngestReply { ingested, warning, columns, records, history_records } =
             trainer.ingest(request).await?.into_inner();

@@ -1,5 +1,5 @@
-//! Comparing a member's file with the one behind the newest version that it signed, so that a broken export is not
-//! published in silence. The bank has no say in what is compared.
+//! Comparing a member's file with the one behind the served version, so that a broken export is not published in
+//! silence. The bank says which version that is, but can only choose among those that the member has signed.
 
 use charter::{Manifest, RunId};
 use cluster::{folders, wire};
@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{error::TrainerError, signed};
 
-/// Where the member's store has the profiles of that file and of its history.
+/// Where the member's store has the profiles of the newest file that it has signed for, and of its history.
 const SIGNED_PROFILE: &str = "profile";
 /// A warning lists this many findings and counts the rest. The trainer's own log has them all.
 const MAX_LISTED: usize = 4;
@@ -36,12 +36,13 @@ impl Profiles {
 }
 
 impl Session {
-    /// Makes this run's profile the one that later files are compared with, unless the run is a rollback. The profile
+    /// Keeps this run's profile for as long as its version is kept, unless the run is a rollback. The profile
     /// is read from the store, since a term that follows an approval reads no file.
     pub async fn keep_profile(&self, signed: &Manifest) -> Result<(), TrainerError> {
         if signed.contents.run == self.run
             && let Some(profiles) = self.store().get(&run_profile(self.run)).await?
         {
+            self.store().put(&version_profile(self.run), profiles.clone()).await?;
             self.store().put(SIGNED_PROFILE, profiles).await?;
         }
         Ok(())
@@ -59,11 +60,8 @@ impl Session {
         if order.pinned.is_some() || signed::highest(self.store()).await?.0 == 0 {
             return Ok(Vec::new());
         }
-        let Some(earlier) = self.store().get_json::<Profiles>(SIGNED_PROFILE).await? else {
-            return Ok(vec![
-                "its data was not checked, as its store has lost the last version's profile".into(),
-            ]);
-        };
+        let (earlier, doubt) = self.baseline(order.served_run).await?;
+        let Some(earlier) = earlier else { return Ok(Vec::from_iter(doubt.map(String::from))) };
 
         // New bins are fitted to the history, if there is one, and today's rows must then go with them.
         let (bins, refitted) = ([&earlier.preprocessing, &now.preprocessing], order.preprocessing.is_none());
@@ -97,12 +95,36 @@ impl Session {
             true => format!("{words}, which was accepted"),
             false => words,
         };
-        Ok(changes.into_iter().map(warning).collect())
+        Ok(doubt.map(String::from).into_iter().chain(changes.into_iter().map(warning)).collect())
+    }
+
+    /// The served version's profiles, or else the newest that were signed for, with a warning if any are lost.
+    async fn baseline(
+        &self,
+        served: Option<RunId>,
+    ) -> Result<(Option<Profiles>, Option<&'static str>), TrainerError> {
+        if let Some(run) = served
+            && let Some(profiles) = self.store().get_json(&version_profile(run)).await?
+        {
+            return Ok((Some(profiles), None));
+        }
+        let newest: Option<Profiles> = self.store().get_json(SIGNED_PROFILE).await?;
+        let doubt = match newest {
+            Some(_) => {
+                served.map(|_| "its store has no profile of the served version, so the newest was used")
+            }
+            None => Some("its data was not checked, as its store has lost the last version's profile"),
+        };
+        Ok((newest, doubt))
     }
 }
 
 fn run_profile(run: RunId) -> String {
     folders::scratch(run, "profile")
+}
+
+fn version_profile(run: RunId) -> String {
+    folders::sealed(run, "profile")
 }
 
 /// One line that is short enough for the ledger.

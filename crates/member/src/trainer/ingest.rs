@@ -41,6 +41,8 @@ pub struct Order {
     pub preprocessing: Option<(RunId, Digest)>,
     pub pinned: Option<Ingested>,
     pub accept_change: bool,
+    /// The run that sealed the served version, by the bank's word.
+    pub served_run: Option<RunId>,
 }
 
 /// The work of turning the files into stored tables. It belongs to the run and not to a term, because any member

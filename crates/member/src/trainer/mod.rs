@@ -251,6 +251,7 @@ impl trainer_server::Trainer for Trainer {
             preprocessing: request.preprocessing.as_ref().map(wire::Earlier::parse).transpose()?,
             pinned: request.pinned.map(TryInto::try_into).transpose()?,
             accept_change: request.accept_change,
+            served_run: request.served_run.map(RunId),
         };
         let session = self.session(request.term)?;
         let (ingested, warnings) = session.in_turn(session.ingest(order)).await?;

@@ -247,3 +247,16 @@ async fn the_bank_notices_a_history_whose_ids_do_not_match() {
     let refit = consortium.command(&["refresh", "--refit"]).await;
     assert_stops(refit, &["telecom", "its history has data on 1000"]);
 }
+
+#[tokio::test]
+async fn after_a_rollback_files_are_compared_with_those_of_the_version_that_is_back() {
+    let consortium = consortium(&[]).await;
+    let data = &consortium.settings.data;
+    consortium.train().await;
+    write(data, "telecom", "minutes,plan", CUSTOMERS, |customer| telecom(customer).replace('.', "00."));
+    success(consortium.command(&["refresh", "--accept-data-change", "telecom"]).await);
+    success(consortium.command(&["rollback"]).await);
+    assert_stops(consortium.command(&["refresh"]).await, &["telecom", "`minutes`"]);
+    write_sound_files(data);
+    success(consortium.command(&["refresh"]).await);
+}
