@@ -32,7 +32,7 @@ pub use ingest::SortedFile;
 pub use labelled::Labelled;
 pub use loan_terms::{FieldProfile, LoanTerms};
 pub use packing::Packing;
-pub use preprocessing::{MISSING, Preprocessing, RowBinner, has_record};
+pub use preprocessing::{BinMeans, MISSING, Preprocessing, RowBinner, has_record};
 pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;

@@ -54,6 +54,7 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
 
     let mut lesson = learn(&table, &preprocessing, labels, settings.label_epsilon)?;
     let (cells, doubts) = sample::cells(&table, &preprocessing, &customers)?;
+    let means = preprocessing.bin_means(&table, &customers)?;
     let mut warnings = std::mem::take(&mut lesson.warnings);
     warnings.extend(doubts.iter().map(|doubt| format!("{doubt}; {}", doubt.advice())));
 
@@ -64,7 +65,8 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
     let limit = settings.max_exposure.unwrap_or(1.0);
     let (exposure, is_silent) = loop {
         let grades: Vec<_> = scores.iter().map(|&score| Some(grader.bands.grade(score?))).collect();
-        let exposure = grader.preprocessing.exposure(&cells, &Vec::from_iter(known.iter().zip(&grades)));
+        let exposure =
+            grader.preprocessing.exposure(&cells, &Vec::from_iter(known.iter().zip(&grades)), &means);
         let exposure: BTreeMap<_, _> =
             grader.preprocessing.columns().map(String::from).zip(exposure).collect();
         let is_silent = grades.iter().flatten().all(|&grade| grade == 0);

@@ -75,9 +75,13 @@ impl Member {
 
     /// As the graded file has them.
     fn grades(&self, grader: &Grader) -> Vec<String> {
+        self.grades_of(grader, &self.table())
+    }
+
+    fn grades_of(&self, grader: &Grader, table: &Source) -> Vec<String> {
         let (path, mut grades): (PathBuf, _) = (self.folder.path().join("graded.parquet"), Vec::new());
         let stored = Grader::from_json(&grader.to_json().unwrap()).unwrap();
-        stored.apply(&self.table(), fs::File::create(&path).unwrap()).unwrap();
+        stored.apply(table, fs::File::create(&path).unwrap()).unwrap();
         let graded = Source::at(&path).unwrap();
         assert_eq!(graded.features(false), ["grade"]);
         graded.for_each_row(&["grade"], |_, cell| grades.push(cell(0))).unwrap();
@@ -162,6 +166,30 @@ fn a_limit_holds_over_all_graders_together_and_its_cost_is_shown() {
     let too_late = Settings { max_exposure: Some(0.2), earlier: &earlier, ..PLAIN };
     let error = grade::fit(member.table(), &member.labels(aimed), &too_late).err().unwrap();
     assert!(error.to_string().contains("earlier graders alone expose `late`"), "{error}");
+}
+
+#[test]
+fn the_exposure_of_a_skewed_column_is_that_of_its_values() {
+    for unit in [1.0, 1e-200, 1e200] {
+        let mut member = Member::new();
+        member.people.truncate(6000);
+        let days = |it: &Person| if it.late > 1.3 { 90.0 } else { (it.height + 3.0).round() };
+        let raw: Vec<_> = member.people.iter().map(days).collect();
+        let lines = raw.iter().zip(&member.people).enumerate();
+        let table = || {
+            let lines =
+                lines.clone().map(|(id, (days, it))| format!("{id},{:e},{}\n", days * unit, it.income));
+            member.file("skewed.csv", "days,income", lines)
+        };
+        for max_exposure in [None, Some(0.4)] {
+            let settings = Settings { max_exposure, ..PLAIN };
+            let (grader, findings) =
+                grade::fit(table(), &member.labels(|it| it.defaults), &settings).unwrap();
+            let recovered = member.recovered(&member.grades_of(&grader, &table()), days);
+            assert!(recovered <= findings.exposure["days"] + 0.001, "{recovered}, {findings:?}");
+            assert!(findings.exposure["days"] <= max_exposure.unwrap_or(1.0));
+        }
+    }
 }
 
 #[test]

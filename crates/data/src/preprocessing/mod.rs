@@ -15,13 +15,13 @@ use charter::{Digest, Input, Secret};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-pub use self::binner::RowBinner;
 pub(crate) use self::{
     binner::Binner,
     categories::{MAX_FREQUENT, OTHER},
     layout::Layout,
     movement::Cohort,
 };
+pub use self::{binner::RowBinner, exposure::BinMeans};
 use self::{
     categories::CategoryBins,
     numbers::{NumberBins, NumberIndex},
