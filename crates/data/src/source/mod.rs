@@ -19,6 +19,7 @@ use std::{
     time::SystemTime,
 };
 
+use arrow_array::NullArray;
 use charter::{CustomerKey, Row};
 use rayon::prelude::*;
 
@@ -322,6 +323,12 @@ impl Source {
                             Ok(columns) => visit_all(&columns, within.len()),
                             Err(error) => return self.unless_changed(Err(error)),
                         }
+                    } else {
+                        // A partition's value is text, so it too can show that a column does not hold numbers.
+                        let null = |_| Cells::Typed(Arc::new(NullArray::new(1)));
+                        let columns =
+                            part.complete(&in_files, part.stored(&in_files).iter().map(null).collect(), 1);
+                        visit(&columns.map_err(|problem| self.error_in(file, problem))?, &[]);
                     }
                 }
                 Format::World(recipe) => recipe.pick(&part.stored(&in_files), rows, visit_all),

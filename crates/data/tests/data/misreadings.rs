@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use arrow_array::StringArray;
-use data::{Description, RowBinner};
+use data::{Description, Kind, RowBinner};
 
 use crate::support::*;
 
@@ -92,4 +92,19 @@ fn a_plain_update_does_not_take_the_decimal_mark_of_a_table_with_tabs() {
     for rows in ["customer_id,cover\n7,1.250\n", "customer_id\tcover\n7\t1,250\n"] {
         assert_eq!(updated(&table, rows), expected);
     }
+}
+
+#[test]
+fn a_partition_with_no_sampled_row_still_makes_its_column_one_of_categories() {
+    // Bins are fitted to the customers whose keys are lowest.
+    let mut customers = Vec::from_iter(0..40_000);
+    customers.sort_by_key(|&id| charter::CustomerId::from(id).key());
+    let [most, last] = [&customers[..39_997], &customers[39_997..]].map(|rows| {
+        let pay = arrow_array::UInt64Array::from(rows.to_vec());
+        parquet_bytes(vec![ids(rows.to_vec()), column("pay", pay)], 1 << 20)
+    });
+    let export = folder(&[("branch=101/part-0.parquet", &most), ("branch=HQ/part-0.parquet", &last)]);
+    let fitted = export.fit().unwrap();
+    assert!(fitted.columns().zip(fitted.kinds()).eq([("pay", Kind::Numbers), ("branch", Kind::Categories)]));
+    export.shards(&roster(10), &fitted).unwrap();
 }
