@@ -8,6 +8,9 @@ use crate::{
     source::Batch,
 };
 
+/// A file with fewer rows may be a selection that happens to hold only rare codes.
+const MIN_ROWS_OF_NUMBERS: u64 = 1000;
+
 /// Consecutive rows of a file.
 pub struct Binned {
     batch: Batch,
@@ -32,6 +35,16 @@ impl Source {
     pub fn for_each_binned(
         &self,
         preprocessing: &Preprocessing,
+        visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
+    ) -> Result<Vec<Doubt>, DataError> {
+        self.bin_each(preprocessing, MIN_ROWS_OF_NUMBERS, visit)
+    }
+
+    /// `min_rows` is for [`Binner::finish`], and is 0 for a file that is known to be a whole table.
+    pub(crate) fn bin_each(
+        &self,
+        preprocessing: &Preprocessing,
+        min_rows: u64,
         mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
         let mut binner = Binner::new(preprocessing);
@@ -39,7 +52,7 @@ impl Source {
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
             visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), batch })
         })?;
-        binner.finish().map_err(|problem| self.error(problem))
+        binner.finish(min_rows).map_err(|problem| self.error(problem))
     }
 
     /// A random sample of the file's customers, in the order of their keys: those whose keys are lowest.

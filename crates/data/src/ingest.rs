@@ -34,7 +34,7 @@ impl SortedFile {
         let width = preprocessing.columns().len();
         let mut spill = Spill::new(scratch, width).map_err(DataError::disk(scratch))?;
         let (mut counts, mut rows) = (Counts::new(width), 0);
-        let doubts = source.for_each_binned(preprocessing, |binned| {
+        let doubts = source.bin_each(preprocessing, 0, |binned| {
             carry_on(cancelled)?;
             let (keys, cells) = (binned.keys(), &binned.cells);
             rows += keys.len();

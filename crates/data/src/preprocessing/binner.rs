@@ -17,7 +17,7 @@ pub(crate) struct Binner<'a>(Vec<(&'a Column, OnceLock<NumberIndex>, Evidence, M
 #[derive(Clone, Copy, PartialEq)]
 enum Evidence {
     Nothing,
-    OnlyNewNumbers { first_row: u64 },
+    OnlyNewNumbers { first_row: u64, last_row: u64 },
     Categories,
 }
 
@@ -45,9 +45,12 @@ impl<'a> Binner<'a> {
         columns.collect::<Vec<_>>().into_iter().collect()
     }
 
-    pub fn finish(self) -> Result<Vec<Doubt>, Problem> {
+    /// A file of under `min_rows` is never held to have turned into numbers.
+    pub fn finish(self, min_rows: u64) -> Result<Vec<Doubt>, Problem> {
         let verdict = |(column, _, evidence, mixture): (&Column, _, Evidence, Mixture)| match evidence {
-            Evidence::OnlyNewNumbers { first_row } => Some(Err(kind_changed(column, first_row))),
+            Evidence::OnlyNewNumbers { first_row, last_row } => {
+                (last_row >= min_rows).then(|| Err(kind_changed(column, first_row)))
+            }
             Evidence::Nothing | Evidence::Categories => mixture.doubt(&column.name).map(Ok),
         };
         self.0.into_iter().filter_map(verdict).collect()
@@ -92,7 +95,10 @@ impl Evidence {
             *self = Self::Categories;
         } else if let (Self::Nothing, Some(position)) = (*self, bytes.iter().position(|&byte| byte == OTHER))
         {
-            *self = Self::OnlyNewNumbers { first_row: batch.row_number(position) };
+            *self = Self::OnlyNewNumbers { first_row: batch.row_number(position), last_row: 0 };
+        }
+        if let Self::OnlyNewNumbers { last_row, .. } = self {
+            *last_row = batch.row_number(bytes.len()) - 1;
         }
     }
 }

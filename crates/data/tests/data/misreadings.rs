@@ -108,3 +108,17 @@ fn a_partition_with_no_sampled_row_still_makes_its_column_one_of_categories() {
     assert!(fitted.columns().zip(fitted.kinds()).eq([("pay", Kind::Numbers), ("branch", Kind::Categories)]));
     export.shards(&roster(10), &fitted).unwrap();
 }
+
+#[test]
+fn a_few_rare_codes_do_not_turn_a_column_into_numbers() {
+    let table = |rows: usize, code: &dyn Fn(usize) -> &'static str| {
+        Export::csv(format!(
+            "customer_id,branch\n{}",
+            String::from_iter((0..rows).map(|id| format!("{id},{}\n", code(id))))
+        ))
+    };
+    let fitted = table(400, &|id| ["A1", "101"][id % 2]).fit().unwrap();
+    let read = |rows| table(rows, &|_| "31337").source().unwrap().for_each_binned(&fitted, |_| Ok(()));
+    assert!([1, 999].map(read).iter().all(Result::is_ok));
+    assert_refused(read(1000), &["`branch`", "trained on strings"]);
+}
