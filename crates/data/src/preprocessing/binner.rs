@@ -32,7 +32,6 @@ impl<'a> Binner<'a> {
         let columns =
             self.0.par_iter_mut().zip(&batch.columns).map(|((column, index, evidence, mixture), cells)| {
                 let bytes = column
-                    .bins
                     .bin(cells, index)
                     .map_err(|Misfit(at)| kind_changed(column, batch.row_number(at)))?;
                 if let Bins::Categories(_) = column.bins {
@@ -83,7 +82,7 @@ impl RowBinner {
     fn columns(&self, rows: &Rows, first_row: u64) -> impl Iterator<Item = Result<Vec<u8>, Problem>> {
         self.preprocessing.columns.iter().zip(&self.indexes).map(move |(column, index)| {
             let cells = rows.column(&column.name).ok_or_else(|| Problem::NotWhole(column.name.clone()))?;
-            column.bins.bin(&cells, index).map_err(|Misfit(at)| kind_changed(column, first_row + at as u64))
+            column.bin(&cells, index).map_err(|Misfit(at)| kind_changed(column, first_row + at as u64))
         })
     }
 }

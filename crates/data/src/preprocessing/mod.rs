@@ -62,6 +62,9 @@ struct Column {
     bins: Bins,
     /// Whether one input says that this column is missing.
     marks_missing: bool,
+    /// Whether the bins were fitted to durations, and so are known to count seconds.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_durations: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +85,7 @@ impl Preprocessing {
         let mut columns: Vec<Column> = (sample.columns.into_par_iter().zip(names).enumerate())
             .map(|(index, (values, name))| Column {
                 name: name.into(),
+                has_durations: values.has_durations,
                 bins: Bins::fit(values, sample.rows),
                 marks_missing: marked.contains(&index),
             })
@@ -155,6 +159,17 @@ impl Column {
     fn is_scored(&self) -> bool {
         matches!(&self.bins, Bins::Numbers(bins) if bins.varies())
     }
+
+    /// A byte for each cell. `index` is built on first use, and kept for this column's later cells.
+    fn bin(&self, cells: &Cells, index: &OnceLock<NumberIndex>) -> Result<Vec<u8>, Misfit> {
+        Ok(match &self.bins {
+            // Bins that were fitted to bare numbers could be in any unit.
+            Bins::Numbers(_) if cells.are_durations() && !self.has_durations => return Err(Misfit(0)),
+            Bins::Numbers(bins) => index.get_or_init(|| bins.index()).bin(&cells.numbers()?),
+            Bins::Categories(bins) => bins.bin(cells)?,
+            Bins::Nothing => vec![MISSING; cells.len()],
+        })
+    }
 }
 
 impl Bins {
@@ -164,15 +179,6 @@ impl Bins {
             Some(numbers) => Self::Numbers(NumberBins::fit(numbers)),
             None => Self::Categories(CategoryBins::fit(sample.categories, sampled_rows)),
         }
-    }
-
-    /// A byte for each cell. `index` is built on first use, and kept for these bins' later cells.
-    fn bin(&self, cells: &Cells, index: &OnceLock<NumberIndex>) -> Result<Vec<u8>, Misfit> {
-        Ok(match self {
-            Self::Numbers(bins) => index.get_or_init(|| bins.index()).bin(&cells.numbers()?),
-            Self::Categories(bins) => bins.bin(cells)?,
-            Self::Nothing => vec![MISSING; cells.len()],
-        })
     }
 }
 

@@ -22,6 +22,7 @@ pub(super) struct ColumnSample {
     /// `None` once any cell that was read, sampled or not, has proved not to be a number.
     pub numbers: Option<Vec<f64>>,
     pub categories: Vec<Category>,
+    pub has_durations: bool,
     numbers_present: Presence,
     categories_present: Presence,
 }
@@ -58,6 +59,7 @@ impl ColumnSample {
         Self {
             numbers: Some(Vec::new()),
             categories: Vec::new(),
+            has_durations: false,
             numbers_present: Presence::default(),
             categories_present: Presence::default(),
         }
@@ -69,6 +71,7 @@ impl ColumnSample {
 
     fn add(&mut self, cells: &Cells, picks: &[Pick]) {
         let positions = || picks.iter().map(|pick| pick.position);
+        self.has_durations |= cells.are_durations();
         self.numbers = self.numbers.take().and_then(|mut kept| {
             let numbers = cells.numbers().ok()?;
             let picked = positions().map(|at| Some(numbers[at]).filter(|number| !number.is_nan()));

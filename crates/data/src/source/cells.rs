@@ -77,6 +77,10 @@ impl Cells {
         }
     }
 
+    pub fn are_durations(&self) -> bool {
+        matches!(self, Self::Typed(cells) if matches!(cells.data_type(), DataType::Duration(_)))
+    }
+
     pub(super) fn mark(&self) -> DecimalMark {
         if let Self::Text(_, mark) = self { *mark } else { DecimalMark::Point }
     }
@@ -178,9 +182,10 @@ fn cast_numbers(cells: &ArrayRef) -> Option<Vec<f64>> {
         DataType::Int32 => return widen::<Int32Type>(cells, f64::from),
         DataType::Int64 => return widen::<Int64Type>(cells, |number| number as f64),
         DataType::Date32 => (ticks(), 86_400.0),
-        DataType::Timestamp(unit, _) | DataType::Time32(unit) | DataType::Time64(unit) => {
-            (ticks(), 1.0 / per_second(unit))
-        }
+        DataType::Timestamp(unit, _)
+        | DataType::Time32(unit)
+        | DataType::Time64(unit)
+        | DataType::Duration(unit) => (ticks(), 1.0 / per_second(unit)),
         _ => (cast(cells, &DataType::Float64), 1.0),
     };
     widen::<Float64Type>(&floats.ok()?, |number| number * scale)

@@ -1,16 +1,21 @@
 //! Parquet, with one reader for each column. Threads share out the columns, so memory is a page for each
 //! column, however many threads there are and however the writer sized its row groups.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
 
-use arrow_schema::DataType;
+use arrow_schema::{DataType, Schema, TimeUnit};
 use parquet::arrow::{
     ProjectionMask,
     arrow_reader::{
         ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
         RowSelection,
     },
+    parquet_to_arrow_schema,
 };
+use parquet::basic::Type;
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use rayon::prelude::*;
 
@@ -26,7 +31,7 @@ impl Footer {
     pub fn read(file: &Window) -> Result<Self, Problem> {
         // Without the writer's Arrow schema, dictionary, large and view strings all read as plain strings.
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-        guarded(|| ArrowReaderMetadata::load(file, options))
+        guarded(|| ArrowReaderMetadata::load(file, options).and_then(with_true_times))
             .map(Self)
             .filter(|footer| i64::try_from(footer.rows()).is_ok())
             .ok_or(Problem::Corrupt)
@@ -112,6 +117,31 @@ impl Footer {
         });
         Ok((field.name().clone(), reader.ok_or(Problem::Corrupt)?))
     }
+}
+
+/// Corrects two types. Spark's timestamps would be read as nanoseconds, in which the year 9999 wraps round to 1816.
+/// And only the writer's Arrow schema tells a duration from an integer.
+fn with_true_times(plain: ArrowReaderMetadata) -> parquet::errors::Result<ArrowReaderMetadata> {
+    let stored = plain.parquet_schema();
+    let written = parquet_to_arrow_schema(stored, plain.metadata().file_metadata().key_value_metadata()).ok();
+    let mut fields: Vec<_> = plain.schema().fields().iter().map(|field| field.as_ref().clone()).collect();
+    for (at, (field, stored)) in fields.iter_mut().zip(stored.root_schema().get_fields()).enumerate() {
+        let written = written.as_ref().and_then(|schema| schema.fields().get(at)).map(|it| it.data_type());
+        match (field.data_type(), written) {
+            (DataType::Timestamp(..), _) if stored.get_physical_type() == Type::INT96 => {
+                field.set_data_type(DataType::Timestamp(TimeUnit::Microsecond, None));
+            }
+            (DataType::Int64, Some(duration @ DataType::Duration(_))) => {
+                field.set_data_type(duration.clone())
+            }
+            _ => {}
+        }
+    }
+    if plain.schema().fields().iter().map(AsRef::as_ref).eq(&fields) {
+        return Ok(plain);
+    }
+    let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
+    ArrowReaderMetadata::try_new(plain.metadata().clone(), options)
 }
 
 pub(super) struct ParquetReader {

@@ -4,6 +4,11 @@ use std::{fs, path::Path};
 
 use arrow_array::StringArray;
 use data::{Description, Kind, RowBinner};
+use parquet::{
+    data_type::{Int64Type, Int96, Int96Type},
+    file::writer::SerializedFileWriter,
+    schema::parser::parse_message_type,
+};
 
 use crate::support::*;
 
@@ -121,4 +126,39 @@ fn a_few_rare_codes_do_not_turn_a_column_into_numbers() {
     let read = |rows| table(rows, &|_| "31337").source().unwrap().for_each_binned(&fitted, |_| Ok(()));
     assert!([1, 999].map(read).iter().all(Result::is_ok));
     assert_refused(read(1000), &["`branch`", "trained on strings"]);
+}
+
+#[test]
+fn sparks_timestamps_do_not_wrap_round() {
+    // Days since 1970, of which the last is 9999-12-31.
+    let days = [20_000, 21_000, 22_000, 2_932_896];
+    let schema =
+        parse_message_type("message spark { required int64 customer_id; required int96 ends; }").unwrap();
+    let mut file = SerializedFileWriter::new(Vec::new(), schema.into(), Default::default()).unwrap();
+    let mut group = file.next_row_group().unwrap();
+    let mut customers = group.next_column().unwrap().unwrap();
+    customers.typed::<Int64Type>().write_batch(&[0, 1, 2, 3], None, None).unwrap();
+    customers.close().unwrap();
+    let mut ends = group.next_column().unwrap().unwrap();
+    let julian = days.map(|day| Int96::from(vec![0, 0, 2_440_588 + day as u32]));
+    ends.typed::<Int96Type>().write_batch(&julian, None, None).unwrap();
+    ends.close().unwrap();
+    group.close().unwrap();
+
+    let dates = || vec![ids(0..4), column("ends", arrow_array::Date32Array::from(days.to_vec()))];
+    let table = Export::parquet(dates());
+    assert_eq!(updated(&table, file.into_inner().unwrap()), updated(&table, parquet_bytes(dates(), 64)));
+}
+
+#[test]
+fn a_duration_keeps_its_unit() {
+    let ticks = |per_second: i64| vec![per_second, 60 * per_second, 3600 * per_second];
+    let file = |tenure| parquet_bytes(vec![ids(0..3), tenure], 64);
+    let nanos = file(column("tenure", arrow_array::DurationNanosecondArray::from(ticks(1_000_000_000))));
+    let millis = file(column("tenure", arrow_array::DurationMillisecondArray::from(ticks(1000))));
+    let table = Export::of("bank.parquet", &nanos);
+    assert_eq!(updated(&table, millis), updated(&table, nanos));
+
+    let bare = Export::parquet(vec![ids(0..3), column("tenure", arrow_array::Int64Array::from(ticks(1000)))]);
+    assert_refused(table.shards(&roster(3), &bare.fit().unwrap()), &["`tenure`", "train afresh"]);
 }
