@@ -59,7 +59,9 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
     warnings.extend(doubts.iter().map(|doubt| format!("{doubt}; {}", doubt.advice())));
 
     let unplaced = Bands::around([].into_iter(), BAND_WIDTH);
-    let mut grader = Grader { preprocessing, tower: lesson.tower.clone(), bands: unplaced };
+    let mut grader =
+        Grader { preprocessing, tower: lesson.tower.clone(), bands: unplaced, fullness: <_>::default() };
+    grader.fullness.add(&cells, grader.width());
     let scores = grader.scores(&cells);
     grader.bands = Bands::around(scores.iter().flatten().copied(), BAND_WIDTH);
     let limit = settings.max_exposure.unwrap_or(1.0);

@@ -1,13 +1,15 @@
 use std::{io::Write, sync::Arc};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use arrow_array::{ArrayRef, Int8Array, RecordBatch};
-use data::{Binned, DataError, ID_COLUMN, Preprocessing, Source, has_record};
+use data::{Binned, DataError, Fall, ID_COLUMN, MISSING, Preprocessing, Source, has_record};
 use model::LoneTower;
 use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
 use serde::{Deserialize, Serialize};
 
 const HIGHEST_GRADE: f32 = 7.0;
+/// Fewer rows than this may be an update, whose customers need be no fair sample of the table.
+const MIN_CHECKED_ROWS: u64 = 1000;
 
 /// A higher grade is a higher risk. A row that is all null has none.
 pub(crate) type Grade = Option<i8>;
@@ -17,6 +19,38 @@ pub struct Grader {
     pub(crate) preprocessing: Preprocessing,
     pub(crate) tower: LoneTower,
     pub(crate) bands: Bands,
+    /// Of the table that it was fitted to. The trainer sees only grades, so it cannot notice an empty column.
+    pub(crate) fullness: Fullness,
+}
+
+/// How many rows have a record, and how many of those have a value in each column.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Fullness {
+    records: u64,
+    values: Vec<u64>,
+}
+
+impl Fullness {
+    pub fn add(&mut self, cells: &[u8], width: usize) {
+        self.values.resize(width, 0);
+        for row in cells.chunks(width).filter(|row| has_record(row)) {
+            self.records += 1;
+            self.values.iter_mut().zip(row).for_each(|(count, &cell)| *count += u64::from(cell != MISSING));
+        }
+    }
+
+    /// The first column that has lost over a third of its values.
+    fn collapse_since(&self, earlier: &Self) -> Option<usize> {
+        let has_collapsed = |(&before, &now)| {
+            Fall::of_part((before, earlier.records), (now, self.records)) == Some(Fall::Collapse)
+        };
+        earlier
+            .values
+            .iter()
+            .zip(&self.values)
+            .position(has_collapsed)
+            .filter(|_| self.records >= MIN_CHECKED_ROWS)
+    }
 }
 
 /// A grade counts bands from the mean score.
@@ -34,6 +68,8 @@ struct Stored {
     bands: Bands,
     preprocessing: Preprocessing,
     tower: Vec<f32>,
+    #[serde(default)]
+    fullness: Fullness,
 }
 
 impl Bands {
@@ -53,20 +89,38 @@ impl Bands {
 impl Grader {
     pub fn to_json(&self) -> Result<Vec<u8>> {
         let (preprocessing, tower) = (self.preprocessing.clone(), self.tower.weights().to_vec());
-        Ok(serde_json::to_vec(&Stored { bands: self.bands, preprocessing, tower })?)
+        Ok(serde_json::to_vec(&Stored {
+            bands: self.bands,
+            preprocessing,
+            tower,
+            fullness: self.fullness.clone(),
+        })?)
     }
 
     pub fn from_json(json: &[u8]) -> Result<Self> {
-        let Stored { bands, preprocessing, tower } = serde_json::from_slice(json)?;
+        let Stored { bands, preprocessing, tower, fullness } = serde_json::from_slice(json)?;
         let tower = LoneTower::from_weights(preprocessing.inputs(), &tower);
-        Ok(Self { tower: tower.context("its tower does not fit its columns")?, preprocessing, bands })
+        Ok(Self {
+            tower: tower.context("its tower does not fit its columns")?,
+            preprocessing,
+            bands,
+            fullness,
+        })
+    }
+
+    /// The same grader, which will grade a table however many values its columns have lost.
+    #[must_use]
+    pub fn accepting_change(self) -> Self {
+        Self { fullness: Fullness::default(), ..self }
     }
 
     /// Writes `customer_id` and `grade` for each of the table's rows, as Parquet. Returns how many there were.
     pub fn apply(&self, table: &Source, out: impl Write + Send) -> Result<usize> {
         let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
         let (mut out, mut writer, mut rows) = (Some(out), None, 0);
+        let mut fullness = Fullness::default();
         let mut write = |binned: Binned| -> Result<()> {
+            fullness.add(&binned.cells, self.width());
             let grades: ArrayRef = Arc::new(Int8Array::from(self.grades(&binned.cells)));
             let columns = [(ID_COLUMN, binned.ids(), false), ("grade", grades, true)];
             let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
@@ -79,6 +133,14 @@ impl Grader {
         };
         let emit = |binned| write(binned).map_err(|error| DataError::Emit(std::io::Error::other(error)));
         table.for_each_binned(&self.preprocessing, emit)?;
+        if let Some(column) =
+            fullness.collapse_since(&self.fullness).and_then(|at| self.preprocessing.columns().nth(at))
+        {
+            bail!(
+                "column `{column}` has lost more than a third of its values since the grader was fitted; mend the table \
+                 or, if the change is meant, add `--accept-data-change`"
+            );
+        }
         writer.map(ArrowWriter::close).transpose()?;
         Ok(rows)
     }

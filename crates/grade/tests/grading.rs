@@ -233,6 +233,24 @@ fn reasons_name_the_raw_column_that_made_a_grade_high() {
 }
 
 #[test]
+fn a_column_that_has_lost_its_values_is_refused_unless_the_rows_are_few_or_it_is_meant() {
+    let member = Member::new();
+    let (grader, _) = member.fit(|it| it.defaults, PLAIN);
+    let grader = Grader::from_json(&grader.to_json().unwrap()).unwrap();
+    let emptied = |rows| {
+        member.file(
+            "emptied.csv",
+            "late,income,height,region",
+            (0..rows).map(|id| format!("{id},,1,1,west\n")),
+        )
+    };
+    let error = grader.apply(&emptied(5000), Vec::new()).unwrap_err();
+    assert!(error.to_string().contains("`late` has lost"), "{error}");
+    assert_eq!(grader.apply(&emptied(500), Vec::new()).unwrap(), 500);
+    assert_eq!(grader.accepting_change().apply(&emptied(5000), Vec::new()).unwrap(), 5000);
+}
+
+#[test]
 fn bad_input_is_refused_with_its_cause() {
     let member = Member::new();
     let refusal = |table, labels| format!("{:#}", grade::fit(table, &labels, &PLAIN).err().unwrap());

@@ -73,6 +73,9 @@ pub struct Apply {
     /// The Parquet file to write, with `customer_id` and `grade`. Give - for standard output, as in a pipe to `update`
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    /// Grade the rows even if a column has lost over a third of its values since the grader was fitted
+    #[arg(long)]
+    accept_data_change: bool,
 }
 
 #[derive(Args)]
@@ -158,6 +161,7 @@ impl Apply {
     async fn run(self) -> anyhow::Result<()> {
         keep_inputs(&self.out, [&self.raw.table, &self.grader])?;
         let (grader, table) = (read_grader(&self.grader)?, self.raw.open()?);
+        let grader = if self.accept_data_change { grader.accepting_change() } else { grader };
         if self.out.as_os_str() == "-" {
             // Nothing is written unless every row is sound.
             let mut graded = Vec::new();

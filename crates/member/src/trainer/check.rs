@@ -3,7 +3,7 @@
 
 use charter::{Manifest, RunId};
 use cluster::{folders, wire};
-use data::{Change, DataError, Preprocessing, Profile};
+use data::{Change, DataError, Fall, Kind, Preprocessing, Profile};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -33,6 +33,46 @@ impl Profiles {
             history,
         }
     }
+
+    /// Each change comes with its words. The bins may have been `refitted` in this run.
+    fn changes_since(&self, earlier: &Self, refitted: bool) -> Vec<(String, Change)> {
+        // New bins are fitted to the history, if there is one, and today's rows must then go with them.
+        let current = ("", (&self.current, &earlier.current), refitted && self.history.is_none());
+        let histories = self.history.as_ref().zip(earlier.history.as_ref());
+        let histories = histories.map(|both| ("in its history, ", both, refitted));
+        let (bins, mut changes) = ([&earlier.preprocessing, &self.preprocessing], Vec::new());
+        for (place, (now, earlier), refitted) in [current].into_iter().chain(histories) {
+            let found = now.changes_since(earlier, bins, refitted);
+            changes.extend(found.into_iter().map(|change| (format!("{place}{change}"), change)));
+        }
+        changes
+    }
+
+    /// How today's columns differ from the history's. A column is compared only the first time that it is in both,
+    /// since each table is held to its own predecessor from then on, and an accepted difference must not halt every night.
+    fn changes_beside_history(&self, earlier: Option<&Self>) -> Vec<(String, Change)> {
+        let Some(history) = &self.history else { return Vec::new() };
+        let was_compared = |column: &str| {
+            let had_values = |(name, kind)| name == column && kind != Kind::Nothing;
+            earlier.is_some_and(|it| {
+                it.history.is_some()
+                    && it.preprocessing.columns().zip(it.preprocessing.kinds()).any(had_values)
+            })
+        };
+        // A year moves honest columns too, so only lost values halt the run.
+        let judge = |change| match change {
+            Change::FewerValues(ref column, _) if !was_compared(column) => Some(change),
+            Change::Shifted(column, Fall::Collapse) if !was_compared(&column) => {
+                Some(Change::Shifted(column, Fall::Notable))
+            }
+            Change::NewCategories(column, Fall::Collapse) if !was_compared(&column) => {
+                Some(Change::NewCategories(column, Fall::Notable))
+            }
+            _ => None,
+        };
+        let changes = self.current.changes_since(history, [&self.preprocessing; 2], false).into_iter();
+        changes.filter_map(judge).map(|change| (format!("beside its history, {change}"), change)).collect()
+    }
 }
 
 impl Session {
@@ -57,21 +97,17 @@ impl Session {
             self.store().put(&name, profiles).await?;
         }
         // A table is only pinned once it has passed.
-        if order.pinned.is_some() || signed::highest(self.store()).await?.0 == 0 {
+        if order.pinned.is_some() {
             return Ok(Vec::new());
         }
-        let (earlier, doubt) = self.baseline(order.served_run).await?;
-        let Some(earlier) = earlier else { return Ok(Vec::from_iter(doubt.map(String::from))) };
-
-        // New bins are fitted to the history, if there is one, and today's rows must then go with them.
-        let (bins, refitted) = ([&earlier.preprocessing, &now.preprocessing], order.preprocessing.is_none());
-        let current = ("", (now.current, earlier.current), refitted && now.history.is_none());
-        let histories = now.history.zip(earlier.history).map(|both| ("in its history, ", both, refitted));
-        let mut changes = Vec::new();
-        for (place, (now, earlier), refitted) in [current].into_iter().chain(histories) {
-            let found = now.changes_since(&earlier, bins, refitted);
-            changes.extend(found.into_iter().map(|change| (format!("{place}{change}"), change)));
-        }
+        let (earlier, doubt) = match signed::highest(self.store()).await?.0 {
+            0 => (None, None),
+            _ => self.baseline(order.served_run).await?,
+        };
+        let mut changes = now.changes_beside_history(earlier.as_ref());
+        changes.extend(
+            earlier.iter().flat_map(|earlier| now.changes_since(earlier, order.preprocessing.is_none())),
+        );
         if self.member() == self.charter().bank() {
             // An amendment that makes a column an application field takes it out of the table.
             let fields = &self.charter().application;

@@ -260,3 +260,13 @@ async fn after_a_rollback_files_are_compared_with_those_of_the_version_that_is_b
     write_sound_files(data);
     success(consortium.command(&["refresh"]).await);
 }
+
+#[tokio::test]
+async fn a_column_that_is_full_in_the_history_and_empty_today_stops_the_first_run() {
+    let consortium = consortium(&[]).await;
+    write_sound_history(&consortium);
+    write(&consortium.settings.data, "telecom", "minutes,plan", CUSTOMERS, |_| ",prepaid".into());
+    assert_stops(consortium.command(&["train"]).await, &["telecom", "beside its history", "`minutes`"]);
+    consortium.train_accepting(&["telecom"]).await;
+    success(consortium.command(&["refresh"]).await);
+}

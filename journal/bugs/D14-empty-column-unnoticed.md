@@ -1,0 +1,17 @@
+# D14. An empty column went unnoticed behind a grader, or beside a sound history
+
+**How it showed.** A grading member's raw column was left empty. Nothing warned, and 179 of 3,000 actions changed. A first `train` also said nothing of a column that was full in the history and empty today
+(`broken_table_passes_behind_a_grader_or_a_history.py`).
+
+**Cause.** `grade apply` compared its table with nothing. A trainer compared each table only with its own predecessor.
+
+**Fix.** A grader now holds how many values each column had, and `apply` refuses a table in which one has lost over a third of them. It spares files of under a thousand rows, which may be updates, and `--accept-data-change` lets a larger selection through.
+
+A trainer also compares today's table with the history, the first time that a column is in both. Lost values halt the run. A large shift, or many new categories, only draw a warning, since a year moves honest columns too.
+It is done once, because an acceptance holds for one run, and a difference that is meant would otherwise halt every night.
+
+**What remains.** `apply` does not notice a change of unit in a raw column. An older grader has no counts, and checks nothing until it is fitted again.
+
+**Tests.** `broken_data::a_column_that_is_full_in_the_history_and_empty_today_stops_the_first_run`, and `a_column_that_has_lost_its_values_is_refused_unless_the_rows_are_few_or_it_is_meant` in `grade`.
+
+**Cost.** `grade apply` has a new option. A grader's file has a new field, with a default, and an earlier release refuses a file that has it.
