@@ -4,6 +4,7 @@ mod descriptions;
 mod formats;
 mod misreadings;
 mod movement;
+mod nulls_as_text;
 mod roster;
 mod support;
 mod synth;

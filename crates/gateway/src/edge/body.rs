@@ -15,15 +15,15 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{request::Rejection, visit::Visit};
 use crate::{
     limits::{
-        BODY_EXTRA_TIME, BODY_TIMEOUT, BUFFER_BYTES, DISCARDED_BYTES_DISCOUNT, LEAST_CHUNK_BYTES,
-        MAX_BATCH_BYTES, MAX_DISCARDED_BYTES, MAX_SINGLE_BYTES, REPLY_TIMEOUT,
+        BODY_TIMEOUT, BUFFER_BYTES, DISCARDED_BYTES_DISCOUNT, LEAST_CHUNK_BYTES, MAX_BATCH_BYTES,
+        MAX_DISCARDED_BYTES, MAX_SINGLE_BYTES, REPLY_TIMEOUT,
     },
     quota::Account,
 };
 
 static ALL_BUFFER_BYTES: Semaphore = Semaphore::const_new(BUFFER_BYTES);
 
-/// The memory that one batch call holds, for its body and its reply.
+/// The memory that one call holds: a batch's body and its reply, a receipt, or a report.
 pub struct Share {
     account: &'static Account,
     bytes: usize,
@@ -57,6 +57,13 @@ pub async fn read_batch<T: Send + 'static, E: From<Rejection> + Send + 'static>(
     Ok((parsed.await?, share))
 }
 
+/// Counts a large reply against its token until it has been sent.
+pub fn hold(visit: &Visit, reply: Vec<u8>) -> Result<Bytes, Rejection> {
+    let mut share = Share { account: visit.account(), bytes: 0 };
+    share.grow(reply.capacity())?;
+    Ok(share.hold_until_sent(reply, visit.caller.clone()))
+}
+
 /// Reads on past the limit without keeping anything: a client that is cut off while it is still
 /// sending sees a broken pipe instead of the reason.
 async fn read(
@@ -70,7 +77,7 @@ async fn read(
         while seen < MAX_DISCARDED_BYTES
             && let Some(frame) = body.frame().await
         {
-            let data = frame.map_err(|_| Rejection::SlowBody)?.into_data().unwrap_or_default();
+            let data = frame.map_err(|_| Rejection::BrokenBody)?.into_data().unwrap_or_default();
             seen += data.len();
             visit.caller.note_read(data.len());
             if seen > max_bytes {
@@ -89,11 +96,7 @@ async fn read(
         }
         kept
     };
-    tokio::pin!(reading);
-    match timeout(BODY_TIMEOUT, &mut reading).await {
-        Ok(read) => read,
-        Err(_) => timeout(BODY_EXTRA_TIME, reading).await.map_err(|_| Rejection::SlowBody)?,
-    }
+    timeout(BODY_TIMEOUT, reading).await.map_err(|_| Rejection::SlowBody)?
 }
 
 impl Share {
