@@ -17,7 +17,7 @@ pub(crate) struct Binner<'a>(Vec<(&'a Column, OnceLock<NumberIndex>, Evidence, M
 #[derive(Clone, Copy, PartialEq)]
 enum Evidence {
     Nothing,
-    OnlyNewNumbers { first_row: u64 },
+    OnlyNewNumbers { first_row: u64, last_row: u64 },
     Categories,
 }
 
@@ -32,7 +32,6 @@ impl<'a> Binner<'a> {
         let columns =
             self.0.par_iter_mut().zip(&batch.columns).map(|((column, index, evidence, mixture), cells)| {
                 let bytes = column
-                    .bins
                     .bin(cells, index)
                     .map_err(|Misfit(at)| kind_changed(column, batch.row_number(at)))?;
                 if let Bins::Categories(_) = column.bins {
@@ -45,9 +44,12 @@ impl<'a> Binner<'a> {
         columns.collect::<Vec<_>>().into_iter().collect()
     }
 
-    pub fn finish(self) -> Result<Vec<Doubt>, Problem> {
+    /// A file of under `min_rows` is never held to have turned into numbers.
+    pub fn finish(self, min_rows: u64) -> Result<Vec<Doubt>, Problem> {
         let verdict = |(column, _, evidence, mixture): (&Column, _, Evidence, Mixture)| match evidence {
-            Evidence::OnlyNewNumbers { first_row } => Some(Err(kind_changed(column, first_row))),
+            Evidence::OnlyNewNumbers { first_row, last_row } => {
+                (last_row >= min_rows).then(|| Err(kind_changed(column, first_row)))
+            }
             Evidence::Nothing | Evidence::Categories => mixture.doubt(&column.name).map(Ok),
         };
         self.0.into_iter().filter_map(verdict).collect()
@@ -85,7 +87,7 @@ impl RowBinner {
     fn columns(&self, rows: &Rows, first_row: u64) -> impl Iterator<Item = Result<Vec<u8>, Problem>> {
         self.preprocessing.columns.iter().zip(&self.indexes).map(move |(column, index)| {
             let cells = rows.column(&column.name).ok_or_else(|| Problem::NotWhole(column.name.clone()))?;
-            column.bins.bin(&cells, index).map_err(|Misfit(at)| kind_changed(column, first_row + at as u64))
+            column.bin(&cells, index).map_err(|Misfit(at)| kind_changed(column, first_row + at as u64))
         })
     }
 }
@@ -97,7 +99,10 @@ impl Evidence {
             *self = Self::Categories;
         } else if let (Self::Nothing, Some(position)) = (*self, bytes.iter().position(|&byte| byte == OTHER))
         {
-            *self = Self::OnlyNewNumbers { first_row: batch.row_number(position) };
+            *self = Self::OnlyNewNumbers { first_row: batch.row_number(position), last_row: 0 };
+        }
+        if let Self::OnlyNewNumbers { last_row, .. } = self {
+            *last_row = batch.row_number(bytes.len()) - 1;
         }
     }
 }

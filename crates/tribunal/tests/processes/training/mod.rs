@@ -20,6 +20,7 @@ mod put_back;
 mod real_servers;
 mod retention;
 mod retries;
+mod stale_labels;
 mod stalls;
 mod takeovers;
 mod trap;

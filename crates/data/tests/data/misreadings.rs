@@ -1,0 +1,164 @@
+//! Files that could be read in two ways are read as their owner meant them, or refused.
+
+use std::{fs, path::Path};
+
+use arrow_array::StringArray;
+use data::{Description, Kind, RowBinner};
+use parquet::{
+    data_type::{Int64Type, Int96, Int96Type},
+    file::writer::SerializedFileWriter,
+    schema::parser::parse_message_type,
+};
+
+use crate::support::*;
+
+#[test]
+fn two_stray_quotes_do_not_swallow_the_rows_between_them() {
+    // The quotes are more than one read of the file apart, and from its start.
+    let customers = |first: &str, second: &str, end: &str| {
+        let employer =
+            |id| [(30_000, first), (60_000, second)].iter().find(|it| it.0 == id).map_or("Acme", |it| it.1);
+        let rows: String = (1..=70_000).map(|id| format!("{id},{},31337{end}", employer(id))).collect();
+        let export = Export::csv(format!("\u{feff}\"customer_id\",employer,days{end}{rows}"));
+        export.source()?.customers().map(|customers| customers.len())
+    };
+    for end in ["\n", "\r\n"] {
+        for second in ["\"Toms Ltd", "Toms 5\" Ltd", "\"Toms Ltd\""] {
+            assert_refused(customers("\"Best Bakery", second, end), &["row 30000", "stray quote"]);
+        }
+        for sound in ["\"Best\" Bakery", "5\" Ltd", "\"Best,\n\"\"Bakery\"\"\"", "\"\""] {
+            assert_eq!(customers(sound, sound, end).unwrap(), 70_000);
+        }
+    }
+    for row in ["1,\"31337", "1,31337\""] {
+        let export = Export::csv(format!("customer_id,\"employer\n{row}\n2,Acme\n"));
+        assert_refused(export.source(), &["line break", "header"]);
+    }
+}
+
+/// A table that is a folder of these files.
+fn folder(files: &[(&str, &[u8])]) -> Export {
+    let export = Export::of("bank.toml", "source = \"out\"");
+    for (name, contents) in files {
+        let path = export.0.path().join("out").join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, contents).unwrap();
+    }
+    export
+}
+
+#[test]
+fn no_file_of_a_folder_is_skipped_in_silence() {
+    let [first, second] = [0..30, 30..40].map(|rows| parquet_bytes(vec![ids(rows)], 64));
+    let with = |name| folder(&[("branch=1/part-0.parquet", &first), (name, &second)]);
+    let customers = |name| with(name).source().unwrap().customers().unwrap().len();
+    assert_eq!(customers("branch=2/part-00000-91bc.c000"), 40);
+    assert_eq!(["README.txt", "branch=1/part-0.parquet.crc", "_old/part-1.orc"].map(customers), [30; 3]);
+    assert_refused(with("branch=31337/part-1.csv.gz").source(), &["branch=*/part-1.csv.gz"]);
+    assert_refused(with("data").source(), &["holds data,"]);
+}
+
+/// The cells that an update would give, under bins that were fitted to the table.
+fn updated(table: &Export, rows: impl Into<bytes::Bytes>) -> Vec<u8> {
+    let (binner, description) =
+        (RowBinner::new(table.fit().unwrap()), Description::find(table.0.path(), "bank"));
+    let rows = description.unwrap().open_rows(Path::new("rows"), rows.into()).unwrap();
+    rows.whole_rows(true, &binner, 100).unwrap().iter().flat_map(|rows| binner.bin(rows)).collect()
+}
+
+#[test]
+fn a_row_gets_the_same_cells_in_either_format() {
+    let name = |id: u64| ["NA", "lapsed  ", "EU", ""][id as usize % 4];
+    let parquet = |rows| {
+        parquet_bytes(
+            vec![ids(0..rows), column("state", StringArray::from_iter_values((0..rows).map(name)))],
+            64,
+        )
+    };
+    let csv = |rows| {
+        format!(
+            "customer_id,state\n{}",
+            String::from_iter((0..rows).map(|id| format!("{id},{}\n", name(id))))
+        )
+    };
+    for (table, nulls) in [(Export::of("bank.parquet", parquet(400)), 1), (Export::csv(csv(400)), 2)] {
+        let cells = updated(&table, csv(4));
+        assert_eq!(cells, updated(&table, parquet(4)));
+        assert_eq!(cells.iter().filter(|&&cell| cell == data::MISSING).count(), nulls);
+    }
+}
+
+#[test]
+fn a_plain_update_does_not_take_the_decimal_mark_of_a_table_with_tabs() {
+    let table = Export::of("bank.toml", "source = \"cover.tsv\"\ncsv = { decimal = \",\" }");
+    let rows: String = (0..900).map(|id| format!("{id}\t1,{id:03}\n")).collect();
+    fs::write(table.0.path().join("cover.tsv"), format!("customer_id\tcover\n{rows}")).unwrap();
+    let expected = table.fit().unwrap().bin_numbers(&[1.25]);
+    for rows in ["customer_id,cover\n7,1.250\n", "customer_id\tcover\n7\t1,250\n"] {
+        assert_eq!(updated(&table, rows), expected);
+    }
+}
+
+#[test]
+fn a_partition_with_no_sampled_row_still_makes_its_column_one_of_categories() {
+    // Bins are fitted to the customers whose keys are lowest.
+    let mut customers = Vec::from_iter(0..40_000);
+    customers.sort_by_key(|&id| charter::CustomerId::from(id).key());
+    let [most, last] = [&customers[..39_997], &customers[39_997..]].map(|rows| {
+        let pay = arrow_array::UInt64Array::from(rows.to_vec());
+        parquet_bytes(vec![ids(rows.to_vec()), column("pay", pay)], 1 << 20)
+    });
+    let export = folder(&[("branch=101/part-0.parquet", &most), ("branch=HQ/part-0.parquet", &last)]);
+    let fitted = export.fit().unwrap();
+    assert!(fitted.columns().zip(fitted.kinds()).eq([("pay", Kind::Numbers), ("branch", Kind::Categories)]));
+    export.shards(&roster(10), &fitted).unwrap();
+}
+
+#[test]
+fn a_few_rare_codes_do_not_turn_a_column_into_numbers() {
+    let table = |rows: usize, code: &dyn Fn(usize) -> &'static str| {
+        Export::csv(format!(
+            "customer_id,branch\n{}",
+            String::from_iter((0..rows).map(|id| format!("{id},{}\n", code(id))))
+        ))
+    };
+    let fitted = table(400, &|id| ["A1", "101"][id % 2]).fit().unwrap();
+    let read = |rows| table(rows, &|_| "31337").source().unwrap().for_each_binned(&fitted, |_| Ok(()));
+    assert!([1, 999].map(read).iter().all(Result::is_ok));
+    assert_refused(read(1000), &["`branch`", "trained on strings"]);
+}
+
+#[test]
+fn sparks_timestamps_do_not_wrap_round() {
+    // Days since 1970, of which the last is 9999-12-31.
+    let days = [20_000, 21_000, 22_000, 2_932_896];
+    let schema =
+        parse_message_type("message spark { required int64 customer_id; required int96 ends; }").unwrap();
+    let mut file = SerializedFileWriter::new(Vec::new(), schema.into(), Default::default()).unwrap();
+    let mut group = file.next_row_group().unwrap();
+    let mut customers = group.next_column().unwrap().unwrap();
+    customers.typed::<Int64Type>().write_batch(&[0, 1, 2, 3], None, None).unwrap();
+    customers.close().unwrap();
+    let mut ends = group.next_column().unwrap().unwrap();
+    let julian = days.map(|day| Int96::from(vec![0, 0, 2_440_588 + day as u32]));
+    ends.typed::<Int96Type>().write_batch(&julian, None, None).unwrap();
+    ends.close().unwrap();
+    group.close().unwrap();
+
+    let dates = || vec![ids(0..4), column("ends", arrow_array::Date32Array::from(days.to_vec()))];
+    let table = Export::parquet(dates());
+    assert_eq!(updated(&table, file.into_inner().unwrap()), updated(&table, parquet_bytes(dates(), 64)));
+}
+
+#[test]
+fn a_duration_keeps_its_unit() {
+    let ticks = |per_second: i64| vec![per_second, 60 * per_second, 3600 * per_second];
+    let file = |tenure| parquet_bytes(vec![ids(0..3), tenure], 64);
+    let nanos = file(column("tenure", arrow_array::DurationNanosecondArray::from(ticks(1_000_000_000))));
+    let millis = file(column("tenure", arrow_array::DurationMillisecondArray::from(ticks(1000))));
+    let table = Export::of("bank.parquet", &nanos);
+    assert_eq!(updated(&table, millis), updated(&table, nanos));
+
+    let bare = Export::parquet(vec![ids(0..3), column("tenure", arrow_array::Int64Array::from(ticks(1000)))]);
+    assert_refused(table.shards(&roster(3), &bare.fit().unwrap()), &["`tenure`", "train afresh"]);
+}
