@@ -29,7 +29,13 @@ const MAX_QUOTED_CHARS: usize = 1000;
 
 /// Bounds and cleans words that pass between organisations, on their way to the ledger and a terminal.
 pub fn quote(text: String) -> String {
-    text.chars().take(MAX_QUOTED_CHARS).map(|c| if c.is_control() { ' ' } else { c }).collect()
+    text.chars().take(MAX_QUOTED_CHARS).map(|c| if is_control(c) { ' ' } else { c }).collect()
+}
+
+/// Also those that break a line or turn text round, with which a member could disguise its words as another's.
+pub fn is_control(c: char) -> bool {
+    c.is_control()
+        || matches!(c, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 /// An error and all its causes on one line. Transport errors say little until their last cause.
@@ -44,4 +50,12 @@ pub fn explain(error: &(dyn Error + 'static)) -> String {
         }
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_quotation_cannot_turn_the_text_round() {
+        assert_eq!(super::quote("a\u{202e}b\u{2067}c\u{2028}d\nשלום".into()), "a b c d שלום");
+    }
 }

@@ -95,7 +95,8 @@ impl directory_server::Directory for Registry {
         if !plain || address.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err()) {
             return Err(Status::invalid_argument("`enlist.advertise` must be host:port"));
         }
-        request.name = request.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_CHARS).collect();
+        request.name =
+            request.name.chars().filter(|&c| !cluster::is_control(c)).take(MAX_NAME_CHARS).collect();
 
         let writer = self.writers.get(&peer);
         let writer = writer.ok_or_else(|| Status::permission_denied("only trainers and embedders enlist"))?;

@@ -1,0 +1,11 @@
+# M15: a member's words could turn the text round
+
+**How it showed.** By reading. `cluster::quote` let U+202E and its kind through, so a member could reorder the line of `status` in which its words appear.
+
+**Cause.** `char::is_control` covers neither the bidirectional controls nor the separators of lines and paragraphs.
+
+**Fix.** `cluster::is_control` covers them, both in quoted words and in the names under which nodes enlist.
+
+**Test.** `tests::a_quotation_cannot_turn_the_text_round` in `cluster`.
+
+**Cost.** None.
