@@ -64,6 +64,20 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     let from = resume_point(&commits, &held);
     let step = from.map_or(0, |commit| commit.step.0);
     tracing::info!(step, "resuming");
+    if let Some(committed) = commits.last().map(|last| last.step).filter(|last| last.0 > step) {
+        // Those whose newest checkpoint is the oldest. The last party is the coordinator, whose store is the bank's.
+        let newest = |steps: &Vec<Step>| commits.iter().map(|it| it.step).rfind(|it| steps.contains(it));
+        let (oldest, everyone) = (held.iter().map(newest).min(), charter.everyone());
+        let parties = everyone.iter().chain([charter.bank()]).zip(&held);
+        let losers = parties.filter(|(_, steps)| Some(newest(steps)) == oldest).map(|(member, _)| member);
+        let losers: MemberSet = losers.collect();
+        let (run, losers): (_, Vec<String>) =
+            (attempt.run, losers.iter().map(|it| charter.name(it).into()).collect());
+        attempt
+            .leader
+            .update(move |record| record.count_lost_steps(run, committed, Step(step), &losers))
+            .await;
+    }
     let (labelled, roster, seed) = (pinned.labelled.clone(), pinned.training().0.clone(), charter.seed);
     let schedule = {
         let plan = plan.clone();

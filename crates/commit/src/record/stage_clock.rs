@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use charter::RunId;
+use charter::{RunId, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::{Record, Stage};
@@ -15,6 +15,9 @@ pub struct StageClock {
     pub taken: Duration,
     /// The time spent waiting for each member. It goes by name, since an amendment may move the members' places.
     waited_for: BTreeMap<String, Duration>,
+    /// The committed step when work was last lost, and the lowest step that training has gone back to from there.
+    #[serde(default)]
+    lost: Option<(Step, Step)>,
 }
 
 impl StageClock {
@@ -27,12 +30,30 @@ impl StageClock {
 impl Record {
     pub fn count_time(&mut self, run: RunId, stage: Stage, time: Duration, waiting_for: &[impl AsRef<str>]) {
         self.stage_clock.take_if(|clock| (clock.run, clock.stage) != (run, stage));
-        let new = StageClock { run, stage, taken: Duration::ZERO, waited_for: BTreeMap::new() };
+        let new = StageClock { run, stage, taken: Duration::ZERO, waited_for: BTreeMap::new(), lost: None };
         let clock = self.stage_clock.get_or_insert(new);
         clock.taken += time;
         waiting_for
             .iter()
             .for_each(|member| *clock.waited_for.entry(member.as_ref().into()).or_default() += time);
+    }
+
+    /// Training goes back from the `committed` step to `resumed`, for want of these members' checkpoints. The time that
+    /// those steps took is then theirs, whoever it was spent waiting for. Each loss counts once, however many terms
+    /// begin with it, or a member could stall under the name of an honest one that had crashed.
+    pub fn count_lost_steps(&mut self, run: RunId, committed: Step, resumed: Step, losers: &[String]) {
+        let is_training = |clock: &&mut StageClock| (clock.run, clock.stage) == (run, Stage::Training);
+        let Some(clock) = self.stage_clock.as_mut().filter(is_training) else { return };
+        let kept = clock.lost.filter(|lost| lost.0 == committed).map_or(committed, |lost| lost.1);
+        if resumed >= kept || losers.is_empty() {
+            return;
+        }
+        clock.lost = Some((committed, resumed));
+        let share = (kept.0 - resumed.0) as f64 / committed.0 as f64;
+        clock.waited_for.values_mut().for_each(|waited| *waited = waited.mul_f64(1.0 - share));
+        for member in losers {
+            *clock.waited_for.entry(member.clone()).or_default() += clock.taken.mul_f64(share);
+        }
     }
 }
 
@@ -49,5 +70,21 @@ mod tests {
         record.count_time(RunId(1), Stage::Sealing, hours(1), &[honest]);
         let clock = record.stage_clock.unwrap();
         assert_eq!((clock.taken, clock.slowest()), (hours(6), Some(staller)));
+    }
+
+    #[test]
+    fn the_time_of_lost_steps_goes_to_whoever_lost_them_and_only_once() {
+        let (mut record, hours) = (Record::default(), Duration::from_hours);
+        let slowest = |record: &Record| record.stage_clock.as_ref().unwrap().slowest().unwrap().to_owned();
+        let lose =
+            |record: &mut Record| record.count_lost_steps(RunId(1), Step(90), Step(0), &["loser".into()]);
+        record.count_time(RunId(1), Stage::Training, hours(4), &["distant"]);
+        lose(&mut record);
+        record.count_time(RunId(1), Stage::Training, hours(2), &["distant"]);
+        assert_eq!(slowest(&record), "loser");
+
+        record.count_time(RunId(1), Stage::Training, hours(5), &["staller"]);
+        lose(&mut record);
+        assert_eq!(slowest(&record), "staller");
     }
 }

@@ -1,0 +1,15 @@
+# M8: a missed deadline was laid on an honest member
+
+**How it showed.** The telecom deleted its checkpoints near the end of training, so everyone began again, and the run missed its deadline. The halt and the veto named the insurer, which was
+on a long line (`a_missed_deadline_is_laid_on_an_honest_member.py`).
+
+**Cause.** Time was charged to whoever was working, also for work that another member had thrown away.
+
+**Fix.** When a term resumes below the committed step, that share of the stage's time moves to the members whose checkpoints reach least far. Each loss counts once, however many terms
+begin with it, so a member cannot stall under the name of an honest one that crashed.
+
+This covers the training stage alone. In another stage, a member that ends a term still has the others' repeated work charged to them.
+
+**Test.** `record::stage_clock::tests::the_time_of_lost_steps_goes_to_whoever_lost_them_and_only_once` in `commit`. The coordinator's part is shown only by the case.
+
+**Cost.** The record's stage clock has one more field, with a default. A term that resumes below the committed step writes the record once more.
