@@ -116,6 +116,16 @@ impl Cache {
         }
     }
 
+    /// Deletes all the copies, if they have come to take more than this.
+    pub async fn clear_if_over(&self, bytes: u64) {
+        /// However small a file is, it takes about this much.
+        const BLOCK_BYTES: u64 = 4096;
+        let sizes = self.disk.run("", Folder::sizes).await.unwrap_or_default();
+        if sizes.into_iter().map(|size| size.max(BLOCK_BYTES)).sum::<u64>() > bytes {
+            self.retain(|_| false).await;
+        }
+    }
+
     /// Deletes, in the background, the copies in every folder but these.
     pub fn keep_only(&self, folders: Vec<String>) {
         let cache = self.clone();

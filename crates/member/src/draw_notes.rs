@@ -8,8 +8,10 @@ use cluster::{
 };
 
 const FOLDER: &str = "draw-notes";
+/// An honest note has a few hundred.
+pub const MAX_BYTES: usize = 4096;
 
-/// Notes lie outside the store's quota, so only this one and the newest stay.
+/// Only this one and the newest stay.
 pub async fn keep(store: &Store, note: wire::DrawNote) -> Result<(), StoreError> {
     let notes = store.series(FOLDER);
     let own = (note.serial, notes.save(note.serial, note.tagged).await?);

@@ -26,7 +26,10 @@ impl Witness {
 
     /// Stores the head of `chain`, or refuses a chain that does not continue the one stored.
     pub async fn vouch(&self, chain: &Chain) -> Result<(), TrainerError> {
-        self.check(chain, &mut *self.stored.lock().await).await
+        let (witness, chain, mut stored) =
+            (self.clone(), chain.clone(), self.stored.clone().lock_owned().await);
+        // A task of its own, so that a caller that hangs up cannot leave the older heads behind. They have no quota.
+        tokio::spawn(async move { witness.check(&chain, &mut stored).await }).await?
     }
 
     /// Stores a newer head in the background, unless that would mean waiting.

@@ -246,3 +246,20 @@ async fn a_diagnosis_waits_for_a_server_that_is_slow_to_shake_hands() {
     let error = tokio::join!(server.get("heads"), hang_up).0.unwrap_err().to_string();
     assert!(!error.contains("timed out"), "{error}");
 }
+
+#[tokio::test]
+async fn manifests_and_notes_have_a_tenth_of_the_quota_even_when_runs_have_used_all_of_theirs() {
+    use crate::consortium::{BANK, Consortium, EMBEDDER};
+    for records in ["signed", "draw-notes"] {
+        let (dir, trainer) = (tempfile::tempdir().unwrap(), Consortium::new().identity(EMBEDDER));
+        let store = folder(dir.path()).with_quota(100 << 12, trainer.accounts().of(BANK).clone());
+        store.put("scratch/1/all", vec![0; 100 << 12].into()).await.unwrap();
+        for number in 0..10 {
+            store.put(&format!("{records}/{number}"), Bytes::new()).await.unwrap();
+        }
+        let refused = store.put(&format!("{records}/more"), Bytes::new()).await;
+        assert!(
+            matches!(refused, Err(StoreError::OverQuota(_))) && !trainer.accounts().breaches().is_empty()
+        );
+    }
+}

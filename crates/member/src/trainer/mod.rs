@@ -60,11 +60,13 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let enlistment = Enlistment::new(&node, &config.enlist)?;
     anyhow::ensure!(config.store_quota_gb > 0.0, "the trainer's `store_quota_gb` must be above 0");
     let bank = node.identity.accounts().of(node.charter.bank()).clone();
-    let store = Store::open(&config.store)?.with_quota((config.store_quota_gb * 1e9) as u64, bank);
+    let quota_bytes = (config.store_quota_gb * 1e9) as u64;
+    let store = Store::open(&config.store)?.with_quota(quota_bytes, bank);
     let home = Home {
         data: config.data,
         secret: config::read_secret(&config.secret)?,
         cache: node.cache_of(store)?,
+        quota_bytes,
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
         reader: Reader::default(),
         storing: Storing::default(),
@@ -116,6 +118,8 @@ struct Home {
     data: PathBuf,
     secret: Secret,
     cache: Cache,
+    /// The store's quota, which bounds the copies on this disk too.
+    quota_bytes: u64,
     step: Gauge,
     reader: Reader,
     storing: Storing,
@@ -265,8 +269,11 @@ impl trainer_server::Trainer for Trainer {
 
     async fn keep_note(&self, request: Request<wire::KeepNoteRequest>) -> Reply<wire::Empty> {
         let wire::KeepNoteRequest { term, note } = request.into_inner();
-        let session = self.session(term)?;
-        session.in_turn(draw_notes::keep(session.store(), note.unwrap_or_default()).err_into()).await?;
+        let (session, note) = (self.session(term)?, note.unwrap_or_default());
+        if note.tagged.len() > draw_notes::MAX_BYTES {
+            return Err(TrainerError::InputTooLarge { max_bytes: draw_notes::MAX_BYTES }.into());
+        }
+        session.in_turn(draw_notes::keep(session.store(), note).err_into()).await?;
         Ok(Response::new(wire::Empty {}))
     }
 

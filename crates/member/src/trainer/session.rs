@@ -4,6 +4,7 @@ use bytes::Bytes;
 use charter::{Charter, Digest, MemberId, Row, RunId, Step, Term};
 use cluster::{
     blocking,
+    cache::Cache,
     folders::{self, Checkpoints},
     store::Store,
 };
@@ -26,6 +27,8 @@ pub struct Session {
     pub layout: Layout,
     pub ended: CancellationToken,
     turn: Mutex<()>,
+    /// Held by the one stream that is training.
+    pub training: Arc<Mutex<()>>,
     pub material: OnceLock<Arc<Material>>,
     frozen: OnceLock<(Digest, Arc<Towers>)>,
 }
@@ -73,8 +76,8 @@ impl Rows {
 impl Session {
     pub fn new(home: Arc<Home>, run: RunId, term: Term) -> Self {
         let layout = Layout::of(&home.node.charter);
-        let (ended, turn, material, frozen) = Default::default();
-        Self { home, run, term, layout, ended, turn, material, frozen }
+        let (ended, turn, training, material, frozen) = Default::default();
+        Self { home, run, term, layout, ended, turn, training, material, frozen }
     }
 
     /// Does `work` once the term's earlier calls are done, and abandons it if a later term begins. An
@@ -119,7 +122,14 @@ impl Session {
     }
 
     pub async fn input(&self, digest: Digest) -> Result<Bytes, cluster::store::StoreError> {
-        self.home.cache.load(&folders::scratch(self.run, "inputs"), digest).await
+        self.cache_with_room().await.load(&folders::scratch(self.run, "inputs"), digest).await
+    }
+
+    /// The bank can free the store through another trainer, which leaves the copies here. Whatever it has this one
+    /// copy begins with an input, so that is where they are bounded.
+    async fn cache_with_room(&self) -> &Cache {
+        self.home.cache.clear_if_over(self.home.quota_bytes).await;
+        &self.home.cache
     }
 
     pub async fn has_input(&self, digest: Digest) -> Result<bool, TrainerError> {
@@ -127,7 +137,7 @@ impl Session {
     }
 
     pub async fn keep_input(&self, input: Bytes) -> Result<(), TrainerError> {
-        self.home.cache.save(&folders::scratch(self.run, "inputs"), input).await?;
+        self.cache_with_room().await.save(&folders::scratch(self.run, "inputs"), input).await?;
         Ok(())
     }
 

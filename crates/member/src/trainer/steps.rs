@@ -27,15 +27,18 @@ pub async fn train(
     let material = session.material()?;
     let plan = material.plan(session.charter())?;
     let course = Course::new(session.run, session.term, &plan);
-    let towers = MemberTowers {
-        learner: session.learner(from).await?,
-        schedule: session.schedule().await?,
-        batch_rows: plan.batch_rows,
-        material,
-        session: session.clone(),
+    // An honest coordinator opens one stream in a term. Each further one would take as much memory again.
+    let prepare = async {
+        let only_stream = session.training.clone().lock_owned().await;
+        Ok((only_stream, session.learner(from).await?, session.schedule().await?))
     };
+    let (only_stream, learner, schedule) =
+        session.ended.run_until_cancelled(prepare).await.unwrap_or(Err(TrainerError::Superseded))?;
+    let towers =
+        MemberTowers { learner, schedule, batch_rows: plan.batch_rows, material, session: session.clone() };
     let (outbox, mut outgoing) = mpsc::channel(Rows::queue_bound(&plan));
     let driver = on_own_thread(async move {
+        let _only_stream = only_stream;
         let widths = Widths::of(&session.layout, session.member());
         let (mut trainer, actions) =
             Trainer::resume(course, widths, towers, from.map_or(Step(0), |(step, _)| step));

@@ -204,6 +204,31 @@ async fn the_bank_cannot_fill_a_members_store() {
 }
 
 #[tokio::test]
+async fn the_bank_cannot_fill_a_trainers_disk_by_freeing_the_store_through_another() {
+    let mut consortium = Consortium::up_with(small_world(), |_| ()).await;
+    consortium.flooder = Some("bank");
+    let (coordinator, trainers) =
+        (consortium.nodes("coordinator").remove(0), consortium.nodes("telecom-trainer"));
+    edit_config(&trainers[0], |config| {
+        let RoleConfig::Trainer(trainer) = &mut config.role else { unreachable!() };
+        trainer.store_quota_gb = 0.003;
+    });
+    consortium.kill("telecom-trainer").await;
+    consortium.start("telecom-trainer");
+    consortium.ready("telecom-trainer").await;
+
+    // It all happens in one term of one run.
+    let bank = GreedyBank::begin(&coordinator, &trainers[0]).await.unwrap();
+    for number in 0..10 {
+        bank.supply(vec![number; 1_000_000]).await.unwrap();
+        GreedyBank::begin(&coordinator, &trainers[1]).await.unwrap().retire().await.unwrap();
+    }
+    let config: cluster::config::NodeConfig = cluster::config::read(&trainers[0].config).unwrap();
+    let copies = std::fs::read_dir(config.data_dir.join("cache/scratch/0/inputs")).unwrap().count();
+    assert!(copies <= 4, "{copies} MB");
+}
+
+#[tokio::test]
 async fn a_gateway_keeps_pinging_an_embedder_that_made_up_addresses_have_displaced() {
     let consortium = serving(|_| ()).await;
     let (directory, answers) = (directory(&consortium), consortium.answers().await);

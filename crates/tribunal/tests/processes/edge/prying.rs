@@ -233,3 +233,21 @@ async fn padded_contents_are_not_sealed() {
         assert_eq!(bank.trainer("telecom").seal(request).await.is_ok(), padding == 0);
     }
 }
+
+#[tokio::test]
+async fn a_term_has_one_training_stream_at_a_time_and_only_short_notes() {
+    let bank = Bank::new().await;
+    bank.ingest("telecom", (&[0, 1], &[0]), None).await.unwrap();
+    let (trainer, term) = (bank.trainer("telecom"), bank.term.load(Ordering::Relaxed));
+    let open = async || {
+        let body = Some(to_trainer::Body::Resume(Bytes::new()));
+        let resume = stream::iter([wire::ToTrainer { run: bank.run(), term, step: 0, body }]);
+        trainer.clone().train(futures::StreamExt::chain(resume, stream::pending())).await.unwrap()
+    };
+    let _first = open().await;
+    assert!(tokio::time::timeout(std::time::Duration::from_secs(1), open()).await.is_err());
+
+    let note = Some(wire::DrawNote { serial: 9, tagged: vec![0; 1 << 20].into() });
+    let refusal = trainer.clone().keep_note(wire::KeepNoteRequest { term, note }).await.unwrap_err();
+    assert!(refusal.message().contains("at most 4096 bytes"), "{refusal}");
+}

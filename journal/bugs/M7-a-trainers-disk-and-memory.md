@@ -1,0 +1,15 @@
+# M7: the bank could fill a trainer's disk and memory
+
+**How it showed.** Inputs that were supplied through one trainer and retired through the other left 440 MB on the first one's disk, under a quota of 100 MB. 48 `Train` streams in one term took
+its memory from 130 MB to 1,480 MB (`the_bank_fills_a_trainers_disk_and_memory.py`).
+
+**Cause.** Only `Retire` cleared a trainer's copies, and every stream built a learner of its own.
+
+**Fix.** Before it reads or keeps an input, a trainer clears its copies if they take more than its store's quota. Dropping other runs' copies at `Begin` would not have been enough, since the bank can
+do the same within one term. A second `Train` stream in a term waits for the first to end.
+
+The length of the roster still sets a trainer's memory, up to an input of 2 GiB. A member cannot yet lower that bound.
+
+**Tests.** `edge::floods::the_bank_cannot_fill_a_trainers_disk_by_freeing_the_store_through_another` and `edge::prying::a_term_has_one_training_stream_at_a_time_and_only_short_notes`.
+
+**Cost.** A trainer lists its own disk for each input. One whose unpacked copies exceed `store_quota_gb` fetches them again in each term.
