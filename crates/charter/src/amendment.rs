@@ -3,7 +3,7 @@
 //! A charter needs the signature of each of its own members, and must keep all but at most one of the members
 //! before it. So it takes all the others to expel a member, and everyone to admit one.
 
-use crate::{Charter, CharterError, Digest, MIN_MEMBERS, Member, MemberId, Publication};
+use crate::{Charter, CharterError, Digest, MIN_MEMBERS, Member, MemberId, Publication, SignedCharter};
 
 /// What a successor is to change.
 #[derive(Clone, Debug, Default)]
@@ -42,6 +42,11 @@ impl Charter {
         if self.amends != former.lineage() {
             return Err(CharterError::Unrelated(former.digest()));
         }
+        self.may_replace(former)
+    }
+
+    /// Whether its members differ from those of `former` by no more than one amendment may make them.
+    fn may_replace(&self, former: &Self) -> Result<(), CharterError> {
         if self.label_holder != former.label_holder || self.member(&former.label_holder).is_none() {
             return Err(CharterError::LabelHolder(former.label_holder.clone()));
         }
@@ -56,9 +61,31 @@ impl Charter {
         self.may_unseat(unseated.collect(), former.members.len())
     }
 
-    /// Whether the version after `served` may be made under this charter. Its signatures show whose keys
-    /// were in force, so the charters in between are not needed.
-    pub fn may_follow(&self, served: &Publication) -> Result<(), CharterError> {
+    /// Whether the version after `served` may be made under this charter.
+    ///
+    /// It may unseat more than one of that version's members only by steps, each of which is among the `filed`
+    /// charters and was signed by all of its members. So whoever is unseated second has agreed to the first step, and
+    /// every unseating still takes all the others.
+    pub fn may_follow(&self, served: &Publication, filed: &[SignedCharter]) -> Result<(), CharterError> {
+        let signed: Vec<_> =
+            filed.iter().filter_map(SignedCharter::verified).map(|it| (it.digest(), it)).collect();
+        let judge = |charter: &Self, lawful: &[&(Digest, Self)]| {
+            let is_a_step = lawful
+                .iter()
+                .any(|(digest, it)| charter.amends.contains(digest) && charter.may_replace(it).is_ok());
+            if is_a_step { Ok(()) } else { charter.may_follow_at_once(served) }
+        };
+        let mut lawful = Vec::new();
+        for step in self.amends.iter().rev().filter_map(|digest| signed.iter().find(|it| it.0 == *digest)) {
+            if judge(&step.1, &lawful).is_ok() {
+                lawful.push(step);
+            }
+        }
+        judge(self, &lawful)
+    }
+
+    /// The version's signatures show whose keys were in force, so the charters in between are not needed.
+    fn may_follow_at_once(&self, served: &Publication) -> Result<(), CharterError> {
         let contents = &served.manifest.contents;
         if !served.has_members_of(self) && !self.descends_from(contents.charter) {
             return Err(CharterError::Unrelated(contents.charter));
@@ -123,7 +150,7 @@ fn merge(terms: &mut toml::Table, changes: toml::Table) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Secret, Version, charter::tests::card};
+    use crate::{Secret, Signatures, Version, charter::tests::card};
 
     fn founded(names: &[&str]) -> Charter {
         Charter::new(names.iter().map(|name| card(name, 1)).collect(), "bank", 1)
@@ -157,9 +184,11 @@ mod tests {
             served.places_in(&four),
             [Some(0), None, Some(1), Some(2), Some(3)].map(|it| it.map(MemberId))
         );
-        assert!(four.may_follow(&served).is_ok() && three.may_follow(&version_under(&four)).is_ok());
-        assert!(matches!(three.may_follow(&served), Err(CharterError::TooMany(_))));
-        assert!(matches!(five.may_follow(&version_under(&four)), Err(CharterError::Unrelated(_))));
+        assert!(
+            four.may_follow(&served, &[]).is_ok() && three.may_follow(&version_under(&four), &[]).is_ok()
+        );
+        assert!(matches!(three.may_follow(&served, &[]), Err(CharterError::TooMany(_))));
+        assert!(matches!(five.may_follow(&version_under(&four), &[]), Err(CharterError::Unrelated(_))));
     }
 
     #[test]
@@ -172,10 +201,45 @@ mod tests {
         for members in puppets.into_iter().chain([swapped]) {
             let forged = Charter { members, ..lawful.clone() };
             assert!(
-                forged.may_succeed(&former).is_err() && forged.may_follow(&version_under(&former)).is_err()
+                forged.may_succeed(&former).is_err()
+                    && forged.may_follow(&version_under(&former), &[]).is_err()
             );
         }
         let smuggled = Charter { amends: vec![former.digest(), Digest::of(b"another")], ..lawful };
         assert!(smuggled.may_succeed(&former).is_err());
+    }
+
+    /// Signed by those of its members whose keys come from these seeds.
+    fn signed(charter: &Charter, signers: &[(&str, u64)]) -> SignedCharter {
+        let (text, mut signatures) = (charter.to_toml(), Signatures::default());
+        for &(name, seed) in signers {
+            signatures.add(&text, charter, name, &Secret::of_trial(seed, name));
+        }
+        SignedCharter { text, signatures }
+    }
+
+    #[test]
+    fn a_second_member_may_go_before_the_next_version_only_if_it_signed_the_first_step() {
+        let five = founded(&["bank", "insurer", "payroll", "retailer", "telecom"]);
+        let new_key = |charter: &Charter, name| {
+            charter.successor(&Amendment { cards: vec![card(name, 2)], ..Amendment::default() }).unwrap()
+        };
+        let (served, first) = (version_under(&five), new_key(&five, "insurer"));
+        let second = without(&first, "telecom").unwrap();
+        let everyone = [("bank", 1), ("insurer", 2), ("payroll", 1), ("retailer", 1), ("telecom", 1)];
+        let (whole, forced) = (signed(&first, &everyone), signed(&first, &everyone[..4]));
+        assert!(second.may_follow(&served, std::slice::from_ref(&whole)).is_ok());
+        for filed in [&[][..], std::slice::from_ref(&forced)] {
+            assert!(matches!(second.may_follow(&served, filed), Err(CharterError::TooMany(_))));
+        }
+
+        // Every step of a longer chain must be there, and signed.
+        let (third, next) = (new_key(&second, "payroll"), signed(&second, &everyone[..4]));
+        assert!(third.may_follow(&served, &[next.clone(), whole.clone()]).is_ok());
+        for filed in [vec![whole.clone()], vec![next.clone()], vec![forced, next]] {
+            assert!(third.may_follow(&served, &filed).is_err());
+        }
+        // A lawful step vouches only for the charters that name it.
+        assert!(Charter { amends: vec![five.digest()], ..second }.may_follow(&served, &[whole]).is_err());
     }
 }

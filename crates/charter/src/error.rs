@@ -18,7 +18,10 @@ pub enum CharterError {
     LabelHolder(String),
     #[error("{0} cannot be expelled from a consortium of three; admit another member, and train, first")]
     TooFew(String),
-    #[error("it would unseat {0}; only one member can be expelled or given a new key between two trainings")]
+    #[error(
+        "it would unseat {0}; an amendment can expel one member or give it a new key, and a coordinator must have \
+         started under it before the next can unseat another"
+    )]
     TooMany(String),
     #[error("it lists the members in another order, which would rule out every rollback; restore the order")]
     Reordered,

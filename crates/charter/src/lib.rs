@@ -38,6 +38,6 @@ pub use members::{MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Panel};
 pub use nightly::{Gates, Night, Schedule, TimeOfDay};
 pub use policy::{FlaggedPolicy, Policy};
 pub use serving::{LONGEST_LEASE, ServingTerms};
-pub use signatures::Signatures;
+pub use signatures::{Signatures, SignedCharter};
 pub use signing::{PublicKey, Signature};
 pub use slopes::Slopes;

@@ -27,6 +27,20 @@ impl Signatures {
     }
 }
 
+/// A charter's text and its signatures, as they are filed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedCharter {
+    pub text: String,
+    pub signatures: Signatures,
+}
+
+impl SignedCharter {
+    /// The charter, if every one of its members has signed it.
+    pub(crate) fn verified(&self) -> Option<Charter> {
+        Charter::from_toml(&self.text).ok().filter(|it| self.signatures.lacking(&self.text, it).is_empty())
+    }
+}
+
 fn statement(text: &str) -> Digest {
     Digest::of_json(&("tribunal charter", text))
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use axum::{Router, extract::State, http::StatusCode, routing::get};
-use charter::{Charter, Role};
+use charter::{Charter, Role, SignedCharter};
 use parking_lot::Mutex;
 use prometheus_client::{
     encoding::prometheus_text,
@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     cache::Cache,
     config::{HttpsConfig, NodeConfig},
-    identity::{Identity, Key, Peer},
+    identity::{CharterFile, Identity, Key, Peer},
     metrics::{self, Reading},
     net::PublicListener,
     store::{Store, StoreConfig},
@@ -33,6 +33,7 @@ const CONTACT: Duration = Duration::from_secs(10);
 pub struct Node {
     pub name: String,
     pub charter: Arc<Charter>,
+    pub signed_charter: SignedCharter,
     pub identity: Identity,
     /// What a gateway or an embedder shows its HTTP clients.
     pub https: Option<Key>,
@@ -47,7 +48,9 @@ pub struct Node {
 
 impl Node {
     pub fn new(config: &NodeConfig) -> anyhow::Result<Arc<Self>> {
-        let (charter, identity) = config.identity.load()?;
+        let file = CharterFile::read(&config.identity.charter)?;
+        let signed_charter = file.with_signatures();
+        let (charter, identity) = config.identity.load_under(file)?;
         let (Peer { member, role }, wanted) = (identity.peer(), config.role.role());
         let certificate = config.identity.certificate.display();
         anyhow::ensure!(role == wanted, "{certificate} is for the role {role}, not {wanted}");
@@ -81,6 +84,7 @@ impl Node {
         Ok(Arc::new(Self {
             name: config.name.clone(),
             charter,
+            signed_charter,
             identity,
             https,
             data_dir: config.data_dir.clone(),

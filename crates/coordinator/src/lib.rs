@@ -32,8 +32,10 @@ mod term;
 mod trainers;
 
 use std::{
+    convert::Infallible,
     path::PathBuf,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use charter::{Charter, Role, Secret};
@@ -83,9 +85,19 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = election::stand(hub.clone()) => match never {},
         never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(registry.attendance())) => match never {},
         never = control::conduct::keep(&node, hub.store(), || hub.metrics.conduct(hub.charter())) => match never {},
+        never = file_charter(&hub) => match never {},
         never = overlay::follow(&hub) => match never {},
         never = reach::keep(&hub) => match never {},
         never = rollout::witness_founding(&hub) => match never {},
+    }
+}
+
+/// It is filed again now and then, since a store that has been restored may have lost it.
+async fn file_charter(hub: &Hub) -> Infallible {
+    const AGAIN: Duration = Duration::from_mins(10);
+    loop {
+        let filed = control::charters::file(hub.store(), &hub.node.signed_charter).await;
+        tokio::time::sleep(if filed.is_ok() { AGAIN } else { 5 * leader::BEAT }).await;
     }
 }
 

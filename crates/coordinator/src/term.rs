@@ -51,7 +51,10 @@ pub async fn work(
     if run.charter != leader.hub.charter().digest() {
         return Err(RunError::CharterChanged(run.id));
     }
-    record.serving.permits(run.job, leader.hub.charter())?;
+    let (store, charter) = (leader.hub.store(), leader.hub.charter());
+    let filed =
+        leader.with_store(|| control::charters::before(store, charter, record.serving.active.as_ref())).await;
+    record.serving.permits(run.job, charter, &filed)?;
     leader.progress.set_resuming(run.stage() > Stage::Ingest && !run.is_approved());
     let began = Instant::now();
     let task = match run.job {

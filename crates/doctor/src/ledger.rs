@@ -73,7 +73,9 @@ pub async fn last_run(operator: &Operator) -> Option<Finding> {
 pub async fn served(charter: &Charter, served: &Publication, operator: &Operator) -> Vec<Finding> {
     let name = format!("version {}", served.version);
     let (terms, reach) = (Check::Charter.of(&name), Check::Reachability.of(&name));
-    let terms = match charter.may_follow(served) {
+    // A store that does not answer fails a check of its own.
+    let filed = operator.earlier_charters(Some(served)).await.unwrap_or_default();
+    let terms = match charter.may_follow(served, &filed) {
         Err(error) => terms.failed(
             format!("this charter may not follow its own: {error}"),
             "go back to a charter with the members and keys that signed it",

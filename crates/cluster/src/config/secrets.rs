@@ -93,7 +93,11 @@ fn only_scoring() -> Vec<Permission> {
 
 impl IdentityConfig {
     pub fn load(&self) -> anyhow::Result<(Arc<Charter>, Identity)> {
-        let charter = Arc::new(CharterFile::read(&self.charter)?.signed()?);
+        self.load_under(CharterFile::read(&self.charter)?)
+    }
+
+    pub(crate) fn load_under(&self, charter: CharterFile) -> anyhow::Result<(Arc<Charter>, Identity)> {
+        let charter = Arc::new(charter.signed()?);
         let identity = Identity::new(charter.clone(), &Credentials::read(&self.certificate, &self.key)?)
             .and_then(|identity| identity.check_signer().map(|()| identity))
             .with_context(|| format!("cannot use {}", self.certificate.display()))?;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use charter::{Charter, MemberSet, Signatures};
+use charter::{Charter, MemberSet, Signatures, SignedCharter};
 
 use super::{Authorities, Keys};
 use crate::files::{self, Readers};
@@ -32,6 +32,10 @@ impl CharterFile {
 
     pub fn unsigned_by(&self) -> MemberSet {
         self.signatures.lacking(&self.text, &self.draft)
+    }
+
+    pub fn with_signatures(&self) -> SignedCharter {
+        SignedCharter { text: self.text.clone(), signatures: self.signatures.clone() }
     }
 
     /// The charter, if every member has signed it.

@@ -5,7 +5,9 @@ mod nights;
 mod reports;
 mod stage_clock;
 
-use charter::{Charter, CharterError, Digest, Night, Publication, RunId, Schedule, Term, Version};
+use charter::{
+    Charter, CharterError, Digest, Night, Publication, RunId, Schedule, SignedCharter, Term, Version,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
@@ -105,9 +107,9 @@ impl Serving {
     }
 
     /// Whether this job can be done under this charter, which may have other members than the kept versions.
-    pub fn permits(&self, job: Job, charter: &Charter) -> Result<(), Impasse> {
+    pub fn permits(&self, job: Job, charter: &Charter, filed: &[SignedCharter]) -> Result<(), Impasse> {
         let Some(active) = &self.active else { return Ok(()) };
-        charter.may_follow(active).map_err(|error| Impasse::Unlawful(active.version, error))?;
+        charter.may_follow(active, filed).map_err(|error| Impasse::Unlawful(active.version, error))?;
         let since = match job {
             Job::Train { .. } | Job::ExportLabels => return Ok(()),
             Job::Refit | Job::Refresh => active.version,

@@ -12,8 +12,12 @@ use std::{
     time::Duration,
 };
 
-use charter::Charter;
-use cluster::{config::OperatorConfig, ledger::Ledger, store::Store};
+use charter::{Charter, Publication, SignedCharter};
+use cluster::{
+    config::OperatorConfig,
+    ledger::Ledger,
+    store::{Store, StoreError},
+};
 use commit::Record;
 use tokio::sync::Mutex;
 
@@ -62,6 +66,13 @@ impl Operator {
     /// The latest streams of the gateways' decision logs.
     pub async fn log_streams(&self) -> Result<Vec<streams::Listed>, ReadError> {
         Ok(streams::list(&self.ledger).await?)
+    }
+
+    pub async fn earlier_charters(
+        &self,
+        served: Option<&Publication>,
+    ) -> Result<Vec<SignedCharter>, StoreError> {
+        crate::charters::before(&self.store, &self.charter, served).await
     }
 
     pub fn reports(&self) -> Reports {

@@ -151,7 +151,7 @@ impl Operator {
                 ensure!(kept.contains(&to.0), "version {to} is not kept; choose one of {kept:?}");
             }
         }
-        serving.permits(job, &self.charter)?;
+        serving.permits(job, &self.charter, &self.earlier_charters(serving.active.as_ref()).await?)?;
         let Waivers { accepted_changes, cleared } = waivers;
         let charter = (!accepted_changes.is_empty() || cleared.is_some()).then(|| self.charter.digest());
         let order =

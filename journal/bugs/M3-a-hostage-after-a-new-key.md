@@ -1,0 +1,14 @@
+# M3: after an honest change of keys, one member could block training for good
+
+**How it showed.** The insurer replaced its secret, and the telecom stopped its trainer. The four others signed the telecom's expulsion, but `train` said that this would unseat two
+members, and every application was refused (`a_new_key_lets_one_member_hold_every_answer_hostage.py`).
+
+**Cause.** A charter was judged against the served version alone, which cannot tell two lawful steps from one unlawful one.
+
+**Fix.** Each coordinator files its charter and the signatures under `charters/` in the bank's store, as it starts and every ten minutes after. `Charter::may_follow` also accepts a charter that is one
+amendment away from a filed ancestor, if all of that ancestor's members have signed it and it may itself follow. So whoever goes second has signed the first step, and no quorum is lower.
+The coordinator, the operator's commands and `doctor` read the filed charters only when the direct rule fails, and verify each.
+
+**Test.** `amendment::tests::a_second_member_may_go_before_the_next_version_only_if_it_signed_the_first_step` in `charter`. The filing and the reading are shown only by the case.
+
+**Cost.** The bank's store has one more small object for each charter. From the second step until the training ends, two members are missing from the served version, so applications are refused.
