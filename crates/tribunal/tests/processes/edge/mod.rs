@@ -6,8 +6,12 @@ mod mutations;
 mod overload;
 mod proxy;
 mod prying;
+mod refusals;
 mod security;
+mod silent_store;
+mod strangers;
 mod tokens;
+mod withdrawal;
 
 use bytes::Bytes;
 use charter::CustomerId;
