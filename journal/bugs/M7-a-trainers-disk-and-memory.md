@@ -6,7 +6,7 @@ its memory from 130 MB to 1,480 MB (`the_bank_fills_a_trainers_disk_and_memory.p
 **Cause.** Only `Retire` cleared a trainer's copies, and every stream built a learner of its own.
 
 **Fix.** Before it reads or keeps an input, a trainer clears its copies if they take more than its store's quota. Dropping other runs' copies at `Begin` would not have been enough, since the bank can
-do the same within one term. A second `Train` stream in a term waits for the first to end.
+do the same within one term. A second `Train` stream in a term is refused while the first is open.
 
 The length of the roster still sets a trainer's memory, up to an input of 2 GiB. A member cannot yet lower that bound.
 

@@ -196,6 +196,7 @@ mod tests {
             Arc::new(Charter::new(names.into_iter().zip(&authorities).map(member).collect(), "bank", 0));
         let credentials = authorities[0].issue("gateway", Role::Gateway).unwrap();
         Arc::new(Node {
+            signed_charter: SignedCharter { text: String::new(), signatures: Default::default() },
             name: "gateway".into(),
             identity: Identity::new(charter.clone(), &credentials).unwrap(),
             charter,

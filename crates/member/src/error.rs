@@ -30,6 +30,8 @@ pub enum TrainerError {
 
     #[error("a later term has begun")]
     Superseded,
+    #[error("this term is being trained in another stream")]
+    AlreadyTraining,
     #[error("its store lost a table at once")]
     TableNotKept,
     #[error("its store has lost this run's table, and its file has changed since; start a new run")]
@@ -73,6 +75,7 @@ impl TrainerError {
             Self::Store(_) | Self::Log(_) | Self::Task(_) | Self::Superseded | Self::TableNotKept => true,
             // A `Begin` that arrives late, after the coordinator has repeated it, empties the session.
             Self::NotIngested | Self::NotFrozen => true,
+            Self::AlreadyTraining => true,
             _ => false,
         }
     }

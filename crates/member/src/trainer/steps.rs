@@ -28,12 +28,9 @@ pub async fn train(
     let plan = material.plan(session.charter())?;
     let course = Course::new(session.run, session.term, &plan);
     // An honest coordinator opens one stream in a term. Each further one would take as much memory again.
-    let prepare = async {
-        let only_stream = session.training.clone().lock_owned().await;
-        Ok((only_stream, session.learner(from).await?, session.schedule().await?))
-    };
-    let (only_stream, learner, schedule) =
-        session.ended.run_until_cancelled(prepare).await.unwrap_or(Err(TrainerError::Superseded))?;
+    let only_stream = session.training.clone().try_lock_owned().map_err(|_| TrainerError::AlreadyTraining)?;
+    let (learner, schedule) =
+        session.in_turn(async { Ok((session.learner(from).await?, session.schedule().await?)) }).await?;
     let towers =
         MemberTowers { learner, schedule, batch_rows: plan.batch_rows, material, session: session.clone() };
     let (outbox, mut outgoing) = mpsc::channel(Rows::queue_bound(&plan));

@@ -242,10 +242,10 @@ async fn a_term_has_one_training_stream_at_a_time_and_only_short_notes() {
     let open = async || {
         let body = Some(to_trainer::Body::Resume(Bytes::new()));
         let resume = stream::iter([wire::ToTrainer { run: bank.run(), term, step: 0, body }]);
-        trainer.clone().train(futures::StreamExt::chain(resume, stream::pending())).await.unwrap()
+        trainer.clone().train(futures::StreamExt::chain(resume, stream::pending())).await
     };
-    let _first = open().await;
-    assert!(tokio::time::timeout(std::time::Duration::from_secs(1), open()).await.is_err());
+    let _first = open().await.unwrap();
+    assert!(open().await.unwrap_err().message().contains("in another stream"));
 
     let note = Some(wire::DrawNote { serial: 9, tagged: vec![0; 1 << 20].into() });
     let refusal = trainer.clone().keep_note(wire::KeepNoteRequest { term, note }).await.unwrap_err();
