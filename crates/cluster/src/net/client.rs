@@ -12,10 +12,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
+use tokio_util::either::Either;
 use tonic::transport::Endpoint;
 use tower::util::MapResponse;
 
-use super::*;
+use super::{heads::OneHeadEach, *};
 use crate::{
     clock,
     identity::{Identity, Peer, role_name},
@@ -100,10 +101,15 @@ pub(crate) fn over_tls(
                     sleep(REFUSAL_PAUSE).await;
                     return Err(io::Error::other(refusal));
                 }
+                let is_a_member = account.is_some();
                 if let Some(account) = account {
                     stream.get_mut().0.charge_to(account, opener, place);
                 }
-                Ok(TokioIo::new(stream))
+                Ok(TokioIo::new(if is_a_member {
+                    Either::Left(OneHeadEach::new(stream))
+                } else {
+                    Either::Right(stream)
+                }))
             });
             let connected = connected.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
             connected

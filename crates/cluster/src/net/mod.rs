@@ -4,6 +4,7 @@ mod channel;
 pub(crate) mod client;
 mod connection_table;
 mod handshakes;
+mod heads;
 mod pace;
 mod page;
 mod probe;

@@ -167,6 +167,15 @@ async fn details_that_are_not_base64_fail_the_call_and_panic_nobody() {
 }
 
 #[tokio::test]
+async fn a_member_that_sends_interim_heads_is_hung_up_on() {
+    let answer = |stream| [headers(0, stream, &[(":status", "103")]).repeat(2000), success(stream)].concat();
+    let hostile = Hostile::start(65_535, answer);
+    let mut client = hostile.client();
+    assert!(client.ping(PresenceRequest::default()).await.is_err());
+    until(|| hostile.open_connections.load(SeqCst) == 0).await;
+}
+
+#[tokio::test]
 async fn a_dropped_channel_closes_though_its_requests_were_never_read() {
     for window in [0, 1] {
         let hostile = Hostile::start(window, success);
