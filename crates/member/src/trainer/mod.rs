@@ -154,8 +154,10 @@ impl Trainer {
         session.ok_or_else(|| Status::aborted(format!("term {term} is not open here")))
     }
 
-    async fn room_for_a_long_reply(&self) -> OwnedSemaphorePermit {
-        self.long_replies.clone().acquire_owned().await.expect("the semaphore is never closed")
+    /// The wait ends with the term. Otherwise each call that waited could keep another term's tables in memory.
+    async fn room_for_a_long_reply(&self, session: &Session) -> Result<OwnedSemaphorePermit, TrainerError> {
+        let room = session.ended.run_until_cancelled(self.long_replies.clone().acquire_owned()).await;
+        Ok(room.ok_or(TrainerError::Superseded)?.expect("the semaphore is never closed"))
     }
 
     fn open(&self, run: RunId, term: Term) -> Result<Arc<Session>, Status> {
@@ -321,7 +323,7 @@ impl trainer_server::Trainer for Trainer {
 
     async fn embed(&self, request: Request<wire::EmbedRequest>) -> Reply<Self::EmbedStream> {
         let session = self.session(request.get_ref().term)?;
-        let room = self.room_for_a_long_reply().await;
+        let room = self.room_for_a_long_reply(&session).await?;
         let rows = request.into_inner().rows.into_iter().map(Row).collect();
         let embeddings = session.in_turn(session.embeddings(rows)).await?;
         Ok(long_reply(wire::chunks(embeddings).map(|data| Ok(wire::Chunk { data })), room))
@@ -330,7 +332,7 @@ impl trainer_server::Trainer for Trainer {
     async fn seal(&self, request: Request<wire::SealRequest>) -> Reply<Self::SealStream> {
         let contents = wire::document(&request.get_ref().contents_json)?;
         let session = self.session(request.get_ref().term)?;
-        let room = self.room_for_a_long_reply().await;
+        let room = self.room_for_a_long_reply(&session).await?;
         let (embeddings, salt_key) = session.in_turn(session.seal(&contents)).await?;
         let records = session.in_turn(session.records()).await?;
         let mut pieces = (wire::chunks(embeddings), wire::chunks(records));

@@ -2,13 +2,19 @@
 
 use std::{
     fs,
-    sync::atomic::{AtomicU64, Ordering},
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
 };
 
 use charter::{Contents, Digest, Row, RunId, Secret};
 use cluster::wire::{self, from_trainer, to_trainer, trainer_client::TrainerClient};
 use data::{CustomerList, Labelled, Roster};
 use futures::{channel::mpsc, stream};
+use tokio::time::timeout;
 
 use super::*;
 
@@ -250,4 +256,41 @@ async fn a_term_has_one_training_stream_at_a_time_and_only_short_notes() {
     let note = Some(wire::DrawNote { serial: 9, tagged: vec![0; 1 << 20].into() });
     let refusal = trainer.clone().keep_note(wire::KeepNoteRequest { term, note }).await.unwrap_err();
     assert!(refusal.message().contains("at most 4096 bytes"), "{refusal}");
+}
+
+/// A line on which the trainer can send the head of each reply, and none of its data.
+fn line_that_never_reads(consortium: &Consortium, trainer: &str) -> tonic::transport::Channel {
+    let (address, member) = (address(consortium, trainer), identity(consortium, trainer).peer().member);
+    let tls = tokio_rustls::TlsConnector::from(Arc::new(
+        identity(consortium, "coordinator").client_tls(member).unwrap(),
+    ));
+    let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
+    endpoint.initial_stream_window_size(0).connect_with_connector_lazy(tower::service_fn(move |_| {
+        let (tls, address) = (tls.clone(), address.clone());
+        async move {
+            let socket = tokio::net::TcpStream::connect(address).await?;
+            tls.connect("trainer.tribunal".try_into().unwrap(), socket)
+                .await
+                .map(hyper_util::rt::TokioIo::new)
+        }
+    }))
+}
+
+#[tokio::test]
+async fn a_call_that_waits_behind_unread_replies_keeps_no_earlier_term_in_memory() {
+    let bank = Bank::new().await;
+    let [_, digest] = bank.train((&[0, 1], &[0]), 0).await;
+    bank.ingest("telecom", (&Vec::from_iter(0..50_000), &Vec::from_iter(0..50_000)), None).await.unwrap();
+    let (mut trainer, term) = (bank.trainer("telecom"), bank.term.load(Ordering::Relaxed));
+    let from = Some(wire::freeze_request::From::Towers(wire::Earlier { run: bank.run(), digest }));
+    trainer.freeze(wire::FreezeRequest { term, from }).await.unwrap();
+
+    let mut deaf = TrainerClient::new(line_that_never_reads(&bank.consortium, "telecom-trainer"));
+    let request = || wire::EmbedRequest { term, rows: Vec::new() };
+    let _unread = [deaf.embed(request()).await.unwrap(), deaf.embed(request()).await.unwrap()];
+    let mut waiting = pin!(trainer.embed(request()));
+    assert!(timeout(Duration::from_millis(500), &mut waiting).await.is_err());
+    bank.ingest("telecom", (&[0, 1], &[0]), None).await.unwrap();
+    let ended = timeout(Duration::from_secs(30), waiting).await.expect("the call outlives its term");
+    assert!(ended.unwrap_err().message().contains("term"));
 }
