@@ -218,6 +218,13 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         error.member().inspect(|&member| queues.pass_over(member));
         let late = MemberSet::only(member);
         leader.progress.keep_holding(&mut pause, late, reason);
+        if let Some(member) = error.member()
+            && leader.settled().await.taken_while_catching_up().is_some()
+        {
+            let (name, began) =
+                (charter.name(member).to_owned(), before.stage_clock.as_ref().map(|it| it.taken));
+            leader.update(move |record| record.count_lost_term(began.unwrap_or_default(), &name)).await;
+        }
         let is_fruitless = error.member().is_some() && leader.settled().await.runs == before.runs;
         fruitless = if is_fruitless { fruitless + 1 } else { 0 };
         sleep(backoff(fruitless, began.elapsed())).await;

@@ -55,11 +55,31 @@ impl Record {
             *clock.waited_for.entry(member.clone()).or_default() += clock.taken.mul_f64(share);
         }
     }
+
+    /// How long this stage has taken, if training has lost steps and has committed no new one since.
+    pub fn taken_while_catching_up(&self) -> Option<Duration> {
+        let (run, clock) = (self.active_run()?, self.stage_clock.as_ref()?);
+        let is_behind =
+            (clock.run, clock.stage) == (run.id, run.stage()) && clock.lost?.0 == run.committed_step();
+        is_behind.then_some(clock.taken)
+    }
+
+    /// `member` has ended a term that began when the stage had taken `began`. If that term was catching up, its work is
+    /// lost again, and its time counts against this member too. Those that it waited for keep theirs, since one of them
+    /// may have been stalling.
+    pub fn count_lost_term(&mut self, began: Duration, member: &str) {
+        if let Some((taken, clock)) = self.taken_while_catching_up().zip(self.stage_clock.as_mut()) {
+            *clock.waited_for.entry(member.into()).or_default() += taken.saturating_sub(began);
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use charter::Digest;
+
     use super::*;
+    use crate::{Commit, Job, Order, Run};
 
     #[test]
     fn a_member_that_relents_at_the_last_moment_is_still_the_slowest() {
@@ -86,5 +106,29 @@ mod tests {
         record.count_time(RunId(1), Stage::Training, hours(5), &["staller"]);
         lose(&mut record);
         assert_eq!(slowest(&record), "staller");
+    }
+
+    #[test]
+    fn a_member_that_keeps_the_others_from_catching_up_is_charged_for_each_term_that_it_ends() {
+        let (mut record, hours) = (Record::default(), Duration::from_hours);
+        let slowest = |record: &Record| record.stage_clock.as_ref().unwrap().slowest().unwrap().to_owned();
+        let commit =
+            |step| Commit { step: Step(step), heads: Digest::default(), towers: vec![], sent: vec![] };
+        record.start(Run::new(&Order::new(RunId(1), Job::Train { epochs: None }), Digest::default(), 0));
+        record.run_mut().reach(Stage::Training, 0);
+        record.commit(commit(90));
+        record.count_time(RunId(1), Stage::Training, hours(4), &["distant"]);
+        // Until steps are lost, a member that ends a term may only have crashed while another stalled.
+        record.count_lost_term(hours(0), "restarted");
+        assert_eq!(slowest(&record), "distant");
+
+        for began in [4, 7, 10] {
+            record.count_lost_steps(RunId(1), Step(90), Step(0), &["loser".into()]);
+            record.count_time(RunId(1), Stage::Training, hours(3), &["distant"]);
+            record.count_lost_term(hours(began), "loser");
+        }
+        assert_eq!(slowest(&record), "loser");
+        record.commit(commit(91));
+        assert_eq!(record.taken_while_catching_up(), None);
     }
 }
