@@ -155,6 +155,30 @@ async fn scoring_and_updates_go_on_when_the_bank_or_another_member_replaces_its_
     }
 }
 
+#[tokio::test]
+async fn a_member_that_signed_anothers_new_key_can_be_expelled_before_the_next_version() {
+    let mut consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    consortium.stop("").await;
+    rotation::replace_secret(&mut consortium, "insurer").await;
+    let filed =
+        consortium.cluster.store("bank").join(format!("charters/{}", consortium.operator().charter.digest()));
+    eventually("the first step is filed", async || filed.exists()).await;
+
+    consortium.stop("").await;
+    fs::remove_dir_all(consortium.cluster.dir.join("keys/telecom")).unwrap();
+    rotation::amend(&consortium, &["--expel", "telecom"]).await;
+    for node in consortium.nodes("").iter().filter(|node| node.member != "telecom") {
+        consortium.start(&node.name);
+    }
+    consortium.ready("ledger").await;
+    let aside = consortium.cluster.dir.join("first-step");
+    fs::rename(&filed, &aside).unwrap();
+    assert_fails_naming(consortium.command(&["train"]).await, &["unseat insurer and telecom"]);
+    fs::rename(&aside, &filed).unwrap();
+    assert_eq!(consortium.train().await.version.0, 2);
+}
+
 /// A client that fails over between the gateways, as a lender's does.
 struct Lender {
     unanswered: Arc<Mutex<Vec<String>>>,
