@@ -7,6 +7,8 @@ started one of them. The case is `one_lost_store_server_crashes_a_second.py`.
 
 **Fix.** Both now run the server, with the `weed fix` before it, under a supervisor: a unit with `Restart=always` in the document, and a loop in the script.
 
-**Test.** `the_script_mends_and_starts_a_store_server_again_when_it_dies` runs the script with a stand-in for the server.
+**Test.** `the_script_mends_and_starts_a_store_server_again_when_it_dies` runs the script with a stand-in for the server. The case
+held through six kills and five panics. An earlier run of it, on a badly overloaded machine, gave no verdict: the three servers did not all take puts
+within its minute, and their logs were not kept.
 
 **Cost.** None. Each such panic still costs an election, and the document says so.

@@ -8,5 +8,7 @@
 whose name has outlived its bytes (S6). Those two are not mended.
 
 **Test.** `s3_has_two_copies_again_after_the_documented_repair_of_a_lost_disk` takes the commands from the document, and runs them on real servers.
+It failed at first, because SeaweedFS copies no volume from a loopback address unless it is told to. The tests' servers now are. That also showed
+that the command exits 0 when every copy fails, so the document says to repeat it until it finds nothing to do.
 
 **Cost.** None.

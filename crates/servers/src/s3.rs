@@ -186,6 +186,8 @@ impl Server {
              -s3 -s3.config=../keys.json -s3.cert.file=../s3.pem -s3.key.file=../s3.key
              -s3.port.iceberg=0 -s3.port.lance=0 -s3.localSocket=s3.sock"
         );
+        // Otherwise a server refuses to copy a volume from another on loopback.
+        arguments += " -volume.allowUntrustedRemoteEndpoints";
         let mut litter = Vec::new();
         for (part, Ports { http, grpc }) in PARTS.iter().zip(&ports) {
             arguments += &format!(" -{part}.port={} -{part}.port.grpc={}", http.number, grpc.number);

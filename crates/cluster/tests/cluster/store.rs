@@ -184,7 +184,8 @@ async fn s3_has_two_copies_again_after_the_documented_repair_of_a_lost_disk() {
     s3.restart(&[1]).unwrap();
     // A write shows that the masters have a leader, which the repair needs.
     witness.save_more_and_check_all().await;
-    s3.shell(repair).unwrap();
+    let is_whole = |_| !s3.shell(repair).unwrap().contains("under replicated");
+    assert!((0..5).any(is_whole), "{}", s3.shell(repair).unwrap());
     s3.kill(2);
     witness.save_more_and_check_all().await;
 }

@@ -154,6 +154,8 @@ async fn members_remember_a_version_from_when_they_sign_it_and_none_answers_befo
     fs::write(ledger_file(&trial), ledger).unwrap();
     store.restore();
     trial.forget_history();
+    // The backup lacks this folder if it was taken while the bank's trainer replaced its one object.
+    fs::create_dir_all(trial.store("bank").join("chain")).unwrap();
     let outage = |member| StoreOutage::begin(&trial.store(member).join("chain")).unwrap();
     let outages: Vec<_> = trial.world.members().map(outage).collect();
     trial.revive(serving).await;
