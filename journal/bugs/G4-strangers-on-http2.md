@@ -5,9 +5,10 @@
 **Cause.** The strangers' quota only held replies back, after the work was done, and that does not slow a client that never waits for them.
 
 **Fix.** A connection that has shown no valid token is closed once it has more than 16 requests under way, and none of its other requests is begun. They are counted after the token has been looked at, so a lender may still open with 256, and a made-up token gains nothing.
+Until a connection has shown a token it is also read 256 bytes at a time, and the handlers have their turn after each such sip (`cluster/src/net/sips.rs`). So a stranger is dismissed while most of its requests are still unread.
 
-**Test.** `edge::strangers::only_a_connection_with_a_token_may_have_many_requests_under_way`.
+**Test.** `edge::strangers::only_a_connection_with_a_token_may_have_many_requests_under_way`, and `strangers::most_of_a_strangers_burst_of_requests_is_never_read` in `cluster`.
 
-**What failed.** Nothing else was tried.
+**What failed.** The limit of 16 alone left the lender 20 to 25% on time, on a busy machine. HTTP/2 had by then decoded all 250 requests, and started a task for each. With the sips the lender was 100% on time in all three rounds, though the machine was less busy.
 
-**Cost.** A client that opens a connection with many requests and a wrong token may see it closed, where it got 401 for each.
+**Cost.** A client that opens a connection with many requests and a wrong token may see it closed, where it got 401 for each. A connection's first request, and every request for metrics, takes one read for each 256 bytes of its head.

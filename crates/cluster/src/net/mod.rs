@@ -10,6 +10,7 @@ mod probe;
 mod public;
 
 mod server;
+mod sips;
 
 use std::{net::IpAddr, os::fd::AsFd, time::Duration};
 

@@ -25,6 +25,7 @@ use tower::ServiceExt;
 use super::{
     ACCEPT_PAUSE, DRAIN_TIMEOUT, Tls,
     connection_table::{Caller, ConnectionTable},
+    sips::Sips,
 };
 use crate::quota::meter::MeteredSocket;
 
@@ -144,7 +145,8 @@ impl<S: Site> Server<S> {
                 Ok::<_, Infallible>(site.respond(request.map(Body::new), caller).await)
             }
         });
-        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
+        let stream = TokioIo::new(Sips::new(stream, caller.clone()));
+        let mut connection = pin!(self.http.serve_connection(stream, service));
         if caller.draining.run_until_raised(connection.as_mut()).await.is_none() {
             connection.as_mut().graceful_shutdown();
             connection.await.ok();

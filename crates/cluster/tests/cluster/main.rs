@@ -8,4 +8,5 @@ mod identity;
 mod ledger;
 mod net;
 mod store;
+mod strangers;
 mod tasks;
