@@ -71,6 +71,11 @@ pub enum Problem {
     #[error("holds no Parquet or CSV files; check the path, or export the table again")]
     NoParts,
     #[error(
+        "holds {0}, which is not named as Parquet or plain CSV; export it as the others are or, if it holds no rows, \
+         move it or begin its name with `_`"
+    )]
+    StrangeFile(String),
+    #[error(
         "has a `_temporary` folder, so its export is still running or has failed; wait, or export it again"
     )]
     Unfinished,
@@ -107,6 +112,15 @@ pub enum Problem {
     Ragged { row: u64, found: usize, expected: usize },
     #[error("row {row} never ends; close its quotes")]
     Endless { row: u64 },
+    #[error(
+        "row {row} has a stray quote, which would take later rows into one of its cells; remove it, or quote that \
+         cell and double the quotes within it"
+    )]
+    StrayQuote { row: u64 },
+    #[error(
+        "has a line break within a column's name; remove any stray quote from the header, or rename the column"
+    )]
+    BreakInHeader,
     #[error("has more than {limit} {what}; remove some")]
     TooMany { what: &'static str, limit: usize },
     #[error(
@@ -180,6 +194,7 @@ impl Problem {
             Self::CorruptColumn { row, .. }
             | Self::Ragged { row, .. }
             | Self::Endless { row }
+            | Self::StrayQuote { row }
             | Self::FieldNotNumber { row, .. }
             | Self::BadId { row, .. }
             | Self::DuplicateId { row, .. }

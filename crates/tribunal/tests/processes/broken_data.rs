@@ -201,3 +201,72 @@ async fn the_bank_notices_a_member_whose_ids_do_not_match_or_whose_values_are_al
     with_zeros(1000);
     assert_stops(consortium.command(&["train"]).await, &["telecom", "1000 of the roster's customers"]);
 }
+
+#[tokio::test]
+async fn an_application_field_in_another_unit_stops_every_run_that_would_fit_heads_to_it() {
+    let consortium = consortium(&["application = ['amount']"]).await;
+    let in_unit = |unit: u64| {
+        let cells = |customer| format!("{},{RAW_VALUE}.{}e{unit}", bank(customer), customer * 17 % 991);
+        write(&consortium.settings.data, "bank", "debt,default,amount", CUSTOMERS, cells);
+    };
+    in_unit(0);
+    consortium.train().await;
+    in_unit(1);
+    // A refresh keeps the heads, so it does no harm. It must not make the new unit the usual one.
+    success(consortium.command(&["refresh"]).await);
+    for order in [&["refresh", "--refit"][..], &["train"]] {
+        assert_stops(consortium.command(order).await, &["bank", "`amount`", "unit"]);
+    }
+    let accepted = consortium.command(&["refresh", "--refit", "--accept-data-change", "bank"]).await;
+    assert_warns(accepted, &["bank", "`amount`", "unit"]);
+    success(consortium.command(&["refresh", "--refit"]).await);
+}
+
+/// Gives every member a sound history, and returns its folder.
+fn write_sound_history(consortium: &Consortium) -> std::path::PathBuf {
+    let history = consortium.settings.data.join("history");
+    fs::create_dir_all(&history).unwrap();
+    write_sound_files(&history);
+    history
+}
+
+#[tokio::test]
+async fn the_bank_notices_a_history_whose_ids_do_not_match() {
+    let consortium = consortium(&[]).await;
+    let file = write_sound_history(&consortium).join("telecom.csv");
+    let with_fractions = |from| {
+        let row = |id| format!("{id}{},{}\n", if id < from { "" } else { ".0" }, telecom(id));
+        fs::write(&file, format!("customer_id,minutes,plan\n{}", String::from_iter((0..CUSTOMERS).map(row))))
+            .unwrap();
+    };
+    with_fractions(0);
+    assert_stops(consortium.command(&["train"]).await, &["telecom", "its history has data on none"]);
+    with_fractions(CUSTOMERS);
+    consortium.train().await;
+    with_fractions(1000);
+    let refit = consortium.command(&["refresh", "--refit"]).await;
+    assert_stops(refit, &["telecom", "its history has data on 1000"]);
+}
+
+#[tokio::test]
+async fn after_a_rollback_files_are_compared_with_those_of_the_version_that_is_back() {
+    let consortium = consortium(&[]).await;
+    let data = &consortium.settings.data;
+    consortium.train().await;
+    write(data, "telecom", "minutes,plan", CUSTOMERS, |customer| telecom(customer).replace('.', "00."));
+    success(consortium.command(&["refresh", "--accept-data-change", "telecom"]).await);
+    success(consortium.command(&["rollback"]).await);
+    assert_stops(consortium.command(&["refresh"]).await, &["telecom", "`minutes`"]);
+    write_sound_files(data);
+    success(consortium.command(&["refresh"]).await);
+}
+
+#[tokio::test]
+async fn a_column_that_is_full_in_the_history_and_empty_today_stops_the_first_run() {
+    let consortium = consortium(&[]).await;
+    write_sound_history(&consortium);
+    write(&consortium.settings.data, "telecom", "minutes,plan", CUSTOMERS, |_| ",prepaid".into());
+    assert_stops(consortium.command(&["train"]).await, &["telecom", "beside its history", "`minutes`"]);
+    consortium.train_accepting(&["telecom"]).await;
+    success(consortium.command(&["refresh"]).await);
+}
