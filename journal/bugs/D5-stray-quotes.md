@@ -8,7 +8,9 @@ A stray quote in the header put a row's cells into a column's name, and so into 
 **Fix.** A small reader follows the quotes on their way to that crate (`data/src/source/csv.rs`). A quoted cell that spans lines must end at its closing quote, or the file is refused with the row's number.
 Cells on one line, such as `"Best" Bakery`, still read. A line break within a column's name is refused too.
 
-**What remains.** If the second stray quote is the last byte of a cell in the same column, the file is valid CSV with one long cell, and nothing in it can show otherwise. The check for lost customers is then the only guard.
+If the second stray quote is the last byte of a cell in the same column, the file is valid CSV with one long cell. That cell is refused if it has three lines or more, at least eight delimiters, and on every line just as many as rows would have left there.
+
+**What remains.** That last rule misses two neighbouring rows, and rows that have quoted delimiters of their own, since a sound address can look the same.
 
 **Test.** `misreadings::two_stray_quotes_do_not_swallow_the_rows_between_them`, in `data`.
 

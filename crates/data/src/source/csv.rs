@@ -15,6 +15,8 @@ use crate::Problem;
 
 const BATCH_BYTES: usize = 4 << 20;
 const MAX_ROW_BYTES: u64 = 16 << 20;
+/// A cell with fewer delimiters than this, such as an address, could have the shape of rows by chance.
+const MIN_SWALLOWED_DELIMITERS: usize = 8;
 /// A line of our own, read after the file's. The csv crate lets an unclosed quote swallow every later row
 /// in silence; it then swallows this one too, which is how we can tell.
 const LAST_LINE: &[u8] = b"\n\0end";
@@ -24,6 +26,7 @@ type Lines = csv::Reader<Take<Quotes<Chain<Cursor, &'static [u8]>>>>;
 pub(super) struct CsvReader {
     lines: Lines,
     header: ByteRecord,
+    delimiter: u8,
     mark: DecimalMark,
     columns: Vec<usize>,
     records: Vec<ByteRecord>,
@@ -49,7 +52,15 @@ impl CsvReader {
         if header.iter().any(|name| name.trim_ascii().iter().any(|byte| b"\r\n".contains(byte))) {
             return Err(Problem::BreakInHeader);
         }
-        Ok(Self { lines, header, mark, columns: columns.to_vec(), records: Vec::new(), finished: false })
+        Ok(Self {
+            lines,
+            header,
+            delimiter,
+            mark,
+            columns: columns.to_vec(),
+            records: Vec::new(),
+            finished: false,
+        })
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -71,6 +82,8 @@ impl Reader for CsvReader {
                 // A spreadsheet writes rows that were once used as bare delimiters.
             } else if record.len() != self.header.len() {
                 return Err(Problem::Ragged { row, found: record.len(), expected: self.header.len() });
+            } else if holds_rows(record, self.delimiter) {
+                return Err(Problem::StrayQuote { row });
             } else {
                 rows += 1;
                 bytes += record.as_slice().len() + record.len();
@@ -102,6 +115,18 @@ fn next_record(lines: &mut Lines, record: &mut ByteRecord, row: u64) -> Result<b
         return Err(if row == 0 { Problem::BreakInHeader } else { Problem::StrayQuote { row } });
     }
     Ok(record.as_slice() != &LAST_LINE[1..])
+}
+
+/// Whether a cell has just the shape of the rows between two stray quotes, the second of which ended its cell.
+fn holds_rows(record: &ByteRecord, delimiter: u8) -> bool {
+    let is_rows = |(column, cell): (usize, &[u8])| {
+        let count = |line: &[u8]| line.iter().filter(|&&byte| byte == delimiter).count();
+        let counts: Vec<_> = cell.split(|&byte| byte == b'\n').map(count).collect();
+        let ([first, between @ .., last], in_row) = (&counts[..], record.len() - 1) else { return false };
+        let is_long = !between.is_empty() && count(cell) >= MIN_SWALLOWED_DELIMITERS;
+        is_long && (*first, *last) == (in_row - column, column) && between.iter().all(|&it| it == in_row)
+    };
+    record.as_slice().contains(&b'\n') && record.iter().enumerate().any(is_rows)
 }
 
 /// Follows the quotes on their way to the csv crate, which allows text after a closing one. On one line, as in

@@ -23,10 +23,12 @@ fn two_stray_quotes_do_not_swallow_the_rows_between_them() {
         export.source()?.customers().map(|customers| customers.len())
     };
     for end in ["\n", "\r\n"] {
-        for second in ["\"Toms Ltd", "Toms 5\" Ltd", "\"Toms Ltd\""] {
+        for second in ["\"Toms Ltd", "Toms 5\" Ltd", "Toms 5\"", "\"Toms Ltd\""] {
             assert_refused(customers("\"Best Bakery", second, end), &["row 30000", "stray quote"]);
         }
-        for sound in ["\"Best\" Bakery", "5\" Ltd", "\"Best,\n\"\"Bakery\"\"\"", "\"\""] {
+        for sound in
+            ["\"Best\" Bakery", "\"a, b\nc, d, e\nf, g\"", "5\" Ltd", "\"Best,\n\"\"Bakery\"\"\"", "\"\""]
+        {
             assert_eq!(customers(sound, sound, end).unwrap(), 70_000);
         }
     }
