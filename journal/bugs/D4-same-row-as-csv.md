@@ -8,8 +8,8 @@
 **Fix.** Both formats are binned by one rule (`data/src/preprocessing/categories.rs`). A name that the bins know is taken exactly, and any other is trimmed or null. Fitting is unchanged, so Parquet keeps a real category called `NA`,
 and stored bins need no migration. An update is now opened with the table's real delimiter, so a file with commas falls through to the plain dialect.
 
-**What remains.** If a table has commas both between its cells and as its decimal mark, an update with commas is read in that dialect, since nothing tells the two apart. A plain 1.25 is then refused, but 1.250 is 1250.
+If a table has commas both between its cells and as its decimal mark, nothing tells its dialect from the plain one. An update for it is refused if a cell, such as 1.250, has a different value in each.
 
-**Tests.** `misreadings::a_row_gets_the_same_cells_in_either_format` and `a_plain_update_does_not_take_the_decimal_mark_of_a_table_with_tabs`, in `data`.
+**Tests.** `misreadings::a_row_gets_the_same_cells_in_either_format`, `a_plain_update_does_not_take_the_decimal_mark_of_a_table_with_tabs` and `an_update_that_two_dialects_would_read_differently_is_refused`, in `data`.
 
 **Cost.** In Parquet, a spelling of null that is too rare to have a bin is now missing, where it was "other".

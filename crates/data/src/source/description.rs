@@ -193,6 +193,13 @@ impl Description {
         // The table's decimal mark goes with its delimiter, even if only its extension gives that.
         let is_tsv = self.source.extension().is_some_and(|it| it.eq_ignore_ascii_case("tsv"));
         let csv = Dialect { delimiter: self.csv.delimiter.or(is_tsv.then_some('\t')), ..self.csv };
+        let looks_plain = self.id() == ID_COLUMN && csv.delimiter.is_none_or(|it| it == ',');
+        if looks_plain && csv.decimal == DecimalMark::Comma && has_point_or_thousands(&rows) {
+            let what = "CSV in which the `.` of a number could be a decimal point or mark its thousands";
+            return Err(
+                Problem::Foreign(what, "write its numbers with no `.`, or send it as Parquet").at(name)
+            );
+        }
         open(Self { csv, ..self.clone() }).or_else(|error| {
             let plain = Self { csv: Dialect::default(), ..self.clone() };
             open(plain.clone()).or_else(|_| open(Self { id: None, ..plain })).map_err(|_| error)
@@ -260,6 +267,16 @@ impl Word {
             || (is_boolean && self.0.eq_ignore_ascii_case(cell))
             || self.0.parse::<f64>().is_ok_and(|code| cell.parse() == Ok(code))
     }
+}
+
+/// Whether this is CSV with a cell such as `1.250`.
+fn has_point_or_thousands(rows: &[u8]) -> bool {
+    let has_two_meanings = |cell: &str| {
+        let [point, comma] = [DecimalMark::Point, DecimalMark::Comma].map(|mark| mark.parse(cell.trim()));
+        cell.contains('.') && point.zip(comma).is_some_and(|(point, comma)| point != comma)
+    };
+    let cells = rows.split(|byte| b",\r\n".contains(byte));
+    !rows.starts_with(b"PAR1") && cells.flat_map(str::from_utf8).any(has_two_meanings)
 }
 
 fn is_toml(path: &Path) -> bool {

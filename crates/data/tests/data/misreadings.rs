@@ -164,3 +164,13 @@ fn a_duration_keeps_its_unit() {
     let bare = Export::parquet(vec![ids(0..3), column("tenure", arrow_array::Int64Array::from(ticks(1000)))]);
     assert_refused(table.shards(&roster(3), &bare.fit().unwrap()), &["`tenure`", "train afresh"]);
 }
+
+#[test]
+fn an_update_that_two_dialects_would_read_differently_is_refused() {
+    let table = Export::of("bank.toml", "source = \"cover.csv\"\ncsv = { decimal = \",\" }");
+    let description = Description::find(table.0.path(), "bank").unwrap();
+    let open =
+        |cell| description.open_rows(Path::new("rows"), format!("customer_id,cover\n7,{cell}\n").into());
+    assert_refused(open("31.337"), &["decimal point", "Parquet"]);
+    assert!(["1250", "\"1,25\"", "\"1.250,5\""].map(open).iter().all(Result::is_ok));
+}
