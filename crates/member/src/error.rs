@@ -30,8 +30,10 @@ pub enum TrainerError {
 
     #[error("a later term has begun")]
     Superseded,
-    #[error("its store lost a table at once")]
+    #[error("its store has lost the table that it was just given")]
     TableNotKept,
+    #[error("the copy of its table on its trainer's own disk has gone bad; check that disk")]
+    DiskWentBad,
     #[error("its store has lost this run's table, and its file has changed since; start a new run")]
     TableLost,
     #[error("{0}; restore it, or train afresh")]
@@ -45,6 +47,17 @@ pub enum TrainerError {
     InputTooLarge { max_bytes: usize },
     #[error("that table was made for another roster, or with other preprocessing")]
     OtherRoster,
+    #[error(
+        "its trainer and its coordinator have read different customers, so its table was replaced as the run began, \
+         or they have different copies; give them the same table, and run the command again"
+    )]
+    TwoReadings,
+    #[error(
+        "column `{column}` is absent from an update that its table does not contain, or holds another kind of value \
+         there. Export a table that contains those updates or, to count it as null in them, \
+         run the command once with `--accept-data-change {member}`"
+    )]
+    UnreadableUpdate { column: String, member: String },
     #[error("no customer has a label")]
     NoLabels,
     #[error("nothing has been ingested in this term")]
@@ -71,6 +84,8 @@ impl TrainerError {
             Self::Data(error) => !error.is_bad_input(),
             Self::Call(status) => wire::is_retryable(status),
             Self::Store(_) | Self::Log(_) | Self::Task(_) | Self::Superseded | Self::TableNotKept => true,
+            // The next term checks the disk's copy against its digest, and fetches it again.
+            Self::DiskWentBad => true,
             // A `Begin` that arrives late, after the coordinator has repeated it, empties the session.
             Self::NotIngested | Self::NotFrozen => true,
             _ => false,

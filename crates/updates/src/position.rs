@@ -8,16 +8,20 @@
 //! 3. The table has each customer's latest update since the last signed table's position, so it contains them all.
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::SystemTime,
+};
 
 use anyhow::Context;
-use charter::Digest;
+use charter::{CustomerKey, Digest};
 use cluster::{
     blocking,
     store::{Store, StoreError},
     wire,
 };
-use data::{Comparison, DataError, Preprocessing, Source};
+use data::{Comparison, DataError, Preprocessing, RowBinner, Source};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -121,6 +125,14 @@ pub async fn find(
                      outrank its rows; raise that if the table was exported after them"
                 ));
             }
+            if let Some(known) = known.filter(|&known| known.position < stated && read.last() != Some(known))
+            {
+                warning = Some(format!(
+                    "its table has been put back to one that contained the updates up to position {}, but states \
+                     `contains_updates = {stated}`; correct that line unless it has the later ones",
+                    known.position
+                ));
+            }
             stated
         }
         (None, Some(known)) => known.position.min(log.head),
@@ -157,6 +169,59 @@ pub async fn require_later_updates(store: &Store, position: u64) -> Result<(), P
     if position < dropped { Err(PositionError::TooOld { position, dropped }) } else { Ok(()) }
 }
 
+/// The customers for whom the log still has a row that a table at this position contains.
+pub async fn contained(store: &Store, position: u64) -> anyhow::Result<HashSet<CustomerKey>> {
+    let (mut walk, mut customers) = (Walk::after(store, 0), HashSet::new());
+    while walk.position < position
+        && let Some((_, index)) = walk.next().await?
+    {
+        let contained = index.entries.iter().filter(|entry| entry.position <= position && !entry.erases);
+        customers.extend(contained.flat_map(|entry| entry.keys()));
+    }
+    Ok(customers)
+}
+
+/// The customers whom the bank has erased, unless it had added them again by this position. A version that starts
+/// there may leave them off its roster, since its updates will add those who come back.
+pub async fn erased_for(store: &Store, position: u64) -> anyhow::Result<HashSet<CustomerKey>> {
+    let (mut walk, mut erased) = (Walk::after(store, 0), HashSet::new());
+    while let Some((_, index)) = walk.next().await? {
+        for entry in &index.entries {
+            if entry.erases {
+                erased.extend(entry.keys());
+            } else if entry.position <= position && !erased.is_empty() {
+                entry.keys().for_each(|key| _ = erased.remove(&key));
+            }
+        }
+    }
+    Ok(erased)
+}
+
+/// A column that a version with this preprocessing would read as null in some customer's latest update after this
+/// position, because the update lacks it or has another kind of value in it.
+pub async fn unreadable_column(
+    store: &Store,
+    position: u64,
+    preprocessing: &Preprocessing,
+) -> anyhow::Result<Option<String>> {
+    let (head, state) =
+        (Extent::of(store).await?.head, (RowBinner::new(preprocessing.clone()), HashMap::new()));
+    let (_, unreadable) = fold(store, position, head, state, |(binner, unreadable), segment, at| {
+        let entry = &segment.entries()[at];
+        match if entry.has_rows() { binner.unreadable(&segment.rows(at)?) } else { None } {
+            Some(column) => unreadable.extend(entry.keys().map(|key| (key, column))),
+            None => entry.keys().for_each(|key| _ = unreadable.remove(&key)),
+        }
+        Ok(())
+    })
+    .await?;
+    Ok(unreadable
+        .into_values()
+        .min()
+        .and_then(|column| preprocessing.columns().nth(column))
+        .map(String::from))
+}
+
 /// For how many of the customers who were updated after `since`, and up to `head`, the table lacks the latest row.
 async fn differing(store: &Store, table: &Arc<Table>, since: u64, head: u64) -> Result<usize, PositionError> {
     let comparison = Comparison::new(&table.source, &table.preprocessing, table.is_label_holder);
@@ -181,14 +246,18 @@ async fn fold<T: Send + 'static>(
     mut state: T,
     visit: fn(&mut T, &Segment, usize) -> anyhow::Result<()>,
 ) -> anyhow::Result<T> {
-    let mut walk = Walk::after(store, since);
-    while walk.position < until {
-        let wanted = walk.position + 1..=until;
+    // A walk cannot begin within a loose segment, and `since` may lie there.
+    let mut walk = Walk::after(store, 0);
+    while since.max(walk.position) < until {
+        let wanted = since.max(walk.position) + 1..=until;
         let (object, segment) = walk.advance().await?.context("it ends early")?;
-        // A walk leaves out a pack's cells, and the entries of a loose segment that are before its start.
+        if walk.position <= since {
+            continue;
+        }
+        // A walk leaves out a pack's cells.
         let segment = match object {
-            Object::Loose { .. } if segment.cells.len() == segment.entries().len() => segment,
-            _ => object.load(store).await?.context("it is being compacted")?,
+            Object::Loose { .. } => segment,
+            Object::Pack(_) => object.load(store).await?.context("it is being compacted")?,
         };
         let visit_all = move || {
             let mut places =

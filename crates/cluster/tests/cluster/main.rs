@@ -5,6 +5,7 @@ mod consortium;
 mod handshakes;
 mod hostile;
 mod identity;
+mod late_puts;
 mod ledger;
 mod net;
 mod store;

@@ -8,3 +8,4 @@ mod nulls_as_text;
 mod roster;
 mod support;
 mod synth;
+mod updates;

@@ -36,7 +36,6 @@ use tokio::{
 };
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
-pub(crate) use self::reading::is_left_out;
 use self::{
     ingest::Storing,
     reading::{Reader, Wanted},
@@ -259,9 +258,9 @@ impl trainer_server::Trainer for Trainer {
         let counted = material.clone();
         let (records, history_records) = blocking(move || {
             let history = counted.history.as_ref().map(|history| history.table.records() as u64);
-            (counted.current.table.records() as u64, history)
+            counted.vouch((counted.current.table.records() as u64, history))
         })
-        .await;
+        .await?;
         Ok(Response::new(wire::IngestReply {
             ingested: Some(ingested.into()),
             warning: check::summarise(&warnings),
@@ -359,7 +358,9 @@ impl trainer_server::Trainer for Trainer {
         }
         let versions = request.kept_versions.into_iter().map(Version).collect();
         let through = Version(request.through_version);
-        self.kept.send_replace(Some(Kept { runs: retirement.clone(), through, versions }));
+        let said = (request.unix_ms > 0)
+            .then(|| SystemTime::UNIX_EPOCH + std::time::Duration::from_millis(request.unix_ms));
+        self.kept.send_replace(Some(Kept { runs: retirement.clone(), through, versions, said }));
         retirement.apply(&self.home.cache).await.map_err(TrainerError::from)?;
         Ok(Response::new(wire::Empty {}))
     }

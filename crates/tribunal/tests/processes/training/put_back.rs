@@ -1,0 +1,104 @@
+//! Stores that are put back, or lose objects, while their nodes stay up.
+
+use charter::Version;
+use cluster::{
+    ledger::{Records, etcd},
+    wire,
+};
+use commit::Record;
+use control::{ledger::keys::RECORD, operator::Published};
+
+use super::{damage::*, trial::*};
+use crate::support::*;
+
+#[tokio::test]
+async fn what_a_store_loses_in_mid_run_is_stored_again_before_the_version_is_published() {
+    let mut trial = Trial::up().await;
+    let train = trial.order_until(50).await;
+    let losses =
+        [("bank", "listing"), ("insurer", "table"), ("payroll", "preprocessing"), ("retailer", "roster")];
+    let folders = losses.map(|(member, kind)| trial.store(member).join("sealed/1").join(kind));
+    folders.iter().for_each(|folder| empty(folder));
+    trial.finish(train).await;
+    for folder in folders {
+        assert!(folder.exists() && !files(&folder).is_empty(), "{} is lost", folder.display());
+    }
+}
+
+#[tokio::test]
+async fn a_rollback_to_a_damaged_bundle_halts_and_spends_no_number() {
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    for _ in 0..2 {
+        success(consortium.command(&["refresh"]).await);
+    }
+    let part = files(&consortium.cluster.store("bank").join("sealed/2/bundle"));
+    part.iter().for_each(|file| std::fs::write(file, "rot").unwrap());
+    let rollback = consortium.command(&["rollback", "--to", "2"]).await;
+    assert_fails_naming(rollback, &["sealed/2/bundle", "restore it"]);
+    assert_eq!(consortium.json::<Published>(&["rollback", "--to", "1"]).await.version, Version(4));
+}
+
+#[tokio::test]
+async fn a_leader_that_has_refused_the_ledger_relents_once_the_banks_store_is_put_back_too() {
+    let mut trial = Trial::up().await;
+    trial.finish(trial.order()).await;
+    let ledger = trial.store("ledger.redb");
+    trial.crash(&["ledger"]).await;
+    let store = Backup::of(&trial.store("bank").join("ledger"));
+    let old = std::fs::read(&ledger).unwrap();
+    trial.revive(&["ledger"]).await;
+    success(trial.command(&["refresh"]).await);
+
+    trial.crash(&["ledger", "gateway", "trainer"]).await;
+    std::fs::write(&ledger, old).unwrap();
+    trial.revive(&["ledger"]).await;
+    let refuses =
+        async || trial.nodes("coordinator").iter().any(|node| node.log().contains("restore-ledger"));
+    eventually("a coordinator refuses the ledger", refuses).await;
+    store.restore();
+    trial.forget_history();
+    trial.world.members().for_each(|member| empty(&trial.store(member).join("chain")));
+    trial.revive(&["trainer", "gateway"]).await;
+    let relents = async || {
+        let train = trial.command(&["train"]).await;
+        let has_trained = train.status.success();
+        if !has_trained {
+            assert_fails_naming(train, &["restore-ledger"]);
+        }
+        has_trained
+    };
+    eventually("the leader relents", relents).await;
+    assert_eq!(trial.status().await.version, Some(Version(3)));
+}
+
+#[tokio::test]
+async fn a_leader_does_not_write_over_another_record_that_has_its_revision() {
+    let mut consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    consortium.kill("ledger").await;
+    let file = consortium.cluster.store("ledger.redb");
+    let everything = etcd::RangeRequest { key: vec![0].into(), range_end: vec![0xff].into() };
+    let entries = Records::open(&file).unwrap().read(&everything).unwrap().kvs;
+
+    // A ledger in which every key has the revision that it had, as a restore can bring about, and the record is a later one.
+    std::fs::remove_file(&file).unwrap();
+    let (records, mut later) = (Records::open(&file).unwrap(), 0);
+    for revision in 1..=entries.iter().map(|entry| entry.mod_revision).max().unwrap() {
+        let put = entries.iter().find(|entry| entry.mod_revision == revision).map(|entry| {
+            let mut value = entry.value.clone();
+            if entry.key.ends_with(RECORD.as_bytes()) {
+                let record: Record = wire::document(&value).unwrap();
+                later = record.sequence + 1000;
+                value = wire::json(&Record { sequence: later, ..record });
+            }
+            let put = etcd::PutRequest { key: entry.key.clone(), value };
+            etcd::RequestOp { request: Some(etcd::request_op::Request::Put(put)) }
+        });
+        records.write(&etcd::TxnRequest { compare: Vec::new(), success: Vec::from_iter(put) }).unwrap();
+    }
+    drop(records);
+    consortium.start("ledger");
+    success(consortium.command(&["refresh"]).await);
+    assert!(later > 0 && consortium.operator().record().await.unwrap().sequence > later);
+}
