@@ -30,6 +30,8 @@ pub enum TrainerError {
 
     #[error("a later term has begun")]
     Superseded,
+    #[error("this term is being trained in another stream")]
+    AlreadyTraining,
     #[error("its store has lost the table that it was just given")]
     TableNotKept,
     #[error("the copy of its table on its trainer's own disk has gone bad; check that disk")]
@@ -88,6 +90,7 @@ impl TrainerError {
             Self::DiskWentBad => true,
             // A `Begin` that arrives late, after the coordinator has repeated it, empties the session.
             Self::NotIngested | Self::NotFrozen => true,
+            Self::AlreadyTraining => true,
             _ => false,
         }
     }
