@@ -17,7 +17,7 @@ Members can see the verdict, so it is reached by the sparse vector technique.
 - The threshold is set so that the noise gives a false yes about once in e²⁰ runs. At ε = 1 that is a margin of 1,000 on the count.
 - A draw that was made before this change spent all of its ε on its coins, so it is never judged.
 
-**What remains.** A small book cannot clear that margin. By arithmetic, at ε = 1 with one default in ten, a draw that has lost all meaning is noticed from about 50,000 labelled customers. Some such limit is forced:
+**What remains.** A small book cannot clear that margin. By arithmetic, at ε = 1 with one default in ten, a draw that has lost all meaning is noticed from about 40,000 labelled customers. Some such limit is forced:
 a verdict that keeps to 0.05 ε can become at most e^(0.05 × d) times likelier when d labels change. The exact measure needs no noise, as long as only the bank sees it, so in a smaller book each run warns and goes on.
 The default ε is meant for 110,000 labelled customers or more.
 

@@ -11,7 +11,7 @@ Before a run asks whether the draw is stale, it asks whether its agreement is be
 The note names the towers and not the draw, because a new draw, a refresh or a rollback leaves them as they are. It is dropped if a training arrives at the very same towers, which shows that it was the newer labels that were wrong.
 With label privacy off, the same check is exact, and the cure is just `train`.
 
-**What remains.** As in D1, a small book only gets a warning. By arithmetic, at ε = 1 with one default in ten, a swap halts training from about 17,000 labelled customers, and a refit from about 30,000.
+**What remains.** As in D1, a small book only gets a warning. By arithmetic, at ε = 1 with one default in ten, a swap halts training from about 17,000 labelled customers, and a refit from about 25,000.
 Labels that are reversed after the draw has been judged stale are not judged again, and only the check of the bank's counts stops them.
 
 **Tests.** `training::stale_labels::corrected_labels_halt_every_run_that_would_learn_from_the_swapped_ones`, and `with_privacy_off_corrected_labels_need_only_new_towers`.
