@@ -9,9 +9,9 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use charter::CustomerId;
-use http::{HeaderValue, Method, StatusCode, header};
+use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use http_body_util::BodyExt;
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -43,6 +43,37 @@ pub struct Accepted {
     pub unknown: Vec<CustomerId>,
 }
 
+/// Positions in a member's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub first: u64,
+    pub last: u64,
+}
+
+/// What a member's store has lost since the last repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Losses {
+    /// It must be handed in again.
+    pub lost: Option<Span>,
+    /// The embedders have put it back from their journals.
+    #[serde(default)]
+    pub recovered: Option<Span>,
+}
+
+#[derive(Clone, Default)]
+struct Call<'a> {
+    id: Option<&'a str>,
+    /// A call that has one is a submission.
+    body: Option<Bytes>,
+    repair_after: Option<u64>,
+}
+
+impl<'a> Call<'a> {
+    fn submit(id: &'a str, body: impl Into<Bytes>, repair_after: Option<u64>) -> Self {
+        Self { id: Some(id), body: Some(body.into()), repair_after }
+    }
+}
+
 impl Intake {
     pub fn new(urls: Vec<String>, token: String, authority_pem: Option<String>) -> Result<Self> {
         let embedders = Endpoint::all(&Gateways { urls, token, authority_pem }, Http::One)?;
@@ -51,28 +82,46 @@ impl Intake {
 
     /// `rows` is Parquet or CSV. A submission is applied once, however often its ID comes.
     pub async fn update(&self, id: &str, rows: Bytes) -> Result<Accepted> {
-        self.call("/v1/updates", Some((id, rows))).await
+        self.call("/v1/updates", Call::submit(id, rows, None)).await
     }
 
     pub async fn erase(&self, id: &str, customers: &[CustomerId]) -> Result<Accepted> {
-        self.call("/v1/erasures", Some((id, json!({ "customer_ids": customers }).to_string().into()))).await
+        self.call("/v1/erasures", Call::submit(id, erasures(customers), None)).await
     }
 
-    /// The first and the last position that the member's store has lost, unless that has been repaired.
-    pub async fn lost(&self) -> Result<Option<(u64, u64)>> {
-        let reply: Value = self.call("/v1/lost", None).await?;
-        Ok(reply["lost"]["first"].as_u64().zip(reply["lost"]["last"].as_u64()))
+    /// Hands in lost rows, less those of customers of whom the log has anything after this position.
+    pub async fn update_again(&self, id: &str, rows: Bytes, after: u64) -> Result<Accepted> {
+        self.call("/v1/updates", Call::submit(id, rows, Some(after))).await
     }
 
-    /// Says that whatever was lost has been handed in again, so that new versions may be served.
-    pub async fn repair(&self, id: &str) -> Result<Accepted> {
-        self.call("/v1/repairs", Some((id, Bytes::new()))).await
+    /// The same for lost erasures.
+    pub async fn erase_again(&self, id: &str, customers: &[CustomerId], after: u64) -> Result<Accepted> {
+        self.call("/v1/erasures", Call::submit(id, erasures(customers), Some(after))).await
+    }
+
+    pub async fn losses(&self) -> Result<Losses> {
+        self.call("/v1/lost", Call::default()).await
+    }
+
+    /// Says that what was lost at these positions has been handed in again, so that new versions may pass them.
+    pub async fn repair(&self, id: &str, lost: Span) -> Result<Accepted> {
+        self.call("/v1/repairs", Call::submit(id, json!(lost).to_string(), Some(lost.last))).await
     }
 
     /// Waits until every live gateway serves this position, and returns a revision that all have reached.
     pub async fn served(&self, position: u64) -> Result<u64> {
+        self.wait_for(position, None).await
+    }
+
+    /// The same for the submission with this ID, which was accepted there. It fails if the store has lost it.
+    pub async fn served_as(&self, id: &str, position: u64) -> Result<u64> {
+        self.wait_for(position, Some(id)).await
+    }
+
+    async fn wait_for(&self, position: u64, id: Option<&str>) -> Result<u64> {
         loop {
-            let reply: Value = self.call(&format!("/v1/served/{position}"), None).await?;
+            let reply: Value =
+                self.call(&format!("/v1/served/{position}"), Call { id, ..Call::default() }).await?;
             match reply["revision"].as_u64() {
                 Some(revision) => return Ok(revision),
                 // This embedder may be the one that the gateways cannot reach.
@@ -83,22 +132,26 @@ impl Intake {
 
     /// The customers whom the bank has added, and for whom the member has handed in no row.
     pub async fn new_customers(&self) -> Result<Vec<CustomerId>> {
-        let mut reply: Value = self.call("/v1/new-customers", None).await?;
+        let mut reply: Value = self.call("/v1/new-customers", Call::default()).await?;
         Ok(serde_json::from_value(reply["customer_ids"].take())?)
     }
 
-    async fn call<T: DeserializeOwned>(&self, path: &str, submission: Option<(&str, Bytes)>) -> Result<T> {
+    async fn call<T: DeserializeOwned>(&self, path: &str, call: Call<'_>) -> Result<T> {
         let (began, first) = (Instant::now(), self.preferred.load(Relaxed));
-        let (id, body) = submission.unzip();
-        let id =
-            id.map(HeaderValue::from_str).transpose().context("an ID must be one line of printable text")?;
-        let body = body.unwrap_or_default();
-        let mut patience = SILENCE + Duration::from_secs((body.len() / SLOWEST_BYTES_PER_S) as u64);
+        let id = call.id.map(HeaderValue::from_str).transpose();
+        let id = id.context("an ID must be one line of printable text")?.map(|id| ("idempotency-key", id));
+        let after = call.repair_after.map(|position| ("repair-after", position.into()));
+        let headers = HeaderMap::from_iter(
+            id.into_iter().chain(after).map(|(name, value)| (header::HeaderName::from_static(name), value)),
+        );
+        let bytes = call.body.as_ref().map_or(0, Bytes::len);
+        let mut patience = SILENCE + Duration::from_secs((bytes / SLOWEST_BYTES_PER_S) as u64);
         loop {
             let mut failures = Vec::new();
             for at in (first..).take(self.embedders.len()) {
                 let embedder = &self.embedders[at % self.embedders.len()];
-                let attempt = timeout(patience, attempt(embedder, path, id.clone(), body.clone())).await;
+                let attempt =
+                    timeout(patience, attempt(embedder, path, headers.clone(), call.body.clone())).await;
                 let failure = match attempt.unwrap_or_else(|_| Err(anyhow!("no answer"))) {
                     Ok((StatusCode::OK, reply)) => {
                         self.preferred.compare_exchange(first, at, Relaxed, Relaxed).ok();
@@ -113,9 +166,9 @@ impl Intake {
                 failures.push(format!("{}: {failure}", embedder.url));
             }
             if began.elapsed() > PERSISTENCE {
-                let advice = id
-                    .iter()
-                    .flat_map(HeaderValue::to_str)
+                let advice = call
+                    .body
+                    .and(call.id)
                     .map(|id| format!(". It may have been applied, so repeat it with the ID {id}"));
                 bail!(
                     "none of the member's embedders answers ({}){}",
@@ -129,16 +182,20 @@ impl Intake {
     }
 }
 
+fn erasures(customers: &[CustomerId]) -> String {
+    json!({ "customer_ids": customers }).to_string()
+}
+
 async fn attempt(
     embedder: &Endpoint,
     path: &str,
-    id: Option<HeaderValue>,
-    body: Bytes,
+    headers: HeaderMap,
+    body: Option<Bytes>,
 ) -> Result<(StatusCode, Value)> {
-    let method = if id.is_some() { Method::POST } else { Method::GET };
-    let mut request = embedder.request(method, path.parse()?, body);
+    let method = if body.is_some() { Method::POST } else { Method::GET };
+    let mut request = embedder.request(method, path.parse()?, body.unwrap_or_default());
     request.headers_mut().remove(header::CONTENT_TYPE);
-    request.headers_mut().extend(id.map(|id| (header::HeaderName::from_static("idempotency-key"), id)));
+    request.headers_mut().extend(headers);
     let mut connection = embedder.connect().await?.remove(0);
     let (head, reply) = connection.send(request).await?.into_parts();
     Ok((head.status, serde_json::from_slice(&reply.collect().await?.to_bytes())?))

@@ -7,10 +7,10 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use charter::{Charter, CustomerId};
 use clap::{Args, Subcommand};
-use client::{Accepted, Intake};
+use client::{Accepted, Intake, Losses, Span};
 use serde_json::json;
 
 use crate::common::{print, read_input};
@@ -68,7 +68,8 @@ pub struct NewCustomers {
     member: String,
 }
 
-/// Give everything that was handed in since the store's backup was made. Whatever you leave out is given up for good.
+/// Give everything that was handed in since the store's backup was made. Whatever you leave out is given up for good,
+/// unless an embedder's journal has it.
 #[derive(Args)]
 pub struct LostUpdates {
     /// The folder that `up` made, or the one that holds the member's updates.toml
@@ -118,7 +119,7 @@ impl Submitting {
         let rows = rows - unknown.len() as u64;
         let accepted =
             format!("it is durable at position {position} of the member's log, and need not be sent again");
-        let mut served = pin!(intake.served(position));
+        let mut served = pin!(intake.served_as(&id, position));
         let revision = match tokio::time::timeout(USUAL_WAIT, &mut served).await {
             Ok(revision) => revision,
             Err(_) => {
@@ -126,7 +127,10 @@ impl Submitting {
                 served.await
             }
         };
-        let revision = revision.with_context(|| format!("{accepted}, but it is not known to be served"))?;
+        let unknown_fate = || {
+            format!("it was accepted at position {position} with the ID {id}, but is not known to be served")
+        };
+        let revision = revision.with_context(unknown_fate)?;
         let customers = if rows == 1 { "customer" } else { "customers" };
         let in_words =
             format!("{rows} {customers} {done}, as every live gateway shows from revision {revision} on");
@@ -142,18 +146,32 @@ impl LostUpdates {
     pub async fn run(self) -> anyhow::Result<()> {
         let Self { dir, member, erase, files } = self;
         let intake = local::intake_in(&dir, &member)?;
-        let lost = intake.lost().await?;
-        let (first, last) = lost.with_context(|| format!("{member} has lost no updates that it knows of"))?;
-        for file in files {
-            intake.update(&random_id()?, read_rows(&file)?.into()).await?;
-        }
+        // A file that cannot be read must stop the repair before any of it is served.
+        let files = files.iter().map(|file| read_rows(file)).collect::<anyhow::Result<Vec<_>>>()?;
+        let Losses { lost, recovered } = intake.losses().await?;
+        let span =
+            lost.or(recovered).with_context(|| format!("{member} has lost no updates that it knows of"))?;
+        // Nothing is replaced that the log has after this position, so whatever is newest goes in first.
+        let (Span { first, last }, after) = (span, lost.map_or(span.first - 1, |lost| lost.last));
         if !erase.is_empty() {
-            intake.erase(&random_id()?, &erase).await?;
+            intake.erase_again(&random_id()?, &erase, after).await?;
         }
-        intake.repair(&random_id()?).await?;
-        println!(
-            "Positions {first} to {last} of {member}'s log are replaced, and no version waits for them."
-        );
+        for rows in files.into_iter().rev() {
+            intake.update_again(&random_id()?, rows.into(), after).await?;
+        }
+        intake.repair(&random_id()?, span).await?;
+        if let Some(Span { first, last }) = intake.losses().await?.lost {
+            bail!("{member}'s store has meanwhile lost positions {first} to {last}; run the repair again");
+        }
+        match lost {
+            Some(_) => println!(
+                "Positions {first} to {last} of {member}'s log are replaced, and no version waits for them. \
+                 No embedder had a copy of them all, so whatever you left out is given up."
+            ),
+            None => println!(
+                "The embedders had already put back positions {first} to {last} of {member}'s log from their journals."
+            ),
+        }
         Ok(())
     }
 }

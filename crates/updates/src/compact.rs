@@ -124,7 +124,7 @@ pub async fn expire(store: &Store, oldest: Version) -> Result<(), StoreError> {
     delete_where(store, ARCHIVE, |name| number_at(name, 2).is_some_and(|version| version < oldest.0)).await
 }
 
-async fn save(store: &Store, pack: Segment) -> Result<()> {
+pub(crate) async fn save(store: &Store, pack: Segment) -> Result<()> {
     let name = Pack::of(&pack.index);
     let (whole, index) = blocking(move || (encode(&pack), encode(&pack.index))).await;
     store.put(&name.name_in(PACKS), whole).await?;
@@ -132,7 +132,7 @@ async fn save(store: &Store, pack: Segment) -> Result<()> {
 }
 
 /// Deletes what packs have replaced.
-async fn tidy(store: &Store) -> Result<()> {
+pub(crate) async fn tidy(store: &Store) -> Result<()> {
     let (marks, packs) = (shelf::numbers(store, PACKED).await?, shelf::packs(store).await?);
     let through = |last: Option<&u64>| {
         let last = last.copied().unwrap_or(0);

@@ -5,10 +5,12 @@
 //! [`Log`] appends and follows, [`compact`] keeps the log small, and the functions here read it from outside.
 //!
 //! A store that is put back to an older copy loses entries. The log then keeps a [`Loss`] in their place, which no
-//! version may pass until the member's operator has handed the entries in again.
+//! version may pass until an embedder's journal has put the entries back, or the operator has handed them in again.
 
 pub mod compact;
+mod journal;
 mod log;
+mod losses;
 mod segment;
 mod shelf;
 
@@ -23,7 +25,8 @@ use cluster::store::Store;
 use data::ContainsUpdates;
 
 pub use self::{
-    log::{Appended, Customers, LONGEST_SKIP, Log, Losses, Submission},
+    log::{Appended, Customers, LONGEST_SKIP, Log, Submission},
+    losses::Losses,
     segment::{ENTRY_ROWS, Entry, Loss, Segment},
 };
 

@@ -1,8 +1,9 @@
 //! Appending to the log, following what other embedders append, and reading it back. The *head* is its last position.
 
+mod recovery;
+
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
-    mem,
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
     ops::Range,
     sync::{
         Arc,
@@ -21,8 +22,11 @@ use tokio::{
     time::Instant,
 };
 
+use self::recovery::Doubts;
 use crate::{
-    segment::{self, ENTRY_ROWS, Entry, Index, Loss, Mark, Segment},
+    journal::Journal,
+    losses::Losses,
+    segment::{self, ENTRY_ROWS, Entry, Index, Loss, Mark, Segment, Stamps},
     shelf::{self, LOOKS, Object, Walk},
 };
 
@@ -49,6 +53,8 @@ pub struct Submission {
     id: Digest,
     body: Digest,
     entries: Vec<(Entry, Bytes)>,
+    /// If it is handed in again, the position after which everything in the log is newer.
+    after: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +67,7 @@ pub enum Appended {
 
 pub struct Log {
     store: Store,
+    journal: Option<Journal>,
     /// Held by whoever moves the head.
     submissions: Mutex<Submissions>,
     customers: Arc<RwLock<Customers>>,
@@ -83,14 +90,6 @@ pub struct Customers {
     pub losses: Losses,
 }
 
-#[derive(Clone, Copy, Default)]
-pub struct Losses {
-    /// It spans all that has been lost since the latest repair.
-    pub open: Option<Loss>,
-    /// The position of the latest repair.
-    pub repaired: u64,
-}
-
 #[derive(Default)]
 struct Submissions {
     /// By ID: the digest of the body, and the position.
@@ -99,12 +98,16 @@ struct Submissions {
     accepted_ms: u64,
     /// When this embedder last wrote the head itself.
     appended: Option<Instant>,
+    stamps: Stamps,
+    doubts: Doubts,
 }
 
 #[derive(Default)]
 struct Objects {
     /// The objects that hold the log, by their last and first positions. They can overlap.
     places: BTreeMap<(u64, u64), Object>,
+    /// Those of the places at which the store had nothing.
+    holes: Vec<Loss>,
     loose: VecDeque<(Object, Arc<Segment>)>,
     packs: VecDeque<(Object, Arc<Segment>)>,
 }
@@ -113,6 +116,7 @@ struct Objects {
 #[derive(Default)]
 struct Tip {
     head: u64,
+    open_loss: Option<Loss>,
     /// For each group of entries that arrived together, its last position and the time when its first one arrived.
     arrivals: VecDeque<(u64, i64)>,
 }
@@ -123,18 +127,29 @@ impl Submission {
         let entry = |rows: &Rows| {
             (Entry::of(rows.customers().map(|customer| customer.key()), false), segment::compress(rows))
         };
-        Self { id, body, entries: pieces.iter().map(entry).collect() }
+        Self { id, body, entries: pieces.iter().map(entry).collect(), after: None }
     }
 
     pub fn of_erasures(id: Digest, body: Digest, customers: &[CustomerKey]) -> Self {
         let entry = |keys: &[CustomerKey]| (Entry::of(keys.iter().copied(), true), Bytes::new());
-        Self { id, body, entries: customers.chunks(ENTRY_ROWS).map(entry).collect() }
+        Self { id, body, entries: customers.chunks(ENTRY_ROWS).map(entry).collect(), after: None }
     }
 
-    /// The operator's word that all the lost entries have been handed in again.
-    pub fn of_repair(id: Digest) -> Self {
-        let entry = Entry { mark: Some(Mark::Repaired), ..Entry::default() };
-        Self { id, body: Digest::default(), entries: vec![(entry, Bytes::new())] }
+    /// The operator's word that what was lost between these positions has been handed in again. With none, it
+    /// stands for all that is lost when it is appended.
+    pub fn of_repair(id: Digest, lost: Option<Loss>) -> Self {
+        Self::of_mark(id, Mark::Replaced(vec![lost.unwrap_or(Loss { first: 0, last: u64::MAX })]))
+    }
+
+    fn of_mark(id: Digest, mark: Mark) -> Self {
+        let entry = Entry { mark: Some(mark), ..Entry::default() };
+        Self { id, body: Digest::default(), entries: vec![(entry, Bytes::new())], after: None }
+    }
+
+    /// Makes it part of a repair, which leaves out every customer of whom the log has anything after this position.
+    #[must_use]
+    pub fn older_than_all_after(self, position: u64) -> Self {
+        Self { after: Some(position), ..self }
     }
 
     pub fn rows(&self) -> usize {
@@ -179,18 +194,6 @@ impl Customers {
     }
 }
 
-impl Losses {
-    pub(crate) fn note(&mut self, entry: &Entry) {
-        match entry.mark {
-            Some(Mark::LostFrom(first)) => {
-                self.open = Some(Loss { first: self.open.map_or(first, |it| it.first), last: entry.position })
-            }
-            Some(Mark::Repaired) => *self = Self { open: None, repaired: entry.position },
-            None => {}
-        }
-    }
-}
-
 fn half(key: &CustomerKey) -> [u8; 16] {
     key.0.as_chunks().0[0]
 }
@@ -203,11 +206,22 @@ fn steady_ms() -> i64 {
 impl Log {
     /// Reads every index. The ages of the entries found here come from the wall clock, which no later call relies on.
     pub async fn open(store: Store) -> Result<Self> {
+        Self::read(store, None).await
+    }
+
+    async fn read(store: Store, journal: Option<Journal>) -> Result<Self> {
         let (submissions, customers, objects, tip, followed_ms) = Default::default();
-        let log = Self { store, submissions, customers, objects, tip, followed_ms };
-        let offset = steady_ms() - clock::unix_ms() as i64;
+        let log = Self { store, journal, submissions, customers, objects, tip, followed_ms };
+        let (began, mut known) = (steady_ms(), log.submissions.lock().await);
+        let offset = began - clock::unix_ms() as i64;
         let arrived = |entry: &Entry| (entry.accepted_ms as i64 + offset).min(steady_ms());
-        log.walk(&mut *log.submissions.lock().await, arrived).await?;
+        known.doubts = Doubts::at_start(&log.store).await?;
+        log.read_on(&mut known, Walk::after(&log.store, 0), arrived).await?;
+        // A hole among the packs stays a hole, since the operator may yet find the pack.
+        let (packed, objects) = (shelf::packed_through(&log.store).await?, log.objects.lock().await);
+        known.doubts.is_stale = objects.holes.iter().any(|hole| hole.first > packed);
+        log.note_followed(began);
+        drop((known, objects));
         Ok(log)
     }
 
@@ -217,6 +231,11 @@ impl Log {
 
     pub fn head(&self) -> u64 {
         self.tip.borrow().head
+    }
+
+    /// It spans all that the store has lost, and that has been neither put back nor repaired.
+    pub fn open_loss(&self) -> Option<Loss> {
+        self.tip.borrow().open_loss
     }
 
     /// Whether an append or a look at the store has lately succeeded.
@@ -255,8 +274,11 @@ impl Log {
 
     /// Reads what other embedders have appended, or all of the log if the store has gone back to before the head.
     pub async fn catch_up(&self) -> Result<()> {
-        let has_head = self.walk(&mut *self.submissions.lock().await, |_| steady_ms()).await?;
-        if has_head { Ok(()) } else { self.reread().await }
+        let mut known = self.submissions.lock().await;
+        if !known.doubts.are_open() {
+            self.walk(&mut known).await?;
+        }
+        self.settle(&mut known, None).await
     }
 
     /// A cheaper [`Self::catch_up`]: one call to the store if nothing is new. It misses news that is already packed.
@@ -265,7 +287,7 @@ impl Log {
         if self.store.get(&Object::Loose { first: self.head() + 1 }.name()).await?.is_some() {
             return self.catch_up().await;
         }
-        self.followed_ms.fetch_max(began, Relaxed);
+        self.note_followed(began);
         Ok(())
     }
 
@@ -273,13 +295,19 @@ impl Log {
     pub async fn reread(&self) -> Result<()> {
         let afresh = Self::open(self.store.clone()).await?;
         let mut known = self.submissions.lock().await;
-        afresh.walk(&mut *afresh.submissions.lock().await, |_| steady_ms()).await?;
-        afresh.append(&[], self.head()).await?;
-        mem::swap(&mut *self.customers.write().await, &mut *afresh.customers.write().await);
-        mem::swap(&mut *self.objects.lock().await, &mut *afresh.objects.lock().await);
-        mem::swap(&mut *known, &mut *afresh.submissions.lock().await);
-        blocking(|| drop(afresh)).await;
-        Ok(())
+        known.doubts.is_stale = true;
+        self.settle(&mut known, Some(afresh)).await
+    }
+
+    /// Where the submission with this ID ends, by the store's word. There is none if the store has lost it.
+    pub async fn position_of(&self, id: Digest) -> Result<Option<u64>> {
+        let mut known = self.submissions.lock().await;
+        match known.known.get(&id) {
+            Some(&(_, position)) => _ = self.confirm(&mut known, position).await?,
+            None => self.walk(&mut known).await?,
+        }
+        self.settle(&mut known, None).await?;
+        Ok(known.known.get(&id).map(|&(_, position)| position))
     }
 
     /// Stores these submissions as one object, leaving out repeats. New entries come after `served`, the highest
@@ -287,47 +315,101 @@ impl Log {
     /// and the positions in between are then marked as lost.
     pub async fn append(&self, group: &[Submission], served: u64) -> Result<Vec<Appended>> {
         let mut known = self.submissions.lock().await;
+        let served = served.min(self.head() + LONGEST_SKIP);
         loop {
-            let (began, head, accepted_ms) =
-                (steady_ms(), self.head(), clock::unix_ms().max(known.accepted_ms));
-            let (mut position, mut fresh) = (served.clamp(head, head + LONGEST_SKIP), HashMap::new());
-            let lost = (position > head).then(|| Segment::lost(Loss { first: head + 1, last: position }));
-            let mut segment = lost.unwrap_or_default();
-            let mut place = |Submission { id, body, entries }: &Submission| {
-                let append = || {
-                    for (at, (entry, cells)) in entries.iter().enumerate() {
-                        position += 1;
-                        let submission = (at + 1 == entries.len()).then_some((*id, *body));
-                        segment.push(
-                            Entry { position, accepted_ms, submission, ..entry.clone() },
-                            cells.clone(),
-                        );
-                    }
-                    (*body, position)
-                };
-                let (first, end) =
-                    *known.known.get(id).unwrap_or_else(|| fresh.entry(*id).or_insert_with(append));
-                if first == *body { Appended::At(end) } else { Appended::IdTaken }
-            };
-            let appended = group.iter().map(&mut place).collect();
-            if position == head {
+            self.settle(&mut known, None).await?;
+            if let Some(appended) = self.try_append(&mut known, group, served).await? {
                 return Ok(appended);
             }
-            (segment.index.first, segment.index.last) = (head + 1, position);
-            let object = Object::Loose { first: head + 1 };
-            let (bytes, segment) = blocking(|| (segment::encode(&segment), Arc::new(segment))).await;
-            if self.store.put_if_absent(&object.name(), bytes).await?
-                && shelf::packed_through(&self.store).await? <= head
-            {
-                self.objects.lock().await.cache(object, segment.clone());
-                self.absorb(&mut known, object, segment.index.clone(), |_| steady_ms()).await;
-                known.appended = Some(Instant::now());
-                self.followed_ms.store(began, Relaxed);
-                return Ok(appended);
-            }
-            // Another embedder wrote or packed first. If this write did count, the next round finds its submissions.
-            self.walk(&mut known, |_| steady_ms()).await?;
         }
+    }
+
+    /// Returns nothing if the caller must settle any doubts, and try again.
+    async fn try_append(
+        &self,
+        known: &mut Submissions,
+        group: &[Submission],
+        served: u64,
+    ) -> Result<Option<Vec<Appended>>> {
+        let head = self.head();
+        if served > head {
+            // A loss is an object by itself. One that went on with new entries would leave their names free.
+            self.store_next(known, Segment::lost(Loss { first: head + 1, last: served })).await?;
+            return Ok(None);
+        }
+        // Memory cannot vouch for a repeat, since the store may have lost it.
+        let repeats =
+            HashSet::<u64>::from_iter(group.iter().filter_map(|it| Some(known.known.get(&it.id)?.1)));
+        for &position in &repeats {
+            self.confirm(known, position).await?;
+        }
+        if known.doubts.is_stale {
+            return Ok(None);
+        }
+        self.copy_through(repeats.into_iter().max().unwrap_or(0)).await?;
+        let (segment, appended) = self.draft(known, group).await?;
+        let is_stored = segment.last() == head || self.store_next(known, segment).await?;
+        Ok(is_stored.then_some(appended))
+    }
+
+    /// The segment that would follow the head, and where each submission would then be.
+    async fn draft(&self, known: &Submissions, group: &[Submission]) -> Result<(Segment, Vec<Appended>)> {
+        let (head, accepted_ms) = (self.head(), clock::unix_ms().max(known.accepted_ms));
+        let (mut segment, mut fresh, mut appended) = (Segment::default(), HashMap::new(), Vec::new());
+        (segment.index.first, segment.index.last) = (head + 1, head);
+        let customers = self.customers().await;
+        for Submission { id, body, entries, after } in group {
+            if !known.known.contains_key(id) && !fresh.contains_key(id) {
+                let drafted = after.iter().flat_map(|_| segment.entries()).flat_map(Entry::keys);
+                let drafted = HashSet::<CustomerKey>::from_iter(drafted);
+                for (at, (entry, cells)) in entries.iter().enumerate() {
+                    let (mut entry, cells) = match *after {
+                        Some(after) => segment::retain(entry, cells, |key| {
+                            let has_newer =
+                                customers.row(key) > Some(after) || customers.is_erased_after(key, after);
+                            !has_newer && !drafted.contains(key)
+                        })?,
+                        None => (entry.clone(), cells.clone()),
+                    };
+                    if let Some(Mark::Replaced(ranges)) = &mut entry.mark {
+                        let open =
+                            ranges.iter().flat_map(|it| customers.losses.open_within(it.first, it.last));
+                        *ranges = open.collect();
+                    }
+                    segment.index.last += 1;
+                    let submission = (at + 1 == entries.len()).then_some((*id, *body));
+                    segment.push(Entry { position: segment.last(), accepted_ms, submission, ..entry }, cells);
+                }
+                fresh.insert(*id, (*body, segment.last()));
+            }
+            let (first, end) = known.known.get(id).copied().unwrap_or_else(|| fresh[id]);
+            appended.push(if first == *body { Appended::At(end) } else { Appended::IdTaken });
+        }
+        Ok((segment, appended))
+    }
+
+    /// Writes the object that follows the head, and returns whether it is known to be part of the log.
+    async fn store_next(&self, known: &mut Submissions, segment: Segment) -> Result<bool> {
+        let (began, head) = (steady_ms(), self.head());
+        let object = Object::Loose { first: head + 1 };
+        let (bytes, segment) = blocking(|| (segment::encode(&segment), Arc::new(segment))).await;
+        // After a restore a name can be free although no reader would come to it, so the head must still be there.
+        let is_next = self.store.put_if_absent(&object.name(), bytes).await?
+            && self.confirm(known, head).await? <= head
+            && !known.doubts.is_stale;
+        if !is_next {
+            // Another embedder wrote or packed first. If this write did count, the next round finds its submissions.
+            return self.walk(known).await.map(|()| false);
+        }
+        let kept = match &self.journal {
+            Some(journal) => journal.keep(Segment::clone(&segment)).await,
+            None => Ok(()),
+        };
+        self.objects.lock().await.cache(object, segment.clone());
+        self.absorb(known, object, segment.index.clone(), |_| steady_ms()).await;
+        known.appended = Some(Instant::now());
+        self.note_followed(began);
+        kept.map(|()| true)
     }
 
     /// A segment that holds this position, or says that it is lost. There is none beyond the head.
@@ -335,9 +417,7 @@ impl Log {
         let mut looks = 0;
         loop {
             let objects = self.objects.lock().await;
-            let holding =
-                objects.places.range((position, 0)..).find(|(_, object)| object.first() <= position);
-            let Some((&place, &object)) = holding else { return Ok(None) };
+            let Some((place, object)) = objects.holding(position) else { return Ok(None) };
             if let Some((_, segment)) = objects.loose.iter().chain(&objects.packs).find(|it| it.0 == object) {
                 return Ok(Some(segment.clone()));
             }
@@ -364,14 +444,66 @@ impl Log {
         }
     }
 
-    /// Returns whether the store still has the object that holds the head.
-    async fn walk(&self, known: &mut Submissions, arrived: impl Fn(&Entry) -> i64) -> Result<bool> {
-        let (began, mut walk) = (steady_ms(), Walk::after(&self.store, self.head()));
-        while let Some((object, index)) = walk.next().await? {
-            self.absorb(known, object, index, &arrived).await;
+    /// Reads on from the head, unless the store turns out to have another log than this embedder knows.
+    async fn walk(&self, known: &mut Submissions) -> Result<()> {
+        let (began, head) = (steady_ms(), self.head());
+        let mut walk = Walk::after(&self.store, head);
+        match walk.advance().await? {
+            None => self.look_at_head(known).await?,
+            Some((object, segment)) => {
+                self.confirm(known, head).await?;
+                if !known.doubts.is_stale {
+                    self.take_in(known, &mut walk, object, segment, |_| steady_ms()).await;
+                    self.read_on(known, walk, |_| steady_ms()).await?;
+                }
+            }
         }
-        self.followed_ms.store(began, Relaxed);
-        Ok(self.objects.lock().await.places.values().next_back().is_none_or(|&it| walk.has_found(it)))
+        if !known.doubts.is_stale {
+            self.note_followed(began);
+        }
+        Ok(())
+    }
+
+    async fn read_on(
+        &self,
+        known: &mut Submissions,
+        mut walk: Walk<'_>,
+        arrived: impl Fn(&Entry) -> i64,
+    ) -> Result<()> {
+        while let Some((object, segment)) = walk.advance().await? {
+            self.take_in(known, &mut walk, object, segment, &arrived).await;
+        }
+        Ok(())
+    }
+
+    /// Takes in what a walk has just found.
+    async fn take_in(
+        &self,
+        known: &mut Submissions,
+        walk: &mut Walk<'_>,
+        object: Object,
+        segment: Segment,
+        arrived: impl Fn(&Entry) -> i64,
+    ) {
+        let is_recovery = |entry: &Entry| matches!(entry.mark, Some(Mark::Recovered(_)));
+        known.doubts.is_stale |= !walk.holes.is_empty() || segment.entries().iter().any(is_recovery);
+        let mut objects = self.objects.lock().await;
+        let index = match object {
+            // The journal is about to copy it, and by then the store may have lost it.
+            Object::Loose { .. } if walk.holes.is_empty() && self.journal.is_some() => {
+                let index = segment.index.clone();
+                objects.cache(object, segment.into());
+                index
+            }
+            _ => segment.index,
+        };
+        objects.holes.append(&mut walk.holes);
+        drop(objects);
+        self.absorb(known, object, index, arrived).await;
+    }
+
+    fn note_followed(&self, began: i64) {
+        self.followed_ms.fetch_max(began, Relaxed);
     }
 
     /// Takes in one object's index. The head moves last, so a call that is cut short can simply be repeated.
@@ -384,16 +516,16 @@ impl Log {
     ) {
         let mut customers = self.customers.clone().write_owned().await;
         // A large map takes a while to grow.
-        let index = blocking(move || {
+        let (index, open_loss) = blocking(move || {
             index.entries.iter().for_each(|entry| customers.note(entry));
-            index
+            (index, customers.losses.open)
         })
         .await;
         self.objects.lock().await.places.insert((index.last, object.first()), object);
         index.entries.iter().for_each(|entry| known.note(entry));
         self.tip.send_modify(|tip| {
             index.entries.iter().for_each(|entry| tip.note(entry.position, arrived(entry)));
-            tip.head = index.last;
+            (tip.head, tip.open_loss) = (index.last, open_loss);
         });
     }
 }
@@ -401,6 +533,7 @@ impl Log {
 impl Submissions {
     fn note(&mut self, entry: &Entry) {
         self.accepted_ms = self.accepted_ms.max(entry.accepted_ms);
+        self.stamps.note(entry);
         let Some((id, body)) = entry.submission else { return };
         self.known.insert(id, (body, entry.position));
         self.order.push_back(id);
@@ -411,6 +544,12 @@ impl Submissions {
 }
 
 impl Objects {
+    /// An object that holds this position, after its last and first positions.
+    fn holding(&self, position: u64) -> Option<((u64, u64), Object)> {
+        let mut later = self.places.range((position, 0)..).map(|(&place, &object)| (place, object));
+        later.find(|(_, object)| object.first() <= position)
+    }
+
     fn cache(&mut self, object: Object, segment: Arc<Segment>) {
         let (cached, most) = match object {
             Object::Loose { .. } => (&mut self.loose, CACHED_SEGMENTS),

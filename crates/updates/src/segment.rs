@@ -30,16 +30,32 @@ pub struct Entry {
     pub(crate) keys: Bytes,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Mark {
     /// The store has lost the entries from this position up to the marked one.
     LostFrom(u64),
-    /// The member's operator has handed in again whatever was lost before.
+    /// The member's operator has handed in again whatever was lost before. Only earlier releases wrote it.
     Repaired,
+    /// The member's operator has handed in again what was lost at these positions.
+    Replaced(Vec<Loss>),
+    /// An embedder's journal has put back entries between these positions. Whoever reads this reads the log again.
+    Recovered(Loss),
+}
+
+/// Tells apart two entries that were given one position, before and after a restore. Compaction does not change it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stamp(u64);
+
+/// What stands at each position of a log.
+#[derive(Clone, Default)]
+pub(crate) struct Stamps {
+    /// In rising order. Compaction leaves some positions with no entry.
+    entries: Vec<(u64, Stamp)>,
+    lost: Vec<Loss>,
 }
 
 /// Positions that were once in the log, and that the store no longer has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error(
     "its store has lost the updates at positions {first} to {last}; hand them in with `tribunal repair lost-updates`"
 )]
@@ -79,8 +95,55 @@ impl Entry {
         Some(Loss { first, last: self.position })
     }
 
+    pub(crate) fn stamp(&self) -> Stamp {
+        let (id, _) = self.submission.unwrap_or_default();
+        Stamp((u64::from_le_bytes(id.0.as_chunks().0[0]) ^ self.accepted_ms).max(1))
+    }
+
     pub(crate) fn of(keys: impl Iterator<Item = CustomerKey>, erases: bool) -> Self {
         Self { keys: keys.flat_map(|key| key.0).collect(), erases, ..Self::default() }
+    }
+}
+
+impl Stamp {
+    pub const LOST: Self = Self(0);
+}
+
+impl Stamps {
+    pub fn of(index: &Index) -> Self {
+        let mut stamps = Self::default();
+        index.entries.iter().for_each(|entry| stamps.note(entry));
+        stamps
+    }
+
+    pub fn note(&mut self, entry: &Entry) {
+        match entry.loss() {
+            Some(loss) => loss.add_to(&mut self.lost),
+            None if self.entries.last().is_some_and(|&(last, _)| last >= entry.position) => {}
+            None => self.entries.push((entry.position, entry.stamp())),
+        }
+    }
+
+    pub fn at(&self, position: u64) -> Option<Stamp> {
+        let entry = self.entries.binary_search_by_key(&position, |&(position, _)| position);
+        let is_lost = || self.lost.iter().any(|loss| loss.contains(position));
+        entry.map(|at| self.entries[at].1).ok().or_else(|| is_lost().then_some(Stamp::LOST))
+    }
+
+    /// Whether a log with this stamp at this position can be the same log, before or after a compaction.
+    pub fn agree(&self, position: u64, stamp: Option<Stamp>) -> bool {
+        match (self.at(position), stamp) {
+            (Some(one), Some(other)) => one == other,
+            (one, other) => one.or(other) != Some(Stamp::LOST),
+        }
+    }
+
+    /// The first position of this log at which a later reading has something else.
+    pub fn first_difference(&self, later: &Self) -> Option<u64> {
+        let entry = self.entries.iter().find(|&&(position, stamp)| !later.agree(position, Some(stamp)));
+        let mut found = self.lost.clone();
+        later.lost.iter().for_each(|loss| loss.take_from(&mut found));
+        entry.map(|it| it.0).into_iter().chain(found.first().map(|it| it.first)).min()
     }
 }
 
@@ -121,6 +184,23 @@ impl Segment {
     pub(crate) fn bytes(&self) -> usize {
         self.cells.iter().zip(self.entries()).map(|(cells, entry)| cells.len() + entry.keys.len()).sum()
     }
+}
+
+/// An entry and its cells, with only the customers who are wanted.
+pub fn retain(
+    entry: &Entry,
+    cells: &Bytes,
+    is_wanted: impl Fn(&CustomerKey) -> bool,
+) -> Result<(Entry, Bytes)> {
+    let chosen = Vec::from_iter(entry.keys().map(|key| is_wanted(&key)));
+    let keys = entry.keys().zip(&chosen).filter(|(_, chosen)| **chosen).flat_map(|(key, _)| key.0);
+    let kept = Entry { keys: keys.collect(), ..entry.clone() };
+    let cells = match kept.has_rows() {
+        false => Bytes::new(),
+        true if kept.keys.len() == entry.keys.len() => cells.clone(),
+        true => compress(&Rows::from_bytes(&zstd::decode_all(&cells[..])?)?.filter(&chosen)),
+    };
+    Ok((kept, cells))
 }
 
 pub fn compress(rows: &Rows) -> Bytes {

@@ -3,6 +3,7 @@
 //! ```text
 //! updates/log/FIRST                 a loose segment, written with put-if-absent
 //! updates/packs/FIRST-LAST-ROWS     many segments as one, less the rows that compaction has dropped
+//! updates/packs/FIRST-LAST-ROWS-LOST   the same, if so many of its positions are marked as lost
 //! updates/indexes/FIRST-LAST-ROWS   a copy of that pack's index, which saves reading its cells
 //! updates/packed/LAST               says that packs reach this far, before any loose segment is deleted
 //! updates/archive/VERSION/...       dropped rows, for as long as decisions under that version can be explained
@@ -17,7 +18,7 @@ use anyhow::{Context, Result};
 use cluster::{blocking, folders::number_at, store::Store};
 use serde::de::DeserializeOwned;
 
-use crate::segment::{Index, Loss, Segment, decode};
+use crate::segment::{Entry, Index, Loss, Segment, decode};
 
 pub const LOOSE: &str = "updates/log";
 pub const PACKS: &str = "updates/packs";
@@ -33,6 +34,8 @@ pub struct Pack {
     pub last: u64,
     /// How many keys its entries hold.
     pub rows: u64,
+    /// How many of its positions are marked as lost.
+    pub lost: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,22 +47,27 @@ pub enum Object {
 impl Pack {
     pub fn of(index: &Index) -> Self {
         let rows = index.entries.iter().map(|entry| entry.keys().len() as u64).sum();
-        Self { first: index.first, last: index.last, rows }
+        let lost = index.entries.iter().filter_map(Entry::loss).map(|it| it.last + 1 - it.first).sum();
+        Self { first: index.first, last: index.last, rows, lost }
     }
 
     pub fn name_in(self, folder: &str) -> String {
-        format!("{folder}/{:020}-{:020}-{}", self.first, self.last, self.rows)
+        let lost = if self.lost > 0 { format!("-{}", self.lost) } else { String::new() };
+        format!("{folder}/{:020}-{:020}-{}{lost}", self.first, self.last, self.rows)
     }
 
     pub fn parse(name: &str) -> Option<Self> {
         let mut numbers = name.rsplit('/').next()?.split('-').map(|number| number.parse().ok());
-        Some(Self { first: numbers.next()??, last: numbers.next()??, rows: numbers.next()?? })
+        let (first, last, rows) = (numbers.next()??, numbers.next()??, numbers.next()??);
+        Some(Self { first, last, rows, lost: numbers.next().unwrap_or(Some(0))? })
     }
 
     /// No two packs replace each other, so two nodes that compact at once never delete both.
     pub fn replaces(self, other: Self) -> bool {
         let is_wider = (self.first, self.last) != (other.first, other.last);
-        self.first <= other.first && other.last <= self.last && (is_wider || self.rows < other.rows)
+        self.first <= other.first
+            && other.last <= self.last
+            && (is_wider || (self.lost, self.rows) < (other.lost, other.rows))
     }
 }
 
@@ -108,7 +116,7 @@ pub async fn packed_through(store: &Store) -> Result<u64> {
 /// The packs that no other pack replaces, in rising order. Neighbours may overlap.
 pub async fn packs(store: &Store) -> Result<Vec<Pack>> {
     let mut packs: Vec<_> = store.list(PACKS).await?.iter().filter_map(|name| Pack::parse(name)).collect();
-    packs.sort_unstable_by_key(|pack| (pack.first, Reverse(pack.last), pack.rows));
+    packs.sort_unstable_by_key(|pack| (pack.first, Reverse(pack.last), pack.lost, pack.rows));
     packs.dedup_by(|later, earlier| earlier.replaces(*later));
     Ok(packs)
 }
@@ -118,20 +126,14 @@ pub struct Walk<'a> {
     store: &'a Store,
     /// All up to here has been read.
     pub position: u64,
-    /// What the store held when the walk ended: how far its packs reached, and its loose segments.
-    found: (u64, Vec<u64>),
+    /// The positions at which the store had nothing, not even a mark.
+    pub holes: Vec<Loss>,
     packs: VecDeque<Pack>,
 }
 
 impl<'a> Walk<'a> {
     pub fn after(store: &'a Store, position: u64) -> Self {
-        Self { store, position, found: Default::default(), packs: VecDeque::new() }
-    }
-
-    /// Once the walk has ended, whether the store still has this object, which reaches the head, or has packed it.
-    pub fn has_found(&self, object: Object) -> bool {
-        let (packed, loose) = &self.found;
-        *packed >= self.position || loose.iter().any(|&first| object == Object::Loose { first })
+        Self { store, position, holes: Vec::new(), packs: VecDeque::new() }
     }
 
     /// The next object, with those of its entries that have not been seen. `None` at the head.
@@ -166,10 +168,7 @@ impl<'a> Walk<'a> {
                     Some(&first) => first,
                     None => match packed_through(store).await? {
                         packed if packed >= wanted => wanted,
-                        packed => {
-                            self.found = (packed, loose);
-                            return Ok(None);
-                        }
+                        _ => return Ok(None),
                     },
                 }
             };
@@ -177,6 +176,7 @@ impl<'a> Walk<'a> {
             if looks == LOOKS {
                 self.position = next - 1;
                 let loss = Loss { first: wanted, last: self.position };
+                self.holes.push(loss);
                 return Ok(Some((Object::Loose { first: wanted }, Segment::lost(loss))));
             }
         }

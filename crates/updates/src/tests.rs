@@ -5,6 +5,8 @@ use cluster::store::StoreConfig;
 use data::{Description, Preprocessing, Record, RowBinner, Source};
 use tempfile::TempDir;
 
+mod restores;
+
 use super::*;
 use crate::compact::Needs;
 
@@ -162,7 +164,7 @@ async fn a_log_that_has_lost_entries_gives_none_of_their_positions_again() {
         assert!(erased(&member.store).await.is_err());
         compact::pack(&member.store, 1).await.unwrap();
     }
-    append(&log, Submission::of_repair(Digest::default())).await;
+    append(&log, Submission::of_repair(Digest::default(), None)).await;
     assert_eq!(erased(&member.store).await.unwrap(), [].into());
     log.append(&[], u64::MAX).await.unwrap();
     assert!(log.head() < 1 << 33, "the bank cannot use up the positions");

@@ -303,7 +303,8 @@ impl<C> Sequencer<C> {
     }
 
     /// The head to write to the ledger, if any. One that would put a member behind, as when lost entries are being made
-    /// again, is held back: for [`PATIENCE`], or if that member is the bank, until it has caught up.
+    /// again, is held back: for [`PATIENCE`], and if that member is the bank, until it has caught up in
+    /// the active version or the next.
     pub fn announcement(&mut self, now: Moment) -> Option<Head> {
         if self.restarting || self.head.revision <= self.announced.revision {
             return None;
@@ -314,6 +315,10 @@ impl<C> Sequencer<C> {
             loses_one |= after.iter().any(|member| !before.contains(member));
             loses_the_bank |= after.contains(origin.bank) && !before.contains(origin.bank);
         }
+        // A bank whose store has lost the active version never catches up in it, and no switch is allowed until the
+        // next version is announced. Gateways then refuse until the switch.
+        let next = self.wanted.next.as_ref();
+        loses_the_bank &= next.is_none_or(|next| self.head.summary.behind(next).contains(next.bank));
         let waited = self.awaited_for_announcement.observe((self.announced.revision, loses_the_bank), now);
         (!loses_one || !loses_the_bank && waited >= PATIENCE).then(|| self.head.clone())
     }
@@ -364,6 +369,35 @@ mod tests {
     fn origin(version: u64) -> Origin {
         let members = ["bank", "busy", "dead"].map(String::from).into();
         Origin { version: Version(version), members, bank: MemberId(0), cursors: vec![Cursor::default(); 3] }
+    }
+
+    #[test]
+    fn a_bank_that_can_catch_up_only_in_the_next_version_lets_it_be_served() {
+        let at =
+            |position| vec![Cursor { position, roster_changes: 0 }, Cursor::default(), Cursor::default()];
+        let (floors, cursors) = ([("bank".into(), 1)].into(), [(Version(1), at(1))].into());
+        let summary = Summary { floors, cursors, ..Summary::default() };
+        let head = Head { revision: Revision(4), summary, ..Head::default() };
+        let mut sequencer = Sequencer::new(head.clone(), head, true);
+        let (active, next, kept) = (Some(origin(1)), Some(origin(2)), vec![Version(1), Version(2)]);
+        sequencer.on_record(Wanted { active, next, kept, ..Wanted::default() });
+        sequencer.draft().unwrap();
+        sequencer.on_written(Digest::default());
+        let announce = |sequencer: &mut Sequencer<()>, from: u64| {
+            (from..from + 60).find_map(|now| sequencer.announcement(Moment(Duration::from_secs(now))))
+        };
+        assert_eq!(announce(&mut sequencer, 0), None, "the bank has caught up in neither");
+
+        let question = sequencer.questions("bank")[1];
+        let offer =
+            Offer { question, since: question.since, until: at(1)[0], changes: Some(()), is_all: true };
+        sequencer.on_reply("bank", vec![offer]).unwrap();
+        sequencer.draft().unwrap();
+        sequencer.on_written(Digest::default());
+        let head = announce(&mut sequencer, 60).expect("the head is announced");
+        assert!(head.summary.behind(&origin(1)).contains(MemberId(0)), "gateways refuse until the switch");
+        sequencer.on_announced(head);
+        assert_eq!(sequencer.allow_switch(Version(2), Moment(Duration::from_secs(120))), Ok(()));
     }
 
     #[test]

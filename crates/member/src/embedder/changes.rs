@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::{Entry, Segment};
+use updates::{Entry, Losses, Segment};
 
 use super::{
     Home,
@@ -139,7 +139,7 @@ impl Home {
         ensure!(since.position >= sealed.start, "the cursor is before the version's start");
 
         let (losses, mut draft) =
-            (self.log.customers().await.losses, Draft::new(self, &sealed, &roster, followed));
+            (self.log.customers().await.losses.clone(), Draft::new(self, &sealed, &roster, followed));
         // The row that waits for a new customer may be among the lost, even if this version has passed them.
         let blocking = losses.open.filter(|loss| unanswered > 0 && loss.first <= since.position);
         if self.is_bank {
@@ -158,7 +158,7 @@ impl Home {
         };
         take_roster_changes(&mut draft);
         if draft.roster_changes.is_empty() {
-            draft.take_entries(head, losses.repaired).await?;
+            draft.take_entries(head, &losses).await?;
         }
         take_roster_changes(&mut draft);
         if !self.is_bank {
@@ -278,8 +278,8 @@ impl<'a> Draft<'a> {
     }
 
     /// Takes the entries after the cursor, in order, each whole or not at all. It stops at a loss that is not repaired.
-    async fn take_entries(&mut self, head: u64, repaired: u64) -> Result<()> {
-        let (began, mut rows, mut entries) = (Instant::now(), 0, 0);
+    async fn take_entries(&mut self, head: u64, losses: &Losses) -> Result<()> {
+        let (began, repaired, mut rows, mut entries) = (Instant::now(), losses.repaired, 0, 0);
         // A version that has passed a loss may be served at once, so the same reply must bring the rows that replace it.
         let mut is_repairing = false;
         while self.until.position < head {
@@ -302,9 +302,9 @@ impl<'a> Draft<'a> {
                 if entry.position > head || must_wait || rows >= self.limit || (is_long && !is_repairing) {
                     return Ok(());
                 }
-                if let Some(loss) = entry.loss().filter(|_| !is_repairing) {
+                if let Some(loss) = entry.loss().filter(|&loss| !is_repairing || !losses.is_repaired(loss)) {
                     // No entry up to `offered` has to wait for the next question.
-                    if loss.last > repaired || repaired > self.followed.offered.min(head) {
+                    if !losses.is_repaired(loss) || repaired > self.followed.offered.min(head) {
                         return if self.until == self.followed.since { Err(loss.into()) } else { Ok(()) };
                     }
                     if entries > 0 {
@@ -357,7 +357,8 @@ impl<'a> Draft<'a> {
             return Ok(());
         }
         let customers = self.home.log.customers().await;
-        let (losses, positions) = (customers.losses, customers.rows_as_of(&keys, self.until.position));
+        let (losses, positions) =
+            (customers.losses.clone(), customers.rows_as_of(&keys, self.until.position));
         drop(customers);
         losses.open.filter(|loss| loss.first <= self.until.position).map_or(Ok(()), Err)?;
         let mut waiting = BTreeMap::<_, HashMap<_, _>>::new();
@@ -374,7 +375,7 @@ impl<'a> Draft<'a> {
             let segment = self.home.log.segment(position).await?.context("its log ends early")?;
             // This embedder may be the first to find that the store has lost the row.
             let mut lost = segment.entries().iter().filter_map(Entry::loss);
-            lost.find(|it| it.first <= position && position <= it.last && it.last > losses.repaired)
+            lost.find(|it| it.first <= position && position <= it.last && !losses.is_repaired(*it))
                 .map_or(Ok(()), Err)?;
             let Ok(at) = segment.entries().binary_search_by_key(&position, |entry| entry.position) else {
                 continue;

@@ -33,7 +33,7 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit, mpsc, oneshot},
     time::{sleep, timeout},
 };
-use updates::{Appended, ENTRY_ROWS, Submission};
+use updates::{Appended, ENTRY_ROWS, Loss, Submission};
 
 use super::Home;
 use crate::{signed, trainer::is_left_out};
@@ -50,6 +50,11 @@ const BODY_SILENCE: Duration = Duration::from_secs(10);
 /// How long one call waits for the gateways, and how often it looks.
 const SERVED_PATIENCE: Duration = Duration::from_secs(2);
 const SERVED_POLL: Duration = Duration::from_millis(20);
+
+/// The header that makes a submission part of a repair. It replaces nothing that the log has after this position.
+const REPAIR_AFTER: &str = "repair-after";
+const EXPORT_AFRESH: &str =
+    "if the store has lost the served version, export the table afresh, repair with no files, and train";
 
 type Waiting = (Submission, oneshot::Sender<Result<Appended, String>>);
 
@@ -135,12 +140,9 @@ impl Intake {
             ("POST", "/v1/updates", _) => self.submit(request, caller, Kind::Rows).await,
             ("POST", "/v1/erasures", _) => self.submit(request, caller, Kind::Erasures).await,
             ("POST", "/v1/repairs", _) => self.submit(request, caller, Kind::Repair).await,
-            ("GET", "/v1/lost", _) => {
-                self.home.log.reread().await.map_err(unavailable)?;
-                Ok(json!({ "lost": self.home.log.customers().await.losses.open }))
-            }
+            ("GET", "/v1/lost", _) => self.lost().await,
             ("GET", "/v1/new-customers", _) => self.new_customers().await,
-            ("GET", _, Some(position)) => Ok(json!({ "revision": self.served(position).await })),
+            ("GET", _, Some(position)) => self.served_as(position, id_of(&request)).await,
             _ => Err(Refusal(StatusCode::NOT_FOUND, "there is no such call; see docs/updates.md".into())),
         }
     }
@@ -167,31 +169,43 @@ impl Intake {
     }
 
     async fn submit(&self, request: Request<Body>, caller: &Caller, kind: Kind) -> Result<Value, Refusal> {
-        let id = match request.headers().get("idempotency-key") {
-            Some(key) => Digest::of(key.as_bytes()),
-            None => Digest::of_json(&(
+        let id = id_of(&request).unwrap_or_else(|| {
+            Digest::of_json(&(
                 &self.home.node.name,
                 cluster::clock::unix_us(),
                 self.unnamed.fetch_add(1, Relaxed),
-            )),
-        };
+            ))
+        });
+        let after = request.headers().get(REPAIR_AFTER).map(|it| it.to_str().ok()?.parse::<u64>().ok());
+        let after =
+            after.map(|it| it.ok_or_else(|| malformed("Repair-After must be a position"))).transpose()?;
         let (body, _room) = self.read(request, caller).await?;
         if kind == Kind::Erasures && !self.home.is_bank {
             return Err(Refusal(StatusCode::FORBIDDEN, "only the bank can erase a customer".into()));
         }
-        let Some(version) = self.home.served_version() else {
+        // No version can be made until the bank has repaired a loss, so a repair cannot wait for one.
+        let (version, is_repair) = (self.home.served_version(), self.is_repair(after).await);
+        if version.is_none() && (kind == Kind::Rows || !is_repair) {
             return Err(match signed::highest(self.home.log.store()).await.map_err(unavailable)?.0 {
                 0 => Refusal(
                     StatusCode::CONFLICT,
                     "no version is served yet; put the rows in the table, and train".into(),
                 ),
+                _ if is_repair => unavailable(format!("no gateway has named a version; {EXPORT_AFRESH}")),
                 _ => unavailable("no gateway has told this embedder which version is served"),
             });
-        };
+        }
         // Only rows need the version, which a store that is an old copy may lack.
-        let sealed = match kind {
-            Kind::Rows => Some(self.home.versions.get(&version).await.map_err(unavailable)?),
-            Kind::Erasures | Kind::Repair => None,
+        let advice = if is_repair { format!("; {EXPORT_AFRESH}") } else { String::new() };
+        let sealed = match version.as_ref().filter(|_| kind == Kind::Rows) {
+            Some(version) => Some(
+                self.home
+                    .versions
+                    .get(version)
+                    .await
+                    .map_err(|error| unavailable(format!("{error:#}{advice}")))?,
+            ),
+            None => None,
         };
         let (home, data) = (self.home.clone(), self.data.clone());
         let erasures = (kind == Kind::Erasures).then(|| body.clone());
@@ -204,7 +218,10 @@ impl Intake {
                 let digest = Digest::of(&Vec::from_iter(keys.iter().flat_map(|key| key.0)));
                 return Ok(Submission::of_erasures(id, digest, &keys));
             }
-            let Some(sealed) = sealed else { return Ok(Submission::of_repair(id)) };
+            let Some(sealed) = sealed else {
+                let lost = (!body.is_empty()).then(|| serde_json::from_slice::<Loss>(&body));
+                return Ok(Submission::of_repair(id, lost.transpose().map_err(malformed)?));
+            };
             let source = description(&data, node.identity.name())?.open_rows(Path::new("the update"), body);
             let source =
                 source.map(|it| it.without(|column| is_left_out(&node.charter, home.is_bank, column)));
@@ -213,13 +230,14 @@ impl Intake {
         });
         let (submission, (reply, appended)) = (submission.await?, oneshot::channel());
         let rows = submission.rows();
+        let submission = after.into_iter().fold(submission, Submission::older_than_all_after);
         self.queue.send((submission, reply)).ok();
         match appended.await.map_err(unavailable)?.map_err(unavailable)? {
             Appended::At(position) => {
                 self.home.metrics.rows_accepted.inc_by(rows as u64);
                 let mut reply = json!({ "rows": rows, "position": position });
                 // An erasure stands even so, since an older version or a later file may have the customer.
-                if let Some(body) = erasures
+                if let Some((body, version)) = erasures.zip(version)
                     && let Ok((_, roster)) = self.home.versions.with_roster(&version).await
                 {
                     let customers = self.home.log.customers().await;
@@ -271,6 +289,35 @@ impl Intake {
         Ok((body.into(), room))
     }
 
+    /// Whether a submission that comes now, with this `Repair-After`, may be part of a repair.
+    async fn is_repair(&self, after: Option<u64>) -> bool {
+        self.home.log.open_loss().is_some()
+            || (after.is_some() && self.home.log.customers().await.losses.recovered.is_some())
+    }
+
+    async fn lost(&self) -> Result<Value, Refusal> {
+        let (log, seen) = (&self.home.log, self.home.gateways().highest_position);
+        log.reread().await.map_err(unavailable)?;
+        log.append(&[], seen).await.map_err(unavailable)?;
+        let losses = &log.customers().await.losses;
+        Ok(json!({ "lost": losses.open, "recovered": losses.recovered }))
+    }
+
+    /// After a restore a position may hold another submission, so the caller's ID says which one it means.
+    async fn served_as(&self, position: u64, id: Option<Digest>) -> Result<Value, Refusal> {
+        let Some(id) = id else { return Ok(json!({ "revision": self.served(position).await })) };
+        let find = async || {
+            let advice = "the member's log does not have that submission, as after a restore of its store; \
+                          send it again under the same ID";
+            let found = self.home.log.position_of(id).await.map_err(unavailable)?;
+            found.ok_or_else(|| Refusal(StatusCode::GONE, advice.into()))
+        };
+        let position = find().await?.max(position);
+        let revision = self.served(position).await;
+        let has_moved = revision.is_some() && find().await? > position;
+        Ok(json!({ "revision": revision.filter(|_| !has_moved) }))
+    }
+
     async fn served(&self, position: u64) -> Option<u64> {
         let served = async {
             loop {
@@ -305,6 +352,10 @@ fn description(data: &Path, member: &str) -> Result<Description, Refusal> {
     let file = data.join(format!("{member}.toml"));
     let described = |error: DataError| Refusal(StatusCode::CONFLICT, error.to_string());
     if file.exists() { Description::at(&file).map_err(described) } else { Ok(Description::default()) }
+}
+
+fn id_of(request: &Request<Body>) -> Option<Digest> {
+    request.headers().get("idempotency-key").map(|key| Digest::of(key.as_bytes()))
 }
 
 fn parse_erasures(body: &[u8]) -> Result<Vec<CustomerId>, Refusal> {

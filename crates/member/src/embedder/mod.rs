@@ -39,6 +39,8 @@ use crate::{enlist::Enlistment, witness};
 /// How often the member's memory of the ledger is read from its store. It is longer than a gateway
 /// takes to read the ledger again, so that the gateway catches up with each head.
 const RECALL_EVERY: Duration = Duration::from_secs(3);
+/// How long the journal keeps an entry, unless the charter lets members keep old rows for fewer days.
+const JOURNAL_DAYS: u32 = 7;
 /// A call names the active version, and the next one during a roll-out.
 const MAX_VERSIONS: usize = 2;
 /// Checking a signature costs more than all the rest of a ping, so this many are remembered.
@@ -47,7 +49,7 @@ const REMEMBERED_SIGNATURES: usize = 4;
 pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> anyhow::Result<()> {
     let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
     let secret = config::read_secret(&config.secret)?;
-    let opening = async { tokio::join!(recall(cache.store().clone()), open_log(cache.store())) };
+    let opening = async { tokio::join!(recall(cache.store().clone()), open_log(&node, cache.store())) };
     let Some(((head, _recalling), log)) = node.stopping.run_until_cancelled(opening).await else {
         return Ok(());
     };
@@ -66,6 +68,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         node: node.clone(),
     });
     let _following = AbortOnDropHandle::new(tokio::spawn(home.clone().follow_log()));
+    let _journaling = AbortOnDropHandle::new(tokio::spawn(home.clone().keep_journal()));
     let _loading = AbortOnDropHandle::new(tokio::spawn(home.clone().load_ahead(config.intake.is_some())));
     let tending = on_own_thread(home.clone().tend_log());
     let tend = async {
@@ -92,9 +95,11 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
 }
 
 /// An embedder that had not read the log could not tell whether a gateway lacks an update.
-async fn open_log(store: &Store) -> Log {
+async fn open_log(node: &Node, store: &Store) -> Log {
+    let days = node.charter.explain_days.clamp(1, JOURNAL_DAYS);
+    let (folder, kept_for) = (node.data_dir.join("updates"), Duration::from_hours(24) * days);
     loop {
-        match Log::open(store.clone()).await {
+        match Log::open_with_journal(store.clone(), &folder, kept_for).await {
             Ok(log) => return log,
             Err(error) => tracing::warn!("not answering until the log of updates is read: {error:#}"),
         }

@@ -5,7 +5,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use anyhow::Result;
 use charter::{Cursor, CustomerKey, Version};
 use cluster::{clock, folders};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use updates::{
     Entry,
     compact::{self, Needs},
@@ -33,6 +33,7 @@ impl Home {
         for turn in (0..POLLS_PER_CATCH_UP).cycle() {
             sleep(POLL_EVERY).await;
             let followed = match turn {
+                0 if self.log.is_moving() => self.log.inspect().await,
                 _ if self.log.is_moving() => Ok(()),
                 // A poll would miss what was packed while this embedder was out of touch.
                 1.. if !failing && self.unseen_ms() == 0 => self.log.poll().await,
@@ -50,6 +51,25 @@ impl Home {
                 tracing::error!("{}: {loss}", self.node.identity.name());
             }
             self.metrics.position.set(self.log.head() as i64);
+        }
+    }
+
+    /// Copies to the journal whatever the log gains. An embedder whose disk fails goes on serving, but takes nothing.
+    pub async fn keep_journal(self: Arc<Self>) {
+        let (mut failing, mut expired) = (false, None::<Instant>);
+        loop {
+            let head = self.log.head();
+            let mut kept = self.log.copy_through(head).await;
+            if expired.is_none_or(|when| when.elapsed() > TEND_EVERY) {
+                (kept, expired) = (self.log.expire_journal().await.and(kept), Some(Instant::now()));
+            }
+            if let Err(error) = kept.map(|()| failing = false) {
+                if !std::mem::replace(&mut failing, true) {
+                    tracing::warn!("cannot copy the log of updates to the journal: {error:#}");
+                }
+                sleep(TEND_EVERY).await;
+            }
+            timeout(TEND_EVERY, self.log.wait_beyond(head)).await.ok();
         }
     }
 
@@ -76,6 +96,7 @@ impl Home {
     async fn catch_up(&self) -> Result<()> {
         let served = self.gateways().highest_position;
         self.log.catch_up().await?;
+        self.log.inspect().await?;
         // A loss that is marked already needs a repair, and every append skips by itself, the repair's too. So the
         // bank can make the store take only one object for each repair.
         if served > self.log.head() && self.log.customers().await.losses.open.is_none() {

@@ -2,6 +2,7 @@
 
 mod cut_short;
 mod faults;
+mod journals;
 mod old_stores;
 mod stories;
 mod waking;

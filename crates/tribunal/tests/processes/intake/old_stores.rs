@@ -14,6 +14,16 @@ use updates::{LONGEST_SKIP, Log};
 use super::*;
 
 impl Consortium {
+    /// Otherwise the embedders would put back by themselves what the store loses.
+    pub(super) fn lose_journals(&self, member: &str) {
+        for embedder in self.nodes(&format!("{member}-embedder")) {
+            let journal = embedder.data_dir.join("updates");
+            if journal.exists() {
+                fs::remove_dir_all(journal).unwrap();
+            }
+        }
+    }
+
     pub(super) async fn is_said_to_have_lost_updates(&self, member: &str) -> bool {
         self.status().await.lagging.get(member).is_some_and(|lag| lag.contains("repair lost-updates"))
     }
@@ -36,6 +46,7 @@ async fn a_bank_that_has_forgotten_an_erasure_scores_nobody_until_it_is_made_aga
     // Only the ledger is left to remember that there was more.
     consortium.kill("").await;
     Damage::Old.befall(&store).unwrap();
+    consortium.lose_journals("bank");
     consortium.start("");
     consortium.ready("ledger").await;
     eventually("the loss is noticed", async || {
@@ -82,6 +93,14 @@ async fn no_new_version_does_without_a_members_lost_update() {
         if is_restarted {
             consortium.kill("payroll").await;
         }
+        // The journals are out of action until the loss is noticed, or a running embedder might begin a new one.
+        let journals = consortium.nodes("payroll-embedder").into_iter().map(|it| it.data_dir.join("updates"));
+        let journals = Vec::from_iter(journals);
+        for journal in &journals {
+            while fs::write(journal, "").is_err() {
+                fs::remove_dir_all(journal).ok();
+            }
+        }
         fs::rename(store.join("updates"), store.with_extension(customer.as_str())).unwrap();
         if is_restarted {
             consortium.start("payroll");
@@ -92,6 +111,7 @@ async fn no_new_version_does_without_a_members_lost_update() {
         };
         let both_notice = async || notices(&consortium).iter().zip(&before).all(|(now, before)| now > before);
         eventually("both embedders notice", both_notice).await;
+        journals.iter().for_each(|journal| fs::remove_file(journal).unwrap());
 
         // The served version has the update, and goes on taking more.
         consortium.update_with("payroll", safe, safe).await;
@@ -151,6 +171,7 @@ async fn a_lost_row_that_was_waiting_for_its_customer_is_not_taken_for_nulls() {
     consortium.update_with("payroll", newcomer, donor).await;
     consortium.kill("payroll-embedder").await;
     fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.lose_journals("payroll");
     consortium.start("payroll-embedder");
     for member in MEMBERS.into_iter().filter(|&member| member != "payroll") {
         consortium.update_with(member, newcomer, donor).await;
@@ -177,9 +198,11 @@ async fn the_reply_that_passes_a_loss_brings_the_rows_that_replace_it() {
     consortium.kill("coordinator").await;
     consortium.kill("payroll-embedder").await;
     fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.lose_journals("payroll");
     consortium.start("payroll-embedder");
     let intake = consortium.intake("payroll");
-    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    eventually("the loss is noticed", async || intake.losses().await.unwrap().lost.is_some()).await;
+    let lost = intake.losses().await.unwrap().lost.unwrap();
 
     // This is what a coordinator asks for a new version.
     let signed = served.signed_versions().nth(served.manifest.contents.place("payroll").unwrap().index());
@@ -201,7 +224,7 @@ async fn the_reply_that_passes_a_loss_brings_the_rows_that_replace_it() {
         .update("again", consortium.lent("payroll", &[(customer, donor), (stranger, donor)]))
         .await
         .unwrap();
-    let repaired = intake.repair("repair").await.unwrap().position;
+    let repaired = intake.repair("repair", lost).await.unwrap().position;
     eventually("it passes the loss", async || {
         ask().await.inspect(|&until| assert_eq!(until, repaired)).is_some()
     })
@@ -217,7 +240,7 @@ async fn the_reply_that_passes_a_loss_brings_the_rows_that_replace_it() {
     };
     ask(&wanted).await;
     intake.update("anew", consortium.lent("payroll", &[(stranger, customer)])).await.unwrap();
-    let repaired = intake.repair("another").await.unwrap().position;
+    let repaired = intake.repair("another", lost).await.unwrap().position;
     wanted.roster_changes =
         wire::RosterChange::list(&[charter::RosterChange::Added("other".parse().unwrap())]);
     let until = ask(&wanted).await.unwrap();

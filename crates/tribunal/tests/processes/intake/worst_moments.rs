@@ -172,6 +172,7 @@ async fn a_member_misses_a_busy_rollback_and_returns_from_an_old_store(
     }
     // No gateway now serves a position that the old copy lacks, so no ping tells the member of its loss.
     fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.lose_journals("payroll");
     consortium.start("payroll");
     eventually("the loss is noticed", async || consortium.is_said_to_have_lost_updates("payroll").await)
         .await;

@@ -1,0 +1,108 @@
+//! What the embedders' journals put back after a restore, and the repair by hand when they are gone too.
+
+use client::Status;
+use lab::campaign::disk::{self, Damage};
+
+use super::*;
+
+impl Consortium {
+    async fn is_unknown(&self, customer: CustomerId) -> bool {
+        self.ask_each(customer).await.iter().all(|it| it.reason.as_deref() == Some("unknown customer"))
+    }
+
+    async fn put_back(&mut self, member: &str, with_journals: bool) {
+        let embedders = format!("{member}-embedder");
+        self.kill(&embedders).await;
+        let updates = self.cluster.store(member).join("updates");
+        Damage::Old.befall(&updates).unwrap();
+        if !with_journals {
+            self.lose_journals(member);
+        }
+        self.start(&embedders);
+        self.ready(&embedders).await;
+    }
+}
+
+#[tokio::test]
+async fn an_erasure_that_nobody_has_collected_outlives_a_restore() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [erased, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("bank", other, other).await;
+    consortium.kill("coordinator").await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    let (intake, monday) = (consortium.intake("bank"), consortium.lent("bank", &[(erased, erased)]));
+    let updated = intake.update("monday", monday.clone()).await.unwrap();
+    let position = intake.erase("tuesday", &[erased]).await.unwrap().position;
+
+    consortium.put_back("bank", true).await;
+    assert_eq!(intake.losses().await.unwrap().lost, None);
+    assert_eq!(intake.update("monday", monday).await.unwrap(), updated, "a retry undoes nothing");
+    let error = intake.served_as("never sent", position).await.unwrap_err();
+    assert!(error.to_string().contains("send it again"), "{error}");
+    consortium.start("coordinator");
+    intake.served_as("tuesday", position).await.unwrap();
+    assert!(consortium.is_unknown(erased).await);
+
+    // An operator who repairs all the same, and forgets the erasure, does no harm.
+    let monday = consortium.lend("bank", &[(erased, erased)]);
+    success(consortium.command(&["repair", "lost-updates", "--member", "bank", text(&monday)]).await);
+    success(consortium.command(&["refresh"]).await);
+    assert!(consortium.is_unknown(erased).await);
+}
+
+#[tokio::test]
+async fn a_repair_by_hand_undoes_nothing_that_is_newer() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let others = Vec::from_iter(consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it)));
+    let [erased, changed, twice] = others.as_chunks().0[0];
+    consortium.update_with("bank", safe, safe).await;
+    consortium.kill("bank-embedder").await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start("bank-embedder");
+    let monday = consortium.lend("bank", &[(erased, safe), (changed, safe), (twice, safe)]);
+    let tuesday = consortium.lend("bank", &[(twice, risky)]);
+    for file in [&monday, &tuesday] {
+        success(consortium.command(&["update", "--member", "bank", text(file)]).await);
+    }
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    consortium.put_back("bank", false).await;
+    consortium.update_with("bank", changed, risky).await;
+
+    let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str(), text(&monday)];
+    assert_fails_naming(consortium.command(&[&repair[..], &["mistyped.csv"]].concat()).await, &["mistyped"]);
+    consortium.update_with("bank", safe, safe).await;
+    assert!(consortium.is_unknown(erased).await);
+    success(consortium.command(&[&repair[..], &[text(&tuesday)]].concat()).await);
+    consortium.update_with("bank", safe, safe).await;
+    assert!(consortium.is_unknown(erased).await);
+    let held = consortium.held_from("bank").await;
+    assert_eq!([&held[&changed.key()], &held[&twice.key()]], [&held[&risky.key()]; 2]);
+}
+
+#[tokio::test]
+async fn a_repair_needs_no_served_version() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [erased, other] = consortium.customers().as_chunks().0[0];
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    consortium.kill("gateway").await;
+    consortium.kill("bank-embedder").await;
+    let store = consortium.cluster.store("bank");
+    fs::remove_dir_all(store.join("updates")).unwrap();
+    consortium.lose_journals("bank");
+    consortium.start("bank-embedder");
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.losses().await.unwrap().lost.is_some()).await;
+
+    let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str()];
+    success(consortium.command(&repair).await);
+    consortium.start("gateway");
+    eventually("the others are scored again", async || {
+        consortium.client().score(other, false).await.is_ok_and(|it| it.status != Status::Refused)
+    })
+    .await;
+    assert!(consortium.is_unknown(erased).await);
+}

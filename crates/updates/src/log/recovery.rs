@@ -1,0 +1,378 @@
+//! Noticing that the store has gone back to an older copy, and putting back from the journal what it has lost.
+//!
+//! An embedder never takes its memory for the store's word. Before it goes on from a position, it checks that the store
+//! still has the entry that it knows there. If not, it reads the log afresh, and stores a [`Loss`] for every position
+//! that is gone, so that none is given out again. Then it compares its journal with the log. An entry whose position
+//! is marked as lost goes back to that very position, so no reader need know. One whose position has meanwhile gone to
+//! another submission is appended again.
+
+use std::{collections::HashSet, mem, path::Path, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use charter::Digest;
+use cluster::{blocking, clock, store::Store};
+use tokio::time::Instant;
+
+use super::{Log, Submission, Submissions, steady_ms};
+use crate::{
+    compact,
+    journal::{Journal, Lacking},
+    segment::{self, Entry, Index, Loss, Mark, Segment, Stamp, Stamps},
+    shelf::{self, LOOSE, Object, Pack},
+};
+
+/// Each round reads the log again or mends something, and other embedders can undo only a few of them.
+const ROUNDS: usize = 32;
+/// An idle log's last object may be large. If it took this long to read, it is next read that many times later.
+const SLOW_LOOK: Duration = Duration::from_millis(100);
+const LOOK_REST: u32 = 50;
+
+/// What an embedder has yet to do before it can trust its memory. It outlasts a call that fails or is cut short.
+#[derive(Default)]
+pub(super) struct Doubts {
+    /// The store does not hold the log that is in memory.
+    pub is_stale: bool,
+    /// The journal may have entries that the store lacks.
+    is_uncompared: bool,
+    /// What has been put back, and has no mark yet.
+    recovered: Option<Loss>,
+    /// The packs that had losses in them at the last inspection.
+    lossy_packs: Vec<Pack>,
+    /// A pack that was found to have the known entry at a position.
+    confirmed: Option<(Pack, u64)>,
+    next_look: Option<Instant>,
+}
+
+impl Doubts {
+    pub async fn at_start(store: &Store) -> Result<Self> {
+        Ok(Self { lossy_packs: lossy(shelf::packs(store).await?), ..Self::default() })
+    }
+
+    pub fn are_open(&self) -> bool {
+        self.is_stale || self.is_uncompared
+    }
+}
+
+impl Log {
+    /// Opens the log as an embedder does, with a journal in this folder. Whatever the store has lost is marked, and
+    /// as far as possible put back, before this returns.
+    pub async fn open_with_journal(store: Store, folder: &Path, kept_for: Duration) -> Result<Self> {
+        let journal = Journal::open(folder, kept_for).await;
+        let reached = journal.reached();
+        let log = Self::read(store, Some(journal)).await?;
+        let mut known = log.submissions.lock().await;
+        (known.doubts.is_stale, known.doubts.is_uncompared) =
+            (known.doubts.is_stale || log.head() < reached, reached > 0);
+        log.settle(&mut known, None).await?;
+        drop(known);
+        Ok(log)
+    }
+
+    /// Drops from the journal what it has kept for long enough.
+    pub async fn expire_journal(&self) -> Result<()> {
+        let Some(journal) = &self.journal else { return Ok(()) };
+        journal.expire().await
+    }
+
+    /// Copies to the journal what other embedders have appended, as far as this position.
+    pub async fn copy_through(&self, position: u64) -> Result<()> {
+        let Some(journal) = &self.journal else { return Ok(()) };
+        while journal.copied() < position {
+            let first = journal.copied() + 1;
+            let segment = self.segment(first).await?.context("the log ends early")?;
+            // Rows that have outlived the journal's term are not copied to a new disk, to begin another there.
+            let oldest_ms = clock::unix_ms().saturating_sub(journal.kept_for().as_millis() as u64);
+            let old = segment.entries().iter().take_while(|entry| entry.accepted_ms < oldest_ms).last();
+            let mut part = Segment::default();
+            part.index.last = old.map_or(0, |entry| entry.position).max(first - 1);
+            part.index.first = part.last() + 1;
+            journal.skip_to(part.last());
+            part.extend(Segment::clone(&segment));
+            journal.keep(part).await?;
+        }
+        Ok(())
+    }
+
+    /// Compares what the store lists with all that this embedder knows of it, since any object can go missing.
+    /// It holds up no append unless something is amiss.
+    pub async fn inspect(&self) -> Result<()> {
+        let (places, holes) = {
+            let objects = self.objects.lock().await;
+            (objects.places.clone(), objects.holes.clone())
+        };
+        // In this order, an object that is being packed is found in one list or the other.
+        let loose = shelf::numbers(&self.store, LOOSE).await?;
+        let (packed, packs) = (shelf::packed_through(&self.store).await?, shelf::packs(&self.store).await?);
+        let mut in_packs = Vec::new();
+        packs.iter().for_each(|pack| Loss { first: pack.first, last: pack.last }.add_to(&mut in_packs));
+        let is_as_known = |&(last, first): &(u64, u64)| {
+            let is_listed = match first > packed {
+                true => loose.binary_search(&first).is_ok(),
+                false => in_packs.iter().any(|range| range.contains(first) && range.contains(last)),
+            };
+            is_listed != holes.contains(&Loss { first, last })
+        };
+        let (is_whole, lossy) = (places.keys().all(is_as_known), lossy(packs));
+        let mut known = self.submissions.lock().await;
+        // Another embedder may have put entries back, or have packed over those that this one put back.
+        known.doubts.is_stale |= !is_whole || known.doubts.lossy_packs != lossy;
+        self.settle(&mut known, None).await
+    }
+
+    /// Checks the head of a log in which nothing is new, unless that was both slow and recent.
+    pub(super) async fn look_at_head(&self, known: &mut Submissions) -> Result<()> {
+        let began = Instant::now();
+        if known.doubts.next_look.is_none_or(|next| next <= began) {
+            self.confirm(known, self.head()).await?;
+            let took = began.elapsed();
+            known.doubts.next_look = (took > SLOW_LOOK).then(|| began + took * LOOK_REST);
+        }
+        Ok(())
+    }
+
+    /// Checks, past every cache, that the store still has what this embedder knows at this position, and otherwise
+    /// notes that its memory is stale. Names prove nothing, since a restore frees them for other entries.
+    /// Returns how far the packs reached afterwards.
+    pub(super) async fn confirm(&self, known: &mut Submissions, position: u64) -> Result<u64> {
+        let (place, is_hole) = {
+            let objects = self.objects.lock().await;
+            (objects.holding(position), objects.holes.iter().any(|hole| hole.contains(position)))
+        };
+        let loose = match place {
+            Some((_, object @ Object::Loose { .. })) => object.index(&self.store).await?,
+            _ => None,
+        };
+        let packed = shelf::packed_through(&self.store).await?;
+        let Some(((last, _), object)) = place else { return Ok(packed) };
+        let agrees = |index: &Index| known.stamps.agree(position, Stamps::of(index).at(position));
+        let is_there = if packed < object.first() {
+            loose.is_some_and(|index| index.last == last && agrees(&index))
+        } else {
+            match shelf::packs(&self.store)
+                .await?
+                .into_iter()
+                .find(|it| it.first <= position && position <= it.last)
+            {
+                None => is_hole,
+                Some(pack) if known.doubts.confirmed == Some((pack, position)) => true,
+                Some(pack) => {
+                    let is_there = Object::Pack(pack).index(&self.store).await?.is_some_and(|it| agrees(&it));
+                    known.doubts.confirmed = is_there.then_some((pack, position));
+                    is_there
+                }
+            }
+        };
+        known.doubts.is_stale |= !is_there;
+        Ok(packed)
+    }
+
+    /// Resolves every doubt. `afresh` is the log as it was read just now, which saves reading it under the lock.
+    pub(super) async fn settle(&self, known: &mut Submissions, mut afresh: Option<Self>) -> Result<()> {
+        for _ in 0..ROUNDS {
+            if known.doubts.is_stale {
+                let afresh = match afresh.take() {
+                    Some(afresh) => afresh,
+                    None => Self::open(self.store.clone()).await?,
+                };
+                self.adopt(known, afresh).await?;
+            } else if known.doubts.is_uncompared {
+                self.recover(known).await?;
+            } else {
+                return Ok(());
+            }
+        }
+        bail!("the log of updates keeps changing in the member's store")
+    }
+
+    /// Takes the store's log for this embedder's own, once a loss is stored for every position that it lacks.
+    /// The memory stays stale if the store changes meanwhile.
+    async fn adopt(&self, known: &mut Submissions, afresh: Self) -> Result<()> {
+        let began = steady_ms();
+        let mut found = afresh.submissions.lock().await;
+        afresh.walk(&mut found).await?;
+        // Otherwise an embedder that knows less would write into the hole, over the objects that follow it.
+        let (packed, holes) =
+            (shelf::packed_through(&self.store).await?, afresh.objects.lock().await.holes.clone());
+        for hole in holes.into_iter().filter(|hole| hole.first > packed) {
+            let name = Object::Loose { first: hole.first }.name();
+            self.store.put_if_absent(&name, segment::encode(&Segment::lost(hole))).await?;
+            found.doubts.is_stale = true;
+        }
+        let reached = self.journal.as_ref().map_or(0, Journal::reached).max(self.head());
+        while !found.doubts.is_stale && afresh.head() < reached {
+            afresh.try_append(&mut found, &[], reached).await?;
+        }
+        if found.doubts.is_stale {
+            return Ok(());
+        }
+
+        let changed = known.stamps.first_difference(&found.stamps);
+        if let Some((journal, position)) = self.journal.as_ref().zip(changed) {
+            journal.rewind_to(position - 1);
+        }
+        found.doubts.is_uncompared = known.doubts.is_uncompared || changed.is_some();
+        found.doubts.recovered = known.doubts.recovered;
+        // Every lock is taken first, so that a call that is cut short swaps all or nothing.
+        let (mut customers, mut objects) = (self.customers.write().await, self.objects.lock().await);
+        let (mut new_customers, mut new_objects) =
+            (afresh.customers.write().await, afresh.objects.lock().await);
+        mem::swap(&mut *customers, &mut *new_customers);
+        mem::swap(&mut *objects, &mut *new_objects);
+        mem::swap(known, &mut *found);
+        self.tip.send_modify(|tip| {
+            if afresh.head() > tip.head {
+                tip.note(afresh.head(), steady_ms());
+            }
+            (tip.head, tip.open_loss) = (afresh.head(), customers.losses.open);
+        });
+        self.note_followed(began);
+        drop((customers, objects, new_customers, new_objects, found));
+        blocking(|| drop(afresh)).await;
+        Ok(())
+    }
+
+    /// Takes one step towards a log that has all that the journal has.
+    async fn recover(&self, known: &mut Submissions) -> Result<()> {
+        if let Some(journal) = &self.journal {
+            let losses = self.customers().await.losses.clone();
+            let lacking = journal.lacking(known.stamps.clone(), losses.clone()).await;
+            let positions = Vec::from_iter(lacking.entries.keys().map(|&(position, _)| position));
+            // Entries go back to their places only if they can all go back, or they would change their order.
+            let is_displaced = |&position: &u64| losses.open_within(position, position).is_empty();
+            let is_shared = |pair: &[u64]| pair[0] == pair[1];
+            if positions.iter().any(is_displaced) || positions.windows(2).any(is_shared) {
+                return self.append_again(known, journal, lacking).await;
+            }
+            if let Some(span) = Loss::spanning(&lacking.covered) {
+                tracing::warn!(
+                    "the store has lost the updates at positions {} to {}, which this embedder's journal puts back",
+                    span.first,
+                    span.last
+                );
+                known.doubts.is_stale = true;
+                let is_mended = self.put_back(&lacking).await?;
+                known.doubts.recovered = known.doubts.recovered.or(is_mended.then_some(span));
+                // A pack from before there were journals does not give way to a mended one.
+                known.doubts.is_uncompared =
+                    is_mended || shelf::packed_through(&self.store).await? < span.last;
+                return Ok(());
+            }
+        }
+        if let Some(span) = known.doubts.recovered {
+            let id = Digest::of_json(&("recovered", span, self.head()));
+            if self.try_append(known, &[Submission::of_mark(id, Mark::Recovered(span))], 0).await?.is_none() {
+                return Ok(());
+            }
+        }
+        (known.doubts.is_uncompared, known.doubts.recovered) = (false, None);
+        Ok(())
+    }
+
+    /// Writes each pack that has a loss again, with the lost entries in their places. Returns whether any changed.
+    async fn put_back(&self, lacking: &Lacking) -> Result<bool> {
+        let (store, mut is_mended) = (&self.store, false);
+        compact::pack(store, 1).await?;
+        let packed = shelf::packed_through(store).await?;
+        let holes = self.objects.lock().await.holes.clone();
+        let mut damaged = Vec::from_iter(holes.into_iter().filter(|it| it.last <= packed).map(Segment::lost));
+        for pack in lossy(shelf::packs(store).await?) {
+            if lacking.covered.iter().any(|range| range.within(pack.first, pack.last).is_some()) {
+                // Another embedder has replaced it, and the next step sees with what.
+                let Some(pack) = Object::Pack(pack).load(store).await? else { return Ok(true) };
+                damaged.push(pack);
+            }
+        }
+        for pack in damaged {
+            if let Some(mended) = lacking.fill(pack) {
+                compact::save(store, mended).await?;
+                is_mended = true;
+            }
+        }
+        compact::tidy(store).await?;
+        Ok(is_mended)
+    }
+
+    /// Appends the journal's entries again, since their positions have gone to other submissions, or a repair has
+    /// passed over them. Whatever the log has from the first of those positions on is newer, and is not replaced.
+    async fn append_again(&self, known: &mut Submissions, journal: &Journal, lacking: Lacking) -> Result<()> {
+        let moved = Vec::from_iter(lacking.entries.keys().copied());
+        let (first, last) = (moved[0].0, moved[moved.len() - 1].0);
+        let is_taken = |position| known.stamps.at(position).is_some_and(|stamp| stamp != Stamp::LOST);
+        let (taken, free): (Vec<_>, Vec<_>) = moved.iter().map(|it| it.0).partition(|&it| is_taken(it));
+        let again = |entry: &Entry, cells: Bytes, (id, body), after| Submission {
+            id,
+            body,
+            entries: vec![(entry.clone(), cells)],
+            after: Some(after),
+        };
+        let unnamed = |entry: &Entry| (Digest::of_json(&(entry.position, entry.stamp())), Digest::default());
+
+        // Each customer is left only in the newest entry that has them, so that none of these shields another.
+        let mut entries = Vec::from_iter(lacking.entries.into_values().filter(|(it, _)| it.mark.is_none()));
+        entries.sort_by_key(|(entry, _)| (entry.position, entry.accepted_ms));
+        let (mut seen, mut group) = (HashSet::new(), Vec::new());
+        for (entry, cells) in entries.iter().rev() {
+            let (newest, cells) = segment::retain(entry, cells, |key| !seen.contains(key))?;
+            seen.extend(entry.keys());
+            group.push(again(&newest, cells, entry.submission.unwrap_or_else(|| unnamed(entry)), first - 1));
+        }
+        group.reverse();
+        // A version may have passed those positions while they held this journal's entries, and so lack the others.
+        for position in taken {
+            let segment = self.segment(position).await?.context("the log ends early")?;
+            let found = segment.entries().iter().zip(&segment.cells).find(|(it, _)| it.position == position);
+            if let Some((entry, cells)) = found.filter(|(entry, _)| entry.mark.is_none()) {
+                group.push(again(entry, cells.clone(), unnamed(entry), position));
+            }
+        }
+        if self.try_append(known, &group, 0).await?.is_none() {
+            return Ok(());
+        }
+        tracing::warn!(
+            "the store has lost the updates at positions {first} to {last}, which this embedder's journal has appended again"
+        );
+        journal.rewind_to(first - 1);
+        journal.forget(moved).await?;
+        // The next step closes what is left of the loss, in which nothing now belongs.
+        let mut emptied = Vec::new();
+        free.into_iter().for_each(|position| Loss { first: position, last: position }.add_to(&mut emptied));
+        for Loss { first, last } in emptied {
+            journal
+                .keep(Segment { index: Index { first, last, entries: Vec::new() }, cells: Vec::new() })
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+fn lossy(packs: Vec<Pack>) -> Vec<Pack> {
+    packs.into_iter().filter(|pack| pack.lost > 0).collect()
+}
+
+impl Lacking {
+    /// The pack with the entries that are here in place of its losses, if there are any.
+    fn fill(&self, pack: Segment) -> Option<Segment> {
+        let (Index { first, last, entries }, mut filled, mut is_filled) = (pack.index, Vec::new(), false);
+        for (entry, cells) in entries.into_iter().zip(pack.cells) {
+            let Some(loss) = entry.loss() else {
+                filled.push((entry, cells));
+                continue;
+            };
+            let mut rest = vec![loss];
+            for range in self.covered.iter().filter_map(|range| range.within(loss.first, loss.last)) {
+                let kept = self.entries.range((range.first, Stamp::LOST)..(range.last + 1, Stamp::LOST));
+                filled.extend(kept.map(|(_, kept)| kept.clone()));
+                range.take_from(&mut rest);
+                is_filled = true;
+            }
+            for Loss { first, last } in rest {
+                let mark = Some(Mark::LostFrom(first));
+                filled.push((Entry { position: last, mark, ..entry.clone() }, Bytes::new()));
+            }
+        }
+        filled.sort_by_key(|(entry, _)| entry.position);
+        let (entries, cells) = filled.into_iter().unzip();
+        is_filled.then_some(Segment { index: Index { first, last, entries }, cells })
+    }
+}

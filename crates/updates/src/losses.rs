@@ -1,0 +1,83 @@
+//! Which positions the store has lost, and which of those a repair has made up for.
+
+use crate::segment::{Entry, Loss, Mark};
+
+#[derive(Clone, Default)]
+pub struct Losses {
+    /// It spans all that is lost and not repaired.
+    pub open: Option<Loss>,
+    /// The position of the latest repair.
+    pub repaired: u64,
+    /// What a journal has put back since then, if anything.
+    pub recovered: Option<Loss>,
+    /// The parts of `open`.
+    unrepaired: Vec<Loss>,
+    /// What the repairs have named. A hole that opens later, outside all of these, is a new loss.
+    excused: Vec<Loss>,
+}
+
+impl Losses {
+    /// Whether repairs have made up for every one of these positions.
+    pub fn is_repaired(&self, loss: Loss) -> bool {
+        self.excused.iter().any(|range| range.first <= loss.first && loss.last <= range.last)
+    }
+
+    /// The ranges between these two positions that are lost and not repaired.
+    pub(crate) fn open_within(&self, first: u64, last: u64) -> Vec<Loss> {
+        self.unrepaired.iter().filter_map(|range| range.within(first, last)).collect()
+    }
+
+    pub(crate) fn note(&mut self, entry: &Entry) {
+        let repaired = match &entry.mark {
+            None => return,
+            Some(Mark::Recovered(loss)) => return self.recovered = Some(*loss),
+            Some(Mark::LostFrom(first)) => {
+                Loss { first: *first, last: entry.position }.add_to(&mut self.unrepaired);
+                None
+            }
+            Some(Mark::Repaired) => Some(vec![Loss { first: 0, last: entry.position }]),
+            Some(Mark::Replaced(ranges)) => Some(ranges.clone()),
+        };
+        if let Some(ranges) = repaired {
+            (self.repaired, self.recovered) = (entry.position, None);
+            for range in ranges {
+                range.take_from(&mut self.unrepaired);
+                range.add_to(&mut self.excused);
+            }
+        }
+        self.open = Loss::spanning(&self.unrepaired);
+    }
+}
+
+/// A list of ranges is kept in rising order, and no two of them touch.
+impl Loss {
+    pub(crate) fn spanning(ranges: &[Self]) -> Option<Self> {
+        Some(Self { first: ranges.first()?.first, last: ranges.last()?.last })
+    }
+
+    pub(crate) fn contains(self, position: u64) -> bool {
+        self.first <= position && position <= self.last
+    }
+
+    pub(crate) fn within(self, first: u64, last: u64) -> Option<Self> {
+        Some(Self { first: self.first.max(first), last: self.last.min(last) })
+            .filter(|it| it.first <= it.last)
+    }
+
+    pub(crate) fn add_to(mut self, ranges: &mut Vec<Self>) {
+        let from = ranges.partition_point(|range| range.last + 1 < self.first);
+        let to = ranges.partition_point(|range| range.first <= self.last + 1);
+        if let Some(joined) = Self::spanning(&ranges[from..to]) {
+            self = Self { first: self.first.min(joined.first), last: self.last.max(joined.last) };
+        }
+        ranges.splice(from..to, [self]);
+    }
+
+    pub(crate) fn take_from(self, ranges: &mut Vec<Self>) {
+        let from = ranges.partition_point(|range| range.last < self.first);
+        let to = ranges.partition_point(|range| range.first <= self.last);
+        let Some(cut) = Self::spanning(&ranges[from..to]) else { return };
+        let before = self.first.checked_sub(1).and_then(|last| cut.within(0, last));
+        ranges.splice(from..to, before.into_iter().chain(cut.within(self.last + 1, u64::MAX)));
+    }
+}

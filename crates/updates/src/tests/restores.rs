@@ -1,0 +1,291 @@
+//! The member's store is put back to an older copy.
+
+use std::{fs, path::Path, time::Duration};
+
+use charter::{Digest, Version};
+
+use super::{Member, append, erasure, key};
+use crate::{
+    Appended, Log, Loss, Submission,
+    compact::{self, Needs},
+    erased, shelf,
+};
+
+const WEEK: Duration = Duration::from_hours(7 * 24);
+
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        match file.file_type().unwrap().is_dir() {
+            true => copy(&file.path(), &to.join(file.file_name())),
+            false => _ = fs::copy(file.path(), to.join(file.file_name())).unwrap(),
+        }
+    }
+}
+
+fn id(name: &str) -> Digest {
+    Digest::of(name.as_bytes())
+}
+
+impl Member {
+    fn back_up(&self) {
+        copy(&self.folder.path().join("store"), &self.folder.path().join("backup"));
+    }
+
+    fn restore(&self) {
+        fs::remove_dir_all(self.folder.path().join("store")).unwrap();
+        copy(&self.folder.path().join("backup"), &self.folder.path().join("store"));
+    }
+
+    /// An embedder with a journal on the disk of this name.
+    async fn embedder_on(&self, disk: &str) -> Log {
+        Log::open_with_journal(self.store.clone(), &self.folder.path().join(disk), WEEK).await.unwrap()
+    }
+
+    /// Hands in this debt for this customer, under an ID that is made of the two.
+    async fn send(&self, log: &Log, customer: u64, debt: u64) -> u64 {
+        append(log, self.rows(&format!("{customer}:{debt}"), &[(customer, debt)])).await
+    }
+
+    /// The rows that a newcomer to the store finds, in order, and the loss.
+    async fn stored(&self) -> (Vec<(u64, u64)>, Option<Loss>) {
+        let log = self.embedder().await;
+        (self.read(&log).await.into_values().flatten().collect(), log.open_loss())
+    }
+}
+
+#[tokio::test]
+async fn an_embedder_whose_head_lies_within_a_loss_does_not_write_where_nobody_reads() {
+    for has_looked in [false, true] {
+        let member = Member::new();
+        let (lagging, ahead) = (member.embedder().await, member.embedder().await);
+        member.send(&ahead, 1, 0).await;
+        member.back_up();
+        member.send(&ahead, 2, 0).await;
+        member.send(&lagging, 3, 0).await;
+        member.send(&ahead, 4, 0).await;
+        member.restore();
+        ahead.catch_up().await.unwrap();
+        if has_looked {
+            lagging.catch_up().await.unwrap();
+        }
+        assert_eq!(member.send(&lagging, 5, 0).await, 5);
+        assert_eq!(member.stored().await, (vec![(1, 0), (5, 0)], Some(Loss { first: 2, last: 4 })));
+    }
+}
+
+#[tokio::test]
+async fn two_embedders_never_acknowledge_one_position_after_a_restore() {
+    let member = Member::new();
+    let (ahead, behind) = (member.embedder().await, member.embedder().await);
+    member.send(&ahead, 1, 0).await;
+    member.back_up();
+    member.send(&behind, 2, 0).await;
+    member.send(&ahead, 3, 0).await;
+    member.restore();
+    behind.catch_up().await.unwrap();
+    assert_eq!(behind.append(&[member.rows("4", &[(4, 0)])], 3).await.unwrap(), [Appended::At(4)]);
+    assert_eq!(member.send(&ahead, 5, 0).await, 5);
+    assert_eq!(member.stored().await, (vec![(1, 0), (4, 0), (5, 0)], Some(Loss { first: 2, last: 3 })));
+}
+
+#[tokio::test]
+async fn a_submission_that_the_store_has_lost_is_stored_when_it_comes_again() {
+    for is_busy in [false, true] {
+        let member = Member::new();
+        let log = member.embedder().await;
+        member.send(&log, 1, 0).await;
+        member.back_up();
+        let first = append(&log, erasure("erasure", 1)).await;
+        member.restore();
+        if is_busy {
+            member.send(&log, 2, 0).await;
+            assert_eq!(log.open_loss(), Some(Loss { first, last: first }));
+        }
+        assert!(append(&log, erasure("erasure", 1)).await > first);
+        append(&log, Submission::of_repair(id("repair"), None)).await;
+        assert_eq!(erased(&member.store).await.unwrap(), [key(1)].into());
+    }
+}
+
+#[tokio::test]
+async fn a_journal_puts_back_what_was_lost_at_the_same_positions_and_under_the_same_ids() {
+    for (stays_up, is_packed, is_reader) in (0..8).map(|it| (it & 1 > 0, it & 2 > 0, it & 4 > 0)) {
+        let member = Member::new();
+        let (writer, reader) = (member.embedder_on("writer").await, member.embedder_on("reader").await);
+        member.send(&writer, 1, 0).await;
+        member.back_up();
+        member.send(&writer, 2, 0).await;
+        append(&writer, erasure("erasure", 2)).await;
+        if is_packed {
+            compact::pack(&member.store, 1).await.unwrap();
+        }
+        member.send(&writer, 3, 0).await;
+        reader.catch_up().await.unwrap();
+        reader.copy_through(reader.head()).await.unwrap();
+        let before = member.read(&writer).await;
+
+        // The second time, the same backup also lacks what the first time wrote.
+        let (mut survivor, disk) = if is_reader { (reader, "reader") } else { (writer, "writer") };
+        for _ in 0..2 {
+            member.restore();
+            match stays_up {
+                true => survivor.catch_up().await.unwrap(),
+                false => survivor = member.embedder_on(disk).await,
+            }
+            let newcomer = member.embedder().await;
+            assert_eq!((member.read(&newcomer).await, newcomer.open_loss()), (before.clone(), None));
+            assert_eq!(member.send(&newcomer, 2, 0).await, 2, "a retry is not applied again");
+            assert_eq!(erased(&member.store).await.unwrap(), [key(2)].into());
+        }
+    }
+}
+
+#[tokio::test]
+async fn journals_that_each_have_a_part_of_a_loss_put_back_all_of_it() {
+    let member = Member::new();
+    let (one, other) = (member.embedder_on("one").await, member.embedder_on("other").await);
+    member.back_up();
+    for customer in 1..=4 {
+        member.send(if customer % 2 == 0 { &other } else { &one }, customer, 0).await;
+    }
+    member.restore();
+    let other = member.embedder_on("other").await;
+    assert_eq!(member.stored().await, (vec![(2, 0), (4, 0)], Some(Loss { first: 1, last: 3 })));
+    member.embedder_on("one").await;
+    assert_eq!(member.stored().await, (vec![(1, 0), (2, 0), (3, 0), (4, 0)], None));
+    other.catch_up().await.unwrap();
+    assert_eq!((other.open_loss(), other.position_of(id("3:0")).await.unwrap()), (None, Some(3)));
+}
+
+#[tokio::test]
+async fn an_entry_whose_position_went_to_another_is_appended_again_and_replaces_nothing_newer() {
+    let member = Member::new();
+    let (first, ignorant) = (member.embedder_on("first").await, member.embedder_on("ignorant").await);
+    member.back_up();
+    append(&first, member.rows("old", &[(1, 1), (2, 1)])).await;
+    append(&first, erasure("erasure", 3)).await;
+    member.restore();
+    assert_eq!(member.send(&ignorant, 1, 2).await, 1);
+    assert_eq!(ignorant.position_of(id("old")).await.unwrap(), None);
+
+    for _ in 0..2 {
+        let first = member.embedder_on("first").await;
+        assert_eq!(first.position_of(id("old")).await.unwrap(), Some(3));
+        // A version that has passed position 1 gets the newer row too.
+        assert_eq!(member.stored().await, (vec![(1, 2), (2, 1), (1, 2)], None));
+        assert_eq!(erased(&member.store).await.unwrap(), [key(3)].into());
+    }
+}
+
+#[tokio::test]
+async fn a_journal_that_comes_back_after_a_repair_adds_what_the_repair_left_out() {
+    let member = Member::new();
+    member.back_up();
+    let away = member.embedder_on("away").await;
+    append(&away, erasure("forgotten", 1)).await;
+    member.send(&away, 2, 1).await;
+    member.restore();
+    let other = member.embedder().await;
+    other
+        .append(&[member.rows("again", &[(2, 2)]), Submission::of_repair(id("repair"), None)], 2)
+        .await
+        .unwrap();
+    member.embedder_on("away").await;
+    assert_eq!(member.stored().await, (vec![(2, 2)], None));
+    assert_eq!(erased(&member.store).await.unwrap(), [key(1)].into());
+}
+
+#[tokio::test]
+async fn a_running_embedder_puts_back_an_old_pack_that_goes_missing() {
+    let member = Member::new();
+    let log = member.embedder_on("disk").await;
+    for customer in 1..=2 {
+        member.send(&log, customer, 0).await;
+        compact::pack(&member.store, 1).await.unwrap();
+    }
+    for folder in [shelf::PACKS, shelf::INDEXES] {
+        member.store.delete(&member.store.list(folder).await.unwrap()[0]).await.unwrap();
+    }
+    log.inspect().await.unwrap();
+    assert_eq!(member.stored().await, (vec![(1, 0), (2, 0)], None));
+}
+
+#[tokio::test]
+async fn a_journal_that_has_expired_or_is_damaged_still_shows_the_loss() {
+    for has_expired in [true, false] {
+        let member = Member::new();
+        let disk = member.folder.path().join("disk");
+        member.back_up();
+        let log =
+            Log::open_with_journal(member.store.clone(), &disk, Duration::from_millis(1)).await.unwrap();
+        member.send(&log, 1, 0).await;
+        member.send(&log, 2, 0).await;
+        let file = fs::read_dir(&disk).unwrap().next().unwrap().unwrap().path();
+        if has_expired {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            log.expire_journal().await.unwrap();
+            assert!(!file.exists());
+        } else {
+            let mut bytes = fs::read(&file).unwrap();
+            bytes[40] ^= 1;
+            bytes.extend(b"a torn record");
+            fs::write(&file, bytes).unwrap();
+        }
+        member.restore();
+        let open = member.embedder_on("disk").await.open_loss();
+        assert_eq!(open, Some(Loss { first: 1, last: if has_expired { 2 } else { 1 } }));
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_acknowledged_until_the_journal_has_it() {
+    let member = Member::new();
+    let disk = member.folder.path().join("disk");
+    member.back_up();
+    let log = member.embedder_on("disk").await;
+    fs::write(&disk, "not a folder").unwrap();
+    for _ in 0..2 {
+        assert!(log.append(&[member.rows("1:0", &[(1, 0)])], 0).await.is_err());
+    }
+    fs::remove_file(&disk).unwrap();
+    assert_eq!(member.send(&log, 1, 0).await, 1);
+    member.restore();
+    member.embedder_on("disk").await;
+    assert_eq!(member.stored().await, (vec![(1, 0)], None));
+}
+
+#[tokio::test]
+async fn a_repair_replaces_nothing_that_came_after_the_loss() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    log.append(&[member.rows("today", &[(1, 9)]), erasure("erasure", 2)], 5).await.unwrap();
+    let monday = member.rows("monday", &[(1, 1), (2, 1), (3, 1), (4, 1)]).older_than_all_after(5);
+    let late_erasure = erasure("late", 1).older_than_all_after(5);
+    log.append(&[member.rows("just now", &[(3, 9)]), monday, late_erasure], 0).await.unwrap();
+    append(&log, Submission::of_repair(id("repair"), None)).await;
+    assert_eq!(member.stored().await, (vec![(1, 9), (3, 9), (4, 1)], None));
+    assert_eq!(erased(&member.store).await.unwrap(), [key(2)].into());
+}
+
+#[tokio::test]
+async fn a_repair_excuses_only_the_positions_that_it_names() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    append(&log, erasure("erasure", 1)).await;
+    log.append(&[], 3).await.unwrap();
+    let named = log.open_loss();
+    log.append(&[Submission::of_repair(id("first"), named)], 4).await.unwrap();
+    assert_eq!(log.open_loss(), Some(Loss { first: 4, last: 4 }), "this was lost while the repair ran");
+    append(&log, Submission::of_repair(id("second"), None)).await;
+    assert_eq!(log.open_loss(), None);
+
+    member.store.delete(&shelf::Object::Loose { first: 1 }.name()).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(member.stored().await.1, Some(Loss { first: 1, last: 1 }));
+        assert!(erased(&member.store).await.is_err());
+        let needs =
+            Needs { version: Version(1), served: 6, contained: 6, is_needless: Box::new(|_, _| true) };
+        compact::sweep(&member.store, needs).await.unwrap();
+    }
+}

@@ -1,0 +1,13 @@
+# R4. After a restore, two embedders acknowledged one position
+
+One embedder had taken position 3, which its peer had not read. The store was put back, each acknowledged an update at position 4, and one of the two was never served.
+`two_embedders_acknowledge_one_position_after_a_restore.py` showed it.
+
+It is the fork of [U1](U1-forked-log.md) by another way. The peer wrote one object, `log/3`, with a loss at 3 and its update at 4. That left the name `log/4` free, and the first embedder still found
+an object under the name that it knew.
+
+A loss is now always an object by itself, and the check after each put compares what the object holds, and not its name.
+
+The test is `two_embedders_never_acknowledge_one_position_after_a_restore` in `updates`.
+
+**Cost.** That of U1, and one more put when an append finds a loss.

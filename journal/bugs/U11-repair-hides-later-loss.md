@@ -1,0 +1,12 @@
+# U11. Any repair hid every later loss of an older object
+
+The bank erased a customer, and later repaired one small loss. When its first pack then went missing, the next version certified the customer. `earlier_repair_hides_a_later_loss.py` showed it.
+
+A repair's mark cleared every loss at a lower position, also a hole that opened long afterwards.
+
+The mark now lists the ranges that it repairs: those that were open, within the span that `/v1/lost` gave the command. A hole outside all such ranges is open, and so is a second loss that comes while the
+repair runs, which the command reports. A mark from an earlier release keeps its meaning.
+
+The test is `a_repair_excuses_only_the_positions_that_it_names` in `updates`.
+
+**Cost.** The log has a new kind of mark, which an earlier release reports as damage.
