@@ -5,6 +5,7 @@ mod faults;
 mod journals;
 mod old_stores;
 mod stories;
+mod unheard;
 mod waking;
 mod worst_moments;
 
