@@ -3,8 +3,9 @@
 //! | layer | bounds | beyond it | in |
 //! |---|---|---|---|
 //! | connections | their number, and each one's streams and head | whoever holds the most loses some | `cluster::net` |
+//! | strangers | the requests under way on a connection with no token | it is closed | `cluster::net` |
 //! | the socket | one token's bytes that belong to no request | they are read slowly | `cluster::net` |
-//! | the body | its size, its memory, and the time that it takes to come | 413, 429 or 400 | `edge::body` |
+//! | the body | its size, its memory, and the time that it takes to come | 413, 429 or 503 | `edge::body` |
 //! | workers | the cores that one token's large calls take | the call waits | `quota` |
 //! | admission | the applications in progress, shared evenly among tokens | the call waits, and then 429 | `admission` |
 //! | rates | one token's applications, log bytes, receipts and reports | 429 | `quota` |
@@ -26,9 +27,8 @@ pub const MAX_APPLICATION_ID_CHARS: usize = 128;
 /// How much of a body that is too large is read and thrown away.
 pub const MAX_DISCARDED_BYTES: usize = 128 << 20;
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
-/// Extra time after the timeout, since a gateway that was itself paused may wake to a body that it has yet to read.
-pub const BODY_EXTRA_TIME: Duration = Duration::from_millis(500);
 /// What one token's batch calls may hold: their bodies as they come, and their answers until they are sent.
+/// Its receipts and reports count too.
 pub const BUFFER_BYTES_PER_TOKEN: usize = 256 << 20;
 /// The same for all tokens together.
 pub const BUFFER_BYTES: usize = 2 * BUFFER_BYTES_PER_TOKEN;
@@ -37,10 +37,13 @@ pub const BUFFER_BYTES: usize = 2 * BUFFER_BYTES_PER_TOKEN;
 
 /// A call of more applications than this is large. A worker scores it and writes its reply, so that the
 /// threads that serve clients never work on one call for long. A worker also parses any body that is
-/// larger than a single request's, and makes every receipt.
+/// larger than a single request's.
 pub const SMALL_CALL_APPLICATIONS: usize = 64;
 /// An application that asks for an explanation counts as this many, here and in admission.
 pub const EXPLANATION_WEIGHT: usize = 4;
+/// Receipts have as many workers again. A request gets 502 once it has waited for this many deadlines for its
+/// receipt, which is 5 s by default.
+pub const RECEIPT_DEADLINES: u32 = 50;
 
 // Admission.
 
@@ -142,6 +145,10 @@ pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 // The file of tokens, and the console.
 
 pub const TOKENS_REFRESH: Duration = Duration::from_secs(1);
+/// A file that is empty or faulty is read again after this long, before it is believed.
+pub const TOKENS_SECOND_LOOK: Duration = Duration::from_millis(250);
+/// A file that takes this long to read counts as unreadable.
+pub const TOKENS_TIMEOUT: Duration = Duration::from_secs(5);
 pub const OVERVIEW_REFRESH: Duration = Duration::from_secs(1);
 /// An overview is handed out for this long. A reader that finds an older one waits for the next.
 pub const OVERVIEW_MAX_AGE: Duration = Duration::from_millis(1500);

@@ -48,7 +48,7 @@ pub struct Settings {
 
 impl LocalCluster {
     /// Starts a consortium, and returns when every node is ready. In a folder that has held one
-    /// before, the keys, the charter's other terms and the published versions carry over.
+    /// before, the keys, the tokens, the charter's other terms and the published versions carry over.
     pub async fn up(settings: &Settings, lifetime: Lifetime) -> anyhow::Result<Self> {
         ensure!((1..=8).contains(&settings.replicas), "there must be 1 to 8 replicas of each role");
         let dir = absolute(&settings.dir)?;
@@ -125,12 +125,22 @@ impl<'a> Founding<'a> {
                 (next, keys)
             }
         } else {
-            let keys = names.iter().map(|name| new_keys(&folder(name), name, settings.seed));
-            let keys = keys.collect::<Result<Vec<_>, _>>()?;
-            let members = keys.iter().map(|keys| keys.card().clone()).collect();
-            let seed = settings.seed.map_or_else(|| random().map(u64::from_le_bytes), Ok)?;
-            let charter = Charter::new(members, &label_holder(&data, &names)?, seed);
-            (charter.amended(&settings.amendments).with_context(unfit)?, keys)
+            let holder = label_holder(&data, &names)?;
+            let mut keys = Vec::new();
+            let mut draft = || {
+                for name in &names {
+                    keys.push(new_keys(&folder(name), name, settings.seed)?);
+                }
+                let members = keys.iter().map(|keys| keys.card().clone()).collect();
+                let seed = settings.seed.map_or_else(|| random().map(u64::from_le_bytes), Ok)?;
+                Charter::new(members, &holder, seed).amended(&settings.amendments).with_context(unfit)
+            };
+            let charter = draft();
+            if charter.is_err() {
+                // These were made just now and have signed nothing. They would stand in the way of the next try.
+                names[..keys.len()].iter().for_each(|name| drop(fs::remove_dir_all(folder(name))));
+            }
+            (charter?, keys)
         };
         sign(&file, &charter, &keys)?;
         Ok(Self { settings, machines, dir, data, charter, keys })
@@ -143,16 +153,7 @@ impl<'a> Founding<'a> {
             self.settings.ledger.clone().or(addresses(Role::Ledger).next().map(LedgerConfig::embedded));
         let ledger = ledger.context("give one machine the role `ledger`, or use etcd")?;
         let coordinators: Vec<_> = addresses(Role::Coordinator).collect();
-        let token = former.map_or_else(|| random::<24>().map(hex::encode), |former| Ok(former.token))?;
-        let tokens = [("trial", token.clone()), (OPERATOR_TOKEN, Digest::of(token.as_bytes()).to_string())];
-        let tokens = tokens.map(|(name, token)| Token {
-            name: name.into(),
-            token,
-            permissions: Permission::ALL.into(),
-            quota_factor: None,
-        });
-        write_toml(&self.dir.join("tokens.toml"), &Tokens { tokens: tokens.into() })?;
-
+        let token = self.write_tokens(former)?;
         let scheme = self.scheme();
         self.write_intakes(posts)?;
         let cluster = LocalCluster {
@@ -175,6 +176,30 @@ impl<'a> Founding<'a> {
         };
         write_toml(&self.dir.join("operator.toml"), &operator)?;
         cluster.save().map(|()| cluster)
+    }
+
+    /// Returns the trial's token. The file is the user's once it exists, so no token in it is dropped, and a
+    /// later `up` brings back none that has been withdrawn.
+    fn write_tokens(&self, former: Option<LocalCluster>) -> anyhow::Result<String> {
+        let file = self.dir.join("tokens.toml");
+        let token = match former {
+            Some(former) if file.exists() => return Ok(former.token),
+            Some(former) => former.token,
+            None => hex::encode(random::<24>()?),
+        };
+        let mut tokens = if file.exists() { Tokens::read(&file)? } else { Vec::new() };
+        for (name, token) in
+            [("trial", token.clone()), (OPERATOR_TOKEN, Digest::of(token.as_bytes()).to_string())]
+        {
+            let quota_factor = tokens.iter().find(|it| it.name == name).and_then(|it| it.quota_factor);
+            tokens.push(Token {
+                name: name.into(),
+                token,
+                permissions: Permission::ALL.into(),
+                quota_factor,
+            });
+        }
+        write_toml(&file, &Tokens { tokens }).map(|()| token)
     }
 
     /// Gives each member a token of its own for updates, and tells the commands where its embedders take them.
@@ -322,9 +347,13 @@ fn keep_credentials(folder: &Path, name: &str, credentials: &Credentials) -> any
     Ok(files)
 }
 
+/// Refuses a folder that holds anything, since that may be the only copy of a member's secret.
 pub(crate) fn new_keys(folder: &Path, member: &str, seed: Option<u64>) -> anyhow::Result<Keys> {
-    // There is no charter yet, so any keys here are only what a failed `up` left.
-    fs::remove_dir_all(folder).ok();
+    ensure!(
+        !folder.exists() || fs::read_dir(folder).is_ok_and(|mut files| files.next().is_none()),
+        "{} is not empty, and keys are never overwritten; move it away, or choose another `--dir`",
+        folder.display()
+    );
     let secret = seed.map_or_else(|| random().map(Secret::new), |seed| Ok(Secret::of_trial(seed, member)))?;
     Keys::create(folder, member, secret)
 }

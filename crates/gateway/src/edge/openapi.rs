@@ -64,8 +64,9 @@ fn scoring() -> Vec<Operation> {
     let single = Refusal::ALL.into_iter().fold(single, |single, refusal| {
         single.replies(refusal.status(), &format!("Refused: {}.", refusal.reason()), Some(body::<AnswerJson>))
     });
-    let single =
-        single.fails(StatusCode::BAD_GATEWAY, "The bank's store cannot give what a receipt must cite.");
+    let single = single
+        .fails(StatusCode::BAD_GATEWAY, "The bank's store cannot give what a receipt must cite.")
+        .fails(Rejection::Busy.status(), "The token is over its quota.");
     let batch = Operation::post(
         "/v1/score/batch",
         "scoreBatch",
@@ -82,7 +83,7 @@ fn scoring() -> Vec<Operation> {
 }
 
 fn health(live_path: &str, ready_path: &str, [live, ready]: [&str; 2]) -> [Operation; 2] {
-    let not_ready = "It is catching up, cannot write its decision log, or is stopping.";
+    let not_ready = "It is catching up, cannot write its decision log or read its tokens, or is stopping.";
     [
         Operation::get(live_path, live, "Whether the process answers").replies(
             StatusCode::OK,
@@ -127,7 +128,7 @@ struct Operation {
     summary: &'static str,
     /// Only a `POST` has one.
     request: Option<Body>,
-    replies: Vec<(StatusCode, String, Option<Body>)>,
+    replies: Vec<(StatusCode, String, Vec<Body>)>,
     needs_token: bool,
     allows_raw_tensors: bool,
 }
@@ -141,6 +142,7 @@ impl Operation {
         Self { request: Some(request), ..Self::get(path, id, summary) }
             .needs_token()
             .fails(Rejection::NotAnObject.status(), "The request is malformed.")
+            .fails(Rejection::SlowBody.status(), "The body did not arrive in time.")
             .fails(Rejection::Unwritable.status(), "The answer could not be written.")
     }
 
@@ -151,6 +153,7 @@ impl Operation {
                 Rejection::Forbidden(Permission::Score).status(),
                 "The token lacks a permission, which the error names.",
             )
+            .fails(Rejection::NoTokens.status(), "This gateway cannot read its tokens. Try another.")
     }
 
     fn takes_at_most(self, limit: &str) -> Self {
@@ -170,11 +173,14 @@ impl Operation {
         self.replies(status, description, Some(body::<ErrorJson>))
     }
 
-    /// A second reply with the same status adds to the description of the first.
+    /// A second reply with the same status adds to the description of the first, and to its possible bodies.
     fn replies(mut self, status: StatusCode, description: &str, body: Option<Body>) -> Self {
         match self.replies.iter_mut().find(|(earlier, ..)| *earlier == status) {
-            Some((_, earlier, _)) => *earlier += &format!(" {description}"),
-            None => self.replies.push((status, description.into(), body)),
+            Some((_, earlier, bodies)) => {
+                *earlier += &format!(" {description}");
+                bodies.extend(body);
+            }
+            None => self.replies.push((status, description.into(), Vec::from_iter(body))),
         }
         self
     }
@@ -193,11 +199,15 @@ impl Operation {
             described["requestBody"] =
                 json!({"required": true, "content": {JSON: {"schema": request(requests)}}});
         }
-        for (status, description, body) in &self.replies {
+        for (status, description, bodies) in &self.replies {
             let reply = &mut described["responses"][status.as_str()];
             reply["description"] = json!(description);
-            if let Some(body) = body {
-                reply["content"][JSON] = json!({"schema": body(replies)});
+            let mut schemas: Vec<_> = bodies.iter().map(|body| body(replies)).collect();
+            schemas.dedup();
+            match &schemas[..] {
+                [] => {}
+                [only] => reply["content"][JSON] = json!({"schema": only}),
+                several => reply["content"][JSON] = json!({"schema": {"anyOf": several}}),
             }
             if *status == StatusCode::UNAUTHORIZED {
                 reply["headers"]["WWW-Authenticate"] =

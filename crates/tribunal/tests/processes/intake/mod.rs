@@ -3,8 +3,10 @@
 mod cut_short;
 mod faults;
 mod journals;
+mod nights;
 mod old_stores;
 mod stories;
+mod sweeps;
 mod unheard;
 mod waking;
 mod worst_moments;
