@@ -99,6 +99,11 @@ impl Intake {
         self.call("/v1/erasures", Call::submit(id, erasures(customers), Some(after))).await
     }
 
+    /// What the member's store has lost, unless that has been put back or repaired.
+    pub async fn lost(&self) -> Result<Option<Span>> {
+        Ok(self.losses().await?.lost)
+    }
+
     pub async fn losses(&self) -> Result<Losses> {
         self.call("/v1/lost", Call::default()).await
     }

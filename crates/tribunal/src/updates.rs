@@ -160,7 +160,7 @@ impl LostUpdates {
             intake.update_again(&random_id()?, rows.into(), after).await?;
         }
         intake.repair(&random_id()?, span).await?;
-        if let Some(Span { first, last }) = intake.losses().await?.lost {
+        if let Some(Span { first, last }) = intake.lost().await? {
             bail!("{member}'s store has meanwhile lost positions {first} to {last}; run the repair again");
         }
         match lost {

@@ -36,7 +36,7 @@ async fn an_erasure_that_nobody_has_collected_outlives_a_restore() {
     let position = intake.erase("tuesday", &[erased]).await.unwrap().position;
 
     consortium.put_back("bank", true).await;
-    assert_eq!(intake.losses().await.unwrap().lost, None);
+    assert_eq!(intake.lost().await.unwrap(), None);
     assert_eq!(intake.update("monday", monday).await.unwrap(), updated, "a retry undoes nothing");
     let error = intake.served_as("never sent", position).await.unwrap_err();
     assert!(error.to_string().contains("send it again"), "{error}");
@@ -95,7 +95,7 @@ async fn a_repair_needs_no_served_version() {
     consortium.lose_journals("bank");
     consortium.start("bank-embedder");
     let intake = consortium.intake("bank");
-    eventually("the loss is noticed", async || intake.losses().await.unwrap().lost.is_some()).await;
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
 
     let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str()];
     success(consortium.command(&repair).await);

@@ -201,8 +201,8 @@ async fn the_reply_that_passes_a_loss_brings_the_rows_that_replace_it() {
     consortium.lose_journals("payroll");
     consortium.start("payroll-embedder");
     let intake = consortium.intake("payroll");
-    eventually("the loss is noticed", async || intake.losses().await.unwrap().lost.is_some()).await;
-    let lost = intake.losses().await.unwrap().lost.unwrap();
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    let lost = intake.lost().await.unwrap().unwrap();
 
     // This is what a coordinator asks for a new version.
     let signed = served.signed_versions().nth(served.manifest.contents.place("payroll").unwrap().index());
