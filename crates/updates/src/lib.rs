@@ -5,11 +5,13 @@
 //! [`Log`] appends and follows, [`compact`] keeps the log small, and [`position`] finds how much of it a table contains.
 //!
 //! A store that is put back to an older copy loses entries. The log then keeps a [`Loss`] in their place, which no
-//! version may pass until the member's operator has handed the entries in again.
+//! version may pass until an embedder's journal has put the entries back, or the operator has handed them in again.
 
 pub mod ages;
 pub mod compact;
+mod journal;
 mod log;
+mod losses;
 pub mod position;
 mod segment;
 mod shelf;
@@ -21,7 +23,8 @@ use charter::CustomerKey;
 use cluster::store::Store;
 
 pub use self::{
-    log::{Appended, Customers, LONGEST_SKIP, Log, Losses, Submission},
+    log::{Appended, Customers, LONGEST_SKIP, Log, Submission},
+    losses::Losses,
     segment::{ENTRY_ROWS, Entry, Loss, Segment},
 };
 
