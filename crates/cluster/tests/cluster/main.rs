@@ -9,4 +9,5 @@ mod late_puts;
 mod ledger;
 mod net;
 mod store;
+mod strangers;
 mod tasks;
