@@ -66,18 +66,19 @@ impl<'a> Chain<'a> {
         (self.last, self.last_digest) = (rows, None);
     }
 
-    /// A closing record that counts fewer decisions than the store holds was made from an old image of
-    /// the disk, and says nothing about where the stream ended. An open stream has `stored` in its place.
-    pub fn end(mut self, closing: Option<Closing>, stored: Option<u64>) {
-        let stream = self.stream.clone();
-        match closing.filter(|closing| closing.decisions >= self.last.end) {
+    /// A closing record that counts fewer decisions than the store holds, or than were `logged`, was made from
+    /// a copy that stopped early, and says nothing about where the stream ended. Nor does one that was recovered
+    /// while the stream is still open. An open stream has the number that is `due` in its place.
+    pub fn end(mut self, closing: Option<Closing>, logged: u64, due: Option<u64>) {
+        let (stream, at_least) = (self.stream.clone(), self.last.end.max(logged));
+        match closing.filter(|it| it.decisions >= at_least && !(it.recovered && due.is_some())) {
             Some(closing) => {
                 self.link(closing.decisions, closing.last);
                 self.coverage.recovered.extend(closing.recovered.then_some(stream));
             }
-            None if let Some(stored) = stored => {
-                if stored > self.last.end {
-                    self.report(self.last.end..stored, Loss::Missing);
+            None if let Some(due) = due => {
+                if due > self.last.end {
+                    self.report(self.last.end..due, Loss::Missing);
                 }
                 self.coverage.open.push(stream);
             }

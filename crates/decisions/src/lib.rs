@@ -30,6 +30,6 @@ pub use columns::{Decision, Logged};
 pub use gaps::{Coverage, Gap, Loss};
 pub use log::Log;
 pub use outbox::Counts;
-pub use search::{Search, Witnessed};
-pub use shared::{Settings, Unavailable};
+pub use search::{Search, Witnessed, has_arrived};
+pub use shared::{Progress, Settings, Unavailable};
 pub use stream::{Origin, Stream};

@@ -23,7 +23,7 @@ use crate::{
     Decision,
     converter::Converter,
     outbox::Outbox,
-    shared::{Group, Lane, Outcome, Settings, Shared, Unavailable},
+    shared::{Group, Lane, Outcome, Progress, Settings, Shared, Unavailable},
     stream::Stream,
     writer::{Request, Writer},
 };
@@ -48,8 +48,8 @@ impl Log {
     /// Starts the writer. Nothing reaches the store unless [`Self::ship`] is running.
     pub async fn open(settings: Settings, store: Store) -> anyhow::Result<Self> {
         let outbox = Outbox::open(&settings.outbox, store, settings.counts.clone()).await?;
-        let (writable, stream, logged, segment_finished, stopped) = Default::default();
-        let shared = Arc::new(Shared { settings, writable, stream, logged, segment_finished, stopped });
+        let (writable, stream, progress, segment_finished, stopped) = Default::default();
+        let shared = Arc::new(Shared { settings, writable, stream, progress, segment_finished, stopped });
         let (requests, received) = mpsc::channel();
         let (writer, stopped) = (Writer::new(shared.clone()), shared.stopped.clone());
         thread::Builder::new().name("decision-log".into()).spawn(move || {
@@ -113,9 +113,14 @@ impl Log {
         self.shared.stream.subscribe()
     }
 
-    /// How many decisions the stream that was begun last has on the disk.
-    pub fn logged(&self) -> u64 {
-        self.shared.logged.load(Relaxed)
+    /// The open stream, and before it those that have ended and are not [forgotten](Self::forget).
+    pub fn progress(&self) -> Vec<Progress> {
+        self.shared.progress.lock().clone()
+    }
+
+    /// Call this once the stream's final count is known elsewhere.
+    pub fn forget(&self, stream: &Stream) {
+        self.shared.progress.lock().retain(|it| it.stream != *stream);
     }
 
     /// How far into a stream the store has been given its decisions.

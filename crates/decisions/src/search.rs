@@ -48,8 +48,10 @@ pub struct Witnessed {
     /// These exist, even if the store has never heard of them.
     pub begun: BTreeSet<Stream>,
     /// These are still being written, so they are not expected to have a closing record. Each comes with
-    /// the number of decisions that its gateway says it has stored.
+    /// the number of decisions that the store should have by now.
     pub open: BTreeMap<Stream, u64>,
+    /// Each of these has given at least so many answers, whatever a closing record says.
+    pub logged: BTreeMap<Stream, u64>,
 }
 
 /// What the store holds of one stream.
@@ -121,7 +123,8 @@ impl Search {
                     None => chain.add_damaged(part.rows),
                 }
             }
-            chain.end(closing, self.witnessed.open.get(&stream).copied());
+            let logged = self.witnessed.logged.get(&stream).copied().unwrap_or_default();
+            chain.end(closing, logged, self.witnessed.open.get(&stream).copied());
         }
         Ok(coverage)
     }
@@ -190,6 +193,22 @@ impl Search {
         })
         .await)
     }
+}
+
+/// Whether the store has a stream's first `logged` decisions, and unless it is `open`, its closing record.
+/// This reads no decisions, so it is cheap enough to wait on.
+pub async fn has_arrived(store: &Store, stream: &Stream, logged: u64, open: bool) -> Result<bool> {
+    let (mut end, mut closed_at) = (0, None);
+    for name in store.list(&format!("{}/{stream}", file::folder(stream.day))).await? {
+        match Name::parse(&name).map(|name| name.kind) {
+            Some(Kind::Decisions { first, rows }) => end = end.max(first + u64::from(rows)),
+            Some(Kind::Closing) => {
+                closed_at = closed_at.max(closing(store, &name).await?.map(|closing| closing.decisions));
+            }
+            _ => {}
+        }
+    }
+    Ok(end >= logged && (open || closed_at >= Some(end)))
 }
 
 /// The rows that have this text in this column, or all of them if there is no text.

@@ -2,10 +2,7 @@
 
 use std::{
     path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64},
-    },
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -18,6 +15,9 @@ use crate::{
     outbox::Counts,
     stream::{Origin, Stream},
 };
+
+/// While the ledger is away, the counts of this many streams are kept for it.
+const MAX_ENDED_STREAMS: usize = 1024;
 
 #[derive(Clone)]
 pub struct Settings {
@@ -38,12 +38,22 @@ pub struct Settings {
 #[error("the decision log cannot be written")]
 pub struct Unavailable;
 
+/// How far a stream has come. A count that was paired with the wrong stream would be a false gap for ever.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    pub stream: Stream,
+    /// How many of its decisions have had their answers released.
+    pub logged: u64,
+    /// The writer has left the stream, so the count is final.
+    pub ended: bool,
+}
+
 pub struct Shared {
     pub settings: Settings,
     pub writable: AtomicBool,
     pub stream: watch::Sender<Option<Stream>>,
-    /// How many decisions that stream has.
-    pub logged: AtomicU64,
+    /// Oldest first: the streams whose final counts have yet to be passed on, and then the open one.
+    pub progress: Mutex<Vec<Progress>>,
     pub segment_finished: Notify,
     pub stopped: CancellationToken,
 }
@@ -62,6 +72,25 @@ pub struct Group {
 }
 
 pub type Outcome = SetOnce<Result<(), Unavailable>>;
+
+impl Shared {
+    /// Notes the stream that is being written, if any, and its count. All others have ended.
+    pub fn note(&self, open: Option<(&Stream, u64)>) {
+        let mut progress = self.progress.lock();
+        match (progress.last_mut(), open) {
+            (Some(last), Some((stream, logged))) if last.stream == *stream => return last.logged = logged,
+            (Some(last), _) => last.ended = true,
+            (None, _) => {}
+        }
+        if let Some((stream, logged)) = open {
+            if progress.len() == MAX_ENDED_STREAMS {
+                progress.remove(0);
+            }
+            progress.push(Progress { stream: stream.clone(), logged, ended: false });
+            self.stream.send_replace(Some(stream.clone()));
+        }
+    }
+}
 
 impl Lane {
     pub fn take(&self) -> Option<Group> {

@@ -70,6 +70,7 @@ impl Writer {
             groups.clear();
         }
         self.shared.writable.store(false, Relaxed);
+        self.shared.note(None);
         if let Some(Err(error)) = self.open.map(|open| open.segment.mark_closed()) {
             tracing::error!(%error, "cannot close the decision log");
         }
@@ -87,7 +88,8 @@ impl Writer {
             self.retry_at = Instant::now() + RETRY;
             self.shared.segment_finished.notify_one();
         });
-        self.open = written.inspect(|open| self.shared.logged.store(open.next, Relaxed)).ok();
+        self.open = written.ok();
+        self.shared.note(self.open.as_ref().map(|open| (&open.stream, open.next)));
         self.shared.writable.store(self.open.is_some(), Relaxed);
         self.open.is_some()
     }
@@ -124,7 +126,6 @@ impl Writer {
         let stream = Stream::new(&settings.origin.gateway, now)?;
         let segment = Segment::create(&settings.folder, &stream, 0, &settings.origin)?;
         tracing::info!(%stream, "logging decisions");
-        self.shared.stream.send_replace(Some(stream.clone()));
         self.shared.segment_finished.notify_one();
         Ok(OpenStream { stream, segment, segment_began: Instant::now(), first: 0, next: 0 })
     }

@@ -13,7 +13,7 @@ use charter::{Digest, MemberId, MemberSet, Revision, Version};
 use chrono::DateTime;
 use cluster::store::{Store, StoreConfig};
 use decisions::{
-    Counts, Decision, Log, Loss, Origin, Search, Settings, Stream, Unavailable, Witnessed, recent,
+    Counts, Decision, Log, Loss, Origin, Progress, Search, Settings, Stream, Unavailable, Witnessed, recent,
 };
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -374,6 +374,37 @@ async fn an_old_image_of_a_disk_cannot_close_a_stream_early() {
     fs::rename(site.path("image"), segment).unwrap();
     site.recover().await;
     assert_eq!(site.logged().await, (vec![0, 1, 2, 3], vec![(4, None, Loss::Unclosed)]));
+}
+
+#[tokio::test]
+async fn a_recovered_closing_record_yields_to_what_the_ledger_was_told() {
+    let site = Site::with_one_segment();
+    let log = site.start(&[0..1, 1..2]).await;
+    let (stream, segment) = (stream_of(&log), site.files("disk", ".msgpack").remove(0));
+    let image = fs::read(&segment).unwrap();
+    record(&log, 2..4).await.unwrap();
+    let logged = log.progress().pop().unwrap().logged;
+    crash(log).await;
+    fs::write(segment, image).unwrap();
+    site.recover().await;
+
+    let gaps = async |witnessed| site.search(Search { witnessed, ..Search::default() }).await.1;
+    let told = |logged| Witnessed { logged: [(stream.clone(), logged)].into(), ..Witnessed::default() };
+    assert_eq!(gaps(told(logged)).await, [(2, None, Loss::Unclosed)]);
+    assert_eq!(gaps(told(2)).await, []);
+    let open = Witnessed { open: [(stream.clone(), logged)].into(), ..told(0) };
+    assert_eq!(gaps(open).await, [(2, Some(4), Loss::Missing)], "an open stream has not ended");
+}
+
+#[tokio::test]
+async fn a_stream_that_a_dead_disk_ends_keeps_its_own_count() {
+    let site = Site::with_one_segment();
+    let log = site.start(&[0..1, 1..3]).await;
+    let ended = Progress { stream: stream_of(&log), logged: 3, ended: true };
+    fs::remove_dir_all(&site.settings.folder).unwrap();
+    eventually(|| stream_of(&log) != ended.stream).await;
+    let open = Progress { stream: stream_of(&log), logged: 0, ended: false };
+    assert_eq!(log.progress(), [ended, open]);
 }
 
 #[tokio::test]

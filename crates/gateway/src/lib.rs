@@ -104,6 +104,6 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         never = control::conduct::keep(&node, &store, || metrics.conduct(&node.charter)) => match never {},
         never = console.keep(sources) => match never {},
     }
-    tokio::join!(versions.leave(), log.close(shipping));
+    tokio::join!(versions.leave(), log.close(shipping, &ledger));
     Ok(())
 }

@@ -138,6 +138,8 @@ pub const ANNOUNCE_EVERY: Duration = Duration::from_secs(60);
 pub const ANNOUNCE_RETRY: Duration = Duration::from_secs(1);
 /// How long a gateway that is stopping tries to store its last decisions.
 pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// And how long it then tries to tell the ledger how many there were.
+pub const LAST_ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(250);
 
 // The file of tokens, and the console.
 

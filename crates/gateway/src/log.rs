@@ -1,14 +1,20 @@
 //! The gateway's side of the decision log: which answers are recorded, and what happens if one cannot be.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use cluster::{Node, config::Limits, ledger::Ledger, store::Store};
+use cluster::{
+    Node,
+    config::Limits,
+    ledger::{Ledger, LedgerError},
+    store::Store,
+};
 use control::ledger::streams::{self, Note};
-use decisions::{Counts, Origin, Settings, Stream};
+use decisions::{Counts, Origin, Progress, Settings, Stream};
 use tokio::{task::JoinHandle, time::timeout};
 
 use super::answer::{Answer, Refusal};
@@ -68,49 +74,66 @@ impl Log {
         }
     }
 
-    /// Makes each new stream known outside this disk, with how much of it is in the store, so that any loss
-    /// shows as a gap. That is repeated now and then, since a restored ledger or store has forgotten it.
+    /// Makes each stream known outside this disk, with how many answers it has and how many are in the store, so
+    /// that any loss shows as a gap. That is repeated now and then, since a restored ledger or store has forgotten it.
     pub async fn keep_announcing(&self, ledger: &Ledger) -> Infallible {
-        let (mut streams, mut last) = (self.log.stream(), None::<(Stream, Instant)>);
-        let mut noted = Note::default();
+        let (mut begun, mut last) = (self.log.stream(), None::<(Stream, Instant)>);
+        let mut noted = BTreeMap::new();
         loop {
-            let stream = streams.borrow_and_update().clone();
-            if let Some(stream) = stream {
-                let (logged, stored) = (self.log.logged(), self.log.stored(&stream).await);
-                let note = Note { gateway: self.gateway.clone(), logged, stored };
+            let latest = begun.borrow_and_update().clone();
+            if let Some(stream) = latest {
                 if last.as_ref().is_none_or(|(it, at)| *it != stream || at.elapsed() > limits::ANNOUNCE_EVERY)
                 {
-                    match self.announce(ledger, &stream, &note).await {
-                        Ok(()) => (last, noted) = (Some((stream, Instant::now())), note),
+                    noted.clear();
+                    match self.announce(ledger, &mut noted).await {
+                        Ok(()) => last = Some((stream, Instant::now())),
                         Err(error) => {
                             tracing::warn!(%stream, "cannot announce the log's stream yet: {error:#}")
                         }
                     }
-                } else if note != noted && streams::enter(ledger, &stream.to_string(), &note).await.is_ok() {
-                    noted = note;
+                } else {
+                    self.enter(ledger, &mut noted).await.ok();
                 }
             }
-            timeout(limits::ANNOUNCE_RETRY, streams.changed()).await.ok();
+            timeout(limits::ANNOUNCE_RETRY, begun.changed()).await.ok();
         }
     }
 
     /// Either the ledger or the store is told even if the other is away. The store's index also gains the
     /// streams that it missed in such an outage.
-    async fn announce(&self, ledger: &Ledger, stream: &Stream, note: &Note) -> anyhow::Result<()> {
+    async fn announce(&self, ledger: &Ledger, noted: &mut BTreeMap<Stream, Note>) -> anyhow::Result<()> {
+        let own = self.log.progress().into_iter().map(|it| it.stream);
         let entered = async {
-            streams::enter(ledger, &stream.to_string(), note).await?;
+            self.enter(ledger, noted).await?;
             streams::trim(ledger).await
         };
         let entered = entered.await;
         let known = entered.iter().flatten().filter_map(|name| name.parse().ok());
-        decisions::index::add(&self.store, &known.chain([stream.clone()]).collect()).await?;
+        decisions::index::add(&self.store, &known.chain(own).collect()).await?;
         Ok(entered.map(drop)?)
     }
 
-    pub async fn close(&self, shipping: JoinHandle<()>) {
+    /// Enters what has changed since it was `noted`. The oldest goes first, since the last entry is the open stream.
+    async fn enter(&self, ledger: &Ledger, noted: &mut BTreeMap<Stream, Note>) -> Result<(), LedgerError> {
+        for Progress { stream, logged, ended } in self.log.progress() {
+            let stored = self.log.stored(&stream).await;
+            let note = Note { gateway: self.gateway.clone(), logged, stored, ended };
+            if noted.get(&stream) != Some(&note) {
+                streams::enter(ledger, &stream.to_string(), &note).await?;
+            }
+            if ended {
+                self.log.forget(&stream);
+            }
+            noted.insert(stream, note);
+        }
+        Ok(())
+    }
+
+    pub async fn close(&self, shipping: JoinHandle<()>, ledger: &Ledger) {
         self.log.close();
         if timeout(limits::LOG_FLUSH_TIMEOUT, shipping).await.is_err() {
             tracing::warn!("decisions stay on this node's disk until it starts again");
         }
+        timeout(limits::LAST_ANNOUNCE_TIMEOUT, self.enter(ledger, &mut BTreeMap::new())).await.ok();
     }
 }

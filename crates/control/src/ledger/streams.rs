@@ -26,19 +26,22 @@ const POLL: Duration = Duration::from_millis(100);
 
 pub struct Listed {
     pub stream: String,
-    /// It is the latest stream of a gateway that is running.
+    /// It is the latest stream of a gateway that is running, and has not ended.
     pub open: bool,
     pub logged: u64,
     pub stored: u64,
 }
 
-/// What a gateway says of its latest stream.
+/// What a gateway says of one of its streams.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Note {
     pub gateway: String,
-    /// How many decisions it has on its disk, and how many of those the store has taken.
+    /// How many answers it has released, and how many of those the store has taken.
     pub logged: u64,
     pub stored: u64,
+    /// The gateway has left the stream, so `logged` is final.
+    #[serde(default)]
+    pub ended: bool,
 }
 
 pub async fn enter(ledger: &Ledger, stream: &str, note: &Note) -> Result<(), LedgerError> {
@@ -58,11 +61,11 @@ pub async fn trim(ledger: &Ledger) -> Result<Vec<String>, LedgerError> {
 pub async fn list(ledger: &Ledger) -> Result<Vec<Listed>, LedgerError> {
     let mut running = running_gateways(ledger).await?;
     let listed = |entry: &Entry| {
-        let Note { gateway, logged, stored } = wire::document(&entry.value).unwrap_or_default();
+        let Note { gateway, logged, stored, ended } = wire::document(&entry.value).unwrap_or_default();
         let gateway = running.iter().position(|beat| gateway == beat.name);
         Listed {
             stream: name(entry),
-            open: gateway.map(|at| running.swap_remove(at)).is_some(),
+            open: gateway.map(|at| running.swap_remove(at)).is_some() && !ended,
             logged,
             stored,
         }

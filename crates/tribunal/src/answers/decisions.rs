@@ -6,7 +6,8 @@ use anyhow::Context;
 use charter::CustomerId;
 use clap::Args;
 use cluster::files::Readers;
-use decisions::{Day, Search, Stream, Witnessed};
+use decisions::{Day, Search, Stream, Witnessed, has_arrived};
+use futures::future::join_all;
 use model::offer::Action;
 use tokio::time::{sleep, timeout};
 
@@ -18,6 +19,10 @@ const LEDGER_PATIENCE: Duration = Duration::from_secs(10);
 /// A gateway tells the ledger within this time how many decisions it has logged.
 const NOTED_WITHIN: Duration = Duration::from_millis(1500);
 const STORE_PATIENCE: Duration = Duration::from_secs(20);
+const STORE_POLL: Duration = Duration::from_millis(200);
+/// The latest streams may have only just ended, so their closing records are given this long to come.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(3);
+const AWAITED_CLOSINGS: usize = 64;
 
 #[derive(Args)]
 pub struct Decisions {
@@ -45,7 +50,11 @@ pub struct Decisions {
 
 impl Decisions {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (store, witnessed) = (self.cluster.store()?, witnessed(&self.cluster).await);
+        let store = self.cluster.store()?;
+        let witnessed = match self.check {
+            true => witnessed_up_to_now(&self.cluster).await,
+            false => witnessed(&self.cluster).await,
+        };
         let Self { day, since, customer, application_id, check, out, .. } = self;
         let search = Search { day, since, customer, application_id, token: None, witnessed };
         let coverage = match out {
@@ -74,42 +83,52 @@ impl Decisions {
 
 /// The streams that the ledger knows of. If it cannot be read, there is a warning.
 pub async fn witnessed(cluster: &Target) -> Witnessed {
-    let read = async {
-        let (operator, mut witnessed) = (cluster.operator()?, Witnessed::default());
-        for listed in
-            timeout(LEDGER_PATIENCE, operator.log_streams()).await.context("it is not answering")??
-        {
-            let stream: Stream = listed.stream.parse()?;
-            witnessed.open.extend(listed.open.then(|| (stream.clone(), listed.stored)));
-            witnessed.begun.insert(stream);
-        }
-        anyhow::Ok(witnessed)
-    };
-    read.await.unwrap_or_else(|error| {
-        eprintln!("warning: without the ledger, streams that are still open will show as gaps: {error:#}");
-        Witnessed::default()
-    })
+    read_ledger(cluster).await.unwrap_or_else(without_the_ledger)
 }
 
-/// The same, once the store has what the running gateways had answered before this call.
+/// The same, once the store has what the gateways had answered before this call. What does not come is a gap.
 pub async fn witnessed_up_to_now(cluster: &Target) -> Witnessed {
-    let wait = async {
-        sleep(NOTED_WITHIN).await;
-        let operator = cluster.operator()?;
-        let mut due = operator.log_streams().await?;
-        due.retain(|it| it.open && it.stored < it.logged);
-        while !due.is_empty() {
-            let now = operator.log_streams().await?;
-            due.retain(|due| {
-                now.iter().any(|it| it.stream == due.stream && it.open && it.stored < due.logged)
-            });
-        }
-        anyhow::Ok(())
-    };
-    if !matches!(timeout(STORE_PATIENCE, wait).await, Ok(Ok(()))) {
-        eprintln!("warning: the latest answers may not have reached the store, and are then left out");
+    wait_for_the_store(cluster).await.unwrap_or_else(without_the_ledger)
+}
+
+fn without_the_ledger(error: anyhow::Error) -> Witnessed {
+    eprintln!("warning: without the ledger, streams that are still open will show as gaps: {error:#}");
+    Witnessed::default()
+}
+
+async fn read_ledger(cluster: &Target) -> anyhow::Result<Witnessed> {
+    let (operator, mut witnessed) = (cluster.operator()?, Witnessed::default());
+    for listed in timeout(LEDGER_PATIENCE, operator.log_streams()).await.context("it is not answering")?? {
+        let stream: Stream = listed.stream.parse()?;
+        witnessed.open.extend(listed.open.then(|| (stream.clone(), listed.stored)));
+        witnessed.logged.insert(stream.clone(), listed.logged);
+        witnessed.begun.insert(stream);
     }
-    witnessed(cluster).await
+    Ok(witnessed)
+}
+
+async fn wait_for_the_store(cluster: &Target) -> anyhow::Result<Witnessed> {
+    sleep(NOTED_WITHIN).await;
+    let (store, before) = (cluster.store()?, read_ledger(cluster).await?);
+    let arrival = async |stream: &Stream, logged: u64, open: bool| {
+        let wait = async {
+            while !has_arrived(&store, stream, logged, open).await.unwrap_or(false) {
+                sleep(STORE_POLL).await;
+            }
+        };
+        timeout(if open { STORE_PATIENCE } else { CLOSING_PATIENCE }, wait).await.ok();
+    };
+    let open = before.logged.iter().filter(|(stream, _)| before.open.contains_key(stream));
+    join_all(open.map(|(stream, &logged)| arrival(stream, logged, true))).await;
+
+    // Streams may have begun and ended in the meantime. What has been answered since is not due yet.
+    let mut now = read_ledger(cluster).await?;
+    for (stream, due) in &mut now.open {
+        *due = before.logged.get(stream).map_or(*due, |&logged| logged.max(*due));
+    }
+    let ended = now.logged.iter().rev().filter(|(stream, _)| !now.open.contains_key(stream));
+    join_all(ended.take(AWAITED_CLOSINGS).map(|(stream, &logged)| arrival(stream, logged, false))).await;
+    Ok(now)
 }
 
 pub fn action_named(name: &str) -> anyhow::Result<Action> {
