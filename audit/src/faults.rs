@@ -28,6 +28,9 @@ pub struct Fault {
     /// Whether those gateways' disks were wiped, damaged or replaced by old copies.
     #[serde(default)]
     pub lost_disks: bool,
+    /// Whether that befell the disk of one of the bank's embedders, which mirror the decision log.
+    #[serde(default)]
+    pub lost_mirrors: bool,
 }
 
 impl Fault {

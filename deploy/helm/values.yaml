@@ -69,6 +69,9 @@ updates:
 
 serviceAccountName: ""
 clusterDomain: cluster.local
+# The bank's gateways and embedders hold the two copies of each decision, so they never share a machine, and two of
+# each need four machines. Set this only for a trial: the loss of a shared machine's disks loses decisions.
+shareMachines: false
 
 # The sizes below suit a trial of a million customers. docs/performance.md has the figures for 40 million.
 # Every role also takes `nodeSelector`, `tolerations` and `podAnnotations`.
@@ -88,9 +91,12 @@ embedder:
   replicas: 2
   certificate: tribunal-embedder
   threads: 1
-  resources: {requests: {cpu: 1, memory: 512Mi, ephemeral-storage: 4Gi}, limits: {memory: 4Gi}}
+  resources: {requests: {cpu: 1, memory: 512Mi}, limits: {memory: 4Gi}}
   hosts: []
   service: {type: ClusterIP}
+  # It holds a journal of updates, so it outlives its pod, and `helm uninstall` too. At the bank it also holds a
+  # second copy of every gateway's newest decisions, and each answer waits for it, so it must be quick.
+  disk: {size: 20Gi}
 
 coordinator:
   replicas: 2
@@ -117,5 +123,5 @@ ledger:
   certificate: tribunal-ledger
   threads: 1
   resources: {requests: {cpu: 500m, memory: 256Mi}, limits: {memory: 1Gi}}
-  # This and the gateways' also take `storageClassName`.
+  # This and the other disks also take `storageClassName`.
   disk: {size: 1Gi}

@@ -109,7 +109,9 @@ fn on_time_without_embedders(evidence: &Evidence, findings: &mut Findings) {
     let mut applications: BTreeMap<u32, bool> = BTreeMap::new();
     for fault in lone_silences {
         let load = evidence.record.replies.iter().filter(|reply| reply.application != NOT_LOAD);
-        for reply in load.filter(|reply| (fault.from_us..fault.to_us).contains(&reply.due_us)) {
+        // Until the bank is missed, a gateway cannot tell its silent embedders from mirrors that are about to sync.
+        let from_us = fault.from_us + if fault.silences("bank", "embedder") { PRESENCE_US } else { 0 };
+        for reply in load.filter(|reply| (from_us..fault.to_us).contains(&reply.due_us)) {
             *applications.entry(reply.application).or_default() |=
                 reply.answer.status >= REFUSED && reply.received_us <= reply.due_us + ON_TIME_US;
         }

@@ -1,5 +1,5 @@
-//! The decision log holds every answer that named a version, and nothing unasked. Only a lost disk may cost
-//! it anything, and then it must say so.
+//! The decision log holds every answer that named a version, and nothing unasked. Only the loss of both a gateway's
+//! disk and a mirror's may cost it anything, and then it must say so.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,7 @@ use crate::decisions::Decision;
 use crate::record::{Reply, SECOND_US};
 use crate::world::customer_id;
 
-/// How long a running gateway may keep a decision on its own disk alone: 2 s to fill a file, 2 s for the
+/// How long a running gateway may keep a decision out of the store: 2 s to fill a file, 2 s for the
 /// file before it to reach the store, and 1 s for writing.
 const ON_DISK_ONLY_US: u64 = 5 * SECOND_US;
 /// From -7 to 7, and null. A member that grades can show the bank no more kinds of row than this.
@@ -42,7 +42,7 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
         findings.count("decisions lost with disks", !found && excused);
         losers.extend((!found).then_some(reply.gateway));
     }
-    check_gaps(evidence, &losers, findings);
+    check_gaps(evidence, &losers, &losses, findings);
     for version in evidence.log.graded.chunk_by(|a, b| a[0] == b[0]) {
         findings.hold(
             GradesAreAllThatLeaves,
@@ -66,27 +66,24 @@ fn take<T: Ord>(sorted: &mut std::iter::Peekable<impl Iterator<Item = T>>, wante
 }
 
 /// A gateway that lost decisions must have a gap, and a gap must have a cause.
-fn check_gaps(evidence: &Evidence, losers: &BTreeSet<u32>, findings: &mut Findings) {
+fn check_gaps(
+    evidence: &Evidence,
+    losers: &BTreeSet<u32>,
+    losses: &[(u32, u64, u64)],
+    findings: &mut Findings,
+) {
     let gaps = &evidence.log.gaps;
     let unstated = losers.iter().find(|&&loser| !gaps.iter().any(|gap| gap.gateway() == Some(loser)));
     findings.hold(GapsAreStatedTruly, unstated.is_none(), ("no gap is stated for gateway", unstated));
     for gap in gaps {
-        let mut suffered = evidence
-            .faults
-            .iter()
-            .filter(|fault| gap.gateway().is_some_and(|it| fault.gateways.contains(&it)));
-        // A crash can cut a write in two, which leaves its stream unclosed although no answer was lost.
-        findings.hold(
-            GapsAreStatedTruly,
-            suffered.any(|fault| fault.lost_disks || gap.loss == "unclosed"),
-            gap,
-        );
+        findings.hold(GapsAreStatedTruly, losses.iter().any(|loss| gap.gateway() == Some(loss.0)), gap);
         findings.count("stated gaps", true);
     }
 }
 
-/// Each gateway that lost a disk, with the span of time whose decisions may have been on that disk alone.
-/// The span reaches back to when the gateway last ran undisturbed for long enough to empty it.
+/// Each gateway that lost a disk, with the span of time whose decisions may have been on no third one. The span
+/// reaches back to when the gateway last ran undisturbed for long enough to empty it. It counts only if a mirror
+/// lost its disk too, in that span or before the cluster next had as long a rest.
 fn excusable_losses(evidence: &Evidence) -> Vec<(u32, u64, u64)> {
     let mut losses = Vec::new();
     for loss in evidence.faults.iter().filter(|fault| fault.lost_disks) {
@@ -98,7 +95,17 @@ fn excusable_losses(evidence: &Evidence) -> Vec<(u32, u64, u64)> {
             {
                 from_us = earlier.from_us;
             }
-            losses.push((gateway, from_us.saturating_sub(ON_DISK_ONLY_US), loss.to_us));
+            let (from_us, mut rest_us) = (from_us.saturating_sub(ON_DISK_ONLY_US), loss.to_us);
+            while let Some(later) = evidence
+                .faults
+                .iter()
+                .find(|it| rest_us < it.to_us && it.from_us <= rest_us + ON_DISK_ONLY_US)
+            {
+                rest_us = later.to_us;
+            }
+            if evidence.faults.iter().any(|it| it.lost_mirrors && it.overlaps(from_us, rest_us)) {
+                losses.push((gateway, from_us, loss.to_us));
+            }
         }
     }
     losses

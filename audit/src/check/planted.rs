@@ -161,12 +161,12 @@ fn faithful() -> Evidence {
     };
     let faults = vec![
         Fault { lifted_us: Some(30 * SECOND_US), ..fault(20, 30, &["insurer-embedder", "insurer-trainer"]) },
-        Fault { gateways: vec![0], lost_disks: true, ..fault(47, 48, &[]) },
+        Fault { gateways: vec![0], lost_disks: true, lost_mirrors: true, ..fault(47, 48, &[]) },
         fault(100, 146, &["bank-ledger"]),
         Fault { kind: FLOOD.into(), ..fault(3, 5, &[]) },
         Fault { kind: EXPULSION.into(), ..fault(192, 195, &[]) },
     ];
-    // The log lacks what the gateway answered just before its disk was wiped, and says so.
+    // The log lacks what the gateway answered just before its disk and a mirror's were wiped, and says so.
     let decisions = replies.iter().filter(|reply| reply.answer.version != 2).map(decision).collect();
     let gaps = vec![Gap { stream: "bank-gateway-0/1".into(), loss: "unclosed".into() }];
     let log = Log { decisions, gaps, graded: (0..16).map(|values| [1, values]).collect() };
@@ -291,6 +291,8 @@ const PLANTS: &[(Promise, Plant)] = &[
     (EveryAnswerIsLogged, |e| e.log.decisions[SAFE].answer ^= 1),
     (EveryAnswerIsLogged, |e| e.faults[WIPE].gateways = vec![1]),
     (EveryAnswerIsLogged, |e| e.faults[WIPE].lost_disks = false),
+    (EveryAnswerIsLogged, |e| e.faults[WIPE].lost_mirrors = false),
+    (GapsAreStatedTruly, |e| e.faults[WIPE].lost_mirrors = false),
     (EveryAnswerIsLogged, |e| {
         (e.faults[WIPE].from_us, e.faults[WIPE].to_us) = (51 * SECOND_US, 52 * SECOND_US)
     }),

@@ -14,6 +14,11 @@ pub mod inference {
     include!(concat!(env!("OUT_DIR"), "/inference.rs"));
 }
 
+/// What the bank's gateways send to its own embedders.
+pub mod mirror {
+    include!(concat!(env!("OUT_DIR"), "/mirror.rs"));
+}
+
 /// Fits the largest batch that a charter allows.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const CHUNK_BYTES: usize = 1 << 20;

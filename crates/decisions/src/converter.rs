@@ -10,12 +10,13 @@ use std::{
     io::Read,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::Result;
 use charter::Digest;
 use cluster::blocking;
-use rayon::ThreadPool;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::{
     file::{Closing, File},
@@ -23,6 +24,9 @@ use crate::{
     segment::{Contents, EXTENSION, End, Identity},
     stream::Stream,
 };
+
+/// How often a folder is looked at when its writer has finished nothing, in case converting failed.
+pub const RESCAN: Duration = Duration::from_secs(1);
 
 pub struct Converter<'a> {
     pub folder: &'a Path,
@@ -50,6 +54,10 @@ struct Converted {
     link: Option<PathBuf>,
     old_links: Vec<PathBuf>,
     damaged: bool,
+}
+
+pub fn pool() -> Result<Arc<ThreadPool>> {
+    Ok(ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "log-converter".into()).build()?.into())
 }
 
 impl Converter<'_> {

@@ -3,8 +3,9 @@
 //! A decision takes these steps, one module each:
 //!
 //! 1. `log`: the thread that made it adds it to a group, and holds the answer back.
-//! 2. `writer`: one thread appends all the waiting groups to a `segment` on the gateway's disk, and
-//!    syncs them together. Only then may the answers leave.
+//! 2. `writer`: one thread sends all the waiting groups to the gateway's `mirrors`. Once any one [`Mirror`] has synced
+//!    them, it appends them to a `segment` on the gateway's disk, and syncs that. Only then may the answers leave.
+//!    The gateway and every mirror take the remaining steps, each by itself.
 //! 3. `converter`: each finished segment becomes a Parquet `file`, which names the digest of the one before.
 //! 4. `outbox`: the file waits on the disk until the bank's store takes it.
 //!
@@ -13,10 +14,13 @@
 
 mod columns;
 mod converter;
+mod disk;
 mod file;
 mod gaps;
 pub mod index;
 mod log;
+mod mirror;
+mod mirrors;
 mod outbox;
 pub mod recent;
 mod search;
@@ -29,6 +33,8 @@ pub use chrono::NaiveDate as Day;
 pub use columns::{Decision, Logged};
 pub use gaps::{Coverage, Gap, Loss};
 pub use log::Log;
+pub use mirror::Mirror;
+pub use mirrors::{Entries, Mirrors};
 pub use outbox::Counts;
 pub use search::{Search, Witnessed, has_arrived};
 pub use shared::{Progress, Settings, Unavailable};

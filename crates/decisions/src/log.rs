@@ -7,11 +7,10 @@
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed, mpsc},
     thread,
-    time::Duration,
 };
 
 use cluster::store::Store;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::ThreadPool;
 use thread_local::ThreadLocal;
 use tokio::{
     sync::{oneshot, watch},
@@ -20,8 +19,8 @@ use tokio::{
 };
 
 use crate::{
-    Decision,
-    converter::Converter,
+    Decision, Mirrors,
+    converter::{self, Converter, RESCAN},
     outbox::Outbox,
     shared::{Group, Lane, Outcome, Progress, Settings, Shared, Unavailable},
     stream::Stream,
@@ -33,8 +32,6 @@ const GROUP_BYTES: usize = 16 << 10;
 /// A group of this many is handed over without waiting for the thread to run out of requests, so that the
 /// thread has work to do while the disk syncs. With fewer, the extra syncs cost more than that saves.
 const EARLY_ROWS: u32 = 128;
-/// How often the folder is looked at when the writer has finished nothing, in case converting failed.
-const RESCAN: Duration = Duration::from_secs(1);
 
 pub struct Log {
     shared: Arc<Shared>,
@@ -45,26 +42,35 @@ pub struct Log {
 }
 
 impl Log {
-    /// Starts the writer. Nothing reaches the store unless [`Self::ship`] is running.
+    /// Starts the writer. Nothing is recorded until one of its [`Self::mirrors`] is fed, and nothing
+    /// reaches the store unless [`Self::ship`] is running.
     pub async fn open(settings: Settings, store: Store) -> anyhow::Result<Self> {
         let outbox = Outbox::open(&settings.outbox, store, settings.counts.clone()).await?;
-        let (writable, stream, progress, segment_finished, stopped) = Default::default();
-        let shared = Arc::new(Shared { settings, writable, stream, progress, segment_finished, stopped });
+        let (writable, expects_a_mirror, mirrors, stream, progress, segment_finished, stopped) =
+            Default::default();
+        let shared = Arc::new(Shared {
+            settings,
+            writable,
+            expects_a_mirror,
+            mirrors,
+            stream,
+            progress,
+            segment_finished,
+            stopped,
+        });
         let (requests, received) = mpsc::channel();
         let (writer, stopped) = (Writer::new(shared.clone()), shared.stopped.clone());
         thread::Builder::new().name("decision-log".into()).spawn(move || {
             let _stopped = stopped.drop_guard();
             writer.run(&received);
         })?;
-        let converting =
-            ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "log-converter".into()).build()?;
-        Ok(Self { shared, lanes: ThreadLocal::new(), requests, outbox, converting: converting.into() })
+        Ok(Self { shared, lanes: ThreadLocal::new(), requests, outbox, converting: converter::pool()? })
     }
 
-    /// Succeeds once the decisions are synced to the disk. After an error their answers must not be sent,
-    /// though they may still turn up in the log.
+    /// Succeeds once the decisions are synced to this disk and a mirror's. After an error their answers must not
+    /// be sent, though they may still turn up in the log.
     pub async fn record<'a>(&self, decisions: impl Iterator<Item = Decision<'a>>) -> Result<(), Unavailable> {
-        if !self.is_writable() {
+        if !self.is_writable() && !self.shared.expects_a_mirror.load(Relaxed) {
             return Err(Unavailable);
         }
         let outcome = {
@@ -72,10 +78,7 @@ impl Log {
             let mut group = lane.lock();
             let group = group.get_or_insert_with(|| self.begin_group(lane.clone()));
             let before = group.rows;
-            for decision in decisions {
-                rmp_serde::encode::write(&mut group.decisions, &decision).expect("a vector takes any write");
-                group.rows += 1;
-            }
+            decisions.for_each(|decision| group.add(&decision));
             if before < EARLY_ROWS && group.rows >= EARLY_ROWS {
                 self.requests.send(Request::Sync(lane.clone())).ok();
             }
@@ -95,20 +98,29 @@ impl Log {
                 lane.take();
             }
             let waited = timeout(shared.settings.timeout, reply).await;
-            if waited.is_err() && shared.writable.swap(false, Relaxed) {
-                tracing::error!("the disk is not answering, so every application is refused until it does");
+            if waited.is_err() {
+                shared.expects_a_mirror.store(false, Relaxed);
+                if shared.writable.swap(false, Relaxed) {
+                    tracing::error!(
+                        "the disk or its mirrors are not answering, so every application is refused"
+                    );
+                }
             }
             settled.set(waited.ok().and_then(Result::ok).ok_or(Unavailable)).ok();
         });
-        Group { rows: 0, decisions: Vec::with_capacity(GROUP_BYTES), synced, outcome }
+        Group { rows: 0, decisions: Vec::with_capacity(GROUP_BYTES), cuts: Vec::new(), synced, outcome }
     }
 
-    /// False from a write that failed or took too long, until the disk works again.
+    pub fn mirrors(&self) -> Mirrors {
+        self.shared.mirrors.clone()
+    }
+
+    /// False from a write that failed or took too long until the disk works again, and while there is no mirror.
     pub fn is_writable(&self) -> bool {
         self.shared.writable.load(Relaxed)
     }
 
-    /// The stream that was begun last.
+    /// The last stream that was begun here and at a mirror.
     pub fn stream(&self) -> watch::Receiver<Option<Stream>> {
         self.shared.stream.subscribe()
     }
@@ -142,13 +154,7 @@ impl Log {
                 }
             }
         };
-        tokio::select! {
-            () = converting => {}
-            never = self.outbox.keep_sending() => match never {},
-        }
-        if let Err(error) = self.outbox.send().await {
-            tracing::warn!(%error, "decisions stay on this node's disk until it starts again");
-        }
+        self.outbox.send_during(converting).await;
     }
 
     /// Ends the stream after the groups that are being synced. Later decisions get an error.

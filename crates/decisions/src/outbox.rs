@@ -1,4 +1,4 @@
-//! From a gateway to the bank's store, by way of the node's disk, where files wait out any outage.
+//! From a gateway or a mirror to the bank's store, by way of the node's disk, where files wait out any outage.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -79,7 +79,18 @@ impl Outbox {
         }
     }
 
-    pub async fn keep_sending(&self) -> Infallible {
+    /// Sends files as they are posted, and once `posting` has ended, offers the store what is left.
+    pub async fn send_during(&self, posting: impl Future<Output = ()>) {
+        tokio::select! {
+            () = posting => {}
+            never = self.keep_sending() => match never {},
+        }
+        if let Err(error) = self.send().await {
+            tracing::warn!(%error, "decisions stay on this node's disk until it starts again");
+        }
+    }
+
+    async fn keep_sending(&self) -> Infallible {
         loop {
             match self.send().await {
                 Ok(()) => self.posted.notified().await,
@@ -93,7 +104,7 @@ impl Outbox {
 
     /// Moves all that is on the disk to the store, oldest first. A file that the disk will not read or
     /// delete holds up no other.
-    pub async fn send(&self) -> Result<(), StoreError> {
+    async fn send(&self) -> Result<(), StoreError> {
         let (mut undeleted, mut unread) = (self.undeleted.lock().await, Ok(()));
         let mut names = self.disk.list(FOLDER).await?;
         names.retain(|name| !undeleted.contains(name));

@@ -1,4 +1,4 @@
-//! A segment holds the last few seconds of a stream on the gateway's disk, as `<stream>.<first>.msgpack`.
+//! A segment holds the last few seconds of a stream on a gateway's or a mirror's disk, as `<stream>.<first>.msgpack`.
 //!
 //! It is a sequence of MessagePack values, each a pair of a CRC-32 and the bytes that it covers. Those
 //! bytes are MessagePack too: an [`Entry`], followed by its decisions if it is a group. Zeros come after
@@ -69,28 +69,33 @@ impl Segment {
         let identity = Identity::of(&file.metadata()?);
         let (payload, frame) = Default::default();
         let mut segment = Self { path: draft, file, identity, length: 0, zeroed: 0, payload, frame };
-        segment.append(&Entry::Header(origin.clone(), identity), [])?;
+        segment.append(&Entry::Header(origin.clone(), identity))?;
         fs::rename(&segment.path, &path)?;
         File::open(folder)?.sync_all()?;
         Ok(Self { path, ..segment })
     }
 
-    /// Returns once the decisions, which are already encoded, would survive a loss of power.
-    pub fn append_group<'a>(
+    /// The decisions are already encoded. They would not survive a loss of power until [`Self::sync`].
+    pub fn write_group<'a>(
         &mut self,
         unix_us: i64,
         rows: u32,
         decisions: impl IntoIterator<Item = &'a [u8]>,
     ) -> io::Result<()> {
-        self.append(&Entry::Group { unix_us, rows }, decisions)
+        self.write(&Entry::Group { unix_us, rows }, decisions)
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.file.sync_data()?;
+        self.check_in_place()
     }
 
     pub fn mark_continued(mut self) -> io::Result<()> {
-        self.append(&Entry::Continued, [])
+        self.append(&Entry::Continued)
     }
 
     pub fn mark_closed(mut self) -> io::Result<()> {
-        self.append(&Entry::Closed, [])
+        self.append(&Entry::Closed)
     }
 
     /// Writes to a deleted file succeed, so success alone does not show that a restart would find them.
@@ -101,7 +106,12 @@ impl Segment {
         }
     }
 
-    fn append<'a>(&mut self, entry: &Entry, rest: impl IntoIterator<Item = &'a [u8]>) -> io::Result<()> {
+    fn append(&mut self, entry: &Entry) -> io::Result<()> {
+        self.write(entry, [])?;
+        self.sync()
+    }
+
+    fn write<'a>(&mut self, entry: &Entry, rest: impl IntoIterator<Item = &'a [u8]>) -> io::Result<()> {
         self.payload.clear();
         rmp_serde::encode::write(&mut self.payload, entry).map_err(io::Error::other)?;
         rest.into_iter().try_for_each(|bytes| self.payload.write_all(bytes))?;
@@ -116,10 +126,30 @@ impl Segment {
             self.zeroed += ZEROS.len() as u64;
         }
         self.file.write_all_at(&self.frame, self.length)?;
-        self.file.sync_data()?;
         self.length = end;
-        self.check_in_place()
+        Ok(())
     }
+}
+
+/// Makes a folder for segments that would survive a loss of power. The node's `data_dir` may be as new as it is.
+pub fn make_folder(folder: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    let folder = std::path::absolute(folder)?;
+    let sync = |parent| File::open(parent).map_or(Ok(()), |parent| parent.sync_all());
+    folder.ancestors().skip(1).take(3).try_for_each(sync)
+}
+
+/// Writes and syncs as much as a new segment would.
+pub fn try_disk(folder: &Path) -> io::Result<()> {
+    let draft = File::options().write(true).create_new(true).mode(0o600).open(folder.join(DRAFT))?;
+    draft.write_all_at(&ZEROS, 0)?;
+    draft.sync_data()
+}
+
+/// Nobody may be writing to it.
+pub fn remove_folder_if_empty(folder: &Path) {
+    fs::remove_file(folder.join(DRAFT)).ok();
+    fs::remove_dir(folder).ok();
 }
 
 /// All that can be read of a finished segment.

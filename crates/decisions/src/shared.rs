@@ -12,10 +12,13 @@ use tokio::sync::{Notify, SetOnce, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    Decision, Mirrors,
     outbox::Counts,
     stream::{Origin, Stream},
 };
 
+/// A piece of a group passes this by one decision at most, which leaves it well within a mirror's quota.
+const PIECE_BYTES: usize = 32 << 10;
 /// While the ledger is away, the counts of this many streams are kept for it.
 const MAX_ENDED_STREAMS: usize = 1024;
 
@@ -28,7 +31,7 @@ pub struct Settings {
     pub origin: Origin,
     /// How often a segment is finished and sent to the store.
     pub file_every: Duration,
-    /// How long an answer may wait for the disk.
+    /// How long an answer may wait for the disk and a mirror.
     pub timeout: Duration,
     pub clock: fn() -> DateTime<Utc>,
     pub counts: Counts,
@@ -51,6 +54,9 @@ pub struct Progress {
 pub struct Shared {
     pub settings: Settings,
     pub writable: AtomicBool,
+    /// The last mirror has only just gone, so decisions wait for another instead of being refused.
+    pub expects_a_mirror: AtomicBool,
+    pub mirrors: Mirrors,
     pub stream: watch::Sender<Option<Stream>>,
     /// Oldest first: the streams whose final counts have yet to be passed on, and then the open one.
     pub progress: Mutex<Vec<Progress>>,
@@ -66,6 +72,8 @@ pub struct Group {
     pub rows: u32,
     /// In MessagePack, one after another.
     pub decisions: Vec<u8>,
+    /// Where it is cut into pieces for the mirrors: after so many rows, and so many bytes.
+    pub cuts: Vec<(u32, usize)>,
     /// Dropping it unused says that the group was not synced.
     pub synced: oneshot::Sender<()>,
     pub outcome: Arc<Outcome>,
@@ -103,6 +111,21 @@ impl Lane {
 }
 
 impl Group {
+    pub fn add(&mut self, decision: &Decision) {
+        if self.decisions.len() >= self.cuts.last().map_or(0, |&(_, bytes)| bytes) + PIECE_BYTES {
+            self.cuts.push((self.rows, self.decisions.len()));
+        }
+        rmp_serde::encode::write(&mut self.decisions, decision).expect("a vector takes any write");
+        self.rows += 1;
+    }
+
+    /// Whole decisions, and how many they are, in pieces that fit a message.
+    pub fn pieces(&self) -> impl Iterator<Item = (u32, &[u8])> {
+        let starts = [(0, 0)].into_iter().chain(self.cuts.iter().copied());
+        let ends = self.cuts.iter().copied().chain([(self.rows, self.decisions.len())]);
+        starts.zip(ends).map(|((first, start), (next, end))| (next - first, &self.decisions[start..end]))
+    }
+
     /// A group that is settled before it is written has timed out, and its applications were refused.
     pub fn is_settled(&self) -> bool {
         self.outcome.initialized()

@@ -1,7 +1,7 @@
 //! A stream is an unbroken run of decisions from one gateway process, numbered from 0.
 //!
-//! A process begins a new stream when it starts, after a write has failed, and at midnight UTC. So a
-//! day's folder in the store can be checked, exported or deleted without reference to any other.
+//! A process begins a new stream when it starts, after a write has failed, when a mirror comes or goes, and at
+//! midnight UTC. So a day's folder in the store can be checked, exported or deleted without reference to any other.
 
 use std::{fmt, io, str::FromStr};
 
@@ -54,7 +54,9 @@ impl FromStr for Stream {
 
     fn from_str(name: &str) -> Result<Self, NotAStream> {
         let (day, rest) = NaiveDate::parse_and_remainder(name, "%Y-%m-%d-").map_err(|_| NotAStream)?;
-        Ok(Self { day, rest: rest.into() })
+        // A mirror makes files under the name that it is given.
+        let is_plain = rest.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
+        is_plain.then(|| Self { day, rest: rest.into() }).ok_or(NotAStream)
     }
 }
 

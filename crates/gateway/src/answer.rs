@@ -58,7 +58,7 @@ pub enum Refusal {
     NoVersion,
     /// The gateway cannot be sure which version is active, or has yet to load it.
     CatchingUp,
-    /// The answer could not be recorded on this gateway's disk.
+    /// The answer could not be recorded on this gateway's disk, or on any mirror's.
     LogUnavailable,
 }
 

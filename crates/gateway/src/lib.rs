@@ -1,6 +1,6 @@
 //! Answers clients. An application comes in at the [`edge`], passes [`admission`], gets its bundle from
 //! [`versions`] and its missing members from [`presence`], and is judged in [`scorer`]. Its answer is
-//! kept in the [`log`]. All that bounds it on the way is in [`limits`].
+//! kept in the [`log`], which [`mirroring`] copies to a second node. All that bounds it on the way is in [`limits`].
 
 mod admission;
 mod answer;
@@ -11,6 +11,7 @@ mod limits;
 mod log;
 mod mark;
 mod metrics;
+mod mirroring;
 mod presence;
 mod quota;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use control::{
     operator::Operator,
 };
 use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::edge::request;
 use self::{
@@ -64,6 +66,9 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let operator = Operator::over(node.charter.clone(), ledger.clone(), store.clone());
 
     let members = Arc::new(Members::new(node.clone(), metrics.clone()));
+    // This outlives the rest, so that the mirrors hear that the stream was closed.
+    let mut mirroring =
+        AbortOnDropHandle::new(tokio::spawn(mirroring::keep(node.clone(), members.clone(), log.mirrors())));
     let versions =
         Versions::new(node.clone(), ledger.clone(), cache, members.clone(), metrics.clone(), deadline);
     let versions = Arc::new(versions?);
@@ -99,6 +104,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         never = versions.keep() => match never {},
         never = members.keep_pinging(directory) => match never {},
         never = log.keep_announcing(&ledger) => match never {},
+        ended = &mut mirroring => match ended? {},
         never = tokens.watch() => match never {},
         never = heartbeat::keep(&node, &ledger, news) => match never {},
         never = control::conduct::keep(&node, &store, || metrics.conduct(&node.charter)) => match never {},

@@ -133,6 +133,11 @@ pub const MAX_PING_REPLY_BYTES: usize = 1024;
 
 // The decision log.
 
+/// How often the mirrors are matched with the bank's embedders.
+pub const MIRRORS_REFRESH: Duration = Duration::from_millis(50);
+/// A mirror that keeps failing is dialled ever less often, until a call to it has lasted this long.
+pub const MIRROR_TRUSTED_AFTER: Duration = Duration::from_secs(60);
+pub const MIRROR_LONGEST_RETRY: Duration = Duration::from_secs(4);
 /// How often the log's stream is announced in the ledger and the store, and how soon after a failure.
 pub const ANNOUNCE_EVERY: Duration = Duration::from_secs(60);
 pub const ANNOUNCE_RETRY: Duration = Duration::from_secs(1);

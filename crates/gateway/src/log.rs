@@ -14,7 +14,7 @@ use cluster::{
     store::Store,
 };
 use control::ledger::streams::{self, Note};
-use decisions::{Counts, Origin, Progress, Settings, Stream};
+use decisions::{Counts, Mirrors, Origin, Progress, Settings, Stream};
 use tokio::{task::JoinHandle, time::timeout};
 
 use super::answer::{Answer, Refusal};
@@ -52,7 +52,11 @@ impl Log {
         Ok((Self { log, gateway: node.name.clone(), members: node.charter.member_names(), store }, shipping))
     }
 
-    /// Returns once the answers may be sent: either they are on the disk, or they have become refusals.
+    pub fn mirrors(&self) -> Mirrors {
+        self.log.mirrors()
+    }
+
+    /// Returns once the answers may be sent: either they are on two nodes' disks, or they have become refusals.
     ///
     /// An answer with no version was refused before its customer was looked up, as in an overload. It
     /// decides nothing and must stay cheap, so it is counted in the metrics but not logged.

@@ -40,6 +40,14 @@ spec:
       tolerations: {{ .tolerations | default list | toJson }}
       topologySpreadConstraints:
         - {topologyKey: kubernetes.io/hostname, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, nodeTaintsPolicy: Honor, labelSelector: {matchLabels: {{ $labels }}}}
+      {{- if and $.Values.labelHolder (not $.Values.shareMachines) (has $role (list "gateway" "embedder")) }}
+      # Each holds one of the two copies of a decision.
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector: {matchLabels: {{ include "tribunal.labels" (list $.Release (ternary "embedder" "gateway" (eq $role "gateway"))) | fromYaml | toJson }}}
+      {{- end }}
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532

@@ -18,7 +18,7 @@ pub struct NodeConfig {
     pub listen: SocketAddr,
     /// Serves `/metrics`, `/healthz` and `/readyz` in plain HTTP.
     pub metrics: SocketAddr,
-    /// The node's own disk. Apart from a gateway's newest decisions it is a cache, and may be wiped while the node is down.
+    /// The node's own disk. Whatever is on it has a copy elsewhere, so one node's may be wiped while the node is down.
     pub data_dir: PathBuf,
     /// Holds the process ID, and is locked for as long as the node runs.
     pub pid_file: Option<PathBuf>,
@@ -122,9 +122,9 @@ pub struct Limits {
 
     /// Beyond this, connections with no token close first, then the biggest token's. One of HTTP/2 counts as 32.
     pub max_connections: usize,
-    /// How often the decision log is sent to the store. A destroyed disk loses what was not sent yet.
+    /// How often the decision log is sent to the store.
     pub log_every_ms: u64,
-    /// How long an answer may wait to be synced to the decision log, before it is refused instead.
+    /// How long an answer may wait to be synced to the decision log and a mirror, before it is refused instead.
     pub log_timeout_ms: u64,
 }
 

@@ -89,7 +89,7 @@ impl Identity {
             return Err(IdentityError::Expired(key.expiry()));
         }
         let peer = authorities.recognise(key.current().chain())?;
-        let accounts = Arc::new(Accounts::new(&charter, peer.role));
+        let accounts = Arc::new(Accounts::new(&charter, peer));
         Ok(Self { peer, charter, authorities, key, accounts })
     }
 

@@ -28,11 +28,11 @@ pub struct Accounts {
 }
 
 impl Accounts {
-    /// For a node of this role.
-    pub(crate) fn new(charter: &Charter, role: Role) -> Self {
+    /// For a node of this member and role.
+    pub(crate) fn new(charter: &Charter, Peer { member: own, role }: Peer) -> Self {
         let counters = Counters::default();
         let open = |member| {
-            let quota = Quota::at(role, member == charter.bank());
+            let quota = Quota::at(role, member == charter.bank(), member == own);
             Arc::new(Account::new(charter.name(member), quota, &counters))
         };
         let apart = (role == Role::Embedder).then(|| {

@@ -81,6 +81,11 @@ impl Quota {
         ..Self::ENLISTING
     };
 
+    /// The bank at its own embedders, where gateways also send their decisions. Slowing those would slow the pings too,
+    /// so only the memory is bounded here. The mirror bounds its calls and its disk, and the tokens' quotas the rate.
+    const MIRRORING: Self =
+        Self { message_bytes: 128 << 10, window_bytes: 1 << 20, bytes: Rate::UNLIMITED, ..Self::SERVING };
+
     /// The bank's coordinators at an embedder. They have an account apart from the gateways', so that
     /// relaying many roster changes slows no ping.
     const ASKING: Self =
@@ -96,11 +101,16 @@ impl Quota {
     };
 
     /// What a node of this role allows the bank, or any other member.
-    fn at(role: Role, for_the_bank: bool) -> Self {
+    fn at(role: Role, for_the_bank: bool, for_its_own: bool) -> Self {
         match role {
             // This is a million changed rows a second under `rich`, which is more than a version can catch up by.
             Role::Coordinator => Self { reply_bytes: Rate::per_second(32 << 20), ..Self::ENLISTING },
             Role::Trainer if for_the_bank => Self::TRAINING,
+            // A mirror replies once for each sync.
+            Role::Gateway if for_the_bank => {
+                Self { reply_bytes: Rate::per_second(32 << 20), ..Self::ENLISTING }
+            }
+            Role::Embedder if for_the_bank && for_its_own => Self::MIRRORING,
             Role::Embedder if for_the_bank => Self::SERVING,
             Role::Ledger if for_the_bank => Self::LEDGER,
             _ => Self::ENLISTING,

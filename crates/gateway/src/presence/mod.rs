@@ -212,6 +212,11 @@ impl Members {
         self.machine.borrow().ahead_of_ledger(clock::now())
     }
 
+    /// The addresses at which this member's embedders are pinged.
+    pub fn embedders(&self, member: MemberId) -> Vec<String> {
+        self.pools[member.index()].pinging.lock().keys().cloned().collect()
+    }
+
     /// Whether this embedder is answering, or `None` if the gateway has yet to hear of it.
     pub fn is_up(&self, member: MemberId, address: &str) -> Option<bool> {
         let is_known = self.pools[member.index()].pinging.lock().contains_key(address);

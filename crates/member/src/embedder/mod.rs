@@ -9,6 +9,7 @@
 mod changes;
 mod gateways;
 mod intake;
+mod mirror;
 mod roster_changes;
 mod sealed;
 mod upkeep;
@@ -52,6 +53,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         return Ok(());
     };
     let member = node.identity.peer().member;
+    let (routes, ship) = mirror::add(Routes::default(), &node, cache.store().clone()).await?;
     let home = Arc::new(Home {
         key: node.charter.members[member.index()].public_key.clone(),
         secret,
@@ -76,7 +78,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     net::mark_low_delay(&listener);
     let callers = [Role::Gateway, Role::Coordinator].map(|role| node.bank(role));
     let service = embedder_server::EmbedderServer::new(Embedder(home.clone()));
-    let routes = Routes::new(service.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
+    let routes = routes.add_service(service.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
     let admit = move |peer| callers.contains(&peer);
     let serve =
         async { Ok(net::serve(listener, &node.identity, admit, routes, node.stopping.clone()).await?) };
@@ -88,7 +90,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         let Some(config) = config.intake else { return Ok(()) };
         intake::serve(home, config).await
     };
-    tokio::try_join!(serve, enlist, take_in, tend).map(drop)
+    tokio::try_join!(serve, enlist, take_in, tend, ship).map(drop)
 }
 
 /// An embedder that had not read the log could not tell whether a gateway lacks an update.

@@ -118,7 +118,10 @@ async fn wait_for_the_store(cluster: &Target) -> anyhow::Result<Witnessed> {
         };
         timeout(if open { STORE_PATIENCE } else { CLOSING_PATIENCE }, wait).await.ok();
     };
-    let open = before.logged.iter().filter(|(stream, _)| before.open.contains_key(stream));
+    let open = before
+        .logged
+        .iter()
+        .filter(|&(stream, logged)| before.open.get(stream).is_some_and(|it| it < logged));
     join_all(open.map(|(stream, &logged)| arrival(stream, logged, true))).await;
 
     // Streams may have begun and ended in the meantime. What has been answered since is not due yet.

@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use crate::support::{Consortium, assert_fails_naming, eventually, small_world, success, text};
 
 const GATEWAY: &str = "bank-gateway-0";
+const MIRROR: &str = "bank-embedder-0";
 const GRPC: &str = "/inference.GRPCInferenceService/ModelInfer";
 /// How many groups of answers are synced under load, before the gateway is struck.
 const UNDER_WAY: f64 = 100.0;
@@ -44,7 +45,7 @@ async fn serving(log_timeout_ms: u64) -> Consortium {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_answer_is_lost_to_a_stop_or_a_crash_and_a_destroyed_disk_is_a_gap() {
+async fn no_answer_is_lost_to_a_stop_or_a_crash_and_two_destroyed_disks_are_a_gap() {
     let mut consortium = serving(60_000).await;
     let customers = [consortium.customers()[0], "1".parse().unwrap()];
     let mut told = consortium.client().score_all(&customers, false).await.unwrap();
@@ -85,17 +86,23 @@ async fn no_answer_is_lost_to_a_stop_or_a_crash_and_a_destroyed_disk_is_a_gap() 
         log.into_iter().filter(|answer| answer.customer_id == customers[0].to_string()).collect();
     assert_eq!(logged(&consortium, &["--customer", &customers[0].to_string()]).await, theirs);
 
-    // The disk is destroyed, and the store never heard of the process that was writing to it.
+    // Both disks are destroyed, and the store never heard of the process that was writing to them.
     let stream = coverage(&consortium).await["open"][0].as_str().unwrap().to_owned();
     consortium.client().score_all(&customers, false).await.unwrap();
-    consortium.kill(GATEWAY).await;
-    Damage::Wiped.befall(&consortium.cluster.node(GATEWAY).unwrap().data_dir).unwrap();
+    for node in [MIRROR, GATEWAY] {
+        consortium.signal(node, Signal::STOP);
+    }
+    for node in [MIRROR, GATEWAY] {
+        consortium.kill(node).await;
+        Damage::Wiped.befall(&consortium.cluster.node(node).unwrap().data_dir).unwrap();
+    }
     fs::remove_dir_all(
         consortium.cluster.store("bank").join(format!("decisions/day={}/{stream}", &stream[..10])),
     )
     .ok();
     let gap = json!([{"stream": stream, "from": 0, "until": null, "loss": "unclosed"}]);
     assert_eq!(coverage(&consortium).await["gaps"], gap, "even before the gateway is back");
+    consortium.start(MIRROR);
     restart(&mut consortium).await;
     eventually("the gap is stated", async || coverage(&consortium).await["gaps"] == gap).await;
     assert_fails_naming(consortium.command(&["decisions", "--check"]).await, &["not complete"]);

@@ -10,6 +10,7 @@ mod commands;
 mod console;
 mod customer_ids;
 mod decision_log;
+mod decision_mirrors;
 mod defences;
 mod disclosure;
 mod edge;

@@ -172,6 +172,13 @@ async fn the_chart_protects_its_pods_and_says_what_is_wrong_with_its_values() {
         assert!(pod["containers"][0]["resources"]["limits"]["memory"].is_string());
         let image = concat!("registry.example/tribunal:", env!("CARGO_PKG_VERSION"));
         assert_eq!(pod["containers"][0]["image"], image);
+        let role = |selector: &Value| selector["matchLabels"]["app.kubernetes.io/component"].clone();
+        let apart = &pod["affinity"]["podAntiAffinity"]["requiredDuringSchedulingIgnoredDuringExecution"];
+        for (one, other) in [("gateway", "embedder"), ("embedder", "gateway")] {
+            if role(&set["selector"]) == one {
+                assert!(set["volumeClaimTemplates"].is_array() && role(&apart[0]["labelSelector"]) == other);
+            }
+        }
     }
     for (field, value, complaint) in [
         ("coordinators", json!([]), "list the bank's `coordinators`"),

@@ -102,6 +102,9 @@ fn log_line(strike: &campaign::Strike, span: &Span, all: &[LocalNode]) -> Value 
     let spared = all.iter().filter(|node| strike.fault == Fault::StoreOutage || !is_struck(node));
     let silenced = &all.iter().map(role).collect::<BTreeSet<_>>() - &spared.map(role).collect();
     let gateways = all.iter().filter(|node| node.role == Role::Gateway).enumerate();
+    let loses_disks = matches!(strike.fault, Fault::Kill(Some(_)));
+    let bank = all.iter().find(|node| node.role == Role::Gateway).map(|node| &node.member);
+    let is_mirror = |node: &LocalNode| node.role == Role::Embedder && Some(&node.member) == bank;
     json!({
         "kind": format!("{:?}", strike.fault),
         "from_us": micros(span.from),
@@ -109,6 +112,7 @@ fn log_line(strike: &campaign::Strike, span: &Span, all: &[LocalNode]) -> Value 
         "lifted_us": (strike.fault == Fault::Pause).then(|| micros(SystemTime::now())),
         "silenced": silenced,
         "gateways": gateways.filter(|(_, node)| is_struck(node)).map(|(at, _)| at).collect::<Vec<_>>(),
-        "lost_disks": matches!(strike.fault, Fault::Kill(Some(_))),
+        "lost_disks": loses_disks,
+        "lost_mirrors": loses_disks && strike.nodes.iter().any(is_mirror),
     })
 }

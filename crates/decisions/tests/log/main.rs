@@ -1,20 +1,30 @@
 //! The log from `record` to a search, with crashes, and with harm done to the disk and the store.
 
+mod mirrors;
+
 use std::{
     fs,
+    future::ready,
     ops::Range,
     path::{Path, PathBuf},
     process::Command,
-    sync::atomic::{AtomicI64, Ordering::SeqCst},
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
 use charter::{Digest, MemberId, MemberSet, Revision, Version};
 use chrono::DateTime;
-use cluster::store::{Store, StoreConfig};
+use cluster::{
+    store::{Store, StoreConfig},
+    wire::mirror::Synced,
+};
 use decisions::{
     Counts, Decision, Log, Loss, Origin, Progress, Search, Settings, Stream, Unavailable, Witnessed, recent,
 };
+use futures::StreamExt;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -58,9 +68,16 @@ impl Site {
         site
     }
 
-    /// A log that has recorded these groups of customers, and shipped nothing.
+    /// A log that has recorded these groups of customers, and shipped nothing. Its mirror keeps nothing, as if
+    /// its disk were lost each time, so that the gateway's own copy has to do.
     async fn start(&self, groups: &[Range<u64>]) -> Log {
         let log = Log::open(self.settings.clone(), self.store.clone()).await.unwrap();
+        let mirrors = log.mirrors();
+        let forgetful = |entries: decisions::Entries| {
+            let numbers = futures::stream::iter([0]).chain(entries.map(|entry| entry.number));
+            ready(Ok(numbers.map(|number| Ok(Synced { number, leaving: false }))))
+        };
+        tokio::spawn(async move { mirrors.feed(forgetful).await });
         eventually(|| log.is_writable()).await;
         for group in groups {
             record(&log, group.clone()).await.unwrap();

@@ -1,0 +1,170 @@
+//! The second copy: a gateway's log joined to real mirrors, with no network between them.
+
+use cluster::wire::mirror::{Begin, Entry, entry::Step};
+use decisions::{Entries, Mirror};
+use tokio::sync::watch;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use super::*;
+
+/// A mirror on a disk of its own, and the log's call to it.
+struct Joined {
+    mirror: Arc<Mirror>,
+    stopping: CancellationToken,
+    is_frozen: watch::Sender<bool>,
+    call: AbortOnDropHandle<bool>,
+}
+
+impl Site {
+    async fn mirror(&self, disk: &str, stopping: CancellationToken) -> Arc<Mirror> {
+        Mirror::open(&self.path(disk), self.store.clone(), Counts::default(), stopping).await.unwrap().into()
+    }
+
+    /// Returns once the mirror holds the open stream.
+    async fn join(&self, log: &Log, disk: &str) -> Joined {
+        let (stopping, (is_frozen, frozen)) = (CancellationToken::new(), watch::channel(false));
+        let (mirror, before) = (self.mirror(disk, stopping.clone()).await, log.mirrors().count());
+        let (mirrors, called) = (log.mirrors(), mirror.clone());
+        let call = move |entries: Entries| {
+            let delay = move |entry| {
+                let mut frozen = frozen.clone();
+                async move {
+                    frozen.wait_for(|&is_frozen| !is_frozen).await.ok();
+                    Ok(entry)
+                }
+            };
+            ready(called.keep(entries.then(delay)))
+        };
+        let call = AbortOnDropHandle::new(tokio::spawn(async move { mirrors.feed(call).await.is_ok() }));
+        eventually(|| log.mirrors().count() > before && log.is_writable()).await;
+        Joined { mirror, stopping, is_frozen, call }
+    }
+
+    async fn unmirrored(&self) -> Log {
+        Log::open(self.settings.clone(), self.store.clone()).await.unwrap()
+    }
+}
+
+impl Joined {
+    /// Sends all that the mirror holds to the store, once the call has ended.
+    async fn ship(self) {
+        self.is_frozen.send_replace(false);
+        self.call.await.unwrap();
+        self.stopping.cancel();
+        self.mirror.ship().await;
+    }
+}
+
+#[tokio::test]
+async fn a_mirror_alone_gives_the_store_the_very_files_that_the_gateway_would() {
+    for site in [Site::new(), Site::with_one_segment()] {
+        let log = site.unmirrored().await;
+        let joined = site.join(&log, "mirror").await;
+        for group in [0..3, 3..9000, 9000..9001] {
+            record(&log, group).await.unwrap();
+        }
+        crash(log).await;
+        joined.ship().await;
+        assert_eq!(site.logged().await, whole(0..9001), "the gateway's disk is not needed");
+        assert_eq!(fs::read_dir(site.path("mirror/decisions")).unwrap().count(), 0);
+
+        let files = site.files("store", ".parquet");
+        site.recover().await;
+        assert_eq!((site.files("store", ".parquet"), site.logged().await), (files, whole(0..9001)));
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_released_without_a_mirror_or_counted_before_one_has_synced_it() {
+    let site = Site::with_one_segment();
+    let log = site.unmirrored().await;
+    assert_eq!((record(&log, 0..1).await, log.is_writable()), (Err(Unavailable), false));
+    assert_eq!(log.progress(), [], "a stream that has no second copy is not announced");
+
+    let joined = site.join(&log, "mirror").await;
+    record(&log, 0..2).await.unwrap();
+    joined.is_frozen.send_replace(true);
+    // An entry that is being held back has a receiver of its own.
+    let break_the_call = async {
+        eventually(|| joined.is_frozen.receiver_count() == 2).await;
+        joined.call.abort();
+    };
+    assert_eq!(tokio::join!(record(&log, 2..4), break_the_call).0, Err(Unavailable));
+    assert_eq!((log.progress()[0].logged, log.is_writable()), (2, false));
+
+    let _other = site.join(&log, "other").await;
+    record(&log, 4..5).await.unwrap();
+}
+
+#[tokio::test]
+async fn mirrors_that_freeze_leave_and_come_back_empty_cost_no_answer_and_repeat_none() {
+    for site in [Site::new(), Site::with_one_segment()] {
+        let log = site.unmirrored().await;
+        let (first, second) = (site.join(&log, "first").await, site.join(&log, "second").await);
+        record(&log, 0..2).await.unwrap();
+        first.is_frozen.send_replace(true);
+        record(&log, 2..4).await.unwrap();
+
+        // It comes back on an empty disk, and then has to stand in for the other.
+        drop(first);
+        eventually(|| log.mirrors().count() == 1).await;
+        record(&log, 4..6).await.unwrap();
+        let first = site.join(&log, "wiped").await;
+        record(&log, 6..8).await.unwrap();
+        second.stopping.cancel();
+        record(&log, 8..10).await.unwrap();
+        second.ship().await;
+        record(&log, 10..12).await.unwrap();
+
+        crash(log).await;
+        first.ship().await;
+        assert_eq!(site.logged().await, whole(0..12));
+    }
+}
+
+#[tokio::test]
+async fn a_mirror_that_falls_far_behind_is_dropped() {
+    let site = Site::with_one_segment();
+    let log = site.start(&[]).await;
+    let frozen = site.join(&log, "mirror").await;
+    frozen.is_frozen.send_replace(true);
+    let long = "x".repeat(1 << 16);
+    for _ in 0..1100 {
+        log.record([Decision { application_id: Some(&long), ..decision("7") }].into_iter()).await.unwrap();
+    }
+    assert!(!frozen.call.await.unwrap());
+}
+
+#[tokio::test]
+async fn a_mirror_refuses_a_broken_disk_and_a_name_that_leads_out_of_its_folder() {
+    let site = Site::new();
+    let mirror = site.mirror("mirror", CancellationToken::new()).await;
+    let accepted = async |stream: &str| {
+        let begin = Begin { stream: stream.into(), ..Begin::default() };
+        let entry = Entry { number: 1, step: Some(Step::Begin(begin)) };
+        let replies = mirror.keep(futures::stream::iter([Ok(entry)])).unwrap();
+        replies.map(|reply| reply.is_ok()).collect::<Vec<_>>().await
+    };
+    assert_eq!(accepted("2027-01-02-a").await, [true, true]);
+    assert_eq!(accepted("2027-01-02-a/../../b").await, [true, false]);
+    fs::remove_dir_all(site.path("mirror/decisions")).unwrap();
+    fs::write(site.path("mirror/decisions"), "not a folder").unwrap();
+    assert_eq!(accepted("2027-01-02-a").await, [false]);
+}
+
+#[tokio::test]
+async fn a_mirror_closes_a_stream_that_a_loss_of_power_has_torn() {
+    let site = Site::with_one_segment();
+    let log = site.unmirrored().await;
+    let joined = site.join(&log, "mirror").await;
+    record(&log, 0..2).await.unwrap();
+    crash(log).await;
+    let segment = site.files("disk", ".msgpack").remove(0);
+    let mut bytes = fs::read(&segment).unwrap();
+    *bytes.last_mut().unwrap() = 0x92;
+    fs::write(segment, bytes).unwrap();
+    site.recover().await;
+    assert_eq!(site.logged().await.1, [(2, None, Loss::Unclosed)]);
+    joined.ship().await;
+    assert_eq!(site.logged().await, whole(0..2));
+}

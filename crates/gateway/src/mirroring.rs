@@ -1,0 +1,70 @@
+//! Keeps a call open to each of the bank's embedders, which hold the second copy of the decision log.
+//! It has a connection of its own, so that no ping waits behind decisions.
+
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+
+use charter::Role;
+use cluster::{Node, net, wire::mirror::mirror_client::MirrorClient};
+use decisions::Mirrors;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Code, Status};
+
+use crate::{limits, presence::Members};
+
+/// The embedders are those that the gateway pings, so it finds them just as well while the ledger is away.
+pub async fn keep(node: Arc<Node>, members: Arc<Members>, mirrors: Mirrors) -> Infallible {
+    let help = "The bank's embedders that hold a copy of what this gateway logs";
+    let count = node.register("decision_mirrors", help, Gauge::<i64>::default());
+    let mut calls = BTreeMap::<String, AbortOnDropHandle<()>>::new();
+    loop {
+        let addresses = members.embedders(node.charter.bank());
+        calls.retain(|address, call| addresses.contains(address) && !call.is_finished());
+        for address in addresses {
+            calls.entry(address).or_insert_with_key(|address| {
+                AbortOnDropHandle::new(tokio::spawn(keep_calling(
+                    node.clone(),
+                    address.clone(),
+                    mirrors.clone(),
+                )))
+            });
+        }
+        count.set(mirrors.count() as i64);
+        sleep(limits::MIRRORS_REFRESH).await;
+    }
+}
+
+async fn keep_calling(node: Arc<Node>, address: String, mirrors: Mirrors) {
+    let mut pause = limits::REDIAL_AFTER;
+    loop {
+        let Ok(channel) = net::channel(&node.identity, &address, node.bank(Role::Embedder)) else {
+            return std::future::pending().await;
+        };
+        let (mut client, began) = (MirrorClient::new(channel), Instant::now());
+        let call = |entries| async move { Ok(client.keep(entries).await?.into_inner()) };
+        let ended = mirrors.feed(call).await;
+        if began.elapsed() > limits::MIRROR_TRUSTED_AFTER {
+            pause = limits::REDIAL_AFTER;
+        }
+        match ended {
+            // Each mirror that comes or goes begins a new stream, so one that keeps failing is asked ever less often.
+            Err(failure) if is_the_mirrors_fault(&failure) => {
+                tracing::warn!(
+                    address,
+                    "an embedder is not mirroring the log: {}",
+                    cluster::explain(&failure)
+                );
+                sleep(pause).await;
+                pause = limits::MIRROR_LONGEST_RETRY.min(pause * 2);
+            }
+            _ => sleep(limits::REDIAL_AFTER).await,
+        }
+    }
+}
+
+/// As opposed to the connection's.
+fn is_the_mirrors_fault(failure: &Status) -> bool {
+    use Code::{DeadlineExceeded, FailedPrecondition, ResourceExhausted, Unimplemented};
+    matches!(failure.code(), DeadlineExceeded | FailedPrecondition | ResourceExhausted | Unimplemented)
+}

@@ -1,0 +1,119 @@
+//! Every answer is on two nodes' disks before it leaves, and the log says so if it loses both.
+
+use std::fs;
+
+use charter::Role;
+use cluster::{net, wire::mirror::mirror_client::MirrorClient};
+use lab::campaign::disk::{Damage, StoreOutage};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tonic::Code;
+
+use crate::support::{Consortium, assert_fails_naming, config_of, eventually, success};
+
+const GATEWAY: &str = "bank-gateway-0";
+const MIRRORS: [&str; 2] = ["bank-embedder-0", "bank-embedder-1"];
+
+/// Sends ten more applications to the first gateway, all of which must be answered, and notes their IDs.
+async fn ask(consortium: &Consortium, told: &mut Vec<String>) {
+    let (client, customer) = (consortium.client(), consortium.customers()[0]);
+    for _ in 0..10 {
+        let id = format!("A-{:03}", told.len());
+        let body = json!({"customer_id": customer, "application_id": id}).to_string();
+        let (status, reply) = client.post(0, "/v1/score", body.into()).await.unwrap();
+        assert_eq!(status, 200, "{}", String::from_utf8_lossy(&reply));
+        told.push(id);
+    }
+}
+
+async fn logged(consortium: &Consortium) -> Vec<String> {
+    let lines = String::from_utf8(consortium.command(&["decisions"]).await.stdout).unwrap();
+    let rows = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let mut ids = Vec::from_iter(rows.filter_map(|row| row["application_id"].as_str().map(str::to_owned)));
+    ids.sort();
+    ids
+}
+
+async fn destroy(consortium: &Consortium, node: &str) {
+    consortium.kill(node).await;
+    Damage::Wiped.befall(&consortium.cluster.node(node).unwrap().data_dir).unwrap();
+}
+
+async fn mirrored_by(consortium: &Consortium, count: f64) {
+    let gateway = consortium.nodes(GATEWAY).remove(0);
+    eventually("the mirrors are in use", async || {
+        gateway.metric("tribunal_decision_mirrors").await == Some(count) && gateway.is_ready().await
+    })
+    .await;
+}
+
+/// How the mirror at one node refuses a call from another, if it does.
+async fn refusal(consortium: &Consortium, from: &str, to: &str) -> Option<Code> {
+    let [(_, caller), (_, called)] =
+        [from, to].map(|name| config_of(&consortium.nodes(name)[0]).identity.load().unwrap());
+    assert_eq!(called.peer().role, Role::Embedder);
+    let channel = net::channel(&caller, &consortium.nodes(to)[0].address, called.peer()).unwrap();
+    MirrorClient::new(channel).keep(futures::stream::empty()).await.err().map(|status| status.code())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_answer_goes_with_a_gateways_disk_although_the_store_was_down_and_each_mirror_failed() {
+    let (mut consortium, mut told) = (Consortium::up().await, Vec::new());
+    consortium.train().await;
+    assert_eq!(refusal(&consortium, GATEWAY, MIRRORS[0]).await, None);
+    assert_eq!(refusal(&consortium, "coordinator", MIRRORS[0]).await, Some(Code::PermissionDenied));
+    assert_eq!(refusal(&consortium, GATEWAY, "telecom-embedder").await, Some(Code::Unimplemented));
+    assert!(refusal(&consortium, "telecom-embedder", MIRRORS[0]).await.is_some());
+
+    mirrored_by(&consortium, 2.0).await;
+    destroy(&consortium, MIRRORS[0]).await;
+    mirrored_by(&consortium, 1.0).await;
+    ask(&consortium, &mut told).await;
+    consortium.start(MIRRORS[0]);
+    mirrored_by(&consortium, 2.0).await;
+    consortium.ready(MIRRORS[0]).await;
+
+    let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
+    ask(&consortium, &mut told).await;
+    consortium.signal(MIRRORS[1], Signal::STOP);
+    ask(&consortium, &mut told).await;
+    destroy(&consortium, GATEWAY).await;
+    consortium.signal(MIRRORS[1], Signal::CONT);
+    outage.end().unwrap();
+    eventually("each answer is logged once", async || logged(&consortium).await == told).await;
+    eventually("the log is whole", async || {
+        consortium.command(&["decisions", "--check"]).await.status.success()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_check_fails_once_both_copies_are_gone_although_the_gateway_lives() {
+    let (consortium, mut told) = (Consortium::without_standbys().await, Vec::new());
+    consortium.train().await;
+    ask(&consortium, &mut told).await;
+    success(consortium.command(&["decisions", "--check"]).await);
+    assert_eq!(logged(&consortium).await, told, "the check has waited for the last seconds");
+
+    let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
+    ask(&consortium, &mut told).await;
+    let operator = consortium.operator();
+    eventually("the ledger has the count", async || {
+        operator.log_streams().await.unwrap().iter().map(|it| it.logged).sum::<u64>() == 20
+    })
+    .await;
+    let gateway = consortium.nodes(GATEWAY).remove(0);
+    eventually("they wait on the disk", async || {
+        gateway.metric("tribunal_decisions_waiting").await == Some(10.0)
+    })
+    .await;
+    consortium.signal(GATEWAY, Signal::STOP);
+    destroy(&consortium, MIRRORS[0]).await;
+    let disk = gateway.data_dir;
+    fs::rename(&disk, disk.with_extension("dead")).unwrap();
+    fs::write(&disk, "not a folder").unwrap();
+    consortium.signal(GATEWAY, Signal::CONT);
+    outage.end().unwrap();
+    assert_fails_naming(consortium.command(&["decisions", "--check"]).await, &["not complete"]);
+    assert_eq!(logged(&consortium).await, told[..10]);
+}
