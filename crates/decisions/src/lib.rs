@@ -7,7 +7,8 @@
 //!    them, it appends them to a `segment` on the gateway's disk, and syncs that. Only then may the answers leave.
 //!    The gateway and every mirror take the remaining steps, each by itself.
 //! 3. `converter`: each finished segment becomes a Parquet `file`, which names the digest of the one before.
-//! 4. `outbox`: the file waits on the disk until the bank's store takes it.
+//! 4. `outbox`: the file waits on the disk until the bank's store takes it. It is then kept among the `sent`, in
+//!    case the store loses it.
 //!
 //! Decisions are numbered within a [`Stream`], and the [`index`] names every stream. A [`Search`] reads them back,
 //! and states every [`Gap`].
@@ -25,6 +26,7 @@ mod outbox;
 pub mod recent;
 mod search;
 mod segment;
+mod sent;
 mod shared;
 mod stream;
 mod writer;

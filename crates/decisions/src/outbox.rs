@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    path::Path,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     file::{self, FOLDER, File, Kind, Name},
+    sent::Sent,
     stream::Stream,
 };
 
@@ -34,7 +35,9 @@ pub struct Counts {
 }
 
 pub struct Outbox {
+    dir: PathBuf,
     disk: Store,
+    sent: Sent,
     store: Store,
     counts: Counts,
     posted: Notify,
@@ -45,13 +48,15 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    /// Takes over whatever an earlier process left in `dir`.
+    /// Takes over whatever an earlier process left in `dir`, and in `sent` beside it.
     pub async fn open(dir: &Path, store: Store, counts: Counts) -> Result<Self, StoreError> {
         let disk = Store::open(&StoreConfig::folder(dir))?;
         let left = disk.list(FOLDER).await.unwrap_or_default();
         counts.waiting.set(left.iter().map(|name| i64::from(file::rows(name))).sum());
         Ok(Self {
+            dir: dir.into(),
             disk,
+            sent: Sent::open(dir.with_file_name("sent"))?,
             store,
             counts,
             posted: Notify::new(),
@@ -84,6 +89,7 @@ impl Outbox {
         tokio::select! {
             () = posting => {}
             never = self.keep_sending() => match never {},
+            never = self.sent.keep_restoring(&self.store) => match never {},
         }
         if let Err(error) = self.send().await {
             tracing::warn!(%error, "decisions stay on this node's disk until it starts again");
@@ -117,6 +123,7 @@ impl Outbox {
             let (rows, intact) = (file::rows(&name), File::checked(&name, bytes));
             if let Some(file) = &intact {
                 self.store(file).await?;
+                self.sent.keep(self.dir.join(&name), &file.name).await;
             }
             if let Err(error) = self.disk.delete(&name).await {
                 tracing::warn!(%error, "cannot clear decisions from this node's disk");

@@ -251,7 +251,7 @@ async fn a_restart_recovers_everything_and_leaves_the_disk_clean() {
         site.recover().await;
         assert_eq!(site.logged().await, whole(0..9001));
         assert_eq!(Search::default().check(&site.store).await.unwrap().recovered.len(), 1);
-        assert_eq!(site.files("disk", ""), [] as [PathBuf; 0]);
+        assert_eq!(site.files("disk", ""), site.files("disk/sent", ""));
     }
 }
 
@@ -386,6 +386,7 @@ async fn an_old_image_of_a_disk_cannot_close_a_stream_early() {
     record(&log, 2..4).await.unwrap();
     stop(log).await;
     fs::remove_file(&site.files("store", "_closed")[0]).unwrap();
+    fs::remove_dir_all(site.path("disk/sent")).unwrap();
 
     fs::write(site.path("image"), image).unwrap();
     fs::rename(site.path("image"), segment).unwrap();
@@ -444,6 +445,26 @@ async fn nothing_is_confirmed_into_a_folder_that_was_deleted_or_replaced() {
         stop(log).await;
         assert_eq!(site.logged().await.0, if confirmed { vec![0, 1] } else { vec![1] });
     }
+}
+
+#[tokio::test]
+async fn a_store_that_is_put_back_is_sent_again_what_it_has_lost() {
+    let site = Site::new();
+    stop(site.start(&[0..2, 2..4]).await).await;
+    copy(&site.path("store"), &site.path("backup"));
+    stop(site.start(&[4..6, 6..8]).await).await;
+    let files = site.files("store/decisions", "");
+    fs::remove_dir_all(site.path("store")).unwrap();
+    fs::rename(site.path("backup"), site.path("store")).unwrap();
+    assert_eq!(site.logged().await, whole(0..4));
+
+    let log = site.start(&[]).await;
+    let close_when_restored = async {
+        eventually(|| files.iter().all(|file| file.exists())).await;
+        log.close();
+    };
+    tokio::join!(log.ship(), close_when_restored);
+    assert_eq!(site.logged().await, whole(0..8));
 }
 
 #[tokio::test]

@@ -52,7 +52,9 @@ impl Decisions {
     pub async fn run(self) -> anyhow::Result<()> {
         let store = self.cluster.store()?;
         let witnessed = match self.check {
-            true => witnessed_up_to_now(&self.cluster).await,
+            true => wait_for_the_store(&self.cluster).await.context(
+                "only the ledger can say whether the log is complete, so start it and check again",
+            )?,
             false => witnessed(&self.cluster).await,
         };
         let Self { day, since, customer, application_id, check, out, .. } = self;

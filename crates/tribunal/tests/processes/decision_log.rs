@@ -141,6 +141,12 @@ async fn a_stream_that_is_deleted_after_midnight_is_missed_whatever_goes_with_it
             assert_fails_naming(checked, &["not complete"]);
         }
     };
+    // Otherwise the nodes would send it all again.
+    for node in [GATEWAY, MIRROR] {
+        let disk = &consortium.cluster.node(node).unwrap().data_dir;
+        eventually("the outbox is empty", async || !disk.join("outbox/decisions").exists()).await;
+        fs::remove_dir_all(disk.join("sent")).unwrap();
+    }
     fs::remove_dir_all(folder(lost)).unwrap();
     is_missed().await;
 
@@ -160,6 +166,9 @@ async fn a_stream_that_is_deleted_after_midnight_is_missed_whatever_goes_with_it
     }
     is_missed().await;
     success(consortium.command(&["decisions", "--check", "--since", &streams[1][..10]]).await);
+
+    consortium.kill("ledger").await;
+    assert_fails_naming(consortium.command(&["decisions", "--check"]).await, &["only the ledger can say"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

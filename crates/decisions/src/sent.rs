@@ -1,0 +1,151 @@
+//! Files that the store has taken stay on the node's disk for a while, in case the store is put back to a backup.
+
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    fs,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use cluster::{
+    blocking,
+    store::{Store, StoreConfig, StoreError},
+};
+use tokio::time::sleep;
+
+use crate::{
+    disk,
+    file::{FOLDER, File, Kind, Name},
+};
+
+/// How often the store is held to what it was sent.
+const CHECK_EVERY: Duration = Duration::from_secs(60);
+/// The files take at most this, and a quarter of the room that the disk would have without them.
+const MAX_BYTES: u64 = 8 << 30;
+/// This bounds the work of each check.
+const MAX_FILES: usize = 100_000;
+/// After this long, a day that is deleted from the store on purpose stays deleted.
+const MAX_AGE: Duration = Duration::from_hours(35 * 24);
+
+pub struct Sent {
+    dir: PathBuf,
+    disk: Store,
+}
+
+struct Kept {
+    name: String,
+    bytes: u64,
+    age: Duration,
+}
+
+impl Sent {
+    pub fn open(dir: PathBuf) -> Result<Self, StoreError> {
+        Ok(Self { disk: Store::open(&StoreConfig::folder(&dir))?, dir })
+    }
+
+    /// Keeps this file under the name that the store has for it.
+    pub async fn keep(&self, file: PathBuf, name: &str) {
+        let kept = self.dir.join(name);
+        let keep = move || {
+            kept.parent().map_or(Ok(()), fs::create_dir_all)?;
+            fs::rename(file, kept)
+        };
+        if let Err(error) = blocking(keep).await {
+            tracing::warn!(%error, name, "cannot keep a copy of decisions that the store has taken");
+        }
+    }
+
+    pub async fn keep_restoring(&self, store: &Store) -> Infallible {
+        loop {
+            if let Err(error) = self.restore(store).await {
+                tracing::warn!(%error, "cannot see whether the store still has the decisions that it was sent");
+            }
+            sleep(CHECK_EVERY).await;
+        }
+    }
+
+    /// Sends again whatever the store lacks. A file that the disk will not read holds up no other.
+    async fn restore(&self, store: &Store) -> Result<(), StoreError> {
+        let names = self.trim().await?;
+        for stream in names.chunk_by(|a, b| folder_of(a) == folder_of(b)) {
+            let held = BTreeSet::from_iter(store.list(folder_of(&stream[0])).await?);
+            for name in stream.iter().filter(|&name| !held.contains(name)) {
+                let bytes = self.disk.get(name).await.ok().flatten();
+                if let Some(file) = bytes.and_then(|bytes| File::checked(name, bytes)) {
+                    store.put(name, file.bytes).await?;
+                    tracing::warn!(
+                        name,
+                        "the store had lost a file of decisions, and has been sent it again"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes what is too much or too old, and returns the names of the rest in order.
+    async fn trim(&self) -> Result<Vec<String>, StoreError> {
+        let (dir, names) = (self.dir.clone(), self.disk.list(FOLDER).await?);
+        let (mut names, excess) = blocking(move || {
+            let files = Vec::from_iter(names.into_iter().filter_map(|name| Kept::at(&dir, name)));
+            let room =
+                disk::room(&dir).map_or(0, |(free, _)| free) + files.iter().map(|it| it.bytes).sum::<u64>();
+            choose(files, MAX_BYTES.min(room / 4))
+        })
+        .await;
+        for name in excess {
+            self.disk.delete(&name).await.ok();
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+}
+
+impl Kept {
+    fn at(dir: &Path, name: String) -> Option<Self> {
+        let found = fs::metadata(dir.join(&name)).ok()?;
+        let age = SystemTime::now().duration_since(found.modified().ok()?).unwrap_or_default();
+        Some(Self { name, bytes: found.len(), age })
+    }
+}
+
+/// The files to keep, and those to delete. The oldest go first, but closing records last, since with one of
+/// those an older loss is at least a gap.
+fn choose(mut files: Vec<Kept>, mut room: u64) -> (Vec<String>, Vec<String>) {
+    let is_closing = |name: &str| Name::parse(name).is_some_and(|name| matches!(name.kind, Kind::Closing));
+    files.sort_by_cached_key(|file| (!is_closing(&file.name), file.age));
+    let (mut kept, mut excess) = (Vec::new(), Vec::new());
+    for Kept { name, bytes, age } in files {
+        if age < MAX_AGE && bytes <= room && kept.len() < MAX_FILES {
+            room -= bytes;
+            kept.push(name);
+        } else {
+            excess.push(name);
+        }
+    }
+    (kept, excess)
+}
+
+fn folder_of(name: &str) -> &str {
+    name.rsplit_once('/').map_or(name, |(folder, _)| folder)
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::Digest;
+
+    use super::*;
+
+    #[test]
+    fn the_oldest_decisions_go_first_and_closing_records_last() {
+        let name = |title| format!("decisions/day=2027-01-02/2027-01-02-a/{title}-{}.x", Digest::of(b""));
+        let files = || {
+            let day = Duration::from_hours(24);
+            let ages = [("0-1", MAX_AGE), ("_closed", 3 * day), ("1-1", 2 * day), ("2-1", day)];
+            ages.map(|(title, age)| Kept { name: name(title), bytes: 10, age }).into()
+        };
+        assert_eq!(choose(files(), 25).0, ["_closed", "2-1"].map(name));
+        assert_eq!(choose(files(), 1000).1, [name("0-1")]);
+    }
+}
