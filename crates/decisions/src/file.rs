@@ -2,7 +2,8 @@
 //!
 //! - `<first sequence number>-<rows>-<digest>.parquet`: decisions, and the digest of the file before;
 //! - `_closed-<digest>.json`: a [`Closing`], once the stream is known to be whole;
-//! - `_damaged-<digest>.msgpack`: a segment that could be read only in part, in case more can be saved.
+//! - `_damaged-<digest>.msgpack`: a segment that could be read only in part, in case more can be saved;
+//! - `_damaged-<digest>.bin`: a file that no longer matched its digest when it left an outbox, likewise.
 //!
 //! Readers of Parquet folders skip names that begin with an underscore. The digests mean that no file
 //! can replace another, and that one which is sent twice is still there once.
@@ -57,7 +58,7 @@ pub struct Name {
 pub enum Kind {
     Decisions { first: u64, rows: u32 },
     Closing,
-    DamagedSegment,
+    Damaged,
 }
 
 impl File {
@@ -101,6 +102,10 @@ impl File {
         Self::new(stream, "_damaged", "msgpack", bytes.into())
     }
 
+    pub fn of_damaged_file(stream: &Stream, bytes: Bytes) -> Self {
+        Self::new(stream, "_damaged", "bin", bytes)
+    }
+
     fn new(stream: &Stream, title: &str, extension: &str, bytes: Bytes) -> Self {
         let digest = Digest::of(&bytes);
         Self { name: format!("{}/{stream}/{title}-{digest}.{extension}", folder(stream.day)), digest, bytes }
@@ -128,7 +133,7 @@ impl Name {
         let (title, digest) = path.next()?.split_once('.')?.0.rsplit_once('-')?;
         let kind = match title {
             "_closed" => Kind::Closing,
-            "_damaged" => Kind::DamagedSegment,
+            "_damaged" => Kind::Damaged,
             numbers => {
                 let (first, rows) = numbers.split_once('-')?;
                 let first = first.parse().ok().filter(|&first| first < u64::MAX / 2)?;

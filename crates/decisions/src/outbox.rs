@@ -120,21 +120,26 @@ impl Outbox {
                 None
             });
             let Some(bytes) = bytes else { continue };
-            let (rows, intact) = (file::rows(&name), File::checked(&name, bytes));
-            if let Some(file) = &intact {
-                self.store(file).await?;
-                self.sent.keep(self.dir.join(&name), &file.name).await;
-            }
+            let Some(Name { stream, .. }) = Name::parse(&name) else {
+                tracing::warn!(name, "the outbox holds a file that is not the log's, which is left alone");
+                undeleted.insert(name);
+                continue;
+            };
+            let (rows, intact) = (file::rows(&name), File::checked(&name, bytes.clone()));
+            let is_damaged = intact.is_none();
+            let file = intact.unwrap_or_else(|| File::of_damaged_file(&stream, bytes));
+            self.store(&file).await?;
+            self.sent.keep(self.dir.join(&name), &file.name).await;
             if let Err(error) = self.disk.delete(&name).await {
                 tracing::warn!(%error, "cannot clear decisions from this node's disk");
                 undeleted.insert(name.clone());
             }
             self.counts.waiting.dec_by(rows.into());
-            if intact.is_none() {
+            if is_damaged {
                 tracing::error!(
                     name,
                     rows,
-                    "a file was damaged in the outbox, so the decision log has a gap"
+                    "a file was damaged in the outbox, so the decision log may have a gap"
                 );
                 self.counts.damaged.inc();
             }

@@ -149,7 +149,7 @@ impl Search {
                     let both = inventory.closing.into_iter().chain(closing(store, &name).await?);
                     inventory.closing = both.max_by_key(|closing| (closing.decisions, !closing.recovered));
                 }
-                Kind::DamagedSegment => {}
+                Kind::Damaged => {}
             }
         }
         streams.retain(|it, _| self.day.is_none_or(|day| it.day == day) && Some(it.day) >= self.since);

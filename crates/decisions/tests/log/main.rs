@@ -492,6 +492,8 @@ async fn files_wait_for_the_store_and_a_damaged_or_unreadable_one_holds_up_no_ot
     site.recover().await;
     assert_eq!(site.logged().await, (vec![4, 5], vec![(0, Some(4), Loss::Missing)]));
     assert_eq!(site.settings.counts.damaged.get(), 1);
+    let kept = site.files("store", "_damaged").into_iter().map(|file| fs::read(file).unwrap());
+    assert_eq!(Vec::from_iter(kept), [b"damaged"], "it is kept, in case more can be saved");
 
     fs::rename(site.path("aside"), &waiting[0]).unwrap();
     site.recover().await;
