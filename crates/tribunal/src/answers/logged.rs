@@ -6,10 +6,11 @@ use anyhow::Context;
 use charter::{CustomerId, Version};
 use clap::Args;
 use client::Answer;
-use decisions::{Day, Search};
+use decisions::{Day, Search, Stream};
 use gateway::auditor::Auditor;
 use serde_json::{Deserializer, Map, Value};
 
+use super::decisions::witnessed;
 use crate::common::Target;
 
 #[derive(Args)]
@@ -30,7 +31,7 @@ pub struct Logged {
 
 impl Logged {
     /// The answer, with its explanation, and the position that each member's updates had reached. It needs only the
-    /// bank's store, and fails unless it is as logged.
+    /// bank's store, and fails unless it is as logged. It warns of each gap that could hide a later decision.
     pub async fn recompute(&self, cluster: &Target) -> anyhow::Result<(Answer, BTreeMap<String, u64>)> {
         let Self { application_id, logged: customer, token, day } = self;
         anyhow::ensure!(
@@ -42,10 +43,11 @@ impl Logged {
             customer: *customer,
             application_id: application_id.clone(),
             token: token.clone(),
+            witnessed: witnessed(cluster).await,
             ..Search::default()
         };
         let (store, mut lines) = (cluster.store()?, Vec::new());
-        search.print(&store, &mut lines).await?;
+        let coverage = search.print(&store, &mut lines).await?;
         let mut records: Vec<Map<String, Value>> =
             Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?;
         records.retain(|record| record["risk"].is_number());
@@ -64,6 +66,13 @@ impl Logged {
             record["time"].as_str().map(|it| it.trim_end_matches('Z').to_owned())
         };
         let record = records.into_iter().max_by_key(time);
+        // Earlier days may have been deleted on purpose, and could not hold a later decision.
+        let stream = record.as_ref().and_then(|record| record["stream"].as_str()?.parse::<Stream>().ok());
+        for gap in
+            coverage.gaps.iter().filter(|gap| stream.as_ref().is_none_or(|it| gap.stream.day >= it.day))
+        {
+            eprintln!("warning: the latest decision may be in a {gap}");
+        }
         let record = record.context(
             "the log has no such decision, other than refusals. One takes a few seconds to arrive, and \
              `tribunal decisions --check` shows any gaps",

@@ -94,6 +94,12 @@ async fn the_check_fails_once_both_copies_are_gone_although_the_gateway_lives() 
     ask(&consortium, &mut told).await;
     success(consortium.command(&["decisions", "--check"]).await);
     assert_eq!(logged(&consortium).await, told, "the check has waited for the last seconds");
+    let explain = async || {
+        let explained = consortium.command(&["explain", "--application-id", "A-000"]).await;
+        assert!(explained.status.success(), "{explained:?}");
+        String::from_utf8(explained.stderr).unwrap()
+    };
+    assert!(!explain().await.contains("gap"));
 
     let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
     ask(&consortium, &mut told).await;
@@ -116,4 +122,5 @@ async fn the_check_fails_once_both_copies_are_gone_although_the_gateway_lives() 
     outage.end().unwrap();
     assert_fails_naming(consortium.command(&["decisions", "--check"]).await, &["not complete"]);
     assert_eq!(logged(&consortium).await, told[..10]);
+    assert!(explain().await.contains("the latest decision may be in a gap"));
 }
