@@ -1,0 +1,31 @@
+# L1. A gateway's lost disk lost answers that clients held
+
+**How it showed.** In `lost_gateway_disk_loses_answered_decisions.py`, a wiped disk lost 229 of 3,405 answers, and all 1,833 that were given while the store was full.
+`decisions_have_no_second_copy_through_one_nodes_fault.py` also freezes and wipes each of the bank's other nodes.
+
+**Cause.** The writer released a group after one sync of its own disk, and the store had the record only seconds later.
+
+**Fix.** Each of the bank's embedders is now a mirror (`decisions/src/mirror.rs`), and a gateway keeps a call open to each (`mirrors.rs`, `gateway/src/mirroring.rs`).
+The writer sends a group to all of them, waits for any one to sync it, syncs its own disk, and only then releases the answers and takes the next group.
+
+- A mirror holds a stream from its first decision or not at all. When one comes or goes, the gateway begins a new stream, so nothing ever catches up.
+- Mirrors always convert and send their segments, which gives the same files under the same names. Nobody takes over from a dead gateway.
+- A stream is announced only once a mirror has it. Otherwise the loss of a disk with an empty stream would be a gap for ever.
+- A mirror tries its disk before it offers itself, and one that keeps failing is called ever less often, since each return costs a stream.
+- A mirror that is stopping says so, and is let go between two groups. Decisions wait up to a second for another after the last has gone.
+- Only the bank's embedders serve the call, and only its gateways may make it. A mirror takes 256 calls and messages of 128 KiB, and leaves 256 MiB of its disk free.
+  A gateway drops one that is 64 MiB behind.
+
+The audit now excuses a loss or a gap only if a mirror's disk went too. It no longer asks for replies within 150 ms in the first 250 ms of a silence of *all* the bank's embedders,
+since a gateway cannot yet tell that from a slow sync. The Helm chart gives every embedder a volume, and keeps the bank's off its gateways' machines.
+
+**Tests.** `decisions/tests/log/mirrors.rs`, and on real processes `decision_mirrors::no_answer_goes_with_a_gateways_disk_although_the_store_was_down_and_each_mirror_failed`.
+
+**What was tried and dropped.** At first the gateway and its mirrors synced at the same time. Then a killed gateway could hold one group that no mirror had. If its disk came back damaged,
+the store would get more than any closing record counted, and the stream could never be closed. So the mirror goes first.
+
+A quota for the call alone was not possible, since bytes are counted on the socket before a connection has made any call. The bank's quota at its own embedders was widened instead.
+
+**Cost.** Each answer waits for a round trip within the bank and two syncs, one after the other, where it waited for one sync. A gateway with no mirror refuses, after at most `log_timeout_ms`, and is not ready.
+If a stream's only mirror dies, the group in flight is refused. The store is sent each file once by every mirror as well. After a crash it may hold a shorter rival of a file, which those who read the files
+directly see as repeats. There is a new call, in `proto/mirror.proto`, so the bank must upgrade its embedders before its gateways. The bank's embedders need a lasting disk, and see who applies.

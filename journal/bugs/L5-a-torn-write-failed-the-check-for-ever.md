@@ -1,0 +1,11 @@
+# L5. A torn write made `--check` fail for ever
+
+**How it showed.** In `torn_write_leaves_log_check_failing.py`, half an entry was added to a killed gateway's segment. No answer was lost, but the stream stayed `unclosed`.
+
+**Cause.** A torn last entry looks just like damage to an acknowledged one, so the gateway rightly wrote no closing record, and nobody else could.
+
+**Fix.** Nothing beyond [L1](L1-a-lost-disk-lost-answers.md), whose mirrors close the stream. It stays `unclosed` only if every copy is torn or lost.
+
+**Test.** `a_mirror_closes_a_stream_that_a_loss_of_power_has_torn` in `decisions`, which sees the gap before the mirror has sent its copy, and none after.
+
+**Cost.** None of its own.
