@@ -40,6 +40,7 @@ pub struct Decision {
 pub struct Gap {
     /// It holds the name of the gateway.
     pub stream: String,
+    #[allow(dead_code, reason = "it is printed with a broken promise")]
     pub loss: String,
 }
 

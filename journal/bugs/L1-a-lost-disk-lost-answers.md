@@ -12,7 +12,7 @@ The writer sends a group to all of them, waits for any one to sync it, syncs its
 - Mirrors always convert and send their segments, which gives the same files under the same names. Nobody takes over from a dead gateway.
 - A stream is announced only once a mirror has it. Otherwise the loss of a disk with an empty stream would be a gap for ever.
 - A mirror tries its disk before it offers itself, and one that keeps failing is called ever less often, since each return costs a stream.
-- A mirror that is stopping says so, and is let go between two groups. Decisions wait up to a second for another after the last has gone.
+- A mirror that is stopping says so, and is let go between two groups. Decisions wait up to 2 s for another after the last has gone.
 - Only the bank's embedders serve the call, and only its gateways may make it. A mirror takes 256 calls and messages of 128 KiB, and leaves 256 MiB of its disk free.
   A gateway drops one that is 64 MiB behind.
 

@@ -24,7 +24,7 @@ const TICK: Duration = Duration::from_millis(100);
 /// How long after a failure the disk is tried again.
 const RETRY: Duration = Duration::from_secs(1);
 /// For this long after the last mirror has gone, groups wait for another.
-const MIRROR_PATIENCE: Duration = Duration::from_secs(1);
+const MIRROR_PATIENCE: Duration = Duration::from_secs(2);
 /// A segment with this many is finished early, which bounds the memory that converting it takes.
 const FULL_SEGMENT_ROWS: u64 = 1 << 18;
 
@@ -39,8 +39,8 @@ pub struct Writer {
     /// Absent before the first write, and after one has failed.
     open: Option<OpenStream>,
     retry_at: Instant,
-    /// When there was last a mirror, or else when the log was opened.
-    mirrored_at: Instant,
+    /// When the writer found that it had no mirror. That may be long after it last had one, if it was paused.
+    alone_since: Option<Instant>,
 }
 
 struct OpenStream {
@@ -56,7 +56,7 @@ struct OpenStream {
 
 impl Writer {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, open: None, retry_at: Instant::now(), mirrored_at: Instant::now() }
+        Self { shared, open: None, retry_at: Instant::now(), alone_since: None }
     }
 
     /// Returns when it is asked to close, or the log is dropped.
@@ -102,10 +102,9 @@ impl Writer {
             shared.segment_finished.notify_one();
             false
         });
-        if is_mirrored {
-            self.mirrored_at = Instant::now();
-        }
-        let is_patient = self.open.is_some() && self.mirrored_at.elapsed() < MIRROR_PATIENCE;
+        self.alone_since = (!is_mirrored).then(|| self.alone_since.unwrap_or_else(Instant::now));
+        let is_patient =
+            self.open.is_some() && self.alone_since.is_none_or(|it| it.elapsed() < MIRROR_PATIENCE);
         shared.expects_a_mirror.store(is_patient, Relaxed);
         if shared.writable.swap(is_mirrored, Relaxed) && !is_mirrored && self.open.is_some() {
             tracing::error!(

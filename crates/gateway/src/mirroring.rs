@@ -7,7 +7,7 @@ use charter::Role;
 use cluster::{Node, net, wire::mirror::mirror_client::MirrorClient};
 use decisions::Mirrors;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status};
 
@@ -58,7 +58,7 @@ async fn keep_calling(node: Arc<Node>, address: String, mirrors: Mirrors) {
                 sleep(pause).await;
                 pause = limits::MIRROR_LONGEST_RETRY.min(pause * 2);
             }
-            _ => sleep(limits::REDIAL_AFTER).await,
+            _ => sleep_until(began + limits::REDIAL_AFTER).await,
         }
     }
 }

@@ -101,9 +101,9 @@ async fn the_check_fails_once_both_copies_are_gone_although_the_gateway_lives() 
     };
     assert!(!explain().await.contains("gap"));
 
+    let operator = consortium.operator();
     let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
     ask(&consortium, &mut told).await;
-    let operator = consortium.operator();
     eventually("the ledger has the count", async || {
         operator.log_streams().await.unwrap().iter().map(|it| it.logged).sum::<u64>() == 20
     })
