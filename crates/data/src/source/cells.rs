@@ -26,6 +26,17 @@ const NO_NUMBER: [&str; 16] = [
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Category(pub(super) u64);
 
+impl Category {
+    pub fn named(name: &[u8]) -> Self {
+        Self(xxh3_64(name))
+    }
+
+    /// As CSV is read: without padding, and `None` for a spelling of null.
+    pub fn tidied(name: &[u8]) -> Option<Self> {
+        unless_null(name).map(Self::named)
+    }
+}
+
 /// The position within its batch of the first cell that is not of the kind asked for.
 pub(crate) struct Misfit(pub usize);
 
@@ -66,6 +77,10 @@ impl Cells {
         }
     }
 
+    pub fn are_durations(&self) -> bool {
+        matches!(self, Self::Typed(cells) if matches!(cells.data_type(), DataType::Duration(_)))
+    }
+
     pub(super) fn mark(&self) -> DecimalMark {
         if let Self::Text(_, mark) = self { *mark } else { DecimalMark::Point }
     }
@@ -86,14 +101,13 @@ impl Cells {
 
     /// The categories at some positions. An empty string counts as null.
     pub fn categories(&self, at: impl Iterator<Item = usize>) -> Result<Vec<Option<Category>>, Misfit> {
-        let category = |name: &[u8]| Category(xxh3_64(name));
         match self {
-            Self::Text(cells, _) => Ok(at.map(|at| unless_null(cells.value(at)).map(category)).collect()),
+            Self::Text(cells, _) => Ok(at.map(|at| Category::tidied(cells.value(at))).collect()),
             Self::Typed(cells) => match strings(cells) {
                 Some(cells) => {
                     let name =
                         |at| cells.is_valid(at).then(|| cells.value(at)).filter(|name| !name.is_empty());
-                    Ok(at.map(|at| name(at).map(category)).collect())
+                    Ok(at.map(|at| name(at).map(Category::named)).collect())
                 }
                 None => match self.numbers()?.iter().position(|number| !number.is_nan()) {
                     None => Ok(at.map(|_| None).collect()),
@@ -137,7 +151,7 @@ impl Cells {
         numbers.into_iter().enumerate().map(label).collect()
     }
 
-    pub(super) fn text(&self) -> Option<BinaryArray> {
+    pub fn text(&self) -> Option<BinaryArray> {
         match self {
             Self::Text(cells, _) => Some(cells.clone()),
             Self::Typed(cells) => strings(cells),
@@ -168,9 +182,10 @@ fn cast_numbers(cells: &ArrayRef) -> Option<Vec<f64>> {
         DataType::Int32 => return widen::<Int32Type>(cells, f64::from),
         DataType::Int64 => return widen::<Int64Type>(cells, |number| number as f64),
         DataType::Date32 => (ticks(), 86_400.0),
-        DataType::Timestamp(unit, _) | DataType::Time32(unit) | DataType::Time64(unit) => {
-            (ticks(), 1.0 / per_second(unit))
-        }
+        DataType::Timestamp(unit, _)
+        | DataType::Time32(unit)
+        | DataType::Time64(unit)
+        | DataType::Duration(unit) => (ticks(), 1.0 / per_second(unit)),
         _ => (cast(cells, &DataType::Float64), 1.0),
     };
     widen::<Float64Type>(&floats.ok()?, |number| number * scale)

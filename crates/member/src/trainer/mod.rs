@@ -36,7 +36,6 @@ use tokio::{
 };
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
-pub(crate) use self::reading::is_left_out;
 use self::{
     ingest::Storing,
     reading::{Reader, Wanted},
@@ -60,11 +59,13 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let enlistment = Enlistment::new(&node, &config.enlist)?;
     anyhow::ensure!(config.store_quota_gb > 0.0, "the trainer's `store_quota_gb` must be above 0");
     let bank = node.identity.accounts().of(node.charter.bank()).clone();
-    let store = Store::open(&config.store)?.with_quota((config.store_quota_gb * 1e9) as u64, bank);
+    let quota_bytes = (config.store_quota_gb * 1e9) as u64;
+    let store = Store::open(&config.store)?.with_quota(quota_bytes, bank);
     let home = Home {
         data: config.data,
         secret: config::read_secret(&config.secret)?,
         cache: node.cache_of(store)?,
+        quota_bytes,
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
         reader: Reader::default(),
         storing: Storing::default(),
@@ -116,6 +117,8 @@ struct Home {
     data: PathBuf,
     secret: Secret,
     cache: Cache,
+    /// The store's quota, which bounds the copies on this disk too.
+    quota_bytes: u64,
     step: Gauge,
     reader: Reader,
     storing: Storing,
@@ -251,22 +254,33 @@ impl trainer_server::Trainer for Trainer {
             preprocessing: request.preprocessing.as_ref().map(wire::Earlier::parse).transpose()?,
             pinned: request.pinned.map(TryInto::try_into).transpose()?,
             accept_change: request.accept_change,
+            served_run: request.served_run.map(RunId),
         };
         let session = self.session(request.term)?;
         let (ingested, warnings) = session.in_turn(session.ingest(order)).await?;
         let material = session.material()?;
+        let counted = material.clone();
+        let (records, history_records) = blocking(move || {
+            let history = counted.history.as_ref().map(|history| history.table.records() as u64);
+            counted.vouch((counted.current.table.records() as u64, history))
+        })
+        .await?;
         Ok(Response::new(wire::IngestReply {
             ingested: Some(ingested.into()),
             warning: check::summarise(&warnings),
             columns: material.preprocessing.columns().map(String::from).collect(),
-            records: blocking(move || material.current.table.records() as u64).await,
+            records,
+            history_records,
         }))
     }
 
     async fn keep_note(&self, request: Request<wire::KeepNoteRequest>) -> Reply<wire::Empty> {
         let wire::KeepNoteRequest { term, note } = request.into_inner();
-        let session = self.session(term)?;
-        session.in_turn(draw_notes::keep(session.store(), note.unwrap_or_default()).err_into()).await?;
+        let (session, note) = (self.session(term)?, note.unwrap_or_default());
+        if note.tagged.len() > draw_notes::MAX_BYTES {
+            return Err(TrainerError::InputTooLarge { max_bytes: draw_notes::MAX_BYTES }.into());
+        }
+        session.in_turn(draw_notes::keep(session.store(), note).err_into()).await?;
         Ok(Response::new(wire::Empty {}))
     }
 
@@ -351,7 +365,9 @@ impl trainer_server::Trainer for Trainer {
         }
         let versions = request.kept_versions.into_iter().map(Version).collect();
         let through = Version(request.through_version);
-        self.kept.send_replace(Some(Kept { runs: retirement.clone(), through, versions }));
+        let said = (request.unix_ms > 0)
+            .then(|| SystemTime::UNIX_EPOCH + std::time::Duration::from_millis(request.unix_ms));
+        self.kept.send_replace(Some(Kept { runs: retirement.clone(), through, versions, said }));
         retirement.apply(&self.home.cache).await.map_err(TrainerError::from)?;
         Ok(Response::new(wire::Empty {}))
     }
