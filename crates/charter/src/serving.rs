@@ -31,11 +31,6 @@ impl ServingTerms {
         Duration::from_millis(self.presence_ms)
     }
 
-    /// A member does not wait for a gateway to serve an update once that gateway has been silent for this long.
-    pub fn gone_after(&self) -> Duration {
-        self.presence() + Duration::from_millis(2750)
-    }
-
     /// How long an update may wait for a gateway that goes on answering without it.
     pub fn staleness(&self) -> Duration {
         self.lease().min(Duration::from_secs(60))

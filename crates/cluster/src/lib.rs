@@ -6,6 +6,7 @@ mod codec;
 pub mod config;
 mod failover;
 pub mod files;
+mod floor_file;
 pub mod folders;
 pub mod identity;
 pub mod ledger;
@@ -22,6 +23,7 @@ pub mod wire;
 
 use std::error::Error;
 
+pub use floor_file::FloorFile;
 pub use node::Node;
 pub use threads::{blocking, give_way, in_background, on_own_thread};
 

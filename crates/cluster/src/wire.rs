@@ -85,6 +85,29 @@ impl TryFrom<&SignedVersion> for charter::SignedVersion {
     }
 }
 
+impl From<&commit::Floor> for Floor {
+    fn from(floor: &commit::Floor) -> Self {
+        let positions = floor.positions.clone().into_iter().collect();
+        Self { version: floor.version.0, revision: floor.revision.0, positions }
+    }
+}
+
+impl Floor {
+    /// Keeps only the positions of this charter's members, which bounds what a peer can make a node remember.
+    pub fn parse(self, charter: &charter::Charter) -> commit::Floor {
+        commit::Floor {
+            version: Version(self.version),
+            contents: None,
+            revision: charter::Revision(self.revision),
+            positions: self
+                .positions
+                .into_iter()
+                .filter(|(name, _)| charter.member(name).is_some())
+                .collect(),
+        }
+    }
+}
+
 impl From<charter::Cursor> for Cursor {
     fn from(charter::Cursor { position, roster_changes }: charter::Cursor) -> Self {
         Self { position, roster_changes }

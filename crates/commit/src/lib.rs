@@ -2,6 +2,7 @@
 //! The nodes drive them with real ones, and the simulator with faulty ones.
 
 mod chain;
+mod floor;
 pub mod overlay;
 pub mod presence;
 mod record;
@@ -11,6 +12,7 @@ mod time;
 pub mod training;
 
 pub use chain::{Chain, ChainError, Link};
+pub use floor::{Floor, Floors};
 pub use record::{
     Draw, DrawNote, Impasse, Next, Nights, Phase, Record, Rejection, ReportEntry, Serving, Tonight,
 };

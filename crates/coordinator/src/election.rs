@@ -129,7 +129,11 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
         }
         let gateways = rollout::Gateways::new(hub.charter());
         let _updates = AbortOnDropHandle::new(tokio::spawn(overlay::lead(leader.clone())));
-        tokio::join!(runs::serve_orders(&leader, &gateways), gateways.watch(&leader))
+        tokio::join!(
+            runs::serve_orders(&leader, &gateways),
+            gateways.watch(&leader),
+            gateways.keep_declaring(&leader)
+        )
     };
     // A task of its own, so that nothing in the work can delay the pulse.
     let _pulse = AbortOnDropHandle::new(tokio::spawn(leader.clone().beat()));

@@ -33,7 +33,7 @@ mod trainers;
 
 use std::{
     path::PathBuf,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
 };
 
 use charter::{Charter, Role, Secret};
@@ -70,6 +70,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         metrics: Metrics::new(&node),
         reach: watch::Sender::default(),
         founded: OnceLock::new(),
+        highest_floor: AtomicU64::default(),
         bank_alone: BankAlone::default(),
         overlay: Overlay::new(&node, cache.store())?,
         cache,
@@ -101,6 +102,8 @@ struct Hub {
     reach: watch::Sender<Option<Reach>>,
     /// A moment at which no version had ever been served, if this process was there to see it.
     founded: OnceLock<Moment>,
+    /// The highest version that a gateway has registered as its floor.
+    highest_floor: AtomicU64,
     bank_alone: BankAlone,
     overlay: Overlay,
 }

@@ -1,16 +1,24 @@
-//! Drives the roll-out state machine against the ledger.
+//! Drives the roll-out state machine against the ledger, and declares updates served once the gateways have them.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use charter::{Charter, MemberSet, Version};
-use cluster::ledger::{Entry, LedgerError, Revision};
+use cluster::{
+    ledger::{Entry, LedgerError, Revision},
+    wire,
+};
 use commit::{
-    Phase, Record, Stage,
+    Moment, Outcome, Phase, Record, Stage,
+    overlay::Head,
     rollout::{Decision, Delay, Rollout, Sighting},
 };
 use control::{
     clock,
-    ledger::keys::{self, GATEWAYS, GatewayStatus, lacking_everywhere},
+    ledger::keys::{self, GATEWAYS, GatewayStatus, ReadError, SERVED, lacking_everywhere},
 };
 use tokio::{
     sync::{Mutex, MutexGuard},
@@ -21,8 +29,11 @@ use super::{Hub, leader::Leader, overlay};
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 const DECIDE_EVERY: Duration = Duration::from_millis(25);
+const DECLARE_EVERY: Duration = Duration::from_millis(40);
 /// A roll-out that waits longer, for anything but loading, is reported as paused.
 const USUAL: Duration = Duration::from_secs(3);
+
+type Listing = Vec<(String, GatewayStatus)>;
 
 pub struct Gateways(Mutex<Rollout>);
 
@@ -39,8 +50,52 @@ impl Gateways {
         }
     }
 
-    /// Returns once the announced version is active.
-    pub async fn roll_out(&self, leader: &Arc<Leader>) {
+    /// Declares each head of updates served, by the rule in [`commit::rollout::Attendance`].
+    pub async fn keep_declaring(&self, leader: &Leader) -> Infallible {
+        let (mut awaited, mut idle) = (None, None);
+        loop {
+            // The ledger is also read now and then with no news, since it may have been restored.
+            let (announced, now) = (leader.hub.overlay.announced(), clock::now());
+            if idle.is_none_or(|(seen, since)| seen != announced || now.since(since) > WATCH_EVERY) {
+                idle =
+                    matches!(self.declare(leader, &mut awaited).await, Ok(false)).then_some((announced, now));
+            }
+            sleep(DECLARE_EVERY).await;
+        }
+    }
+
+    /// Returns whether there was a head to declare. One is `awaited` until the gateways have reached it, with when it
+    /// was read, since they might never reach the very newest of a steady stream.
+    async fn declare(
+        &self,
+        leader: &Leader,
+        awaited: &mut Option<(Head, Moment)>,
+    ) -> Result<bool, ReadError> {
+        let (ledger, began) = (&leader.hub.ledger, clock::now());
+        let (served, revision) = keys::served(ledger).await?;
+        let (head, read_at) = match awaited.take() {
+            Some(awaited) => awaited,
+            None => (keys::overlay(ledger).await?.0, began),
+        };
+        if head.revision <= served.revision {
+            return Ok(false);
+        }
+        let (rollout, gateways) = self.look(leader).await?;
+        let is_served = rollout.lists_every_lease(&leader.record(), began)
+            && gateways.iter().all(|(_, gateway)| gateway.floor.has_reached(&head));
+        drop(rollout);
+        // A gateway that returns must find this head in the ledger, and a restored one may lack it.
+        if ledger.unbroken_since() <= read_at {
+            match is_served {
+                true => _ = leader.put(SERVED, wire::json(&head), revision).await?,
+                false => *awaited = Some((head, read_at)),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns once the announced version is active, or with why it never may be.
+    pub async fn roll_out(&self, leader: &Arc<Leader>) -> Result<(), Outcome> {
         let charter = leader.hub.charter();
         let (keep_versions, lease) = (charter.keep_versions, charter.serving.lease());
         let (mut progressed, mut hold) = (clock::now(), None);
@@ -49,8 +104,16 @@ impl Gateways {
         {
             let version = next.publication.version;
             let (decision, is_loading) = match self.look(leader).await {
-                Ok((mut rollout, loading)) => {
-                    (rollout.decide(&record, clock::now()), loading.iter().any(|it| !rollout.is_silent(it)))
+                Ok((mut rollout, gateways)) => {
+                    let floors = gateways.iter().map(|(_, gateway)| &gateway.floor);
+                    let above = floors.filter(|it| !it.admits(&next.publication)).map(|it| it.version).max();
+                    let decision = match (above, next.phase) {
+                        (Some(served), Phase::Announced) => return Err(below_the_floor(version, served)),
+                        // No run ends in the middle of a switch.
+                        (Some(_), Phase::Switching) => Some(Decision::Enter(Phase::Announced)),
+                        _ => rollout.decide(&record, clock::now()),
+                    };
+                    (decision, gateways.iter().any(|(key, it)| it.loading && !rollout.is_silent(key)))
                 }
                 Err(_) => (None, false),
             };
@@ -83,10 +146,11 @@ impl Gateways {
             }
             sleep(DECIDE_EVERY).await;
         }
+        Ok(())
     }
 
-    /// Lists the gateways, and also returns those that say they are loading.
-    async fn look(&self, leader: &Leader) -> Result<(MutexGuard<'_, Rollout>, Vec<String>), LedgerError> {
+    /// Lists the gateways, each with its key.
+    async fn look(&self, leader: &Leader) -> Result<(MutexGuard<'_, Rollout>, Listing), LedgerError> {
         let (ledger, mut rollout) = (&leader.hub.ledger, self.0.lock().await);
         let sighting = |entry: &Entry| Sighting {
             registration: GatewayStatus::of(entry).registration,
@@ -99,9 +163,26 @@ impl Gateways {
         for expired in rollout.observe(sightings, ledger.unbroken_since(), clock::now()) {
             ledger.delete(&expired.gateway, &[(&expired.gateway, Revision(expired.revision))]).await?;
         }
-        let loading = entries.into_iter().filter(|entry| GatewayStatus::of(entry).loading);
-        Ok((rollout, loading.map(|entry| entry.key).collect()))
+        let gateways =
+            Vec::from_iter(entries.iter().map(|entry| (entry.key.clone(), GatewayStatus::of(entry))));
+        for (_, gateway) in &gateways {
+            leader.hub.highest_floor.fetch_max(gateway.floor.version.0, Relaxed);
+        }
+        Ok((rollout, gateways))
     }
+}
+
+/// The highest version that any gateway has been seen to remember.
+pub fn highest_floor(hub: &Hub) -> Version {
+    Version(hub.highest_floor.load(Relaxed))
+}
+
+fn below_the_floor(version: Version, served: Version) -> Outcome {
+    let reason = format!(
+        "version {version} may not be served, since the gateways remember a version {served} that the ledger has \
+         forgotten; run `tribunal train` again, which takes a higher number"
+    );
+    Outcome::Halted { reason }
 }
 
 /// Holds a switch back until the next version has the members' updates. That is asked again at the last step,

@@ -85,8 +85,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
     };
     let publish = async {
         announce(leader).await?;
-        gateways.roll_out(leader).await;
-        Ok(())
+        gateways.roll_out(leader).await
     };
     let outcome = tokio::select! {
         published = publish => match published {

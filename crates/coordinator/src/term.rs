@@ -28,7 +28,7 @@ use super::{
     labels::{self, Pinned},
     leader::Leader,
     opening::Reading,
-    steps,
+    rollout, steps,
     trainers::{TrainerQueues, Trainers},
 };
 
@@ -337,7 +337,14 @@ impl Attempt<'_> {
     async fn sign(&self) -> Result<Publication, RunError> {
         let version = match self.pinned(|run| run.version) {
             Some(version) => version,
-            None => self.leader.update(Record::number).await.numbered,
+            None => {
+                let floor = rollout::highest_floor(&self.leader.hub);
+                let number = move |record: &mut Record| {
+                    record.skip_past(floor);
+                    record.number();
+                };
+                self.leader.update(number).await.numbered
+            }
         };
         let Candidate { manifest, heads } =
             self.pinned(|run| run.candidate.clone()).expect("a candidate is nominated before it is signed");

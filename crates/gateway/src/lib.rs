@@ -65,7 +65,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
 
     let members = Arc::new(Members::new(node.clone(), metrics.clone()));
     let versions =
-        Versions::new(node.clone(), ledger.clone(), cache, members.clone(), metrics.clone(), deadline);
+        Versions::new(node.clone(), ledger.clone(), cache, members.clone(), metrics.clone(), &limits);
     let versions = Arc::new(versions?);
 
     let console = Arc::new(Console::new(operator.reports()));

@@ -112,6 +112,9 @@ pub const PRESENCE_POLL: Duration = Duration::from_millis(25);
 /// Between reads of the ledger's head of updates.
 pub const HEAD_POLL: Duration = Duration::from_millis(100);
 
+/// Between tries at writing the floor to a disk that refuses it.
+pub const FLOOR_RETRY: Duration = Duration::from_millis(200);
+
 // Pings. How often they are sent follows from the charter, in `commit::presence`.
 
 pub const DIRECTORY_REFRESH: Duration = Duration::from_millis(250);
@@ -129,7 +132,10 @@ pub const REDIAL_AFTER: Duration = Duration::from_millis(200);
 pub const MAX_DIALS_IN_FLIGHT: usize = 4;
 pub const MAX_PINGS_IN_FLIGHT: usize = 16;
 /// A member may be hostile, so no longer reply is read.
-pub const MAX_PING_REPLY_BYTES: usize = 1024;
+pub const MAX_PING_REPLY_BYTES: usize = 2048;
+/// A gateway that has just started tells no embedder which version is served until all members but one have said what
+/// they remember. If they do not, it waits this long after the first reply.
+pub const FLOORS_PATIENCE: Duration = Duration::from_secs(5);
 
 // The decision log.
 

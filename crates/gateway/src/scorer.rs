@@ -5,12 +5,16 @@ use std::sync::Arc;
 
 use bundle::Snapshot;
 use charter::{Charter, CustomerId, FieldValues, MemberSet};
+use commit::presence::Absence;
 use model::scoring::Case;
 
 use crate::{
     answer::{Answer, Refusal},
     versions::{Served, Versions},
 };
+
+/// How often one request may pin a version.
+const PINS: usize = 3;
 
 /// One version at one revision, and who was missing for it at one moment. All the answers of a call come from one.
 pub struct Scorer {
@@ -25,20 +29,25 @@ pub struct Scorer {
 impl Scorer {
     /// Call this only after the request has arrived, or its answer could come from a version that is out of date.
     pub async fn pin(versions: &Versions) -> Result<Self, Refusal> {
-        let Served { snapshot, presence } = versions.pin().await?;
-        let absence = presence.roll_call(versions.patience).await?;
-        let snapshot = presence.stood_by(snapshot)?;
-        // A member whose acknowledged updates the version lacks is missing too, and has no grace.
-        let behind =
-            MemberSet::from_bits(snapshot.behind.bits() | presence.short_of_a_loss(&snapshot).bits());
-        let charter = &snapshot.bundle.charter;
-        if behind.contains(charter.bank()) {
-            return Err(Refusal::CatchingUp);
+        // The replies to pings may raise the floor, so it is checked again after the roll call. A request that a switch
+        // has overtaken meanwhile starts afresh.
+        for _ in 0..PINS {
+            let Served { presence, .. } = versions.pin().await?;
+            let absence = presence.roll_call(versions.patience).await?;
+            if let Some((snapshot, behind)) = versions.confirm(&presence) {
+                return Ok(Self::new(snapshot, absence, behind));
+            }
         }
+        Err(Refusal::CatchingUp)
+    }
+
+    /// A member that is `behind`, whose acknowledged updates the snapshot lacks, is missing too, and has no grace.
+    fn new(snapshot: Arc<Snapshot>, absence: Absence, behind: MemberSet) -> Self {
+        let charter = &snapshot.bundle.charter;
         let missing = MemberSet::from_bits(absence.missing.bits() | behind.bits());
         let recently_present = behind.is_empty() && absence.longest < charter.policy.absence_grace();
         let hears_the_bank = !absence.unheard.contains(charter.bank());
-        Ok(Self { snapshot, missing, recently_present, hears_the_bank })
+        Self { snapshot, missing, recently_present, hears_the_bank }
     }
 
     pub fn charter(&self) -> &Charter {

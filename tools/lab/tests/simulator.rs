@@ -163,11 +163,20 @@ fn each_flaw_in_updates_is_caught() {
 }
 
 #[test]
-fn reunions_keep_their_promises_and_each_flaw_in_them_is_caught() -> Result<(), Failure> {
-    let tally = run(simulation(Protocol::Reunions, None), 0..SCHEDULES)?;
-    assert_reached(&tally, &["replies held back", "requests while an acknowledged update was lacking"]);
-    for flaw in [Flaw::NoReunion, Flaw::SilenceBetweenReplies, Flaw::CurrentOnceApplied] {
-        assert!(matches!(catch(Protocol::Reunions, flaw), Broken::UpdateLost { .. }), "{flaw:?}");
+fn served_is_true_when_it_is_said_and_each_flaw_in_that_is_caught() -> Result<(), Failure> {
+    let tally = run(simulation(Protocol::Served, None), 0..SCHEDULES)?;
+    let reached =
+        ["requests while an acknowledged update was lacking", "expired leases", "restores of the ledger"];
+    assert_reached(&tally, &reached);
+    for flaw in [
+        Flaw::OnlyHeardGateways,
+        Flaw::ListingBeforeHead,
+        Flaw::NoHeadAfterLapse,
+        Flaw::UnkeptFloor,
+        Flaw::ForgottenLease,
+        Flaw::HeadFromLedgerAlone,
+    ] {
+        assert!(matches!(catch(Protocol::Served, flaw), Broken::UpdateLost { .. }), "{flaw:?}");
     }
     Ok(())
 }

@@ -138,6 +138,10 @@ impl<C> Sequencer<C> {
         &self.head
     }
 
+    pub fn announced(&self) -> &Head {
+        &self.announced
+    }
+
     /// Whether entries were lost, in which case there is no overlay to read until the next one is written.
     pub fn is_restarting(&self) -> bool {
         self.restarting

@@ -7,17 +7,15 @@
 //!
 //! Two things qualify that. A reply counts only if the member's [`memory`] of the ledger agrees with what
 //! the gateway has read. And a gateway that has reason to [`doubt`] itself does not put an absence down to
-//! the member: it gives no answer at all. After a silence, a [`Reunion`] also holds replies back.
+//! the member: it gives no answer at all.
 
 mod doubt;
 mod memory;
-mod reunion;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use charter::{MemberId, MemberSet, ServingTerms, Version};
 
-pub use self::reunion::Reunion;
 use self::{doubt::Doubt, memory::Memory};
 use crate::{Chain, Link, Moment};
 

@@ -20,6 +20,8 @@ use crate::{Chain, Commit, Job, Order, Outcome, Run};
 const KEPT_COMMITS: usize = 4;
 /// How many runs are kept, so that a slow `tribunal train` still finds how its run ended.
 const KEPT_RUNS: usize = 3;
+/// No backup lacks more versions than this.
+const LONGEST_SKIP: u64 = 100_000;
 
 /// All that the cluster has decided. The leading coordinator replaces it whole, by
 /// compare-and-swap, so every change is atomic.
@@ -180,6 +182,12 @@ impl Record {
         self.numbered = self.numbered.next();
         self.chain.push(Digest::of_json(&self.numbered));
         self.run_mut().version = Some(self.numbered);
+    }
+
+    /// Takes every number up to a gateway's floor as spent. Members never sign a lower number again, so one wild floor
+    /// must not use them all up.
+    pub fn skip_past(&mut self, floor: Version) {
+        self.numbered = floor.clamp(self.numbered, Version(self.numbered.0.saturating_add(LONGEST_SKIP)));
     }
 
     pub fn announce(&mut self, publication: Publication) {

@@ -100,12 +100,20 @@ impl Rollout {
         })
     }
 
+    /// Whether the last listing, which began after `began`, has every gateway that holds a lease.
+    pub fn lists_every_lease(&self, record: &Record, began: Moment) -> bool {
+        self.unlisted_leases(record, began).is_none()
+    }
+
     /// How much longer a gateway that the ledger has forgotten could still serve an earlier version.
     fn forgotten_leases(&self, record: &Record, now: Moment) -> Option<Duration> {
         let is_first = record.serving.wanted().map(|it| it.version).eq([Version(1)]);
+        self.unlisted_leases(record, now).filter(|_| !is_first)
+    }
+
+    fn unlisted_leases(&self, record: &Record, now: Moment) -> Option<Duration> {
         // A ledger that was lost looks as empty as a new one, until `restore-ledger` fills it.
-        let is_new = !record.was_restored && Some(self.unbroken_since) <= self.founded;
-        if is_first || is_new {
+        if !record.was_restored && Some(self.unbroken_since) <= self.founded {
             return None;
         }
         with_slack(record.serving.longest_lease.unwrap_or(self.lease))

@@ -66,6 +66,16 @@ impl Lease {
         self.active.map(|(version, _)| version)
     }
 
+    /// How long a renewal lasts under this record.
+    pub fn term(&self, record: &Record) -> Duration {
+        record.serving.longest_lease.map_or(self.term, |longest| longest.min(self.term))
+    }
+
+    /// Whether this record has an earlier version active than the last one accepted, or another under its number.
+    pub fn has_passed(&self, record: &Record) -> bool {
+        record.serving.version() <= self.version() && active(record) != self.active
+    }
+
     /// What the gateway must write to the ledger to renew this lease.
     pub fn registration(&self, ready: Option<Version>) -> Registration {
         Registration { lease: self.term, ready, yielded_at: self.yielded_at }
@@ -79,18 +89,16 @@ impl Lease {
         copy: Option<&StoredCopy>,
     ) -> Result<(), Disbelief> {
         self.rule_out_a_restore(record, read.unbroken_since, copy)?;
-        let active = active(record);
-        let continues = record.serving.version() > self.version() || active == self.active;
-        if Some(record.sequence) < self.yielded_at || !continues {
+        if Some(record.sequence) < self.yielded_at || self.has_passed(record) {
             return Err(Disbelief::BehindGateway);
         }
         self.sequence = record.sequence;
-        self.active = active;
+        self.active = active(record);
         if record.is_switching() {
             self.until = Some(read.began);
             self.yielded_at = Some(record.sequence);
         } else {
-            let term = record.serving.longest_lease.map_or(self.term, |longest| longest.min(self.term));
+            let term = self.term(record);
             self.until = self.until.max(Some(read.began)).max(read.renewed_at.map(|at| at + term));
         }
         Ok(())

@@ -11,7 +11,10 @@
 //! takes the ledger's word for what happened before its own connection to it was made. The coordinator
 //! waits out any lease that could have been granted before then. A gateway that held no lease then asks
 //! the bank's store, which learns of each version before any client does.
+//!
+//! The same registrations decide when an update is served, as [`Attendance`] describes.
 
+mod attendance;
 mod coordinator;
 mod lease;
 
@@ -20,6 +23,7 @@ use std::time::Duration;
 use charter::{LONGEST_LEASE, Version};
 use serde::{Deserialize, Serialize};
 
+pub use attendance::Attendance;
 pub use coordinator::{Decision, Delay, Rollout, Sighting};
 pub use lease::{Disbelief, Lease, Reading, StoredCopy};
 

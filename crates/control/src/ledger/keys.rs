@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use charter::{Charter, Digest, MemberSet, RunId, Step, Version};
 use cluster::ledger::{Entry, Ledger, LedgerError, Revision};
-use commit::rollout::Registration;
+use commit::{Floor, rollout::Registration};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The name of the coordinator that leads. Its revision fences every write that the leader makes.
@@ -15,6 +15,8 @@ pub const PULSE: &str = "pulse";
 pub const RECORD: &str = "record";
 /// The [`commit::overlay::Head`] that gateways should serve.
 pub const OVERLAY: &str = "overlay";
+/// The newest [`commit::overlay::Head`] that no gateway will answer without.
+pub const SERVED: &str = "served";
 /// It is there while a node has found entries of updates to be lost, and the leader has yet to look into that.
 pub const LOST_ENTRIES: &str = "lost-entries";
 /// The latest [`commit::Order`].
@@ -73,12 +75,14 @@ pub struct Reach {
     pub members: usize,
 }
 
-/// A gateway's registration, with what operators want to know of it. No promise rests on the latter.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A gateway's registration and its floor, with what operators want to know of it. No promise rests on the last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct GatewayStatus {
     #[serde(flatten)]
     pub registration: Registration,
+    /// It will answer from nothing below this.
+    pub floor: Floor,
     /// The version that it last saw active.
     pub serving: Option<Version>,
     /// The members that are not present for the newest version which it has loaded.
@@ -119,6 +123,15 @@ pub async fn record(ledger: &Ledger) -> Result<(commit::Record, Revision), ReadE
 
 pub async fn overlay(ledger: &Ledger) -> Result<(commit::overlay::Head, Revision), ReadError> {
     read(ledger, OVERLAY).await.map(|(head, revision)| (head.unwrap_or_default(), revision))
+}
+
+pub async fn served(ledger: &Ledger) -> Result<(commit::overlay::Head, Revision), ReadError> {
+    read(ledger, SERVED).await.map(|(head, revision)| (head.unwrap_or_default(), revision))
+}
+
+/// The floors that the gateways have registered.
+pub async fn floors(ledger: &Ledger) -> Result<Vec<Floor>, LedgerError> {
+    Ok(ledger.list(GATEWAYS).await?.iter().map(|entry| GatewayStatus::of(entry).floor).collect())
 }
 
 /// Asks the leader to read the entries of updates afresh, and to make them again if it cannot.

@@ -76,6 +76,10 @@ impl Operator {
     async fn served(&self, ended: &Run) -> anyhow::Result<Published> {
         let published = published(ended)?;
         timeout(UPTAKE_PATIENCE, self.taken_up(published.version)).await.ok();
+        // A backup from the very end of a switch leaves the coordinator no choice but to finish it.
+        if let Some(reason) = self.look().await.ok().and_then(|(_, seen)| seen.below_the_floor()) {
+            bail!("run {} has ended with version {}, but {reason}", ended.id, published.version);
+        }
         Ok(published)
     }
 

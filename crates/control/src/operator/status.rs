@@ -117,11 +117,14 @@ impl Operator {
         let (order, order_revision) = keys::read(&self.ledger, ORDER).await?;
         let (pulse, beat) = keys::read::<Pulse>(&self.ledger, PULSE).await?;
         let mut pulse = pulse.unwrap_or_default();
+        // The floors come first, or a switch between the two reads would make the record look old.
+        let floors = keys::floors(&self.ledger).await?;
         let (record, stale) = self.newest_record().await?;
+        let forgotten = floors.iter().filter(|it| it.is_above(&record.serving)).map(|it| it.version).max();
         if stale {
             pulse.refusal = Some(mirror::STALE_LEDGER.into());
         }
-        let seen = Seen { record, order, order_revision, refusal: pulse.refusal.clone() };
+        let seen = Seen { record, order, order_revision, refusal: pulse.refusal.clone(), forgotten };
         if seen.active().is_some() {
             let read = || keys::read(&self.ledger, PULSE);
             if pulse.members.is_empty() {
@@ -134,7 +137,8 @@ impl Operator {
         // The leader has found the ledger old, and the bank's copy could not be read from here.
         let is_unknown = !stale && pulse.refusal.as_deref() == Some(mirror::STALE_LEDGER);
         let serving = if is_unknown { &Serving::default() } else { &seen.record.serving };
-        let published = serving.version().and(seen.record.published_unix_ms);
+        let active = serving.active.as_ref().filter(|_| forgotten.is_none());
+        let published = active.and(seen.record.published_unix_ms);
         let age =
             published.map(|published| Duration::from_millis(clock::unix_ms().saturating_sub(published)));
         let members = serving.active.iter().flat_map(|active| &active.manifest.contents.members);
@@ -142,10 +146,10 @@ impl Operator {
             expelled: members.filter(|name| self.charter.member(name).is_none()).cloned().collect(),
             version_age_seconds: age.map(|age| age.as_secs()),
             version_is_old: age > Some(self.charter.max_version_age()),
-            version: serving.version(),
+            version: active.map(|active| active.version),
             revision: charter::Revision(0),
             lagging: mem::take(&mut pulse.lagging),
-            model_digest: serving.active.as_ref().map(|active| active.candidate().model_digest()),
+            model_digest: active.map(|active| active.candidate().model_digest()),
             past_versions: serving.past.iter().map(|past| past.version).collect(),
             label_privacy: seen.record.label_privacy(),
             rejected: seen.record.rejected.clone(),
@@ -170,7 +174,11 @@ impl Operator {
             stage: seen.active().map(|_| run.map_or(Stage::Ingest, Run::stage)),
             ..Training::default()
         };
-        let outcome = run.and_then(|run| run.outcome.clone());
+        let outcome = match (run.and_then(|run| run.outcome.clone()), seen.below_the_floor()) {
+            (halted @ Some(Outcome::Halted { .. }), _) => halted,
+            (_, Some(reason)) if seen.active().is_none() => Some(Outcome::Halted { reason }),
+            (outcome, _) => outcome,
+        };
         (training.state, training.reason) = match (pulse.refusal.clone(), outcome, pulse.pause.clone()) {
             (Some(reason), ..) | (_, Some(Outcome::Halted { reason }), _) => (State::Halted, Some(reason)),
             (_, Some(Outcome::Cancelled), _) => (State::Idle, Some("cancelled".into())),
@@ -224,9 +232,21 @@ pub(super) struct Seen {
     pub order: Option<Order>,
     pub order_revision: Revision,
     pub refusal: Option<String>,
+    /// A version that gateways remember to have been served, and that the record has not reached.
+    pub forgotten: Option<Version>,
 }
 
 impl Seen {
+    /// Why the gateways refuse the record's version, if they do.
+    pub fn below_the_floor(&self) -> Option<String> {
+        self.forgotten.map(|version| {
+            format!(
+                "version {version} has been served, and the ledger has forgotten it, so the gateways refuse; \
+                 run `tribunal train`, and see \"An old ledger\" in docs/recovery.md"
+            )
+        })
+    }
+
     /// The run that is under way, or ordered and about to be.
     pub fn active(&self) -> Option<(RunId, Job)> {
         let ordered = self.order.as_ref().filter(|order| self.record.awaits(order));

@@ -75,7 +75,7 @@ struct State {
 /// Why a stint ends.
 #[derive(PartialEq)]
 enum Setback {
-    /// Another coordinator has written an entry.
+    /// Another coordinator has written an entry, or a gateway has one that this leader does not know.
     Overtaken,
     /// The store cannot give back an entry that a wanted version needs.
     Lost,
@@ -90,6 +90,11 @@ impl Overlay {
 
     pub fn lagging(&self) -> BTreeMap<String, String> {
         self.stint().map(|stint| stint.state.borrow().lagging.clone()).unwrap_or_default()
+    }
+
+    /// The revision that this leader has last found in the ledger, or written there.
+    pub fn announced(&self) -> Option<charter::Revision> {
+        self.stint().map(|stint| stint.state.borrow().sequencer.announced().revision)
     }
 
     fn stint(&self) -> Option<Arc<Stint>> {
@@ -136,12 +141,13 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
     // Remember the latest head, so that no revision is reused even if the store and the ledger both lose it.
     let mut known = Head::default();
     loop {
-        let Ok((announced, _)) = keys::overlay(&hub.ledger).await else {
+        let floors = keys::floors(&hub.ledger).await;
+        let (Ok(floors), Ok((announced, _))) = (floors, keys::overlay(&hub.ledger).await) else {
             sleep(BEAT).await;
             continue;
         };
         known = known.or_later(announced.clone());
-        let head = match shelf(hub).later_than(known.clone(), &signers(&leader).await).await {
+        let mut head = match shelf(hub).later_than(known.clone(), &signers(&leader).await).await {
             Ok(head) => head,
             // It is damaged or forged, so all that it shows is that its revision is taken.
             Err(ReadError::Lost(revision)) => {
@@ -153,6 +159,14 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
                 continue;
             }
         };
+        // The ledger and the store may both have gone back, and then only the gateways know how far they had come.
+        if let Some(active) = &leader.record().serving.active {
+            for floor in floors {
+                if let Some(lifted) = floor.lift(&head, active) {
+                    (head, is_lost) = (lifted, true);
+                }
+            }
+        }
         if is_lost {
             tracing::error!("the bank's store has lost updates, so the members will be asked for them again");
             replica.clear();
@@ -168,6 +182,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             (never, ..) = select_all(askers) => match never {},
             never = stint.tidy() => match never {},
             () = stint.find_a_loss() => Setback::Lost,
+            () = stint.find_a_higher_floor() => Setback::Overtaken,
         };
         // After a restore of the ledger, two coordinators can hold the same revision. So check the name too.
         if hub
@@ -324,6 +339,22 @@ impl Stint {
                         Ok(None) | Err(_) => break,
                     }
                 }
+            }
+        }
+    }
+
+    /// Returns once a gateway has registered a floor that the head does not lead on from.
+    async fn find_a_higher_floor(&self) {
+        loop {
+            let floors = keys::floors(&self.leader.hub.ledger).await.unwrap_or_default();
+            // A gateway that starts may find an entry in the store before its writer has heard that it is there.
+            sleep(LOOK_EVERY).await;
+            let (record, State { sequencer, .. }) = (self.leader.record(), &*self.state.borrow());
+            let Some(active) = record.serving.active.as_ref().filter(|_| !sequencer.is_restarting()) else {
+                continue;
+            };
+            if floors.iter().any(|floor| floor.lift(sequencer.head(), active).is_some()) {
+                return;
             }
         }
     }

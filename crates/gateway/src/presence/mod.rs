@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{
             AtomicBool, AtomicU64,
             Ordering::{Relaxed, SeqCst},
@@ -17,11 +17,11 @@ use std::{
 };
 
 use bundle::Snapshot;
-use charter::{MAX_MEMBERS, MemberId, MemberSet, Publication, Role, SignedVersion, Version};
-use cluster::{Node, wire};
+use charter::{Digest, MAX_MEMBERS, MemberId, MemberSet, Publication, Role, SignedVersion, Version};
+use cluster::{FloorFile, Node, wire};
 use commit::{
-    Moment, Record,
-    presence::{self, Absence, Reply, Reunion, Timers},
+    Floor, Floors, Moment, Record,
+    presence::{self, Absence, Reply, Timers},
 };
 use control::{clock, ledger::directory::Directory};
 use parking_lot::Mutex;
@@ -35,6 +35,8 @@ use crate::{answer::Refusal, limits, metrics::Metrics};
 /// by their places in the gateway's charter, and answers name them by their places in the version's.
 pub struct Presence {
     version: Version,
+    /// The digest of its contents, since a restore may give its number to another version.
+    pub contents: Digest,
     /// By place in the version.
     signed: Vec<SignedVersion>,
     /// For each place in the version, the same member's in the gateway's charter, unless it has been expelled.
@@ -48,7 +50,6 @@ pub struct Presence {
     machine: watch::Receiver<presence::Presence>,
     /// The newest snapshot, whose positions the pings report. Pings leave the version out until there is one.
     pub applied: watch::Sender<Option<Arc<Snapshot>>>,
-    may_lack_erasures: Arc<AtomicBool>,
     logs: Arc<[LogNews]>,
 }
 
@@ -92,24 +93,16 @@ impl Presence {
         timeout(patience, resolved).await.ok().flatten().ok_or(Refusal::Overload)
     }
 
-    /// The snapshot to answer from after a roll call. Members may stand by a later one than the request had pinned.
-    pub fn stood_by(&self, pinned: Arc<Snapshot>) -> Result<Arc<Snapshot>, Refusal> {
-        if self.may_lack_erasures.load(SeqCst) {
-            return Err(Refusal::CatchingUp);
-        }
-        match &*self.applied.borrow() {
-            Some(newest) if newest.revision > pinned.revision => {
-                Some(newest.clone()).filter(|it| !it.may_lack_erasures()).ok_or(Refusal::CatchingUp)
-            }
-            _ => Ok(pinned),
-        }
-    }
-
-    /// The members whose stores have lost acknowledged updates that this snapshot lacks, by place in the version.
-    pub fn short_of_a_loss(&self, snapshot: &Snapshot) -> MemberSet {
-        let lost_through = |own: MemberId| self.logs[own.index()].lost_through.load(SeqCst);
-        let places = (0..).map(MemberId).zip(self.places.iter().zip(&snapshot.positions));
-        places.filter(|&(_, (own, &at))| at < own.map_or(0, lost_through)).map(|(place, _)| place).collect()
+    /// The members that have acknowledged updates which this snapshot lacks, by place in the version. The snapshot says
+    /// so itself, unless a store has lost them.
+    pub fn behind(&self, snapshot: &Snapshot, floor: &Floor) -> MemberSet {
+        let needed = |place: MemberId| {
+            let log = self.places[place.index()].map(|own| &self.logs[own.index()]);
+            let lost_through = log.map_or(0, |log| log.lost_through.load(SeqCst));
+            floor.position(snapshot.bundle.charter.name(place)).max(lost_through)
+        };
+        let short = (0..).map(MemberId).zip(&snapshot.positions).filter(|&(place, &at)| at < needed(place));
+        short.map(|(place, _)| place).chain(snapshot.behind.iter()).collect()
     }
 
     fn absence(&self, now: Moment) -> Absence {
@@ -147,14 +140,14 @@ pub struct Members {
     pools: Vec<Pool>,
     /// By place in the gateway's charter.
     logs: Arc<[LogNews]>,
-    /// While this is set, pings do not name the gateway, so that no member waits for it to serve an update.
-    pub is_refusing: AtomicBool,
-    /// The members' floors, as the ledger last announced them.
-    pub floors: watch::Sender<BTreeMap<String, u64>>,
-    /// The gateway serves every update that the ledger had announced by this moment.
-    current_at: Mutex<Moment>,
-    /// The bank may have acknowledged an erasure while it was out of touch with this gateway.
-    may_lack_erasures: Arc<AtomicBool>,
+    /// While this is set, pings do not say which version is served, since the gateway may have missed a switch.
+    pub has_lapsed: AtomicBool,
+    /// How far the members' logs had come, as the ledger last announced it.
+    pub announced: watch::Sender<BTreeMap<String, u64>>,
+    /// No other lock is taken while this is held. Its watchers are woken when the gateway's own floor rises.
+    floors: watch::Sender<Floors>,
+    pub floor_file: FloorFile,
+    first_reply: OnceLock<Moment>,
 }
 
 /// One member's embedders.
@@ -162,7 +155,6 @@ struct Pool {
     /// The task that pings each address.
     pinging: Mutex<BTreeMap<String, AbortOnDropHandle<()>>>,
     allowance: Allowance,
-    reunion: Mutex<Reunion>,
     /// Each address's latest reply.
     replies: Mutex<BTreeMap<String, Reply>>,
 }
@@ -180,19 +172,20 @@ impl Pool {
 impl Members {
     pub fn new(node: Arc<Node>, metrics: Arc<Metrics>) -> Self {
         let timers = Timers::new(&node.charter.serving);
+        let floor_file = FloorFile::new(&node.data_dir, &node.charter);
         let pool = |_| Pool {
             pinging: Mutex::default(),
             allowance: Allowance::new(timers),
-            reunion: Reunion::new(&node.charter.serving).into(),
             replies: Mutex::default(),
         };
         Self {
             machine: watch::Sender::new(presence::Presence::new(node.charter.members.len(), timers)),
             versions: Mutex::default(),
-            is_refusing: AtomicBool::new(false),
-            floors: watch::Sender::default(),
-            current_at: Mutex::default(),
-            may_lack_erasures: Arc::default(),
+            has_lapsed: AtomicBool::new(false),
+            announced: watch::Sender::default(),
+            floors: watch::Sender::new(Floors::new(floor_file.read())),
+            floor_file,
+            first_reply: OnceLock::new(),
             logs: node.charter.members.iter().map(|_| LogNews::default()).collect(),
             pools: node.charter.members.iter().map(pool).collect(),
             node,
@@ -201,12 +194,26 @@ impl Members {
         }
     }
 
+    pub fn floors(&self) -> watch::Receiver<Floors> {
+        self.floors.subscribe()
+    }
+
+    /// Returns whether the gateway's own floor has risen.
+    pub fn raise_floors(&self, raise: impl FnOnce(&mut Floors)) -> bool {
+        self.floors.send_if_modified(|floors| {
+            let before = floors.own().clone();
+            raise(floors);
+            before != *floors.own()
+        })
+    }
+
     /// From now on, asks the members about the versions that this record names, and returns their presences.
     pub fn follow(&self, record: &Record, read_at: Moment) -> BTreeMap<Version, Arc<Presence>> {
         let new = |publication: &Publication| {
             let places = publication.places_in(&self.node.charter);
             Presence {
                 version: publication.version,
+                contents: publication.manifest.contents.digest(),
                 signed: publication.signed_versions().collect(),
                 needed: places.iter().flatten().copied().collect(),
                 expelled: places_where(&places, |own| own.is_none()),
@@ -214,13 +221,15 @@ impl Members {
                 all_present_until: AtomicU64::default(),
                 machine: self.machine.subscribe(),
                 applied: watch::Sender::new(None),
-                may_lack_erasures: self.may_lack_erasures.clone(),
                 logs: self.logs.clone(),
             }
         };
         let mut versions = self.versions.lock();
         let wanted: Vec<_> = record.serving.wanted().map(|publication| publication.version).collect();
-        versions.retain(|version, _| wanted.contains(version));
+        versions.retain(|_, presence| {
+            let mut namesakes = record.serving.wanted().filter(|it| it.version == presence.version);
+            namesakes.any(|it| it.manifest.contents.digest() == presence.contents)
+        });
         for publication in record.serving.wanted() {
             versions.entry(publication.version).or_insert_with(|| Arc::new(new(publication)));
         }
@@ -303,13 +312,20 @@ impl Members {
     fn ping_for(&self, member: MemberId) -> (wire::PresenceRequest, Vec<Version>) {
         let versions = self.versions.lock();
         // By giving its name, the gateway says that it serves the first version in the ping. A member with a new key is
-        // asked only about the next version, so it gets no name, or it would acknowledge updates too soon.
+        // asked only about the next version, so it gets no name.
         let is_unseated = versions.values().next().is_some_and(|it| !it.places.contains(&Some(member)));
-        let is_nameless = is_unseated || self.is_refusing.load(Relaxed);
-        let gateway = if is_nameless { String::new() } else { self.node.name.clone() };
-        let floor = self.floors.borrow().get(self.node.charter.name(member)).copied().unwrap_or(0);
-        let floor = floor.max(self.logs[member.index()].head.load(SeqCst));
-        let mut ping = wire::PresenceRequest { gateway, floor, ..Default::default() };
+        let name = self.node.charter.name(member);
+        let announced = self.announced.borrow().get(name).copied().unwrap_or(0);
+        let mut ping = {
+            let floors = self.floors.borrow();
+            let is_nameless = is_unseated || self.has_lapsed.load(Relaxed) || !self.has_heard_enough(&floors);
+            wire::PresenceRequest {
+                gateway: if is_nameless { String::new() } else { self.node.name.clone() },
+                floor: announced.max(floors.position(name)).max(self.logs[member.index()].head.load(SeqCst)),
+                served: Some(floors.shared().into()),
+                ..Default::default()
+            }
+        };
         let mut asked = Vec::new();
         for presence in versions.values() {
             let place = presence.places.iter().position(|&own| own == Some(member));
@@ -324,35 +340,31 @@ impl Members {
         (ping, asked)
     }
 
-    /// Notes that the gateway serves every update found by the read of the ledger that began at `read_at`.
-    pub fn note_current(&self, read_at: Moment) {
-        *self.current_at.lock() = read_at;
-        self.may_lack_updates(self.node.charter.bank(), |_| ());
+    /// Whether the members have had their say on what was served. Until it is told a version, an embedder takes no
+    /// submission, which might otherwise be given a position that only the other members know to be spent.
+    fn has_heard_enough(&self, floors: &Floors) -> bool {
+        floors.members_heard() + 1 >= self.pools.len()
+            || self.first_reply.get().is_some_and(|&at| clock::now().since(at) > limits::FLOORS_PATIENCE)
     }
 
-    fn may_lack_updates(&self, member: MemberId, note: impl FnOnce(&mut Reunion)) -> bool {
-        let mut reunion = self.pools[member.index()].reunion.lock();
-        note(&mut reunion);
-        let may_lack = reunion.may_lack_updates(*self.current_at.lock());
-        if member == self.node.charter.bank() {
-            self.may_lack_erasures.store(may_lack, SeqCst);
-        }
-        may_lack
-    }
-
-    /// Call this before [`Self::hear`], so that a reply never makes its member present before its loss is known.
-    fn hear_of_log(&self, member: MemberId, reply: &wire::PresenceReply) {
+    /// Takes in what a reply says has been acknowledged or served. Call this before [`Self::hear`], so that a reply
+    /// never makes its member present before that is known.
+    fn hear_of_the_past(&self, member: MemberId, reply: &mut wire::PresenceReply) {
         let log = &self.logs[member.index()];
         log.head.fetch_max(reply.head, SeqCst);
         log.lost_through.fetch_max(reply.lost_through, SeqCst);
+        let remembered = reply.served.take().map(|floor| floor.parse(&self.node.charter));
+        self.floors.send_if_modified(|floors| {
+            let before = remembered.as_ref().map(|_| floors.own().clone());
+            floors.on_reply(member, remembered.as_ref());
+            before.is_some_and(|before| before != *floors.own())
+        });
+        self.first_reply.get_or_init(clock::now);
     }
 
-    /// Takes in a reply. `waited` is the age of the oldest of the member's updates that the gateway lacks, and
-    /// `unsure` lists the versions for which the embedder cannot rule out one that has waited too long.
-    fn hear(&self, member: MemberId, address: &str, mut reply: Reply, waited: Duration, unsure: &[Version]) {
-        if self.may_lack_updates(member, |reunion| reunion.on_reply(reply.sent, waited, clock::now())) {
-            reply.stands_by.clear();
-        }
+    /// Takes in a reply. `unsure` lists the versions for which the embedder cannot rule out an update that has waited
+    /// too long.
+    fn hear(&self, member: MemberId, address: &str, mut reply: Reply, unsure: &[Version]) {
         // An embedder that is cut off from its store knows only what it has accepted itself. But if none of
         // them has accepted such an update, there is none, so an outage of the store need not make the member absent.
         let pool = &self.pools[member.index()];

@@ -104,9 +104,9 @@ pub async fn keep_pinging(members: Arc<Members>, member: MemberId, address: Stri
 /// Returns `None` if the connection has failed, or the reply makes no sense.
 async fn ping(members: &Members, member: MemberId, address: &str, mut connection: Connection) -> Option<()> {
     let ((request, asked), sent) = (members.ping_for(member), clock::now());
-    let reply = connection.ping(request).await.ok()?.into_inner();
+    let mut reply = connection.ping(request).await.ok()?.into_inner();
     let head = wire::document(&reply.head_json).ok()?;
-    members.hear_of_log(member, &reply);
+    members.hear_of_the_past(member, &mut reply);
     let limit = members.node.charter.serving.staleness();
     let waits = asked.iter().zip(&reply.waited_ms);
     let unsure = Vec::from_iter(waits.filter(|&(_, &ms)| Duration::from_millis(ms) > limit).map(|it| *it.0));
@@ -114,7 +114,7 @@ async fn ping(members: &Members, member: MemberId, address: &str, mut connection
         asked.into_iter().zip(reply.stands_by).filter_map(|(version, yes)| yes.then_some(version));
     let waited = Duration::from_millis(reply.waited_ms.first().copied().unwrap_or(0));
     members.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
-    members.hear(member, address, Reply { sent, stands_by: stands_by.collect(), head }, waited, &unsure);
+    members.hear(member, address, Reply { sent, stands_by: stands_by.collect(), head }, &unsure);
     Some(())
 }
 

@@ -1,3 +1,4 @@
+use cluster::config::Limits;
 use control::ledger::keys;
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ async fn a_write_under_way_at_sigterm_leaves_no_registration_for_a_roll_out_to_w
             cache,
             members.clone(),
             metrics.clone(),
-            super::DEADLINE,
+            &Limits::default(),
         );
         let versions = Arc::new(versions.unwrap());
 

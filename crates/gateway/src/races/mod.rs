@@ -26,7 +26,6 @@ use tokio::{sync::mpsc::UnboundedReceiver, task::spawn_blocking};
 use self::ledger::HeldWrite;
 use super::{metrics::Metrics, presence::Members};
 
-const DEADLINE: Duration = Duration::from_millis(100);
 /// In real time, so that a test that would hang fails.
 const PATIENCE: Duration = Duration::from_secs(120);
 

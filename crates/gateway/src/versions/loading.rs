@@ -6,13 +6,16 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use bundle::{Bundle, Overlay, Snapshot, entries::ReadError};
+use bundle::{
+    Bundle, Overlay, Snapshot,
+    entries::{ReadError, Shelf, bank_keys},
+};
 use charter::{MemberSet, Publication, Version};
 use commit::overlay::Head;
 use control::{clock, ledger::keys};
 use tokio::time::{sleep, timeout};
 
-use super::{Served, Versions};
+use super::{Loading, Served, Versions};
 use crate::{limits, presence::Presence};
 
 impl Versions {
@@ -30,15 +33,12 @@ impl Versions {
                 Err(error) => self.pause_after(version, error.into()).await,
             }
         };
-        let overlay = Overlay::new(bundle, self.cache.store());
-        tokio::join!(
-            self.follow_updates(version, overlay, &presence),
-            self.offer(version, &presence, is_rollback)
-        );
+        tokio::join!(self.follow_updates(bundle, &presence), self.offer(version, &presence, is_rollback));
     }
 
-    async fn follow_updates(&self, version: Version, mut overlay: Overlay, presence: &Presence) {
-        let mut announced = self.announced.subscribe();
+    async fn follow_updates(&self, bundle: Arc<Bundle>, presence: &Presence) {
+        let (version, mut announced) = (bundle.version(), self.announced.subscribe());
+        let (mut overlay, mut reread) = (Overlay::new(bundle.clone(), self.cache.store()), None);
         loop {
             match async { anyhow::Ok(overlay.load(self.read_head().await?).await?) }.await {
                 Ok(_) => break,
@@ -47,9 +47,20 @@ impl Versions {
         }
         loop {
             let head = announced.borrow_and_update().clone();
-            match overlay.follow(&head).await {
+            let mut followed = overlay.follow(&head).await;
+            // After a restore the entries may be sound, and only not follow on from those that this gateway has. Reading
+            // them from the beginning forgets no erasure, since the floor still holds the positions.
+            if matches!(followed, Err(ReadError::Lost(_)))
+                && reread.replace(head.revision) != Some(head.revision)
+            {
+                let mut afresh = Overlay::new(bundle.clone(), self.cache.store());
+                if let Ok(snapshot) = afresh.follow(&head).await {
+                    (overlay, followed) = (afresh, Ok(snapshot));
+                }
+            }
+            match followed {
                 Ok(snapshot) => {
-                    self.publish(snapshot, presence);
+                    self.publish(snapshot, &head, presence);
                     announced.changed().await.ok();
                 }
                 Err(error) => self.pause_after(version, error.into()).await,
@@ -57,12 +68,15 @@ impl Versions {
         }
     }
 
-    /// Requests get the snapshot before pings report it, since a member acknowledges an update on the pings' word.
-    fn publish(&self, snapshot: Arc<Snapshot>, presence: &Presence) {
+    /// Requests get the snapshot before pings report it, since a member stands by the version on the pings' word.
+    fn publish(&self, snapshot: Arc<Snapshot>, head: &Head, presence: &Presence) {
         self.known.send_modify(|known| {
             known.loading.remove(&snapshot.bundle.version());
             if let Some(served) = known.loaded.get_mut(&snapshot.bundle.version()) {
                 served.snapshot = snapshot.clone();
+            }
+            if known.lease.version() == Some(snapshot.bundle.version()) {
+                self.members.raise_floors(|floors| floors.pledge(head));
             }
         });
         presence.applied.send_replace(Some(snapshot));
@@ -78,8 +92,7 @@ impl Versions {
         let mut applied = presence.applied.subscribe();
         applied.wait_for(Option::is_some).await.ok();
         timeout(limits::FIRST_PING_TIMEOUT, wait_until(&|missing| missing.is_empty())).await.ok();
-        // From those pings on, members wait for this gateway before they acknowledge an update. All that they
-        // had acknowledged before is under the head that the ledger gives now.
+        // Loading takes a while, and a gateway that was far behind would be no use to requests.
         let head = loop {
             match self.read_head().await {
                 Ok(head) => break head,
@@ -109,12 +122,32 @@ impl Versions {
 
     pub(super) async fn read_head(&self) -> anyhow::Result<Head> {
         let (head, _) = keys::overlay(&self.ledger).await?;
-        // Reads overlap, so an older head may come second.
+        self.note_head(&head);
+        Ok(head)
+    }
+
+    /// The newest entry in the store, if that is later than this head from a ledger that may have been restored.
+    pub(super) async fn or_stored_head(&self, head: Head, loading: &mut Loading) -> anyhow::Result<Head> {
+        let applied = loading.values().find_map(|(presence, _)| presence.applied.borrow().clone());
+        let Some(snapshot) = applied else {
+            // Every load begins by looking in the store, and knows which key the entries are under.
+            loading.clear();
+            return Ok(head);
+        };
+        let keys = bank_keys(&snapshot.bundle.charter, &self.node.charter);
+        let found = Shelf(self.cache.store().clone()).later_than(head, &keys).await;
+        if let Err(ReadError::Lost(_)) = found {
+            keys::report_lost_entries(&self.ledger).await;
+        }
+        Ok(found.inspect(|head| self.note_head(head))?)
+    }
+
+    /// Reads overlap, so an older head may come second.
+    fn note_head(&self, head: &Head) {
         if self.announced.borrow().revision < head.revision {
-            self.members.floors.send_replace(head.summary.floors.clone());
+            self.members.announced.send_replace(head.summary.floors.clone());
             self.announced.send_replace(head.clone());
         }
-        Ok(head)
     }
 
     /// Polls the head of updates, and notes which revision is overdue. The lease's reads report any failing ledger.
@@ -124,11 +157,10 @@ impl Versions {
             let began = clock::now();
             if let Ok(head) = self.read_head().await {
                 seen.push_back((began, head.revision));
-            }
-            let applied = self.known.borrow().active().and_then(|it| it.presence.applied.borrow().clone());
-            if let Some(&(at, _)) = applied.and_then(|it| seen.iter().rfind(|(_, head)| *head <= it.revision))
-            {
-                self.members.note_current(at);
+                let is_pending = self.members.floors().borrow().shared().revision < head.revision;
+                if is_pending && let Ok((served, _)) = keys::served(&self.ledger).await {
+                    self.members.raise_floors(|floors| floors.on_served(&served));
+                }
             }
             while let Some((_, revision)) = seen.pop_front_if(|(at, _)| clock::now().since(*at) >= staleness)
             {
@@ -140,18 +172,16 @@ impl Versions {
         }
     }
 
-    /// Members do not wait for a gateway that is cut off, so it must have all that is announced before it answers again.
+    /// A gateway that is refusing anyway promises to wait for all that is announced, so that nobody need wait for it.
     fn take_stock(&self) {
-        let announced = self.announced.borrow().revision;
+        let announced = self.announced.borrow().clone();
         self.known.send_if_modified(|known| {
-            let Some(Served { snapshot, .. }) = known.active() else { return false };
-            self.metrics.note_freshness(snapshot, announced);
-            let is_overdue = snapshot.revision < known.overdue;
-            self.members.is_refusing.store(is_overdue || known.has_lapsed(clock::now()), Relaxed);
-            if is_overdue {
-                known.first_revision = known.first_revision.max(announced);
-            }
-            false
+            self.members.has_lapsed.store(known.has_lapsed(clock::now()), Relaxed);
+            let snapshot = known.active().map(|served| &served.snapshot);
+            snapshot.inspect(|snapshot| self.metrics.note_freshness(snapshot, announced.revision));
+            // It may also have applied the head already, as part of a version that was not yet active.
+            snapshot.is_none_or(|it| !(known.overdue..announced.revision).contains(&it.revision))
+                && self.members.raise_floors(|floors| floors.pledge(&announced))
         });
     }
 }

@@ -1,5 +1,5 @@
 //! Which version this gateway may serve. It drives the [`Lease`], and has [`loading`] load what the
-//! ledger names and keep it up to date.
+//! ledger names and keep it up to date. Whatever the ledger names, nothing below the gateway's [`commit::Floor`] is served.
 
 mod loading;
 
@@ -13,11 +13,13 @@ use std::{
 
 use bundle::Snapshot;
 use charter::{Digest, MemberSet, Revision, Version};
-use cluster::{Node, cache::Cache, ledger::Ledger, metrics::Reading, store::StoreError, wire};
+use cluster::{
+    Node, cache::Cache, config::Limits, ledger::Ledger, metrics::Reading, store::StoreError, wire,
+};
 use commit::{
-    Job, Moment, Record,
+    Floors, Job, Moment, Record,
     overlay::Head,
-    rollout::{self, Disbelief, Lease, RENEWAL, StoredCopy},
+    rollout::{self, Attendance, Disbelief, Lease, RENEWAL, StoredCopy},
 };
 use control::{
     clock,
@@ -42,14 +44,14 @@ use crate::limits;
 
 pub struct Versions {
     node: Arc<Node>,
-    /// This process's key in the ledger. A restart takes a new one, since the old process may only be paused.
-    key: String,
     ledger: Ledger,
     cache: Cache,
     members: Arc<Members>,
     metrics: Arc<Metrics>,
     /// How long a request waits for a read of the ledger when the lease does not cover it, or for replies to pings.
     pub patience: Duration,
+    /// How long a request waits for the disk to take a new version's floor.
+    disk_patience: Duration,
     known: watch::Sender<Known>,
     /// The head of updates, as the ledger last gave it.
     announced: watch::Sender<Head>,
@@ -67,45 +69,91 @@ pub struct Served {
 }
 
 struct Known {
+    /// The gateway's key in the ledger. A restart takes a new one, since the old process may only be paused.
+    key: String,
     /// The digest of the gateway's charter.
     charter: Digest,
     lease: Lease,
+    attendance: Attendance,
     loaded: BTreeMap<Version, Served>,
     /// The versions whose first try at loading is under way.
     loading: BTreeSet<Version>,
     ready: Option<Version>,
     /// When the last read of the ledger that the lease accepted began.
     read: Option<Moment>,
+    /// That read found an earlier version than the floor had by then, so another is unlikely to help.
+    is_below_floor: bool,
     /// When the last successful write of the registration began.
     written: Option<Moment>,
-    /// What was announced when the gateway last began to serve, or changed versions. Requests wait for it, so that
-    /// neither takes back an update or an erasure that has been acknowledged.
-    first_revision: Revision,
+    /// The gateway's own floor rises with what it applies, and to what is announced when it begins to serve or changes
+    /// versions. Requests wait for that, so that none takes back an update or an erasure that has been acknowledged.
+    floors: watch::Receiver<Floors>,
+    /// The version in the floor on the disk, or `Err` with it while the disk refuses a newer one.
+    remembered: Result<Version, Version>,
     /// The newest revision announced longer ago than the staleness limit. It may hold an erasure, so answers need it.
     overdue: Revision,
 }
 
 impl Known {
+    /// What a gateway knows as it starts, under a key of its own.
+    fn new(node: &Node, floors: watch::Receiver<Floors>) -> anyhow::Result<Self> {
+        let incarnation = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
+        let remembered = Ok(floors.borrow().own().version);
+        Ok(Self {
+            key: format!("{}{}/{incarnation:016x}", keys::GATEWAYS, node.name),
+            charter: node.charter.digest(),
+            lease: Lease::new(node.charter.serving.lease()),
+            attendance: Attendance::default(),
+            loaded: BTreeMap::new(),
+            loading: BTreeSet::new(),
+            ready: None,
+            read: None,
+            is_below_floor: false,
+            written: None,
+            floors,
+            remembered,
+            overdue: Revision(0),
+        })
+    }
+
     fn pin(&self, arrived: Moment) -> Result<Served, Refusal> {
         if !self.lease.covers(arrived) {
             return Err(Refusal::CatchingUp);
         }
         self.lease.version().ok_or(Refusal::NoVersion)?;
-        let is_fresh = |Served { snapshot, .. }: &&Served| {
-            snapshot.revision >= self.first_revision.max(self.overdue) && !snapshot.may_lack_erasures()
-        };
-        self.active().filter(is_fresh).cloned().ok_or(Refusal::CatchingUp)
+        self.active().filter(|it| self.behind(it).is_some()).cloned().ok_or(Refusal::CatchingUp)
+    }
+
+    /// The members whose acknowledged updates this lacks, or `None` if it must not be answered from at all. The bank's
+    /// update may be an erasure, so the bank is never among them.
+    fn behind(&self, Served { snapshot, presence }: &Served) -> Option<MemberSet> {
+        let floors = self.floors.borrow();
+        let (floor, bundle) = (floors.own(), &snapshot.bundle);
+        let behind = presence.behind(snapshot, floor);
+        let is_fresh = floor.admits_contents(bundle.version(), presence.contents)
+            && snapshot.revision >= floor.revision.max(self.overdue)
+            && !behind.contains(bundle.charter.bank());
+        is_fresh.then_some(behind)
     }
 
     /// Whether a request has nothing to gain by waiting.
     fn is_settled(&self, arrived: Moment) -> bool {
-        let is_nearly_there =
-            |it: &Served| (self.overdue..self.first_revision).contains(&it.snapshot.revision);
-        self.lease.covers(arrived) && !self.active().is_some_and(is_nearly_there)
+        let floors = self.floors.borrow();
+        // The members may tell of a switch a moment before the ledger does.
+        let is_nearly_there = |Served { snapshot, .. }: &Served| {
+            (self.overdue..floors.own().revision).contains(&snapshot.revision)
+                || snapshot.bundle.version() < floors.own().version
+        };
+        self.lease.covers(arrived) && (self.is_below_floor || !self.active().is_some_and(is_nearly_there))
     }
 
     fn active(&self) -> Option<&Served> {
         self.loaded.get(&self.lease.version()?)
+    }
+
+    fn remembers(&self, version: Version) -> bool {
+        let (Ok(remembered) | Err(remembered)) = self.remembered;
+        remembered >= version
     }
 
     /// In a switch the gateway has yielded its lease, so it counts as ready if it has lately read the ledger.
@@ -132,9 +180,10 @@ impl Known {
     }
 
     fn status(&self) -> GatewayStatus {
-        let newest = self.loaded.values().last();
+        let (newest, floor) = (self.loaded.values().last(), self.floors.borrow().own().clone());
         GatewayStatus {
             registration: self.lease.registration(self.ready),
+            floor,
             serving: self.lease.version(),
             lacking: newest.map(|newest| newest.presence.awaited(clock::now())).unwrap_or_default(),
             charter: self.charter,
@@ -144,7 +193,7 @@ impl Known {
 }
 
 /// The tasks that load versions, and then follow their updates.
-type Loading = BTreeMap<Version, AbortOnDropHandle<()>>;
+type Loading = BTreeMap<Version, (Arc<Presence>, AbortOnDropHandle<()>)>;
 
 impl Versions {
     pub fn new(
@@ -153,30 +202,17 @@ impl Versions {
         cache: Cache,
         members: Arc<Members>,
         metrics: Arc<Metrics>,
-        patience: Duration,
+        limits: &Limits,
     ) -> anyhow::Result<Self> {
-        let incarnation = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
-        let key = format!("{}{}/{incarnation:016x}", keys::GATEWAYS, node.name);
-        let lease = Lease::new(node.charter.serving.lease());
-        let known = Known {
-            charter: node.charter.digest(),
-            lease,
-            loaded: BTreeMap::new(),
-            loading: BTreeSet::new(),
-            ready: None,
-            read: None,
-            written: None,
-            first_revision: Revision(0),
-            overdue: Revision(0),
-        };
+        let known = Known::new(&node, members.floors())?;
         Ok(Self {
             node,
-            key,
             ledger: ledger.patient(limits::LEDGER_TIMEOUT),
             cache,
             members,
             metrics,
-            patience,
+            patience: Duration::from_millis(limits.deadline_ms),
+            disk_patience: Duration::from_millis(limits.log_timeout_ms),
             known: watch::Sender::new(known),
             announced: watch::Sender::default(),
             wanted_now: Notify::new(),
@@ -187,6 +223,27 @@ impl Versions {
     /// The version to answer a request from. It is never below one that any client had seen, at any gateway, before
     /// this call.
     pub async fn pin(&self) -> Result<Served, Refusal> {
+        let served = self.pin_under_lease().await?;
+        let version = served.snapshot.bundle.version();
+        if self.known.borrow().remembers(version) {
+            return Ok(served);
+        }
+        // No client may see a version that a restart would make this gateway forget.
+        let mut known = self.known.subscribe();
+        let is_over = |known: &Known| known.remembers(version) || known.remembered.is_err();
+        timeout(self.disk_patience, known.wait_for(is_over)).await.ok();
+        if known.borrow().remembers(version) { Ok(served) } else { Err(Refusal::LogUnavailable) }
+    }
+
+    /// The snapshot to answer from after a roll call, and the members whose acknowledged updates it lacks. It may be a
+    /// later one than the request had pinned, since that is what the members stood by. With `None`, pin again.
+    pub fn confirm(&self, pinned: &Arc<Presence>) -> Option<(Arc<Snapshot>, MemberSet)> {
+        let known = self.known.borrow();
+        let served = known.active().filter(|it| Arc::ptr_eq(&it.presence, pinned))?;
+        Some((served.snapshot.clone(), known.behind(served)?))
+    }
+
+    async fn pin_under_lease(&self) -> Result<Served, Refusal> {
         let arrived = clock::now();
         let patience = match &*self.known.borrow() {
             known if known.is_settled(arrived) => return known.pin(arrived),
@@ -212,6 +269,7 @@ impl Versions {
             self.keep_reading(),
             self.keep_writing(),
             self.keep_reading_heads(),
+            self.keep_remembering(),
             self.members.watch_for_pauses()
         )
         .0
@@ -221,7 +279,45 @@ impl Versions {
     pub async fn leave(&self) {
         self.known.send_modify(|known| known.lease = Lease::new(self.node.charter.serving.lease()));
         let _no_write_after_this = self.writing.lock().await;
-        self.ledger.delete(&self.key, &[]).await.ok();
+        let key = self.known.borrow().key.clone();
+        self.ledger.delete(&key, &[]).await.ok();
+    }
+
+    /// The ledger and the bank's store have both gone back to before the version that this gateway served. It goes on
+    /// as if it had restarted, so that it can register its floor, and load the version that is numbered above it.
+    async fn start_afresh(&self, loading: &mut Loading) -> anyhow::Result<()> {
+        let (afresh, old_key) =
+            (Known::new(&self.node, self.members.floors())?, self.known.borrow().key.clone());
+        loading.clear();
+        self.known.send_modify(|known| *known = Known { remembered: known.remembered, ..afresh });
+        self.announced.send_replace(Head::default());
+        let _no_write_after_this = self.writing.lock().await;
+        self.ledger.delete(&old_key, &[]).await.ok();
+        Ok(())
+    }
+
+    /// Writes the floor to the disk whenever it has risen.
+    async fn keep_remembering(&self) -> Infallible {
+        let mut floors = self.members.floors();
+        floors.mark_changed();
+        loop {
+            floors.changed().await.ok();
+            let floor = floors.borrow_and_update().own().clone();
+            let written = self.members.floor_file.write(&floor).await;
+            if let Err(error) = &written
+                && self.known.borrow().remembered.is_ok()
+            {
+                tracing::warn!("cannot remember what has been served: {error:#}");
+            }
+            self.known.send_modify(|known| {
+                let (Ok(before) | Err(before)) = known.remembered;
+                known.remembered = if written.is_ok() { Ok(floor.version) } else { Err(before) };
+            });
+            if written.is_err() {
+                sleep(limits::FLOOR_RETRY).await;
+                floors.mark_changed();
+            }
+        }
     }
 
     async fn keep_reading(self: &Arc<Self>) -> Infallible {
@@ -229,7 +325,9 @@ impl Versions {
         loop {
             let read = self.read(&mut loading).await;
             let trouble = match &read {
-                Ok(disputing) if disputing.is_empty() => None,
+                Ok(disputing) if disputing.is_empty() => self.known.borrow().is_below_floor.then(|| {
+                    "the ledger has forgotten a version that was served; see \"An old ledger\" in docs/recovery.md".into()
+                }),
                 Ok(disputing) => Some(format!(
                     "the ledger is behind the memory of {}; if this lasts, see \"An old ledger\" in docs/recovery.md",
                     self.node.charter.names(*disputing).join(", ")
@@ -254,29 +352,44 @@ impl Versions {
 
     /// Reads the ledger's record into the lease, and returns the members that remember a later one.
     async fn read(self: &Arc<Self>, loading: &mut Loading) -> anyhow::Result<MemberSet> {
-        let mut copy = None;
-        let (record, read_at, lease) = loop {
+        let (mut copy, floor) = (None, self.members.floors().borrow().own().clone());
+        let (record, read, lease) = loop {
             let (renewed_at, began) = (self.known.borrow().written, clock::now());
             let (record, _) = keys::record(&self.ledger).await?;
             let read = rollout::Reading { began, unbroken_since: self.ledger.unbroken_since(), renewed_at };
             let mut lease = self.known.borrow().lease.clone();
             match lease.observe(&record, read, copy.as_ref()) {
-                Ok(()) => break (record, began, lease),
+                Ok(()) => break (record, read, lease),
                 Err(Disbelief::NeedsCopy) => copy = Some(self.copy_of_record().await?),
                 Err(Disbelief::BehindCopy) => anyhow::bail!(mirror::STALE_LEDGER),
+                Err(Disbelief::BehindGateway) if lease.has_passed(&record) => {
+                    self.start_afresh(loading).await?
+                }
                 Err(disbelief) => return Err(disbelief.into()),
             }
         };
-        let goes_on = {
+        let (version, mut attendance) = {
             let known = self.known.borrow();
-            known.lease.version() == lease.version() && !known.has_lapsed(read_at)
+            (known.lease.version(), known.attendance)
         };
-        let first_revision = if goes_on { Revision(0) } else { self.read_head().await?.revision };
+        let (mut head, mut asked) = (Head::default(), None);
+        if version != lease.version() || attendance.needs_head(read.began) {
+            head = self.read_head().await?;
+            if attendance.needs_store(self.ledger.unbroken_since()) {
+                asked = Some(clock::now());
+                head = self.or_stored_head(head, loading).await?;
+            }
+        }
+        attendance.on_read(read, asked, lease.term(&record));
         self.metrics.version.set(lease.version().map_or(0, |version| version.0 as i64));
-        self.follow(&record, read_at, loading);
+        self.follow(&record, read.began, loading);
         self.known.send_modify(|known| {
-            (known.lease, known.read) = (lease, Some(read_at));
-            known.first_revision = known.first_revision.max(first_revision);
+            self.members.raise_floors(|floors| {
+                floors.on_record(&record.serving, &self.node.charter.label_holder);
+                floors.pledge(&head);
+            });
+            (known.lease, known.attendance, known.read) = (lease, attendance, Some(read.began));
+            known.is_below_floor = floor.is_above(&record.serving);
             known.loaded.retain(|version, _| loading.contains_key(version));
             known.loading.retain(|version| loading.contains_key(version));
         });
@@ -302,12 +415,15 @@ impl Versions {
         let mut failing = false;
         loop {
             known.wait_for(|known| known.read > began).await.ok();
-            let status = known.borrow().status();
+            let (key, status) = {
+                let known = known.borrow();
+                (known.key.clone(), known.status())
+            };
             began = Some(clock::now());
-            let written = self.write(status).await;
+            let written = self.write(&key, &status).await;
             match &written {
                 Ok(()) => {
-                    self.known.send_modify(|known| known.written = began);
+                    self.known.send_modify(|known| known.written = began.filter(|_| known.key == key));
                     timeout(RENEWAL, known.wait_for(|known| known.status() != status)).await.ok();
                     self.wanted_now.notify_one();
                 }
@@ -319,12 +435,12 @@ impl Versions {
     }
 
     /// The write is a task of its own, so that it cannot be abandoned and then land after [`Self::leave`].
-    async fn write(&self, status: GatewayStatus) -> anyhow::Result<()> {
-        let (ledger, key, turn) =
-            (self.ledger.clone(), self.key.clone(), self.writing.clone().lock_owned().await);
+    async fn write(&self, key: &str, status: &GatewayStatus) -> anyhow::Result<()> {
+        let (key, status) = (key.to_owned(), wire::json(status));
+        let (ledger, turn) = (self.ledger.clone(), self.writing.clone().lock_owned().await);
         let put = tokio::spawn(async move {
             let _turn = turn;
-            ledger.put(&key, wire::json(&status), &[]).await
+            ledger.put(&key, status, &[]).await
         });
         Ok(put.await?.map(drop)?)
     }
@@ -333,6 +449,16 @@ impl Versions {
     fn follow(self: &Arc<Self>, record: &Record, read_at: Moment, loading: &mut Loading) {
         let wanted: Vec<_> = record.serving.wanted().collect();
         let presences = self.members.follow(record, read_at);
+        // After a restore, the number of a version that is loaded may have gone to another.
+        let is_replaced = |version: &Version, old: &Arc<Presence>| {
+            presences.get(version).is_some_and(|it| !Arc::ptr_eq(it, old))
+        };
+        for (version, _) in loading.extract_if(.., |version, (old, _)| is_replaced(version, old)) {
+            self.known.send_modify(|known| {
+                known.loaded.remove(&version);
+                known.ready.take_if(|ready| *ready == version);
+            });
+        }
         if wanted.iter().map(|publication| &publication.version).eq(loading.keys()) {
             return;
         }
@@ -340,11 +466,10 @@ impl Versions {
         let is_rollback = record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. }));
         for &publication in &wanted {
             let load = || {
-                AbortOnDropHandle::new(tokio::spawn(
-                    self.clone()
-                        .load(publication.clone(), presences[&publication.version].clone(), is_rollback)
-                        .instrument(tracing::info_span!("load", version = publication.version.0)),
-                ))
+                let presence = presences[&publication.version].clone();
+                let load = self.clone().load(publication.clone(), presence.clone(), is_rollback);
+                let span = tracing::info_span!("load", version = publication.version.0);
+                (presence, AbortOnDropHandle::new(tokio::spawn(load.instrument(span))))
             };
             loading.entry(publication.version).or_insert_with(load);
         }

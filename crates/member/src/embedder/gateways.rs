@@ -1,22 +1,18 @@
-//! What the gateways' pings say: which version is served, and how far each gateway has followed this member's log.
-//! It is how a member learns that an update is served, without any word with the ledger.
+//! What the gateways' pings say: which version is served, and how far this member's log is. It is how a member learns
+//! that an update is served, without any word with the ledger.
 
-use std::{collections::HashMap, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
-use charter::{ServingTerms, SignedVersion};
-use tokio::time::Instant;
+use charter::{Revision, SignedVersion, Version};
+use cluster::FloorFile;
+use commit::Floor;
+use tokio::{sync::watch, time::sleep};
 
-/// Every live gateway finds an embedder within this time of its starting, or waking from a pause.
-const FOUND_WITHIN: Duration = Duration::from_secs(1);
-const MAX_GATEWAYS: usize = 256;
+/// However often the floor rises, the bank can make this node's disk take no more writes than this allows.
+const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Gateways {
-    /// A gateway that has sent no ping for this long is not waited for. It must catch up before it answers again.
-    gone_after: Duration,
-    by_name: HashMap<String, Progress>,
-    /// The times of the first and the latest ping in the current run of pings. A long silence starts a new run.
-    heard: Option<(Instant, Instant)>,
     /// The active version, according to the latest ping.
     pub version: Option<SignedVersion>,
     /// One that a ping has named beside it, since this was last taken.
@@ -25,70 +21,71 @@ pub struct Gateways {
     pub highest_position: u64,
     /// The last position of the log's open loss, or 0. It is kept here so that a ping need not wait for the log.
     pub lost_through: u64,
-}
-
-#[derive(Clone, Copy)]
-struct Progress {
-    heard: Instant,
-    position: u64,
-    revision: u64,
+    /// The latest that a ping has said is served, with this member's position. What the disk remembers does not count,
+    /// since the member may have been admitted anew, with a new log.
+    served: Option<(Version, Revision, u64)>,
+    /// The highest floor that any gateway has sent, which this node remembers on the bank's behalf.
+    floor: watch::Sender<Floor>,
 }
 
 impl Gateways {
-    pub fn new(terms: &ServingTerms) -> Self {
-        Self { gone_after: terms.gone_after(), ..Self::default() }
+    pub fn new(remembered: Floor) -> Self {
+        Self { floor: watch::Sender::new(remembered), ..Self::default() }
     }
 
-    pub fn hear(&mut self, gateway: String, version: &SignedVersion, position: u64, revision: u64) {
-        let now = Instant::now();
-        let began =
-            self.heard.filter(|&(_, latest)| now - latest < FOUND_WITHIN).map_or(now, |(began, _)| began);
-        self.heard = Some((began, now));
-        if self.version.as_ref() != Some(version) {
-            self.version = Some(version.clone());
-        }
-        if self.by_name.len() == MAX_GATEWAYS {
-            self.by_name.retain(|_, progress| now - progress.heard < self.gone_after);
-        }
-        if self.by_name.len() < MAX_GATEWAYS || self.by_name.contains_key(&gateway) {
-            self.by_name.insert(gateway, Progress { heard: now, position, revision });
-        }
+    /// Takes in a ping's floor, and returns the one remembered if that is higher. `member` is this one's name.
+    pub fn hear(&mut self, told: &Floor, member: &str) -> Option<Floor> {
+        self.served = self.served.max(Some((told.version, told.revision, told.position(member))));
+        self.floor.send_if_modified(|floor| {
+            let before = floor.clone();
+            floor.follow(told);
+            *floor != before
+        });
+        Some(self.floor.borrow().clone()).filter(|floor| floor != told)
     }
 
-    /// If every live gateway serves this position, a revision that all of them have reached.
+    /// If no gateway will answer without this position, a revision that all of them have reached.
     pub fn revision_serving(&self, position: u64) -> Option<u64> {
-        let (began, latest) = self.heard.filter(|&(_, latest)| latest.elapsed() < FOUND_WITHIN)?;
-        let live = self.by_name.values().filter(|progress| latest - progress.heard < self.gone_after);
-        let all_serve = latest - began >= FOUND_WITHIN && live.clone().all(|it| it.position >= position);
-        live.map(|progress| progress.revision).min().filter(|_| all_serve)
+        self.served.filter(|&(.., served)| served >= position).map(|(_, revision, _)| revision.0)
+    }
+
+    /// Writes the floor to the disk whenever it has risen.
+    pub fn keep_floor(&self, file: FloorFile) -> impl Future<Output = Infallible> + use<> {
+        let (mut floor, mut failing) = (self.floor.subscribe(), false);
+        async move {
+            loop {
+                if !failing {
+                    floor.changed().await.ok();
+                }
+                let newest = floor.borrow_and_update().clone();
+                let written = file.write(&newest).await;
+                if let (Err(error), false) = (&written, failing) {
+                    tracing::warn!("cannot remember what has been served: {error:#}");
+                }
+                failing = written.is_err();
+                sleep(FLOOR_WRITE_SPACING).await;
+            }
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use charter::{Digest, Signature, Version};
-
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_position_is_served_once_no_live_gateway_lacks_it() {
-        let version =
-            SignedVersion { version: Version(1), manifest: Digest::default(), signature: Signature([0; 64]) };
-        let mut gateways = Gateways::new(&ServingTerms::default());
-        let mut after = async |tenths: u32, pings: &[(&str, u64)]| {
-            for _ in 0..tenths {
-                tokio::time::advance(Duration::from_millis(100)).await;
-                pings.iter().for_each(|&(name, position)| {
-                    gateways.hear(name.into(), &version, position, 10 + position)
-                });
-            }
-            gateways.revision_serving(5)
-        };
-        assert_eq!(after(5, &[("a", 5)]).await, None, "another may have yet to find this embedder");
-        assert_eq!(after(20, &[("a", 6), ("b", 4)]).await, None);
-        assert_eq!(after(1, &[("a", 6), ("b", 5)]).await, Some(15));
-        assert_eq!(after(100, &[]).await, None);
-        assert_eq!(after(1, &[("a", 6)]).await, None, "it is this embedder that was paused");
-        assert_eq!(after(10, &[("a", 6)]).await, Some(16));
+    fn floor(version: u64, revision: u64, position: u64) -> Floor {
+        let positions = [("payroll".into(), position)].into();
+        Floor { version: Version(version), revision: Revision(revision), positions, ..Floor::default() }
+    }
+
+    #[test]
+    fn a_position_is_served_once_a_ping_says_so_and_a_gateway_that_knows_less_is_told() {
+        let mut gateways = Gateways::new(floor(1, 14, 4));
+        assert_eq!(gateways.revision_serving(4), None, "that may have been a position in a former log");
+        assert_eq!(gateways.hear(&floor(1, 14, 4), "payroll"), None);
+        assert_eq!([4, 5].map(|it| gateways.revision_serving(it)), [Some(14), None]);
+        assert_eq!(gateways.hear(&floor(1, 15, 5), "payroll"), None);
+        assert_eq!(gateways.hear(&floor(1, 0, 0), "payroll"), Some(floor(1, 15, 5)));
+        assert_eq!(gateways.revision_serving(5), Some(15));
     }
 }

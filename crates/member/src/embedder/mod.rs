@@ -17,7 +17,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use charter::{PublicKey, Role, Secret, SignedVersion};
 use cluster::{
-    Node,
+    FloorFile, Node,
     config::{self, EmbedderConfig},
     identity::Peer,
     net, on_own_thread,
@@ -52,6 +52,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         return Ok(());
     };
     let member = node.identity.peer().member;
+    let floor_file = FloorFile::new(&node.data_dir, &node.charter);
     let home = Arc::new(Home {
         key: node.charter.members[member.index()].public_key.clone(),
         secret,
@@ -60,13 +61,14 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         verified: Mutex::default(),
         log,
         versions: Versions::new(cache, node.identity.name()),
-        gateways: Gateways::new(&node.charter.serving).into(),
+        gateways: Gateways::new(floor_file.read()).into(),
         told: Arc::default(),
         metrics: Metrics::of(&node),
         node: node.clone(),
     });
     let _following = AbortOnDropHandle::new(tokio::spawn(home.clone().follow_log()));
     let _loading = AbortOnDropHandle::new(tokio::spawn(home.clone().load_ahead(config.intake.is_some())));
+    let _remembering = AbortOnDropHandle::new(tokio::spawn(home.gateways().keep_floor(floor_file)));
     let tending = on_own_thread(home.clone().tend_log());
     let tend = async {
         node.stopping.run_until_cancelled(tending).await;
@@ -211,8 +213,11 @@ impl embedder_server::Embedder for Embedder {
     async fn ping(&self, request: Request<PresenceRequest>) -> Result<Response<PresenceReply>, Status> {
         let home = &self.0;
         home.admit(&request, Role::Gateway, request.get_ref().versions.len())?;
-        let PresenceRequest { versions, positions, revision, mut gateway, floor } = request.into_inner();
+        let PresenceRequest { versions, positions, gateway, floor, served, .. } = request.into_inner();
+        let told = served.map(|served| served.parse(&home.node.charter));
+        let remembered = told.and_then(|told| home.gateways().hear(&told, home.node.identity.name()));
         let mut reply = PresenceReply {
+            served: remembered.as_ref().map(Into::into),
             head_json: wire::json(&*home.head.borrow()),
             head: home.log.head(),
             lost_through: home.gateways().lost_through,
@@ -225,7 +230,7 @@ impl embedder_server::Embedder for Embedder {
             let (has_signed, waited_ms) = (home.has_signed(&version), home.log.waited_ms(position));
             if has_signed && at == 0 && !gateway.is_empty() {
                 home.note_position(position);
-                home.gateways().hear(std::mem::take(&mut gateway), &version, position, revision);
+                home.gateways().version = Some(version);
             } else if has_signed && at > 0 {
                 home.gateways().next_version = Some(version);
             }

@@ -62,10 +62,12 @@ pub enum Flaw {
     SwitchBeforeCatchUp,
     /// The active version may run ahead of the next one during a switch.
     NoLockstep,
-    /// After a silence, a gateway takes a member's word at once.
-    NoReunion,
-    /// A gateway times a silence from when the last reply came, and not from when its ping was sent.
-    SilenceBetweenReplies,
-    /// A gateway takes itself to be current as of when it applied a head, and not when it read it.
-    CurrentOnceApplied,
+    /// An embedder reports an update as served once the gateways that it hears have it.
+    OnlyHeardGateways,
+    /// The leader lists the gateways before it reads the head that it declares served.
+    ListingBeforeHead,
+    /// A gateway whose lease has run out takes a new one without reading the head.
+    NoHeadAfterLapse,
+    /// A gateway registers what has been announced, and goes on answering without it.
+    UnkeptFloor,
 }

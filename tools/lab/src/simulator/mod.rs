@@ -12,8 +12,8 @@ mod flaw;
 mod ledger;
 mod presence;
 mod promise;
-mod reunions;
 mod rollout;
+mod served;
 mod training;
 mod updates;
 
@@ -32,8 +32,8 @@ pub enum Protocol {
     /// Roll-outs, while the ledger is restored from backups of any age.
     Restores,
     Updates,
-    /// A gateway comes back into touch with a member that has acknowledged updates without it.
-    Reunions,
+    /// A member reports updates as served, while a gateway is paused or cut off, and the ledger is restored.
+    Served,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -73,7 +73,7 @@ fn run_one(simulation: Simulation, seed: u64) -> Result<Tally, Failure> {
         Protocol::Training => training::simulate(simulation, seed),
         Protocol::Updates => updates::simulate(simulation, seed),
         Protocol::Presence => presence::simulate(simulation, seed),
-        Protocol::Reunions => reunions::simulate(simulation, seed),
+        Protocol::Served => served::simulate(simulation, seed),
         Protocol::Rollout | Protocol::Restores => rollout::simulate(simulation, seed),
     };
     panic::catch_unwind(schedule).unwrap_or(Err(Broken::Assertion)).map_err(|broken| Failure { seed, broken })

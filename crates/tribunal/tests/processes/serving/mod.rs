@@ -2,6 +2,7 @@
 
 mod campaign;
 mod checker;
+mod floors;
 mod heard;
 mod members;
 mod outages;

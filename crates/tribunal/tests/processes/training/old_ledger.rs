@@ -30,6 +30,13 @@ async fn versions(trial: &Trial) -> Vec<u64> {
     answers.iter().filter_map(|answer| answer.risk.and(answer.version)).collect()
 }
 
+/// Leaves the members' memory of the chain as the only defence. The nodes must be down.
+fn lose_the_floors(trial: &Trial) {
+    for node in trial.nodes("gateway").into_iter().chain(trial.nodes("embedder")) {
+        fs::remove_file(node.data_dir.join("floor.json")).ok();
+    }
+}
+
 async fn restored_in_mid_run(old: impl AsyncFnOnce(&mut Trial) -> Option<Vec<u8>>) {
     let mut trial = Trial::up().await;
     trial.finish(trial.order()).await;
@@ -119,6 +126,7 @@ async fn after_a_restart_of_everything_only_the_members_know_that_the_bank_is_ol
 
     let everything = &["ledger", "coordinator", "gateway", "trainer", "embedder"];
     trial.crash(everything).await;
+    lose_the_floors(&trial);
     fs::write(ledger_file(&trial), ledger).unwrap();
     store.restore();
     trial.forget_history();
@@ -151,6 +159,7 @@ async fn members_remember_a_version_from_when_they_sign_it_and_none_answers_befo
 
     let serving = &["ledger", "coordinator", "gateway", "embedder"];
     trial.crash(serving).await;
+    lose_the_floors(&trial);
     fs::write(ledger_file(&trial), ledger).unwrap();
     store.restore();
     trial.forget_history();
@@ -160,12 +169,15 @@ async fn members_remember_a_version_from_when_they_sign_it_and_none_answers_befo
     let has_loaded = async || {
         assert!(versions(&trial).await.is_empty());
         let answer = trial.client().score_all(&trial.customers()[..1], false).await.unwrap_or_default();
-        answer.iter().any(|answer| answer.version == Some(1))
+        answer.into_iter().find(|answer| !answer.missing.is_empty()).map(|answer| answer.version)
     };
-    eventually("a gateway has version 1, and too few members for it", has_loaded).await;
+    // It names no version while it hears none of the bank's embedders.
+    eventually("a gateway has version 1, and no member for it", async || has_loaded().await == Some(None))
+        .await;
     outages.into_iter().for_each(|outage| outage.end().unwrap());
     for gateway in trial.nodes("gateway") {
-        let is_disputed = async || has_loaded().await && gateway.log().contains("An old ledger");
+        let is_disputed =
+            async || has_loaded().await == Some(Some(1)) && gateway.log().contains("An old ledger");
         eventually("the members dispute the ledger", is_disputed).await;
     }
 }

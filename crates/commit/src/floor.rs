@@ -1,0 +1,195 @@
+//! What has been served, as the nodes remember it apart from the ledger and the bank's store.
+//!
+//! Those two may both be put back to old copies. So each gateway keeps a [`Floor`] on its disk, and answers from
+//! nothing below it. Pings carry a floor to every member's embedders, which keep it too, and give it back to a gateway
+//! that is new or was away. Gateways also register their floors, and the leader gives out version numbers and
+//! revisions above them all.
+//!
+//! A floor stops answers and nothing else. A gateway that is below its floor still renews its lease and loads what is
+//! announced, so the next version or revision brings it back.
+
+use std::collections::BTreeMap;
+
+use charter::{Digest, MemberId, Publication, Revision, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{Serving, overlay::Head};
+
+/// The least that may still be served. The default admits everything.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Floor {
+    /// A version that has been active. One that was only announced may yet be cancelled.
+    pub version: Version,
+    /// The digest of that version's contents, if this node has seen it active itself.
+    pub contents: Option<Digest>,
+    pub revision: Revision,
+    /// How far the log of each of that version's members had come by that revision.
+    pub positions: BTreeMap<String, u64>,
+}
+
+impl Floor {
+    pub fn position(&self, member: &str) -> u64 {
+        self.positions.get(member).copied().unwrap_or(0)
+    }
+
+    /// Whether serving this would neither go back nor give a number a second meaning.
+    pub fn admits(&self, publication: &Publication) -> bool {
+        publication.version > self.version
+            || self.admits_contents(publication.version, publication.manifest.contents.digest())
+    }
+
+    /// The same, for a caller that already has the digest.
+    pub fn admits_contents(&self, version: Version, contents: Digest) -> bool {
+        version > self.version || version == self.version && self.contents.is_none_or(|it| it == contents)
+    }
+
+    /// Whether the ledger has forgotten the version in this floor.
+    pub fn is_above(&self, serving: &Serving) -> bool {
+        serving.active.as_ref().map_or(self.version > Version(0), |active| !self.admits(active))
+    }
+
+    pub fn has_reached(&self, head: &Head) -> bool {
+        self.revision >= head.revision && self.positions.iter().all(|(it, &at)| at >= head.summary.floor(it))
+    }
+
+    pub fn raise_to(&mut self, head: &Head) {
+        self.revision = self.revision.max(head.revision);
+        self.positions.iter_mut().for_each(|(member, at)| *at = head.summary.floor(member).max(*at));
+    }
+
+    /// Takes in a gateway's floor. A member that its version lacks is forgotten, since it may return with a new log.
+    pub fn follow(&mut self, gateways: &Self) {
+        if gateways.version > self.version {
+            self.positions.retain(|member, _| gateways.positions.contains_key(member));
+        }
+        self.merge(gateways);
+    }
+
+    /// The positions under an earlier version are left out, since they may be those of a member's former log.
+    fn merge(&mut self, other: &Self) {
+        self.revision = self.revision.max(other.revision);
+        if other.version > self.version {
+            (self.version, self.contents) = (other.version, other.contents);
+        }
+        for (member, &position) in other.positions.iter().filter(|_| other.version == self.version) {
+            self.positions.insert(member.clone(), position.max(self.position(member)));
+        }
+    }
+
+    /// If this floor comes from entries that the leader's do not continue, a head that is clear of both. The overlay
+    /// must begin again after it. `head` must have been read later than the floor was.
+    pub fn lift(&self, head: &Head, active: &Publication) -> Option<Head> {
+        let mut lifted = Head { revision: head.revision.max(self.revision), ..head.clone() };
+        for member in &active.manifest.contents.members {
+            if self.position(member) > head.summary.floor(member) {
+                lifted.summary.floors.insert(member.clone(), self.position(member));
+            }
+        }
+        // The gateway has another entry under this very number, and would never read the leader's.
+        let has_a_twin =
+            (self.version, self.revision) == (active.version, head.revision) && !self.has_reached(head);
+        (has_a_twin || lifted != *head).then_some(lifted)
+    }
+}
+
+/// One gateway's floors.
+#[derive(Clone, Debug, Default)]
+pub struct Floors {
+    own: Floor,
+    shared: Floor,
+    /// What each member that has replied remembers beyond what it was told.
+    heard: BTreeMap<MemberId, Floor>,
+    /// Until the record has been read, the floor from the disk may hold the positions of former members.
+    has_read: bool,
+}
+
+impl Floors {
+    pub fn new(remembered: Floor) -> Self {
+        Self { own: remembered, ..Self::default() }
+    }
+
+    /// The gateway answers from nothing below this, and says so in its registration.
+    pub fn own(&self) -> &Floor {
+        &self.own
+    }
+
+    /// What the members are told. It holds only revisions that have been declared served, so a gateway that hears of
+    /// it from them has already reached it, unless the ledger has gone back.
+    pub fn shared(&self) -> &Floor {
+        &self.shared
+    }
+
+    /// How far this member's log is known to have come.
+    pub fn position(&self, member: &str) -> u64 {
+        if self.has_read { self.own.position(member) } else { 0 }
+    }
+
+    pub fn members_heard(&self) -> usize {
+        self.heard.len()
+    }
+
+    /// Takes in a record that the lease has accepted. `bank` is the name of the label holder.
+    pub fn on_record(&mut self, serving: &Serving, bank: &str) {
+        let own = &mut self.own;
+        if let Some(active) = serving.active.as_ref().filter(|active| own.admits(active)) {
+            // A member that any version since has lacked may have come back with a new log. The bank never leaves.
+            let knows_all_since = serving.kept().any(|it| it.version <= own.version);
+            let since = serving.past.iter().filter(|it| it.version > own.version);
+            let has_stayed = |member: &str| {
+                member == bank
+                    || knows_all_since && since.clone().all(|it| it.manifest.contents.place(member).is_some())
+            };
+            let position = |member: &String| if has_stayed(member) { own.position(member) } else { 0 };
+            let contents = &active.manifest.contents;
+            own.positions = contents.members.iter().map(|it| (it.clone(), position(it))).collect();
+            (own.version, own.contents) = (active.version, Some(contents.digest()));
+        }
+        let positions = own.positions.keys().map(|member| (member.clone(), 0)).collect();
+        self.shared.follow(&Floor { version: own.version, positions, ..Floor::default() });
+        self.has_read = true;
+        self.heed_the_members();
+    }
+
+    /// The gateway has applied this head, or will answer nothing until it has.
+    pub fn pledge(&mut self, head: &Head) {
+        self.own.raise_to(head);
+    }
+
+    /// The leader has declared this head served.
+    pub fn on_served(&mut self, head: &Head) {
+        self.own.raise_to(head);
+        self.shared.raise_to(head);
+    }
+
+    /// Takes in a reply to a ping. The caller must bound the names in it.
+    pub fn on_reply(&mut self, member: MemberId, remembered: Option<&Floor>) {
+        let heard = self.heard.entry(member).or_default();
+        if let Some(remembered) = remembered {
+            heard.follow(remembered);
+            self.heed_the_members();
+        }
+    }
+
+    /// Believes the second highest of each number, so that one liar stops nothing.
+    fn heed_the_members(&mut self) {
+        if !self.has_read {
+            return;
+        }
+        let version = second_highest(self.heard.values().map(|it| it.version));
+        let revision = second_highest(self.heard.values().map(|it| it.revision));
+        let recent = self.heard.values().filter(|it| it.version >= version);
+        let position = |member: &String| second_highest(recent.clone().map(|it| it.position(member)));
+        let members = recent.clone().flat_map(|it| it.positions.keys());
+        let positions = members.map(|it| (it.clone(), position(it))).filter(|&(_, at)| at > 0).collect();
+        let agreed = Floor { version, contents: None, revision, positions };
+        self.own.merge(&agreed);
+        self.shared.merge(&agreed);
+    }
+}
+
+fn second_highest<T: Ord + Default>(values: impl Iterator<Item = T>) -> T {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.into_iter().nth_back(1).unwrap_or_default()
+}

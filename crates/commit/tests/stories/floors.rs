@@ -1,0 +1,87 @@
+use charter::{Contents, Manifest, MemberId, Publication, Revision, RunId, Version};
+use commit::{
+    Floor, Floors, Record, Serving,
+    overlay::{Head, Summary},
+};
+
+const BOTH: &[&str] = &["bank", "payroll"];
+
+fn publication(version: u64, members: &[&str]) -> Publication {
+    let members = members.iter().map(|&name| name.into()).collect();
+    let contents = Contents { run: RunId(version), members, ..Contents::default() };
+    let manifest = Manifest { contents, ..Manifest::default() };
+    Publication { version: Version(version), manifest, ..Publication::default() }
+}
+
+fn serving(version: u64) -> Serving {
+    Serving { active: Some(publication(version, BOTH)), ..Serving::default() }
+}
+
+fn head(revision: u64, payroll: u64) -> Head {
+    let summary = Summary { floors: [("payroll".into(), payroll)].into(), ..Summary::default() };
+    Head { revision: Revision(revision), summary, ..Head::default() }
+}
+
+/// The floors of a gateway that has served this version at this head.
+fn having_served(version: u64, head: &Head) -> Floors {
+    let mut floors = Floors::default();
+    floors.on_record(&serving(version), "bank");
+    floors.on_served(head);
+    floors
+}
+
+#[test]
+fn a_floor_admits_no_earlier_version_and_no_other_under_the_same_number() {
+    let mut floors = Floors::new(having_served(2, &head(9, 4)).own().clone());
+    floors.on_record(&serving(1), "bank");
+    let namesake = Publication { version: Version(2), ..publication(7, BOTH) };
+    let offered = [publication(1, BOTH), namesake, publication(2, BOTH), publication(3, BOTH)];
+    assert_eq!(offered.map(|it| floors.own().admits(&it)), [false, false, true, true]);
+    assert_eq!(floors.shared().version, Version(2));
+
+    let mut record = Record::default();
+    record.skip_past(floors.own().version);
+    assert_eq!(record.numbered, Version(2));
+    record.skip_past(Version(u64::MAX));
+    assert!(record.numbered < Version(1 << 20));
+}
+
+#[test]
+fn two_members_raise_a_floor_and_one_does_not() {
+    let (mut floors, remembered) = (having_served(1, &head(0, 0)), having_served(2, &head(9, 4)));
+    let before = floors.own().clone();
+    floors.on_reply(MemberId(0), None);
+    floors.on_reply(MemberId(1), Some(having_served(u64::MAX, &head(u64::MAX, u64::MAX)).shared()));
+    assert_eq!(*floors.own(), before);
+    floors.on_reply(MemberId(2), Some(remembered.shared()));
+    assert_eq!(floors.own(), remembered.shared());
+}
+
+#[test]
+fn members_hear_only_of_revisions_that_every_gateway_has_reached() {
+    let mut floors = having_served(1, &head(3, 1));
+    floors.pledge(&head(4, 2));
+    assert_eq!((floors.own().position("payroll"), floors.shared().position("payroll")), (2, 1));
+    assert_eq!(floors.shared().revision, Revision(3));
+}
+
+#[test]
+fn a_member_that_left_while_the_gateway_was_down_is_not_held_to_its_former_log() {
+    let position_after = |between: &[&str]| {
+        let mut floors = Floors::new(having_served(1, &head(9, 4)).own().clone());
+        let past = vec![publication(1, BOTH), publication(2, between)];
+        floors.on_record(&Serving { past, ..serving(3) }, "bank");
+        floors.position("payroll")
+    };
+    assert_eq!([position_after(BOTH), position_after(&["bank"])], [4, 0]);
+}
+
+#[test]
+fn the_leader_goes_on_above_a_floor_from_entries_that_it_has_lost() {
+    let (floor, active): (Floor, _) = (having_served(1, &head(9, 4)).own().clone(), publication(1, BOTH));
+    let lift = |revision, payroll| floor.lift(&head(revision, payroll), &active);
+    assert_eq!([lift(9, 4), lift(10, 5)], [None, None]);
+    assert_eq!(lift(5, 2), Some(head(9, 4)));
+    assert_eq!(lift(12, 2), Some(head(12, 4)));
+    assert_eq!(lift(9, 5), Some(head(9, 5)), "the gateway has another revision 9");
+}

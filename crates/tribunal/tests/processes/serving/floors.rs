@@ -1,0 +1,235 @@
+//! Gateways and members remember what was served, so the bank's backups take nothing back.
+
+use std::{fs, path::Path};
+
+use charter::{CustomerId, Version};
+use client::{Answer, Status};
+use cluster::FloorFile;
+use commit::Floor;
+use control::{ledger::keys::GATEWAYS, operator::State};
+use lab::campaign::disk::{self, Damage};
+use local::Records;
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::scene::{BOTH, Scene};
+use crate::support::{MEMBERS, assert_fails_naming, eventually, success, text};
+
+/// Short, since every restore is followed by the wait for forgotten leases.
+const LEASE: &str = "serving.lease_seconds = 8";
+
+impl Scene {
+    async fn with_short_leases() -> Self {
+        Self::up_with(|settings| settings.amendments.push(LEASE.into())).await
+    }
+
+    async fn ask(&self, gateway: usize, customer: CustomerId) -> Option<Answer> {
+        let body = json!({ "customer_id": customer }).to_string();
+        let (_, reply) = self.client().post(gateway, "/v1/score", body.into()).await.ok()?;
+        serde_json::from_slice(&reply).ok()
+    }
+
+    /// Backs up the bank's store, and returns a backup of the ledger.
+    fn back_up_the_bank(&self) -> Vec<u8> {
+        let ledger = self.back_up_ledger();
+        disk::snapshot(&self.cluster.store("bank")).unwrap();
+        ledger
+    }
+
+    /// The ledger and the coordinators must be down.
+    fn put_the_bank_back(&self, ledger: Vec<u8>) {
+        fs::write(self.cluster.store("ledger.redb"), ledger).unwrap();
+        let store = self.cluster.store("bank");
+        fs::rename(&store, store.with_extension("broken")).unwrap();
+        fs::rename(store.with_extension("old"), store).unwrap();
+    }
+
+    /// As step 3 of the recovery does. The trainers must be down.
+    fn forget_the_chain(&self) {
+        MEMBERS.iter().for_each(|member| _ = fs::remove_dir_all(self.cluster.store(member).join("chain")));
+    }
+
+    fn wipe(&self, part: &str) {
+        self.nodes(part).iter().for_each(|node| _ = Damage::Wiped.befall(&node.data_dir));
+    }
+
+    async fn until_remembered(&self, part: &str, is_enough: impl Fn(Floor) -> bool) {
+        for node in self.nodes(part) {
+            let file = FloorFile::new(&node.data_dir, &self.operator.charter);
+            eventually("the floor is on the disk", async || is_enough(file.read())).await;
+        }
+    }
+
+    /// Waits until the gateways have loaded what the old ledger names, and checks that none of them names it.
+    async fn assert_refuses_below(&mut self, served: u64) {
+        for (at, gateway) in self.nodes("gateway").into_iter().enumerate() {
+            eventually("the gateway has loaded an old version", async || {
+                let named = self.ask(at, self.world.customer(0)).await.and_then(|it| it.version);
+                assert!(named.is_none_or(|it| it >= served), "version {named:?} came after {served}");
+                gateway.metric("tribunal_version").await == Some(1.0)
+                    && gateway.log().contains("An old ledger")
+            })
+            .await;
+        }
+        assert_eq!(self.sample(BOTH).await.versions(), [0; 0]);
+        eventually("`status` names no version", async || self.status().await.version.is_none()).await;
+    }
+
+    async fn update(&self, file: &Path) -> u64 {
+        let updated: serde_json::Value = self.json(&["update", "--member", "payroll", text(file)]).await;
+        updated["revision"].as_u64().unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_erasure_is_served_only_once_a_paused_gateway_has_no_lease_and_a_restored_ledger_cannot_hide_it() {
+    let mut scene = Scene::with_short_leases().await;
+    let (erased, backup) = (scene.world.customer(1), scene.back_up_ledger());
+    scene.signal("gateway-0", Signal::STOP);
+    success(scene.command(&["erase", erased.as_str()]).await);
+    let registered = scene.ledger().list(GATEWAYS).await.unwrap();
+    assert!(registered.iter().all(|it| !it.key.contains("gateway-0")), "it may still be answering");
+
+    // Now only the store has the erasure.
+    scene.kill("coordinator").await;
+    scene.kill("gateway-1").await;
+    scene.kill("embedder").await;
+    scene.wipe("embedder");
+    scene.put_ledger_back(backup).await;
+    scene.start("embedder");
+    scene.signal("gateway-0", Signal::CONT);
+    eventually("the customer is unknown", async || {
+        let answer = scene.ask(0, erased).await.inspect(|it| assert_eq!(it.status, Status::Refused));
+        answer.is_some_and(|it| it.reason.as_deref() == Some("unknown customer"))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_every_store_restored_the_gateways_disks_keep_a_version_from_going_back_or_being_used_twice() {
+    let mut scene = Scene::with_short_leases().await;
+    MEMBERS.iter().for_each(|member| disk::snapshot(&scene.cluster.store(member)).unwrap());
+    scene.publish(&["refresh"]).await;
+    assert_eq!(scene.sample(BOTH).await.versions(), [2]);
+
+    scene.kill("").await;
+    scene.wipe("embedder");
+    MEMBERS.iter().for_each(|member| Damage::Old.befall(&scene.cluster.store(member)).unwrap());
+    fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
+    scene.start("");
+    eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
+    scene.assert_refuses_below(2).await;
+    let training = scene.status().await.training;
+    assert!(training.state == State::Halted && training.reason.unwrap().contains("tribunal train"));
+
+    assert_eq!(scene.train().await.version, Version(3));
+    scene.settle(BOTH).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_members_remember_a_later_version_than_a_backup_from_a_roll_out_would_end_on() {
+    let mut scene = Scene::with_short_leases().await;
+    scene.signal("gateway", Signal::STOP);
+    let refresh = tokio::spawn(scene.command(&["refresh"]));
+    let store = cluster::store::Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
+    let is_announced = async || control::ledger::mirror::newest(&store).await.unwrap().serving.next.is_some();
+    eventually("version 2 is announced", is_announced).await;
+    let ledger = scene.back_up_the_bank();
+    scene.signal("gateway", Signal::CONT);
+    success(refresh.await.unwrap());
+    scene.publish(&["refresh"]).await;
+    for member in &MEMBERS[1..] {
+        scene.until_remembered(&format!("{member}-embedder"), |it| it.version == Version(3)).await;
+    }
+
+    // The bank loses all of its disks too.
+    scene.kill("").await;
+    scene.wipe("bank-");
+    scene.put_the_bank_back(ledger);
+    scene.forget_the_chain();
+    scene.start("");
+    scene.ready("ledger").await;
+    scene.assert_refuses_below(3).await;
+    let has_ended = async || scene.operator.record().await.is_ok_and(|it| it.active_run().is_none());
+    eventually("the old roll-out ends", has_ended).await;
+    assert_eq!(scene.operator.record().await.unwrap().serving.version(), Some(Version(1)));
+    assert!(scene.status().await.training.reason.unwrap().contains("version 2 may not be served"));
+
+    assert_eq!(scene.train().await.version, Version(4));
+    scene.settle(BOTH).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_members_remember_an_erasure_that_the_banks_whole_site_has_forgotten() {
+    let mut scene = Scene::with_short_leases().await;
+    let (other, erased, ledger) =
+        (scene.world.customer(0), scene.world.customer(1), scene.back_up_the_bank());
+    success(scene.command(&["erase", erased.as_str()]).await);
+    for member in &MEMBERS[1..] {
+        scene.until_remembered(&format!("{member}-embedder"), |it| it.position("bank") > 0).await;
+    }
+
+    scene.kill("").await;
+    scene.wipe("bank-");
+    scene.put_the_bank_back(ledger);
+    scene.start("");
+    let stays_erased = async || {
+        for &gateway in BOTH {
+            scene.ask(gateway, erased).await.inspect(|it| assert_eq!(it.status, Status::Refused));
+        }
+    };
+    let intake = local::intake_in(&scene.cluster.dir, "bank").unwrap();
+    eventually("the loss is noticed", async || {
+        stays_erased().await;
+        intake.lost().await.is_ok_and(|lost| lost.is_some())
+    })
+    .await;
+    assert_fails_naming(scene.command(&["refresh"]).await, &["repair lost-updates"]);
+
+    let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str()];
+    let repairing = tokio::spawn(scene.command(&repair));
+    eventually("the others are scored again", async || {
+        stays_erased().await;
+        scene.ask(0, other).await.is_some_and(|it| it.status.is_full())
+    })
+    .await;
+    success(repairing.await.unwrap());
+    stays_erased().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateways_that_outlive_the_banks_restore_take_later_revisions_and_versions_by_themselves() {
+    let mut scene = Scene::with_short_leases().await;
+    let (customer, rows) = (scene.world.customer(0), scene.cluster.dir.join("rows.parquet"));
+    Records::read(&scene.file("payroll"))
+        .unwrap()
+        .borrowed(std::iter::once((customer, customer)))
+        .unwrap()
+        .write(&rows)
+        .unwrap();
+    for goes_back_a_version in [false, true] {
+        let (ledger, mut served) = (scene.back_up_the_bank(), 0);
+        for _ in 0..4 {
+            served = scene.update(&rows).await;
+        }
+        if goes_back_a_version {
+            success(scene.command(&["refresh"]).await);
+            scene.settle(BOTH).await;
+        }
+        for role in ["ledger", "coordinator", "trainer"] {
+            scene.kill(role).await;
+        }
+        scene.put_the_bank_back(ledger);
+        fs::rename(scene.cluster.store("bank.broken"), scene.cluster.dir.join(format!("broken-{served}")))
+            .unwrap();
+        scene.forget_the_chain();
+        ["ledger", "coordinator", "trainer"].into_iter().for_each(|role| scene.start(role));
+        scene.ready("ledger").await;
+        if goes_back_a_version {
+            scene.assert_refuses_below(2).await;
+            assert_eq!(scene.train().await.version, Version(3));
+        }
+        assert!(scene.update(&rows).await > served, "no revision is given out twice");
+        scene.settle(BOTH).await;
+    }
+}

@@ -1,0 +1,14 @@
+# U14. Gateways that outlived a restore took no more updates
+
+**How it showed.** The ledger and the bank's store went back five revisions while the gateways stayed up. No later `update` returned, and the gateways ended up refusing everything.
+The case is `gateways_that_outlive_a_restore_never_take_updates_again.py`.
+
+**The cause.** The leader gave out the same revisions again. Gateways ignored those, could not chain the later ones to what they held, and reported a loss that the leader could not find.
+
+**The fix.** The leader compares its head with each registered [floor](U5-a-restore-of-the-banks-site-forgot-erasures.md). If a floor has a higher revision or position, or the same revision with other positions,
+it begins the overlay again above both. If the leader has already passed a gateway's revision, that gateway reads the entries from their beginning, and goes on answering from what it has meanwhile.
+That forgets no erasure, because its floor still holds the positions. A floor counts towards "served" only if it has the head's positions as well as its revision.
+
+**The tests** are `gateways_that_outlive_the_banks_restore_take_later_revisions_and_versions_by_themselves`, in `serving/floors.rs`, and the story `the_leader_goes_on_above_a_floor_from_entries_that_it_has_lost`.
+
+**Cost.** The leader lists the gateways twice more each second. A gateway that cannot chain a head reads the overlay once more for that head.

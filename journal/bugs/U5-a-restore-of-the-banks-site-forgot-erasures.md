@@ -1,0 +1,17 @@
+# U5. A restore of the bank's whole site forgot erasures
+
+**How it showed.** The ledger and the bank's store were both put back to before an erasure. The customer was certified again, and `status` showed nothing wrong.
+The case is `ledger_and_store_restored_together_forget_an_erasure.py`.
+
+**The cause.** How far each log had been served was kept only in the ledger and in the bank's store.
+
+**The fix.** [The floor](V2-a-restore-of-everything-took-a-version-back.md) also holds the revision and every member's position. A gateway below the revision refuses. One below a position counts that member as missing,
+or refuses if it is the bank. It pings each member with its position, so the usual mark of a loss and the usual repair follow. The leader begins the overlay again above any registered floor that its own head does not lead on from.
+
+Members are told only what has been [declared served](U7-served-was-said-too-soon.md). If they were told what a gateway had applied, one gateway's progress would stop another that was cut off from the ledger within its lease.
+A gateway that has just started names no version to any embedder until all members but one have replied, or for 5 s, so that no new submission takes a lost position first.
+A member's position is forgotten when a version lacks that member, since it may return with a new log.
+
+**The test** is `the_members_remember_an_erasure_that_the_banks_whole_site_has_forgotten`, in `serving/floors.rs`, in which the gateways' disks are wiped too.
+
+**Cost.** After such a restore nothing is scored until the bank has repaired its log. Each member now learns from the pings how far the other members' logs have come, though nothing of what is in them.

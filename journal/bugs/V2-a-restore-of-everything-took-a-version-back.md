@@ -1,0 +1,17 @@
+# V2. A restore of every store took a version back
+
+**How it showed.** Every store was put back to a backup from version 1. Gateways that had served version 2 answered from version 1, and the next `train` gave the number 2 to another model.
+The case is `everything_restored_reuses_a_version_number.py`.
+
+**The cause.** Only the stores remembered which versions there had been.
+
+**The fix** is the floor, in `commit/src/floor.rs`. A gateway syncs the active version and the digest of its contents to `floor.json` before any answer names it, and refuses anything lower or different.
+It still renews its lease and loads what is announced, so any run that publishes brings it back. It registers the floor, and the leader numbers above every floor that it has seen,
+by at most 100,000 at a time. `status` shows no version, and says `halted`, while a registered floor is above the ledger. A file that is damaged or another consortium's is ignored.
+
+If the disks of all gateways and of all members but one are lost with the stores, nobody remembers, and the number goes back as before. No flag was added to name it by hand.
+
+**The tests** are `with_every_store_restored_the_gateways_disks_keep_a_version_from_going_back_or_being_used_twice`, in `serving/floors.rs`, and the stories in `commit/tests/stories/floors.rs`.
+
+**Cost.** After such a restore nothing is scored until a run publishes. The first requests after a switch wait for one small file to be synced, and a gateway whose disk refuses that file refuses the new version.
+A gateway's disk has one more file, which is written again for each revision.
