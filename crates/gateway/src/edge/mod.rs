@@ -12,7 +12,10 @@ pub mod tokens;
 mod v1;
 mod visit;
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Router,
@@ -28,7 +31,7 @@ use cluster::{
     quota::{Exceeded, Resource},
     store::Store,
 };
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::timeout};
 use tracing::Instrument;
 
 use self::{
@@ -66,6 +69,8 @@ pub struct Edge {
     pub log: Arc<Log>,
     /// The bank's store.
     pub store: Store,
+    /// How long a request waits for its receipt.
+    pub receipt_timeout: Duration,
     pub metrics: Arc<Metrics>,
     pub console: Arc<Console>,
 }
@@ -93,6 +98,8 @@ impl Api {
 
     /// Every request passes here, so none can cost anything that its token is not charged for.
     async fn attend(&self, visit: Arc<Visit>, mut request: Request) -> Response {
+        // The connection is being closed, which ends this too.
+        let Some(_underway) = visit.caller.begin_request() else { return std::future::pending().await };
         let is_health_check = HEALTH_PATHS.contains(&request.uri().path());
         // Nearly every request is this one, and the router would add a tenth to its cost.
         let mut reply = if request.uri().path() == "/v1/score" {
@@ -159,6 +166,8 @@ impl Edge {
         self.log.record(&mut answers, &account.name).await;
         tracing::debug!(elapsed = ?began.elapsed(), "logged");
         self.metrics.note_request(&answers, began.elapsed());
+        // The store may be silent for long, and others can have the place meanwhile.
+        drop(permit);
         if wants_receipt {
             let (runtime, store) = (Handle::current(), self.store.clone());
             let add = async move {
@@ -171,7 +180,9 @@ impl Edge {
                 Ok::<_, NoReceipt>(answers)
             };
             // The worker stays taken while the store is read, which bounds what a token can have read at once.
-            return account.work(true, move || runtime.block_on(add)).await.map_err(|_| Rejection::NoReceipt);
+            let made =
+                timeout(self.receipt_timeout, account.make_receipts(move || runtime.block_on(add))).await;
+            return made.ok().and_then(Result::ok).ok_or(Rejection::NoReceipt);
         }
         Ok(answers)
     }

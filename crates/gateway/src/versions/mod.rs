@@ -459,6 +459,8 @@ impl Versions {
                 known.ready.take_if(|ready| *ready == version);
             });
         }
+        // A task ends only if it panics, and its version is then loaded anew.
+        loading.retain(|_, (_, task)| !task.is_finished());
         if wanted.iter().map(|publication| &publication.version).eq(loading.keys()) {
             return;
         }
