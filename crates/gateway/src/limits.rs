@@ -99,6 +99,9 @@ pub const LEDGER_RETRY: Duration = Duration::from_millis(100);
 pub const LEDGER_POLL_BEFORE_SWITCH: Duration = Duration::from_millis(25);
 /// For this long after a read, the gateway takes the ledger to be answering.
 pub const LEDGER_READ_FRESH_FOR: Duration = Duration::from_millis(750);
+/// A gateway with no lease whose last read began this long ago checks the ledger against the bank's store. It is longer
+/// than a read may take, so that a slow ledger does not make a switch need the store.
+pub const AWAY_AFTER: Duration = Duration::from_secs(4);
 
 // Loading a version.
 

@@ -40,6 +40,8 @@ pub struct Replica {
     charter: Arc<Charter>,
     loading: BTreeMap<Version, AbortOnDropHandle<Track>>,
     loaded: BTreeMap<Version, Following>,
+    /// What each of those versions is. A restore may give its number to another.
+    manifests: BTreeMap<Version, charter::Manifest>,
 }
 
 struct Following {
@@ -82,7 +84,7 @@ impl Tally {
 
 impl Replica {
     pub fn new(cache: Cache, charter: Arc<Charter>) -> Self {
-        Self { cache, charter, loading: BTreeMap::new(), loaded: BTreeMap::new() }
+        Self { cache, charter, loading: BTreeMap::new(), loaded: BTreeMap::new(), manifests: BTreeMap::new() }
     }
 
     /// Oldest first.
@@ -96,7 +98,10 @@ impl Replica {
 
     /// Brings the versions that are loaded up to the head, and loads the others in the background.
     pub async fn follow(&mut self, record: &Record, head: &Head) -> Result<(), ReadError> {
-        let is_wanted = |version: &Version| record.serving.wanted().any(|it| it.version == *version);
+        self.manifests.retain(|&version, manifest| {
+            record.serving.wanted().any(|it| it.version == version && it.manifest == *manifest)
+        });
+        let is_wanted = |version: &Version| self.manifests.contains_key(version);
         self.loaded.retain(|version, following| is_wanted(version) && !following.in_doubt);
         self.loading.retain(|version, _| is_wanted(version));
         for publication in record.serving.wanted() {
@@ -119,6 +124,7 @@ impl Replica {
         if self.loaded.contains_key(&version) {
             return;
         }
+        self.manifests.entry(version).or_insert_with(|| publication.manifest.clone());
         let loading = self.loading.entry(version).or_insert_with(|| {
             self.cache.keep_only(
                 record.serving.wanted().map(|it| bundle::folder(it.manifest.contents.run)).collect(),

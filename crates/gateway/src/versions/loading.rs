@@ -157,7 +157,7 @@ impl Versions {
             let began = clock::now();
             if let Ok(head) = self.read_head().await {
                 seen.push_back((began, head.revision));
-                let is_pending = self.members.floors().borrow().shared().revision < head.revision;
+                let is_pending = !self.members.floors().borrow().shared().has_reached(&head);
                 if is_pending && let Ok((served, _)) = keys::served(&self.ledger).await {
                     self.members.raise_floors(|floors| floors.on_served(&served));
                 }

@@ -175,6 +175,10 @@ impl Known {
         !self.lease.covers(now) && !self.has_news(now)
     }
 
+    fn has_been_away(&self, now: Moment) -> bool {
+        !self.lease.covers(now) && self.read.is_some_and(|read| now.since(read) > limits::AWAY_AFTER)
+    }
+
     fn expects_a_switch(&self) -> bool {
         self.ready > self.lease.version() && self.ready.is_some_and(|ready| self.loaded.contains_key(&ready))
     }
@@ -353,10 +357,14 @@ impl Versions {
     /// Reads the ledger's record into the lease, and returns the members that remember a later one.
     async fn read(self: &Arc<Self>, loading: &mut Loading) -> anyhow::Result<MemberSet> {
         let (mut copy, floor) = (None, self.members.floors().borrow().own().clone());
+        // A ledger can go back with no connection breaking, as when one of etcd's servers starts from an old copy. So
+        // a gateway that has been away without a lease trusts its connection no more than a new one.
+        let returned = Some(clock::now()).filter(|&now| self.known.borrow().has_been_away(now));
+        let unbroken_since = || self.ledger.unbroken_since().max(returned.unwrap_or_default());
         let (record, read, lease) = loop {
             let (renewed_at, began) = (self.known.borrow().written, clock::now());
             let (record, _) = keys::record(&self.ledger).await?;
-            let read = rollout::Reading { began, unbroken_since: self.ledger.unbroken_since(), renewed_at };
+            let read = rollout::Reading { began, unbroken_since: unbroken_since(), renewed_at };
             let mut lease = self.known.borrow().lease.clone();
             match lease.observe(&record, read, copy.as_ref()) {
                 Ok(()) => break (record, read, lease),
@@ -375,7 +383,7 @@ impl Versions {
         let (mut head, mut asked) = (Head::default(), None);
         if version != lease.version() || attendance.needs_head(read.began) {
             head = self.read_head().await?;
-            if attendance.needs_store(self.ledger.unbroken_since()) {
+            if attendance.needs_store(unbroken_since()) {
                 asked = Some(clock::now());
                 head = self.or_stored_head(head, loading).await?;
             }

@@ -6,7 +6,10 @@ use charter::{CustomerId, Version};
 use client::{Answer, Status};
 use cluster::FloorFile;
 use commit::Floor;
-use control::{ledger::keys::GATEWAYS, operator::State};
+use control::{
+    ledger::keys::{GATEWAYS, GatewayStatus, RECORD},
+    operator::State,
+};
 use lab::campaign::disk::{self, Damage};
 use local::Records;
 use rustix::process::Signal;
@@ -232,4 +235,62 @@ async fn gateways_that_outlive_the_banks_restore_take_later_revisions_and_versio
         assert!(scene.update(&rows).await > served, "no revision is given out twice");
         scene.settle(BOTH).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_slept_through_a_restore_does_not_serve_its_candidate_under_anothers_number() {
+    let mut scene = Scene::with_short_leases().await;
+    MEMBERS.iter().for_each(|member| disk::snapshot(&scene.cluster.store(member)).unwrap());
+    // The switch waits for as long as this gateway's lease seems to last.
+    let status = GatewayStatus::default();
+    scene.ledger().put(&format!("{GATEWAYS}slow"), cluster::wire::json(&status), &[]).await.unwrap();
+    let lost = tokio::spawn(scene.command(&["train", "--epochs", "1"]));
+    eventually("the gateway has loaded the candidate", async || {
+        let entries = scene.ledger().list(GATEWAYS).await.unwrap_or_default();
+        let mut own = entries.iter().filter(|it| it.key.contains("gateway-1"));
+        own.any(|it| GatewayStatus::of(it).registration.ready == Some(Version(2)))
+    })
+    .await;
+    scene.signal("gateway-1", Signal::STOP);
+    lost.abort();
+
+    let others = ["ledger", "coordinator", "gateway-0", "trainer", "embedder"];
+    for part in others {
+        scene.kill(part).await;
+    }
+    MEMBERS.iter().for_each(|member| Damage::Old.befall(&scene.cluster.store(member)).unwrap());
+    fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
+    others.into_iter().for_each(|part| scene.start(part));
+    eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
+    assert_eq!(scene.train().await.version, Version(2));
+
+    scene.signal("gateway-1", Signal::CONT);
+    scene.settle(BOTH).await;
+    let customer = scene.world.customer(0);
+    let [right, woken] = [scene.ask(0, customer).await.unwrap(), scene.ask(1, customer).await.unwrap()];
+    assert_eq!((woken.version, woken.risk), (Some(2), right.risk));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_was_away_does_not_believe_a_ledger_that_went_back_without_breaking_its_connection() {
+    let mut scene = Scene::with_short_leases().await;
+    let old = scene.operator.record().await.unwrap();
+    scene.signal("gateway-1", Signal::STOP);
+    scene.publish(&["refresh"]).await;
+
+    // Only the bank's store is left to show that version 2 was served.
+    for part in ["coordinator", "gateway-0", "trainer", "embedder"] {
+        scene.kill(part).await;
+    }
+    scene.wipe("embedder");
+    scene.forget_the_chain();
+    scene.ledger().put(RECORD, cluster::wire::json(&old), &[]).await.unwrap();
+    scene.start("embedder");
+    scene.signal("gateway-1", Signal::CONT);
+    let gateway = scene.nodes("gateway-1").remove(0);
+    eventually("it refuses the ledger", async || {
+        assert_eq!(scene.ask(1, scene.world.customer(0)).await.and_then(|it| it.version), None);
+        gateway.log().contains("restore-ledger")
+    })
+    .await;
 }
