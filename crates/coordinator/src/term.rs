@@ -51,7 +51,10 @@ pub async fn work(
     if run.charter != leader.hub.charter().digest() {
         return Err(RunError::CharterChanged(run.id));
     }
-    record.serving.permits(run.job, leader.hub.charter())?;
+    let (store, charter) = (leader.hub.store(), leader.hub.charter());
+    let filed =
+        leader.with_store(|| control::charters::before(store, charter, record.serving.active.as_ref())).await;
+    record.serving.permits(run.job, charter, &filed)?;
     leader.progress.set_resuming(run.stage() > Stage::Ingest && !run.is_approved());
     let began = Instant::now();
     let task = match run.job {
@@ -86,6 +89,9 @@ pub async fn work(
             Task::Sign
         }
     };
+    if let Task::Sign = task {
+        require_bundle(leader).await?;
+    }
     let head_start = began.elapsed();
     let term = leader.update(|record| record.term = record.term.next()).await.term;
     leader.hub.metrics.terms.inc();
@@ -166,6 +172,18 @@ async fn served(leader: &Leader, record: &Record) -> Result<Served, RunError> {
     let heads =
         Heads::from_bytes(&Layout::of(leader.hub.charter()), &heads.map_err(RunError::irreplaceable)?)?;
     Ok(Served { contents: manifest.contents, heads })
+}
+
+/// Fails if the store has lost any part of a candidate that was made before this term. No gateway could load it, and its
+/// roll-out would wait for them for ever.
+async fn require_bundle(leader: &Leader) -> Result<(), RunError> {
+    let candidate = leader.record().active_run().and_then(|run| run.candidate.clone());
+    let Candidate { manifest, heads } = candidate.expect("a candidate is nominated before it is signed");
+    let folder = bundle::folder(manifest.contents.run);
+    for part in bundle::parts(&manifest, heads.digest) {
+        leader.promptly(leader.hub.store().load(&folder, part)).await.map_err(RunError::irreplaceable)?;
+    }
+    Ok(())
 }
 
 /// What a kept version was made of, or the served one.

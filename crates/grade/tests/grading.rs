@@ -40,7 +40,7 @@ impl Member {
                 height,
                 region: ["north", "south", "west"][rng.random_range(0..3)],
                 defaults: rng.random_bool(1.0 / (1.0 + (2.0 - 1.2 * late + 0.5 * income).exp())),
-                is_flipped: rng.random_bool(1.0 / (1.0 + 1f64.exp())),
+                is_flipped: rng.random_bool(1.0 / (1.0 + 0.95f64.exp())),
             }
         };
         Self { people: (0..ROWS).map(person).collect(), folder: tempfile::tempdir().unwrap() }
@@ -75,9 +75,13 @@ impl Member {
 
     /// As the graded file has them.
     fn grades(&self, grader: &Grader) -> Vec<String> {
+        self.grades_of(grader, &self.table())
+    }
+
+    fn grades_of(&self, grader: &Grader, table: &Source) -> Vec<String> {
         let (path, mut grades): (PathBuf, _) = (self.folder.path().join("graded.parquet"), Vec::new());
         let stored = Grader::from_json(&grader.to_json().unwrap()).unwrap();
-        stored.apply(&self.table(), fs::File::create(&path).unwrap()).unwrap();
+        stored.apply(table, fs::File::create(&path).unwrap()).unwrap();
         let graded = Source::at(&path).unwrap();
         assert_eq!(graded.features(false), ["grade"]);
         graded.for_each_row(&["grade"], |_, cell| grades.push(cell(0))).unwrap();
@@ -165,6 +169,30 @@ fn a_limit_holds_over_all_graders_together_and_its_cost_is_shown() {
 }
 
 #[test]
+fn the_exposure_of_a_skewed_column_is_that_of_its_values() {
+    for unit in [1.0, 1e-200, 1e200] {
+        let mut member = Member::new();
+        member.people.truncate(6000);
+        let days = |it: &Person| if it.late > 1.3 { 90.0 } else { (it.height + 3.0).round() };
+        let raw: Vec<_> = member.people.iter().map(days).collect();
+        let lines = raw.iter().zip(&member.people).enumerate();
+        let table = || {
+            let lines =
+                lines.clone().map(|(id, (days, it))| format!("{id},{:e},{}\n", days * unit, it.income));
+            member.file("skewed.csv", "days,income", lines)
+        };
+        for max_exposure in [None, Some(0.4)] {
+            let settings = Settings { max_exposure, ..PLAIN };
+            let (grader, findings) =
+                grade::fit(table(), &member.labels(|it| it.defaults), &settings).unwrap();
+            let recovered = member.recovered(&member.grades_of(&grader, &table()), days);
+            assert!(recovered <= findings.exposure["days"] + 0.001, "{recovered}, {findings:?}");
+            assert!(findings.exposure["days"] <= max_exposure.unwrap_or(1.0));
+        }
+    }
+}
+
+#[test]
 fn a_limit_that_only_one_grade_can_meet_is_said_to_cost_everything() {
     let member = Member::new();
     let only_regions = member.table().without(|column| ["late", "income", "height"].contains(&column));
@@ -202,6 +230,24 @@ fn reasons_name_the_raw_column_that_made_a_grade_high() {
     );
     assert_eq!(notices[0].grade.unwrap().to_string(), member.grades(&grader)[late]);
     assert!(notices[2].grade.is_none() && notices[2].reasons.is_empty());
+}
+
+#[test]
+fn a_column_that_has_lost_its_values_is_refused_unless_the_rows_are_few_or_it_is_meant() {
+    let member = Member::new();
+    let (grader, _) = member.fit(|it| it.defaults, PLAIN);
+    let grader = Grader::from_json(&grader.to_json().unwrap()).unwrap();
+    let emptied = |rows| {
+        member.file(
+            "emptied.csv",
+            "late,income,height,region",
+            (0..rows).map(|id| format!("{id},,1,1,west\n")),
+        )
+    };
+    let error = grader.apply(&emptied(5000), Vec::new()).unwrap_err();
+    assert!(error.to_string().contains("`late` has lost"), "{error}");
+    assert_eq!(grader.apply(&emptied(500), Vec::new()).unwrap(), 500);
+    assert_eq!(grader.accepting_change().apply(&emptied(5000), Vec::new()).unwrap(), 5000);
 }
 
 #[test]

@@ -11,7 +11,9 @@ mod listing;
 pub mod reasons;
 mod signed;
 pub mod trainer;
+mod waiting;
 mod weights;
 mod witness;
 
+pub use archive::check_patches;
 pub use weights::Weights;

@@ -2,7 +2,7 @@
 //! rollback, a failover and an empty disk are all that question asked again, so no answer is remembered.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
     time::Duration,
 };
@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::{Entry, Segment};
+use updates::{Entry, Losses, Segment};
 
 use super::{
     Home,
@@ -139,14 +139,14 @@ impl Home {
         ensure!(since.position >= sealed.start, "the cursor is before the version's start");
 
         let (losses, mut draft) =
-            (self.log.customers().await.losses, Draft::new(self, &sealed, &roster, followed));
+            (self.log.customers().await.losses.clone(), Draft::new(self, &sealed, &roster, followed));
         // The row that waits for a new customer may be among the lost, even if this version has passed them.
         let blocking = losses.open.filter(|loss| unanswered > 0 && loss.first <= since.position);
         if self.is_bank {
             ensure!(unanswered == 0, "it was sent roster changes that the bank has yet to make");
             // The bank's files may make up for lost rows, but never for lost erasures.
             losses.open.filter(|loss| loss.first <= sealed.start).map_or(Ok(()), Err)?;
-            draft.erase_stragglers(losses.repaired).await;
+            draft.erase_stragglers(losses.repaired).await?;
         }
         // A version that is further behind takes entries first, and answers for new customers once it is near.
         // It must also reach the latest repair, whose rows may be theirs, and this very reply may get there.
@@ -158,7 +158,7 @@ impl Home {
         };
         take_roster_changes(&mut draft);
         if draft.roster_changes.is_empty() {
-            draft.take_entries(head, losses.repaired).await?;
+            draft.take_entries(head, &losses).await?;
         }
         take_roster_changes(&mut draft);
         if !self.is_bank {
@@ -262,24 +262,42 @@ impl<'a> Draft<'a> {
 
     /// A roster is made without the customers who were erased before it. This catches any that slipped through.
     /// Erasures that a repair has handed in again are made here too, before the version passes the loss.
-    async fn erase_stragglers(&mut self, repaired: u64) {
+    async fn erase_stragglers(&mut self, repaired: u64) -> Result<()> {
         if self.followed.vetted_at == Some(repaired) {
-            return;
+            return Ok(());
         }
+        let yet_to_return = self.yet_to_return().await?;
         let customers = self.home.log.customers().await;
         let stands = |&(key, &erased): &(&CustomerKey, &u64)| {
             erased <= self.followed.since.position.max(repaired)
-                && customers.row(key).is_none_or(|added| added < erased)
+                && (customers.row(key).is_none_or(|added| added < erased) || yet_to_return.contains(key))
         };
         let erased = customers.erasures.iter().filter(stands).map(|(&key, _)| key);
         let stragglers: Vec<_> = erased.filter(|key| self.row(key).is_some()).take(self.limit / 2).collect();
         self.followed.vetted_at = stragglers.is_empty().then_some(repaired);
         stragglers.into_iter().for_each(|key| self.change_roster(RosterChange::Erased(key)));
+        Ok(())
+    }
+
+    /// Those who stand erased at the cursor, and are on the roster only because a later entry adds them again.
+    async fn yet_to_return(&self) -> Result<HashSet<CustomerKey>> {
+        let (cursor, customers) = (self.followed.since.position, self.home.log.customers().await);
+        let may_be_one = |(key, &erased): (&CustomerKey, &u64)| {
+            erased <= cursor && customers.row(key).is_some_and(|row| row > cursor) && self.row(key).is_some()
+        };
+        let candidates: HashSet<_> =
+            customers.erasures.iter().filter(|&it| may_be_one(it)).map(|it| *it.0).collect();
+        drop(customers);
+        if candidates.is_empty() {
+            return Ok(candidates);
+        }
+        // Their latest row need not be the one that added them.
+        Ok(&candidates & &updates::position::erased_for(self.home.log.store(), cursor).await?)
     }
 
     /// Takes the entries after the cursor, in order, each whole or not at all. It stops at a loss that is not repaired.
-    async fn take_entries(&mut self, head: u64, repaired: u64) -> Result<()> {
-        let (began, mut rows, mut entries) = (Instant::now(), 0, 0);
+    async fn take_entries(&mut self, head: u64, losses: &Losses) -> Result<()> {
+        let (began, repaired, mut rows, mut entries) = (Instant::now(), losses.repaired, 0, 0);
         // A version that has passed a loss may be served at once, so the same reply must bring the rows that replace it.
         let mut is_repairing = false;
         while self.until.position < head {
@@ -302,9 +320,9 @@ impl<'a> Draft<'a> {
                 if entry.position > head || must_wait || rows >= self.limit || (is_long && !is_repairing) {
                     return Ok(());
                 }
-                if let Some(loss) = entry.loss().filter(|_| !is_repairing) {
+                if let Some(loss) = entry.loss().filter(|&loss| !is_repairing || !losses.is_repaired(loss)) {
                     // No entry up to `offered` has to wait for the next question.
-                    if loss.last > repaired || repaired > self.followed.offered.min(head) {
+                    if !losses.is_repaired(loss) || repaired > self.followed.offered.min(head) {
                         return if self.until == self.followed.since { Err(loss.into()) } else { Ok(()) };
                     }
                     if entries > 0 {
@@ -357,7 +375,8 @@ impl<'a> Draft<'a> {
             return Ok(());
         }
         let customers = self.home.log.customers().await;
-        let (losses, positions) = (customers.losses, customers.rows_as_of(&keys, self.until.position));
+        let (losses, positions) =
+            (customers.losses.clone(), customers.rows_as_of(&keys, self.until.position));
         drop(customers);
         losses.open.filter(|loss| loss.first <= self.until.position).map_or(Ok(()), Err)?;
         let mut waiting = BTreeMap::<_, HashMap<_, _>>::new();
@@ -365,7 +384,12 @@ impl<'a> Draft<'a> {
             let row = self.row(&key).context("an added customer has no row")?;
             if !self.rows.contains_key(&row) {
                 self.rows.insert(row, vec![MISSING; self.columns()]);
-                if let Some(position) = position {
+                // A table that contains the update has the newer row, if it has the customer at all.
+                if position.is_some_and(|position| position <= self.sealed.start)
+                    && let Some(cells) = self.home.versions.waiting(self.sealed).await?.0.get(&key)
+                {
+                    self.rows.insert(row, cells.clone());
+                } else if let Some(position) = position {
                     waiting.entry(position).or_default().insert(key, row);
                 }
             }
@@ -374,7 +398,7 @@ impl<'a> Draft<'a> {
             let segment = self.home.log.segment(position).await?.context("its log ends early")?;
             // This embedder may be the first to find that the store has lost the row.
             let mut lost = segment.entries().iter().filter_map(Entry::loss);
-            lost.find(|it| it.first <= position && position <= it.last && it.last > losses.repaired)
+            lost.find(|it| it.first <= position && position <= it.last && !losses.is_repaired(*it))
                 .map_or(Ok(()), Err)?;
             let Ok(at) = segment.entries().binary_search_by_key(&position, |entry| entry.position) else {
                 continue;

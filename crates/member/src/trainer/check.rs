@@ -1,9 +1,9 @@
-//! Comparing a member's file with the one behind the newest version that it signed, so that a broken export is not
-//! published in silence. The bank has no say in what is compared.
+//! Comparing a member's file with the one behind the served version, so that a broken export is not published in
+//! silence. The bank says which version that is, but can only choose among those that the member has signed.
 
 use charter::{Manifest, RunId};
 use cluster::{folders, wire};
-use data::{Change, DataError, Preprocessing, Profile};
+use data::{Change, DataError, Fall, Kind, Preprocessing, Profile};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{error::TrainerError, signed};
 
-/// Where the member's store has the profiles of that file and of its history.
+/// Where the member's store has the profiles of the newest file that it has signed for, and of its history.
 const SIGNED_PROFILE: &str = "profile";
 /// A warning lists this many findings and counts the rest. The trainer's own log has them all.
 const MAX_LISTED: usize = 4;
@@ -33,15 +33,56 @@ impl Profiles {
             history,
         }
     }
+
+    /// Each change comes with its words. The bins may have been `refitted` in this run.
+    fn changes_since(&self, earlier: &Self, refitted: bool) -> Vec<(String, Change)> {
+        // New bins are fitted to the history, if there is one, and today's rows must then go with them.
+        let current = ("", (&self.current, &earlier.current), refitted && self.history.is_none());
+        let histories = self.history.as_ref().zip(earlier.history.as_ref());
+        let histories = histories.map(|both| ("in its history, ", both, refitted));
+        let (bins, mut changes) = ([&earlier.preprocessing, &self.preprocessing], Vec::new());
+        for (place, (now, earlier), refitted) in [current].into_iter().chain(histories) {
+            let found = now.changes_since(earlier, bins, refitted);
+            changes.extend(found.into_iter().map(|change| (format!("{place}{change}"), change)));
+        }
+        changes
+    }
+
+    /// How today's columns differ from the history's. A column is compared only the first time that it is in both,
+    /// since each table is held to its own predecessor from then on, and an accepted difference must not halt every night.
+    fn changes_beside_history(&self, earlier: Option<&Self>) -> Vec<(String, Change)> {
+        let Some(history) = &self.history else { return Vec::new() };
+        let was_compared = |column: &str| {
+            let had_values = |(name, kind)| name == column && kind != Kind::Nothing;
+            earlier.is_some_and(|it| {
+                it.history.is_some()
+                    && it.preprocessing.columns().zip(it.preprocessing.kinds()).any(had_values)
+            })
+        };
+        // A year moves honest columns too, so only lost values halt the run.
+        let judge = |change| match change {
+            Change::FewerValues(ref column, _) if !was_compared(column) => Some(change),
+            Change::Shifted(column, Fall::Collapse) if !was_compared(&column) => {
+                Some(Change::Shifted(column, Fall::Notable))
+            }
+            Change::NewCategories(column, Fall::Collapse) if !was_compared(&column) => {
+                Some(Change::NewCategories(column, Fall::Notable))
+            }
+            _ => None,
+        };
+        let changes = self.current.changes_since(history, [&self.preprocessing; 2], false).into_iter();
+        changes.filter_map(judge).map(|change| (format!("beside its history, {change}"), change)).collect()
+    }
 }
 
 impl Session {
-    /// Makes this run's profile the one that later files are compared with, unless the run is a rollback. The profile
+    /// Keeps this run's profile for as long as its version is kept, unless the run is a rollback. The profile
     /// is read from the store, since a term that follows an approval reads no file.
     pub async fn keep_profile(&self, signed: &Manifest) -> Result<(), TrainerError> {
         if signed.contents.run == self.run
             && let Some(profiles) = self.store().get(&run_profile(self.run)).await?
         {
+            self.store().put(&version_profile(self.run), profiles.clone()).await?;
             self.store().put(SIGNED_PROFILE, profiles).await?;
         }
         Ok(())
@@ -56,24 +97,17 @@ impl Session {
             self.store().put(&name, profiles).await?;
         }
         // A table is only pinned once it has passed.
-        if order.pinned.is_some() || signed::highest(self.store()).await?.0 == 0 {
+        if order.pinned.is_some() {
             return Ok(Vec::new());
         }
-        let Some(earlier) = self.store().get_json::<Profiles>(SIGNED_PROFILE).await? else {
-            return Ok(vec![
-                "its data was not checked, as its store has lost the last version's profile".into(),
-            ]);
+        let (earlier, doubt) = match signed::highest(self.store()).await?.0 {
+            0 => (None, None),
+            _ => self.baseline(order.served_run).await?,
         };
-
-        // New bins are fitted to the history, if there is one, and today's rows must then go with them.
-        let (bins, refitted) = ([&earlier.preprocessing, &now.preprocessing], order.preprocessing.is_none());
-        let current = ("", (now.current, earlier.current), refitted && now.history.is_none());
-        let histories = now.history.zip(earlier.history).map(|both| ("in its history, ", both, refitted));
-        let mut changes = Vec::new();
-        for (place, (now, earlier), refitted) in [current].into_iter().chain(histories) {
-            let found = now.changes_since(&earlier, bins, refitted);
-            changes.extend(found.into_iter().map(|change| (format!("{place}{change}"), change)));
-        }
+        let mut changes = now.changes_beside_history(earlier.as_ref());
+        changes.extend(
+            earlier.iter().flat_map(|earlier| now.changes_since(earlier, order.preprocessing.is_none())),
+        );
         if self.member() == self.charter().bank() {
             // An amendment that makes a column an application field takes it out of the table.
             let fields = &self.charter().application;
@@ -97,12 +131,36 @@ impl Session {
             true => format!("{words}, which was accepted"),
             false => words,
         };
-        Ok(changes.into_iter().map(warning).collect())
+        Ok(doubt.map(String::from).into_iter().chain(changes.into_iter().map(warning)).collect())
+    }
+
+    /// The served version's profiles, or else the newest that were signed for, with a warning if any are lost.
+    async fn baseline(
+        &self,
+        served: Option<RunId>,
+    ) -> Result<(Option<Profiles>, Option<&'static str>), TrainerError> {
+        if let Some(run) = served
+            && let Some(profiles) = self.store().get_json(&version_profile(run)).await?
+        {
+            return Ok((Some(profiles), None));
+        }
+        let newest: Option<Profiles> = self.store().get_json(SIGNED_PROFILE).await?;
+        let doubt = match newest {
+            Some(_) => {
+                served.map(|_| "its store has no profile of the served version, so the newest was used")
+            }
+            None => Some("its data was not checked, as its store has lost the last version's profile"),
+        };
+        Ok((newest, doubt))
     }
 }
 
 fn run_profile(run: RunId) -> String {
     folders::scratch(run, "profile")
+}
+
+fn version_profile(run: RunId) -> String {
+    folders::sealed(run, "profile")
 }
 
 /// One line that is short enough for the ledger.

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use charter::{Digest, RunId};
 use cluster::{blocking, cache::Cache, folders, store::unless_lost, wire};
 use commit::Ingested;
-use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, SortedFile, Table};
+use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, Shard, SortedFile, Table};
 use futures::{
     FutureExt, StreamExt, TryFutureExt, TryStreamExt,
     future::{BoxFuture, Shared},
@@ -25,6 +25,7 @@ use super::{
 use crate::{
     error::TrainerError,
     listing::{Listing, Part},
+    waiting::Waiting,
 };
 
 /// How many shards are on their way to or from the store at once. More only queue there, in front of the updates.
@@ -41,6 +42,8 @@ pub struct Order {
     pub preprocessing: Option<(RunId, Digest)>,
     pub pinned: Option<Ingested>,
     pub accept_change: bool,
+    /// The run that sealed the served version, by the bank's word.
+    pub served_run: Option<RunId>,
 }
 
 /// The work of turning the files into stored tables. It belongs to the run and not to a term, because any member
@@ -138,6 +141,9 @@ impl Session {
         {
             return Err(TrainerError::OtherRoster);
         }
+        if !self.store_holds(ingested).await? {
+            return Ok(None);
+        }
         let Some(preprocessing) = load(folders::sealed(self.run, "preprocessing"), preprocessing).await?
         else {
             return Ok(None);
@@ -145,13 +151,14 @@ impl Session {
         let preprocessing: Preprocessing = wire::document(&preprocessing)?;
         let cache = self.home.cache.for_shards(&preprocessing);
         let rows = async |Part { roster, shards, profile }, folder: String| {
-            let shards = stream::iter(shards).map(|shard| cache.load(&folder, shard));
-            let shards = unless_lost(
-                shards.buffered(PARALLEL_SHARDS).inspect(|_| self.home.note_headway()).try_collect().await,
-            )?;
-            let Some(shards) = shards else { return Ok(None) };
+            let shards = stream::iter(shards).map(|shard| load_shard(&cache, &folder, shard));
+            let shards = shards.buffered(PARALLEL_SHARDS).inspect(|_| self.home.note_headway());
+            let shards = match shards.try_collect().await {
+                Err(TrainerError::Store(error)) if error.is_lost() => return Ok(None),
+                shards => shards?,
+            };
             let (roster, table) =
-                (Roster::from_bytes(self.input(roster).await?)?, Table::new(preprocessing.clone(), shards)?);
+                (Roster::from_bytes(self.input(roster).await?)?, Table::of(&preprocessing, shards)?);
             Ok::<_, TrainerError>(Some(Rows { roster, table, profile }))
         };
         let Some(current) = rows(current, self.current_folder()).await? else { return Ok(None) };
@@ -160,6 +167,21 @@ impl Session {
             None => Some(None),
         };
         Ok(history.map(|history| Loaded { preprocessing, current, history }))
+    }
+
+    /// Whether the store itself, and not only the cache, has all of the table that a version will need. The shards
+    /// are too large to read again, and are only looked for.
+    pub async fn store_holds(&self, ingested: Ingested) -> Result<bool, TrainerError> {
+        let load = async |kind, digest| {
+            unless_lost(self.store().load(&folders::sealed(self.run, kind), digest).await)
+        };
+        let Some(listing) = load("listing", ingested.table).await? else { return Ok(false) };
+        let Listing { preprocessing, current, .. } = wire::document(&listing)?;
+        let folder = self.current_folder();
+        let stored = self.store().list(&folder).await?;
+        Ok(current.shards.iter().all(|shard| stored.binary_search(&format!("{folder}/{shard}")).is_ok())
+            && load("preprocessing", preprocessing).await?.is_some()
+            && load("roster", current.roster).await?.is_some())
     }
 
     async fn read_files(&self, order: &Order) -> Result<(Ingested, Vec<String>), TrainerError> {
@@ -173,12 +195,15 @@ impl Session {
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
         let tables = async {
             let Files { preprocessing, current, history, position, warning } = self.home.read(wanted).await?;
+            self.require_readable_updates(order, &preprocessing, position).await?;
+            let current = self.require_one_reading(current, order.roster, position).await?;
+            let (current, waiting) = self.waiting(current, position).await?;
             let cache = self.home.cache.for_shards(&preprocessing);
             let current = self.shard(current, order.roster, (&cache, &folders[0])).await?;
-            Ok::<_, TrainerError>((preprocessing, cache, current, history, position, warning))
+            Ok::<_, TrainerError>((preprocessing, cache, current, history, position, warning, waiting))
         };
         // The roster goes to the store while the files are still being read.
-        let ((preprocessing, cache, (current, mut doubts), history, position, warning), _) =
+        let ((preprocessing, cache, (current, mut doubts), history, position, warning, waiting), _) =
             tokio::try_join!(tables, roster)?;
         let history = match history.zip(order.history) {
             Some((file, roster)) => {
@@ -193,9 +218,61 @@ impl Session {
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
         let listing = wire::json(&Listing { preprocessing, current, history, position, salt });
         let table = save("listing", listing.clone()).await?;
+        if let Some(waiting) = waiting {
+            waiting.save(self.store(), self.run, table).await?;
+        }
         self.store().save(&self.listing_folder(), listing).await?;
         let doubts = warning.into_iter().chain(doubts.iter().map(Doubt::to_string)).collect();
         Ok((Ingested { preprocessing, table, position }, doubts))
+    }
+
+    /// Updates were checked against the columns of the version that was served, and new preprocessing may have others.
+    async fn require_readable_updates(
+        &self,
+        order: &Order,
+        preprocessing: &Preprocessing,
+        position: u64,
+    ) -> Result<(), TrainerError> {
+        if order.preprocessing.is_some() || order.pinned.is_some() || order.accept_change {
+            return Ok(());
+        }
+        let column = updates::position::unreadable_column(self.store(), position, preprocessing).await;
+        let member = self.charter().name(self.member()).into();
+        column
+            .map_err(TrainerError::Log)?
+            .map_or(Ok(()), |column| Err(TrainerError::UnreadableUpdate { column, member }))
+    }
+
+    /// The roster comes from the coordinator's reading of the bank's table, and the position from this one. If they
+    /// differ, a customer whom the bank has added could be neither on the roster nor among the later updates.
+    async fn require_one_reading(
+        &self,
+        file: SortedFile,
+        roster: Digest,
+        position: u64,
+    ) -> Result<SortedFile, TrainerError> {
+        if self.member() != self.charter().bank() || position == 0 {
+            return Ok(file);
+        }
+        let roster = Roster::from_bytes(self.input(roster).await?)?;
+        let erased =
+            updates::position::erased_for(self.store(), position).await.map_err(TrainerError::Log)?;
+        let matching = move || file.matches(&roster, |key| erased.contains(key)).then_some(file);
+        blocking(matching).await.ok_or(TrainerError::TwoReadings)
+    }
+
+    /// The bank needs none, since each of its additions comes with a row that is later than its table.
+    async fn waiting(
+        &self,
+        file: SortedFile,
+        position: u64,
+    ) -> Result<(SortedFile, Option<Waiting>), TrainerError> {
+        if self.member() == self.charter().bank() || position == 0 {
+            return Ok((file, None));
+        }
+        let customers =
+            updates::position::contained(self.store(), position).await.map_err(TrainerError::Log)?;
+        Ok(blocking(move || file.cells_of(&customers).map(|cells| (file, Some(Waiting(cells))))).await?)
     }
 
     /// Stores a file's rows in a roster's order.
@@ -222,4 +299,9 @@ impl Session {
         let ((profile, doubts), shards) = tokio::try_join!(place, saved.try_collect::<BTreeMap<_, _>>())?;
         Ok((Part { roster, shards: shards.into_values().collect(), profile }, doubts))
     }
+}
+
+async fn load_shard(cache: &Cache, folder: &str, digest: Digest) -> Result<Shard, TrainerError> {
+    let shard = cache.load_in_place(folder, digest).await?;
+    Ok(blocking(move || Shard::in_place(&shard.intact, &shard.mapped)).await?)
 }

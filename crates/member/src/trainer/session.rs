@@ -4,6 +4,7 @@ use bytes::Bytes;
 use charter::{Charter, Digest, MemberId, Row, RunId, Step, Term};
 use cluster::{
     blocking,
+    cache::Cache,
     folders::{self, Checkpoints},
     store::Store,
 };
@@ -26,6 +27,8 @@ pub struct Session {
     pub layout: Layout,
     pub ended: CancellationToken,
     turn: Mutex<()>,
+    /// Held by the one stream that is training.
+    pub training: Arc<Mutex<()>>,
     pub material: OnceLock<Arc<Material>>,
     frozen: OnceLock<(Digest, Arc<Towers>)>,
 }
@@ -56,6 +59,12 @@ impl Material {
         self.history.as_ref().unwrap_or(&self.current)
     }
 
+    /// The tables are read from the disk. Nothing made from them may leave this node, or be stored, until this has passed.
+    pub fn vouch<T>(&self, made: T) -> Result<T, TrainerError> {
+        let is_intact = self.current.table.is_intact() && self.training().table.is_intact();
+        if is_intact { Ok(made) } else { Err(TrainerError::DiskWentBad) }
+    }
+
     pub fn plan(&self, charter: &Charter) -> Result<Plan, TrainerError> {
         match self.labelled.count() {
             0 => Err(TrainerError::NoLabels),
@@ -73,8 +82,8 @@ impl Rows {
 impl Session {
     pub fn new(home: Arc<Home>, run: RunId, term: Term) -> Self {
         let layout = Layout::of(&home.node.charter);
-        let (ended, turn, material, frozen) = Default::default();
-        Self { home, run, term, layout, ended, turn, material, frozen }
+        let (ended, turn, training, material, frozen) = Default::default();
+        Self { home, run, term, layout, ended, turn, training, material, frozen }
     }
 
     /// Does `work` once the term's earlier calls are done, and abandons it if a later term begins. An
@@ -119,7 +128,14 @@ impl Session {
     }
 
     pub async fn input(&self, digest: Digest) -> Result<Bytes, cluster::store::StoreError> {
-        self.home.cache.load(&folders::scratch(self.run, "inputs"), digest).await
+        self.cache_with_room().await.load_resident(&folders::scratch(self.run, "inputs"), digest).await
+    }
+
+    /// The bank can free the store through another trainer, which leaves the copies here. Whatever it has this one
+    /// copy begins with an input, so that is where they are bounded.
+    async fn cache_with_room(&self) -> &Cache {
+        self.home.cache.clear_if_over(self.home.quota_bytes).await;
+        &self.home.cache
     }
 
     pub async fn has_input(&self, digest: Digest) -> Result<bool, TrainerError> {
@@ -127,7 +143,7 @@ impl Session {
     }
 
     pub async fn keep_input(&self, input: Bytes) -> Result<(), TrainerError> {
-        self.home.cache.save(&folders::scratch(self.run, "inputs"), input).await?;
+        self.cache_with_room().await.save(&folders::scratch(self.run, "inputs"), input).await?;
         Ok(())
     }
 
@@ -170,11 +186,10 @@ impl Session {
     pub async fn records(&self) -> Result<Bytes, TrainerError> {
         let material = self.material()?;
         let records = blocking(move || {
-            Records::from_fn(material.current.roster.len(), |row| {
-                material.current.table.has_record(Row(row as u32))
-            })
+            let Rows { roster, table, .. } = &material.current;
+            material.vouch(Records::from_fn(roster.len(), |row| table.has_record(Row(row as u32))))
         });
-        Ok(records.await.into_bytes().into())
+        Ok(records.await?.into_bytes().into())
     }
 
     /// The frozen embeddings of these rows of the history, or else of the refit's rows.
@@ -186,6 +201,6 @@ impl Session {
         } else if !rows.is_sorted_by(|a, b| a < b) || rows.iter().any(|row| row.0 as usize >= history_rows) {
             return Err(Status::invalid_argument("the rows must be the history's, in rising order").into());
         }
-        Ok(blocking(move || material.training().embed(&towers, &rows).into()).await)
+        blocking(move || material.vouch(material.training().embed(&towers, &rows).into())).await
     }
 }
