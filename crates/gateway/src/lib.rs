@@ -73,7 +73,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let mut mirroring =
         AbortOnDropHandle::new(tokio::spawn(mirroring::keep(node.clone(), members.clone(), log.mirrors())));
     let versions =
-        Versions::new(node.clone(), ledger.clone(), cache, members.clone(), metrics.clone(), deadline);
+        Versions::new(node.clone(), ledger.clone(), cache, members.clone(), metrics.clone(), &limits);
     let versions = Arc::new(versions?);
 
     let console = Arc::new(Console::new(operator.reports()));
