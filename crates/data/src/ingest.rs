@@ -1,10 +1,12 @@
 use std::{
+    collections::{HashMap, HashSet},
     io,
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
 };
 
 use bytes::Bytes;
+use charter::CustomerKey;
 use rayon::prelude::*;
 
 use crate::{
@@ -34,7 +36,7 @@ impl SortedFile {
         let width = preprocessing.columns().len();
         let mut spill = Spill::new(scratch, width).map_err(DataError::disk(scratch))?;
         let (mut counts, mut rows) = (Counts::new(width), 0);
-        let doubts = source.for_each_binned(preprocessing, |binned| {
+        let doubts = source.bin_each(preprocessing, 0, |binned| {
             carry_on(cancelled)?;
             let (keys, cells) = (binned.keys(), &binned.cells);
             rows += keys.len();
@@ -51,6 +53,34 @@ impl SortedFile {
         };
         spill.sort().map_err(|rows| source.error(twice(rows)))?;
         Ok(Self { spill, profile: Profile::of(preprocessing, &counts), doubts })
+    }
+
+    /// The cells of those of these customers whom the file has.
+    pub fn cells_of(
+        &self,
+        wanted: &HashSet<CustomerKey>,
+    ) -> Result<HashMap<CustomerKey, Vec<u8>>, DataError> {
+        let (width, mut cells, mut found) = (self.spill.columns, Vec::new(), HashMap::new());
+        for part in &self.spill.parts {
+            let entries: Vec<_> = part.entries.par_iter().filter(|it| wanted.contains(&it.key)).collect();
+            if !entries.is_empty() {
+                part.read(&mut cells).map_err(DataError::disk(&self.spill.scratch))?;
+                found.extend(
+                    entries.iter().map(|it| (it.key, cells[it.slot as usize * width..][..width].to_vec())),
+                );
+            }
+        }
+        Ok(found)
+    }
+
+    /// Whether the roster has exactly the file's customers, apart from any that it may leave off.
+    pub fn matches(&self, roster: &Roster, may_be_left_off: impl Fn(&CustomerKey) -> bool + Sync) -> bool {
+        let entries = self.spill.parts.par_iter().flat_map(|part| &part.entries);
+        let listed = entries.map(|entry| match roster.row_of_key(&entry.key) {
+            Some(_) => Some(1),
+            None => may_be_left_off(&entry.key).then_some(0),
+        });
+        listed.sum::<Option<usize>>() == Some(roster.len())
     }
 
     /// Emits the rows of the roster's customers, and returns what was found in the whole file. A customer

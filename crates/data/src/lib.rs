@@ -30,9 +30,9 @@ pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use error::{DataError, Problem};
 pub use ingest::SortedFile;
 pub use labelled::Labelled;
-pub use loan_terms::LoanTerms;
+pub use loan_terms::{FieldProfile, LoanTerms};
 pub use packing::Packing;
-pub use preprocessing::{MISSING, Preprocessing, RowBinner, has_record};
+pub use preprocessing::{BinMeans, MISSING, Preprocessing, RowBinner, has_record};
 pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;
@@ -41,7 +41,7 @@ pub use source::{
     Comparison, Description, Doubt, Entry, Kind, MAX_COLUMNS, S3Access, Source, Storage, Survey, history_in,
     members_in,
 };
-pub use table::Table;
+pub use table::{Shard, Table};
 pub use tensor::Tensor;
 
 /// Every shard of a table but the last has this many rows.

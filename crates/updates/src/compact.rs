@@ -4,13 +4,13 @@
 //! Several embedders may do either at once, and any may die at any point. That is safe, because an object is
 //! deleted only once one that replaces it is durable.
 
-use std::{mem, sync::Arc};
+use std::{collections::HashMap, mem, sync::Arc};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use charter::{CustomerKey, Version};
 use cluster::{
-    blocking, clock,
+    blocking,
     folders::{delete_where, number_at},
     store::{Store, StoreError},
 };
@@ -18,6 +18,7 @@ use data::Rows;
 
 use crate::{
     Customers, Entry, Segment,
+    ages::Ages,
     segment::{compress, encode},
     shelf::{self, ARCHIVE, DROPPED, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
 };
@@ -28,8 +29,6 @@ const PACK_BYTES: usize = 32 << 20;
 const SMALL_PACK_ROWS: u64 = 8192;
 /// A pack is not written again just for its superseded rows until they are one in this many.
 const SUPERSEDED_PART: usize = 4;
-/// For this long, an entry that has lost its rows stays to show that its submission was applied.
-const SUBMISSIONS_KEPT_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// What the kept versions still need of the log.
 pub struct Needs {
@@ -80,10 +79,20 @@ pub async fn pack(store: &Store, at_least: usize) -> Result<()> {
 pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
     pack(store, 1).await?;
     let (mut walk, mut customers) = (Walk::after(store, 0), Customers::default());
+    let mut returns = HashMap::new();
     while let Some((_, index)) = walk.next().await?.filter(|(_, index)| index.first <= needs.served) {
-        index.entries.iter().filter(|it| it.position <= needs.served).for_each(|it| customers.note(it));
+        for entry in index.entries.iter().filter(|it| it.position <= needs.served) {
+            customers.note(entry);
+            for key in entry.keys().filter(|key| customers.erasures.contains_key(key)) {
+                match entry.erases {
+                    true => _ = returns.remove(&key),
+                    false => _ = returns.entry(key).or_insert(entry.position),
+                }
+            }
+        }
     }
-    let judge = Arc::new(Judge { needs, customers });
+    let forgotten = Ages::load(store).await?.forgotten_through();
+    let judge = Arc::new(Judge { needs, customers, returns, forgotten });
 
     // Oldest first, so that a crash cannot leave an old row behind after the one that superseded it has gone.
     let mut packs = shelf::packs(store).await?.into_iter().peekable();
@@ -156,6 +165,7 @@ pub(crate) async fn tidy(store: &Store) -> Result<()> {
         move |name: &str| number_at(name, 2).is_some_and(|number| number <= last)
     };
     delete_where(store, LOOSE, through(marks.last())).await?;
+    store.delete_ballots(LOOSE, through(marks.last())).await?;
     // A listing that overlaps this must still find one of the marks.
     delete_where(store, PACKED, through(marks.iter().rev().nth(shelf::LOOKS))).await?;
     let is_replaced = |name: &str| Pack::parse(name).is_some_and(|it| packs.iter().any(|by| by.replaces(it)));
@@ -167,6 +177,10 @@ struct Judge {
     needs: Needs,
     /// As of [`Needs::served`].
     customers: Customers,
+    /// For each customer who was added again after their latest erasure, where.
+    returns: HashMap<CustomerKey, u64>,
+    /// An entry after this position stays without its rows, to show that its submission was applied.
+    forgotten: u64,
 }
 
 impl Judge {
@@ -174,14 +188,17 @@ impl Judge {
         let fate = |key: CustomerKey| {
             let is_superseded = self.customers.row(&key).is_some_and(|latest| latest > entry.position);
             let is_erased = self.customers.is_erased_after(&key, entry.position);
+            let returned = self.returns.get(&key).copied();
             let is_needless = match entry.erases {
-                // An erasure stands for good, unless the bank has added the customer again.
-                true => is_erased || (is_superseded && entry.position <= self.needs.contained),
+                // An erasure stands until every kept version's table contains the customer's return.
+                true => is_erased || returned.is_some_and(|returned| returned <= self.needs.contained),
                 false => is_erased || (self.needs.is_needless)(&key, entry),
             };
             match is_superseded && !entry.erases {
                 _ if entry.position > self.needs.served => Fate::Kept,
                 _ if is_needless => Fate::Needless,
+                // This row shows which tables contain the return.
+                true if returned == Some(entry.position) => Fate::Kept,
                 true => Fate::Superseded,
                 false => Fate::Kept,
             }
@@ -201,7 +218,7 @@ impl Judge {
         parts.iter_mut().for_each(|it| (it.index.first, it.index.last) = (whole.index.first, whole.last()));
         for (at, entry) in whole.entries().iter().enumerate() {
             let fates = self.fates(entry);
-            let is_recent = entry.accepted_ms + SUBMISSIONS_KEPT_MS > clock::unix_ms();
+            let is_recent = entry.position > self.forgotten;
             for (part, is_kept) in parts.iter_mut().zip([true, false]) {
                 let chosen: Vec<_> = fates.iter().map(|&fate| (fate == Fate::Kept) == is_kept).collect();
                 let keys =

@@ -7,6 +7,7 @@
 //! A store that is put back to an older copy loses entries. The log then keeps a [`Loss`] in their place, which no
 //! version may pass until an embedder's journal has put the entries back, or the operator has handed them in again.
 
+pub mod ages;
 pub mod compact;
 mod journal;
 mod log;

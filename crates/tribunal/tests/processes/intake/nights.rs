@@ -1,6 +1,14 @@
 //! Which updates a night's table contains.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use arrow_array::Int32Array;
+use client::AlertKind;
+use cluster::config::RoleConfig;
+use local::{Change, Lifetime};
 
 use super::*;
 
@@ -13,7 +21,9 @@ async fn no_date_decides_which_updates_a_table_contains() {
     .await;
     consortium.train().await;
     let [safe, risky] = consortium.opposites().await;
-    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let sealed = consortium.held_from("payroll").await;
+    let differs = |it: &CustomerId| *it != safe && sealed[&it.key()] != sealed[&risky.key()];
+    let mut others = consortium.customers().into_iter().filter(differs);
     let (customer, file) = (others.next().unwrap(), consortium.file("payroll"));
     let first = fs::read(&file).unwrap();
     let night_gives = async |donor: CustomerId, why: &str| {
@@ -46,4 +56,125 @@ async fn no_date_decides_which_updates_a_table_contains() {
     assert!(!consortium.has_in_its_log("payroll", customer).await);
     fs::write(&file, &first).unwrap();
     assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "no longer keeps"]);
+}
+
+#[tokio::test]
+async fn an_update_keeps_a_banned_column_for_the_versions_that_read_it() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let table = Source::at(&consortium.file("payroll")).unwrap();
+    let banned = table.features(false)[0];
+    let change = Change { terms: vec![format!("banned_columns = ['{banned}']")], ..Change::default() };
+    consortium.cluster.amend(&change, Lifetime::Tethered).await.unwrap();
+    consortium.update_with("payroll", safe, safe).await;
+
+    consortium.train_accepting(&["payroll"]).await;
+    consortium.update_with("payroll", safe, risky).await;
+    let store = consortium.store_of("payroll");
+    let (_, row) = updates::compact::row_as_of(&store, safe.key(), 0, 2).await.unwrap().unwrap();
+    assert!(row.to_bytes().windows(banned.len()).any(|name| name == banned.as_bytes()));
+    success(consortium.command(&["rollback"]).await);
+    consortium.update_with("payroll", risky, risky).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&safe.key()], held[&risky.key()]);
+}
+
+#[tokio::test]
+async fn a_run_halts_if_the_banks_roster_and_position_come_from_different_tables() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let ([donor, erased], newcomer) = (consortium.customers().as_chunks().0[0], "newcomer".parse().unwrap());
+    consortium.update_with("bank", newcomer, donor).await;
+    success(consortium.command(&["erase", erased.as_str()]).await);
+
+    // The trainer's machine has tonight's table, and the coordinator's still has last night's.
+    let (file, tonight) = (consortium.file("bank"), consortium.cluster.dir.join("tonight"));
+    let last_night = fs::read(&file).unwrap();
+    consortium.export("bank", &[(newcomer, donor)]);
+    fs::create_dir(&tonight).unwrap();
+    fs::rename(&file, tonight.join("bank.parquet")).unwrap();
+    fs::write(&file, last_night).unwrap();
+    consortium.kill("bank-trainer").await;
+    edit_config(&consortium.nodes("bank-trainer")[0], |config| match &mut config.role {
+        RoleConfig::Trainer(own) => own.data = tonight.clone(),
+        _ => unreachable!(),
+    });
+    consortium.start("bank-trainer");
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["bank", "different customers"]);
+
+    fs::copy(tonight.join("bank.parquet"), &file).unwrap();
+    success(consortium.command(&["refresh"]).await);
+    assert!(consortium.ask_each(newcomer).await.iter().all(|answer| answer.risk.is_some()));
+}
+
+#[tokio::test]
+async fn an_added_customer_gets_the_row_of_the_table_that_contains_their_update() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let newcomers @ [replaced, unexported] = ["replaced", "unexported"].map(|id| id.parse().unwrap());
+    for newcomer in newcomers {
+        consortium.update_with("payroll", newcomer, safe).await;
+    }
+    consortium.export("payroll", &[(replaced, risky)]);
+    consortium.state_position("payroll", 2);
+    success(consortium.command(&["refresh"]).await);
+    for newcomer in newcomers {
+        consortium.update_with("bank", newcomer, safe).await;
+    }
+
+    for order in ["status", "refresh", "rollback"] {
+        success(consortium.command(&[order]).await);
+        consortium.update_with("payroll", safe, safe).await;
+        let held = consortium.held_from("payroll").await;
+        assert_eq!(held[&replaced.key()], held[&risky.key()], "after {order}");
+        assert_eq!(held[&unexported.key()], held[&safe.key()], "after {order}");
+
+        let reasons = async |customer: CustomerId| {
+            let told: Value = consortium.json(&["reasons", customer.as_str()]).await;
+            let notice = told["notices"].as_array().unwrap().iter().find(|it| it["member"] == "payroll");
+            (notice.unwrap()["log_odds"].clone(), notice.unwrap()["reasons"].clone())
+        };
+        assert_eq!(reasons(replaced).await, reasons(risky).await, "after {order}");
+    }
+}
+
+#[tokio::test]
+async fn a_customer_whom_the_banks_table_has_yet_to_add_again_gets_no_row_from_before_the_erasure() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [early, late] = consortium.customers().as_chunks().0[0];
+    success(consortium.command(&["erase", early.as_str(), late.as_str()]).await);
+    // The table contains the first of these. The second adds the other customer again, and the third adds nobody.
+    for customer in [early, late, early] {
+        consortium.update_with("bank", customer, customer).await;
+    }
+    consortium.state_position("bank", 2);
+    for _ in 0..2 {
+        success(consortium.command(&["refresh"]).await);
+        let lacks_records = async |customer| {
+            let answer = consortium.ask_each(customer).await.remove(0);
+            assert!(answer.risk.is_some() || !answer.missing.is_empty(), "{answer:?}");
+            answer.alerts.iter().any(|alert| alert.kind == AlertKind::NoRecord)
+        };
+        eventually("the members' old rows are left out", async || lacks_records(late).await).await;
+        assert!(!lacks_records(early).await);
+    }
+}
+
+#[tokio::test]
+async fn a_training_halts_on_a_new_column_that_a_pending_update_lacks() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", customer, donor).await;
+    let (file, table) = (consortium.file("payroll"), Records::read(&consortium.file("payroll")).unwrap());
+    let bonuses = Int32Array::from_iter_values((0..).take(table.customers().unwrap().len()));
+    table.with("bonus", Arc::new(bonuses)).unwrap().write(&file).unwrap();
+    consortium.state_position("payroll", 0);
+    assert_fails_naming(consortium.command(&["train"]).await, &["`bonus`", "--accept-data-change payroll"]);
+
+    consortium.update_with("payroll", customer, donor).await;
+    consortium.train().await;
 }

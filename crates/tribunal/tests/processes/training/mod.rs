@@ -2,6 +2,7 @@
 //! faults, and its committed step never falls. [`trial::Trial`] checks both.
 
 mod approval;
+mod bad_caches;
 mod crashes;
 mod damage;
 mod disks;
@@ -15,9 +16,11 @@ mod nights;
 mod old_ledger;
 mod orders;
 mod pauses;
+mod put_back;
 mod real_servers;
 mod retention;
 mod retries;
+mod stale_labels;
 mod stalls;
 mod takeovers;
 mod trap;
