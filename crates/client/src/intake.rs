@@ -113,6 +113,12 @@ impl Intake {
         self.call("/v1/repairs", Call::submit(id, json!(lost).to_string(), Some(lost.last))).await
     }
 
+    /// Says that it is in the member's next table. Only versions that start after these positions get past them.
+    pub async fn repair_by_table(&self, id: &str, lost: Span) -> Result<Accepted> {
+        let body = json!({ "first": lost.first, "last": lost.last, "in_table": true });
+        self.call("/v1/repairs", Call::submit(id, body.to_string(), Some(lost.last))).await
+    }
+
     /// Waits until every live gateway serves this position, and returns a revision that all have reached.
     pub async fn served(&self, position: u64) -> Result<u64> {
         self.wait_for(position, None).await

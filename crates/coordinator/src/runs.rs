@@ -95,6 +95,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
         },
         () = cancelled => Outcome::Cancelled,
         outcome = miss_a_deadline(leader) => outcome,
+        outcome = crate::overlay::find_a_dead_end(leader) => outcome,
     };
     // A cancellation may have come just too late.
     let record = leader.settled().await;

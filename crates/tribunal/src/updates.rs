@@ -81,6 +81,9 @@ pub struct LostUpdates {
     /// At the bank: a customer who must stay erased. Repeat it for each
     #[arg(long, value_name = "CUSTOMER", allow_negative_numbers = true)]
     erase: Vec<CustomerId>,
+    /// The lost rows are in the member's next table, and in no file. That is taken for granted if you give nothing
+    #[arg(long, conflicts_with = "files")]
+    in_table: bool,
     /// The files of rows, oldest first
     files: Vec<PathBuf>,
 }
@@ -144,7 +147,8 @@ impl Submitting {
 
 impl LostUpdates {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { dir, member, erase, files } = self;
+        let Self { dir, member, erase, in_table, files } = self;
+        let in_table = in_table || (erase.is_empty() && files.is_empty());
         let intake = local::intake_in(&dir, &member)?;
         // A file that cannot be read must stop the repair before any of it is served.
         let files = files.iter().map(|file| read_rows(file)).collect::<anyhow::Result<Vec<_>>>()?;
@@ -159,11 +163,19 @@ impl LostUpdates {
         for rows in files.into_iter().rev() {
             intake.update_again(&random_id()?, rows.into(), after).await?;
         }
-        intake.repair(&random_id()?, span).await?;
+        match in_table {
+            true => intake.repair_by_table(&random_id()?, span).await?,
+            false => intake.repair(&random_id()?, span).await?,
+        };
         if let Some(Span { first, last }) = intake.lost().await? {
             bail!("{member}'s store has meanwhile lost positions {first} to {last}; run the repair again");
         }
         match lost {
+            Some(_) if in_table => println!(
+                "Positions {first} to {last} of {member}'s log are left to its table. Export that afresh, state \
+                 `contains_updates = {last}` or more, and have the bank run `train`. Earlier versions cannot get those \
+                 rows back. No table makes up for a lost erasure, or adds a customer whom the backup has as erased."
+            ),
             Some(_) => println!(
                 "Positions {first} to {last} of {member}'s log are replaced, and no version waits for them. \
                  No embedder had a copy of them all, so whatever you left out is given up."

@@ -126,7 +126,7 @@ impl Journal {
                 lacking.entries.remove(&(position, stamp));
                 Loss { first: position, last: position }.take_from(&mut lacking.covered);
             }
-            let mut covered = losses.open_within(segment.index.first, segment.last());
+            let mut covered = losses.impassable_within(segment.index.first, segment.last());
             for (entry, cells) in segment.index.entries.into_iter().zip(segment.cells) {
                 match entry.loss() {
                     Some(loss) => loss.take_from(&mut covered),

@@ -141,6 +141,11 @@ impl Submission {
         Self::of_mark(id, Mark::Replaced(vec![lost.unwrap_or(Loss { first: 0, last: u64::MAX })]))
     }
 
+    /// The operator's word that what was lost between these positions is in the member's next table.
+    pub fn of_repair_by_table(id: Digest, lost: Loss) -> Self {
+        Self::of_mark(id, Mark::InTable(vec![lost]))
+    }
+
     fn of_mark(id: Digest, mark: Mark) -> Self {
         let entry = Entry { mark: Some(mark), ..Entry::default() };
         Self { id, body: Digest::default(), entries: vec![(entry, Bytes::new())], after: None }
@@ -310,6 +315,15 @@ impl Log {
         Ok(known.known.get(&id).map(|&(_, position)| position))
     }
 
+    /// Where this very submission ends, if the log has it. It is then as durable as after [`Self::append`].
+    pub async fn repeat(&self, id: Digest, body: Digest) -> Result<Option<u64>> {
+        let position = self.position_of(id).await?;
+        let found = self.submissions.lock().await.known.get(&id).copied();
+        let position = position.filter(|&position| found == Some((body, position)));
+        self.copy_through(position.unwrap_or(0)).await?;
+        Ok(position)
+    }
+
     /// Stores these submissions as one object, leaving out repeats. New entries come after `served`, the highest
     /// position that the bank has seen. That is beyond the head only if the store was restored from an older copy,
     /// and the positions in between are then marked as lost.
@@ -371,7 +385,7 @@ impl Log {
                         })?,
                         None => (entry.clone(), cells.clone()),
                     };
-                    if let Some(Mark::Replaced(ranges)) = &mut entry.mark {
+                    if let Some(Mark::Replaced(ranges) | Mark::InTable(ranges)) = &mut entry.mark {
                         let open =
                             ranges.iter().flat_map(|it| customers.losses.open_within(it.first, it.last));
                         *ranges = open.collect();

@@ -14,6 +14,8 @@ pub struct Losses {
     unrepaired: Vec<Loss>,
     /// What the repairs have named. A hole that opens later, outside all of these, is a new loss.
     excused: Vec<Loss>,
+    /// What only a table makes up for. No version that starts before one of these ever passes it.
+    in_table: Vec<Loss>,
 }
 
 impl Losses {
@@ -22,30 +24,50 @@ impl Losses {
         self.excused.iter().any(|range| range.first <= loss.first && loss.last <= range.last)
     }
 
+    /// Whether a repair has left any of these positions to the member's table.
+    pub fn is_left_to_table(&self, loss: Loss) -> bool {
+        self.in_table.iter().any(|range| range.within(loss.first, loss.last).is_some())
+    }
+
+    /// The ranges between these two positions that no version can have passed without their entries.
+    pub(crate) fn impassable_within(&self, first: u64, last: u64) -> Vec<Loss> {
+        let mut ranges = self.open_within(first, last);
+        self.in_table.iter().filter_map(|it| it.within(first, last)).for_each(|it| it.add_to(&mut ranges));
+        ranges
+    }
+
     /// The ranges between these two positions that are lost and not repaired.
     pub(crate) fn open_within(&self, first: u64, last: u64) -> Vec<Loss> {
         self.unrepaired.iter().filter_map(|range| range.within(first, last)).collect()
     }
 
     pub(crate) fn note(&mut self, entry: &Entry) {
-        let repaired = match &entry.mark {
+        match &entry.mark {
             None => return,
-            Some(Mark::Recovered(loss)) => return self.recovered = Some(*loss),
+            Some(Mark::Recovered(loss)) => self.recovered = Some(*loss),
             Some(Mark::LostFrom(first)) => {
-                Loss { first: *first, last: entry.position }.add_to(&mut self.unrepaired);
-                None
+                Loss { first: *first, last: entry.position }.add_to(&mut self.unrepaired)
             }
-            Some(Mark::Repaired) => Some(vec![Loss { first: 0, last: entry.position }]),
-            Some(Mark::Replaced(ranges)) => Some(ranges.clone()),
-        };
-        if let Some(ranges) = repaired {
-            (self.repaired, self.recovered) = (entry.position, None);
-            for range in ranges {
-                range.take_from(&mut self.unrepaired);
-                range.add_to(&mut self.excused);
+            Some(Mark::Repaired) => self.excuse(&[Loss { first: 0, last: entry.position }], entry.position),
+            Some(Mark::Replaced(ranges)) => self.excuse(ranges, entry.position),
+            Some(Mark::InTable(ranges)) => {
+                (self.repaired, self.recovered) = (entry.position, None);
+                for range in Vec::from_iter(ranges.iter().flat_map(|it| self.open_within(it.first, it.last)))
+                {
+                    range.take_from(&mut self.unrepaired);
+                    range.add_to(&mut self.in_table);
+                }
             }
         }
         self.open = Loss::spanning(&self.unrepaired);
+    }
+
+    fn excuse(&mut self, ranges: &[Loss], position: u64) {
+        (self.repaired, self.recovered) = (position, None);
+        for range in ranges {
+            range.take_from(&mut self.unrepaired);
+            range.add_to(&mut self.excused);
+        }
     }
 }
 

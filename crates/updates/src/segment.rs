@@ -40,6 +40,8 @@ pub(crate) enum Mark {
     Replaced(Vec<Loss>),
     /// An embedder's journal has put back entries between these positions. Whoever reads this reads the log again.
     Recovered(Loss),
+    /// What was lost at these positions is in the member's next table, and not in the log.
+    InTable(Vec<Loss>),
 }
 
 /// Tells apart two entries that were given one position, before and after a restore. Compaction does not change it.

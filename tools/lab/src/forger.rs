@@ -56,7 +56,7 @@ impl Forger {
             }
             let since: Cursor = wanted.since.unwrap_or_default().into();
             let changes = (wanted.version == self.bundle.version().0).then(|| self.forge(forgery, since));
-            wire::ChangesFound { changes, roster_changes_held: since.roster_changes, problem: String::new() }
+            wire::ChangesFound { changes, roster_changes_held: since.roster_changes, ..Default::default() }
         };
         wire::ChangesReply { versions: request.versions.iter().map(found).collect(), head: 0 }
     }

@@ -80,6 +80,7 @@ pub struct Summary {
     pub record: u64,
     /// A member's *floor* is the furthest position in its log that any version has reached while it was active. An
     /// update is acknowledged only once it is served, so every acknowledged one is at or below the floor.
+    /// It also covers the whole of a repair, once any version has passed the loss.
     pub floors: BTreeMap<String, u64>,
     /// For each kept version that has had changes, the entry that its overlay begins with.
     pub firsts: BTreeMap<Version, Revision>,

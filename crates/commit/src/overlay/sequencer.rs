@@ -8,6 +8,9 @@ use crate::{Job, Moment, Record, UnchangedTimer};
 /// How long everyone waits for a member other than the bank to catch up, where they could go on without it.
 const PATIENCE: Duration = Duration::from_secs(6);
 
+/// How far one reply may raise its member's floor beyond its cursor.
+const LONGEST_REPAIR: u64 = 1 << 32;
+
 /// What the ledger's record asks of the overlay.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Wanted {
@@ -65,6 +68,9 @@ pub struct Offer<C> {
     pub changes: Option<C>,
     /// The member has nothing more to say for now.
     pub is_all: bool,
+    /// If the changes pass a loss in the member's log and stop short of the rows that replace it, where those end.
+    /// The member's floor rises to there, so that it stays behind until it has sent them. Otherwise 0.
+    pub whole_at: u64,
 }
 
 impl<C> Offer<C> {
@@ -248,6 +254,7 @@ impl<C> Sequencer<C> {
         if let Some(next) = self.imminent()
             && let Some(place) = next.place(member).filter(|&it| !summary.behind(next).contains(it))
         {
+            reply.retain(|offer| offer.whole_at <= offer.until.position);
             let offered = reply.iter().find(|offer| offer.question.version == next.version);
             let reach = offered.map_or(summary.cursors(next)[place.index()], |offer| offer.until).position;
             reply.retain(|offer| offer.until.position <= reach);
@@ -259,6 +266,10 @@ impl<C> Sequencer<C> {
             summary.firsts.entry(origin.version).or_insert(revision);
             let cursors = summary.cursors.entry(origin.version).or_insert_with(|| origin.cursors.clone());
             cursors[offer.question.member.index()] = offer.until;
+            let whole_at = offer.whole_at.min(offer.until.position.saturating_add(LONGEST_REPAIR));
+            if whole_at > summary.floor(member) {
+                summary.floors.insert(member.to_owned(), whole_at);
+            }
         }
         reply
     }
@@ -389,8 +400,14 @@ mod tests {
         assert_eq!(announce(&mut sequencer, 0), None, "the bank has caught up in neither");
 
         let question = sequencer.questions("bank")[1];
-        let offer =
-            Offer { question, since: question.since, until: at(1)[0], changes: Some(()), is_all: true };
+        let offer = Offer {
+            question,
+            since: question.since,
+            until: at(1)[0],
+            changes: Some(()),
+            is_all: true,
+            whole_at: 0,
+        };
         sequencer.on_reply("bank", vec![offer]).unwrap();
         sequencer.draft().unwrap();
         sequencer.on_written(Digest::default());
@@ -398,6 +415,24 @@ mod tests {
         assert!(head.summary.behind(&origin(1)).contains(MemberId(0)), "gateways refuse until the switch");
         sequencer.on_announced(head);
         assert_eq!(sequencer.allow_switch(Version(2), Moment(Duration::from_secs(120))), Ok(()));
+    }
+
+    #[test]
+    fn a_member_stays_behind_until_it_has_sent_the_whole_of_a_repair() {
+        let summary = Summary { floors: [("busy".into(), 3)].into(), ..Summary::default() };
+        let head = Head { summary, ..Head::default() };
+        let mut sequencer = Sequencer::new(head.clone(), head, false);
+        sequencer.on_record(Wanted { active: Some(origin(1)), kept: vec![Version(1)], ..Wanted::default() });
+        let mut is_behind_at = |position, whole_at| {
+            let question = sequencer.questions("busy")[0];
+            let (since, until) = (question.since, Cursor { position, roster_changes: 0 });
+            let offer = Offer { question, since, until, changes: Some(()), is_all: false, whole_at };
+            sequencer.on_reply("busy", vec![offer]).unwrap();
+            sequencer.draft().unwrap();
+            sequencer.on_written(Digest::default());
+            sequencer.head().summary.behind(&origin(1)).contains(MemberId(1))
+        };
+        assert_eq!([is_behind_at(5, 9), is_behind_at(8, 0), is_behind_at(9, 0)], [true, true, false]);
     }
 
     #[test]
@@ -409,7 +444,14 @@ mod tests {
         sequencer.on_record(Wanted { active, next, kept, is_rollback: true, ..Wanted::default() });
         let offer = |question: Question| {
             let (since, position) = (question.since, question.since.position + 1);
-            Offer { question, since, until: Cursor { position, ..since }, changes: Some(()), is_all: true }
+            Offer {
+                question,
+                since,
+                until: Cursor { position, ..since },
+                changes: Some(()),
+                is_all: true,
+                whole_at: 0,
+            }
         };
         let allowed = (0..60).map(Duration::from_secs).find(|&now| {
             sequencer.on_reply("busy", sequencer.questions("busy").into_iter().map(offer).collect()).unwrap();

@@ -58,6 +58,8 @@ pub(super) struct Asker<'a> {
     /// The versions in which the member is over its quota, and when it may next be asked about them.
     resting: BTreeMap<Version, Instant>,
     had_no_backlog: Instant,
+    /// From where to where the member has raised its own floor. Rows in between are news, and count for its quota.
+    raised: (u64, u64),
 }
 
 struct Embedder {
@@ -93,6 +95,7 @@ impl<'a> Asker<'a> {
             relayed: AtomicUsize::new(0),
             resting: BTreeMap::new(),
             had_no_backlog: Instant::now(),
+            raised: (0, 0),
         }
     }
 
@@ -154,6 +157,13 @@ impl<'a> Asker<'a> {
 
         let found = || asked.iter().map(|(question, _)| question.version).zip(&reply.versions);
         embedder.held = found().map(|(version, found)| (version, found.roster_changes_held)).collect();
+        let barred = found().filter(|(_, found)| found.is_barred);
+        let barred =
+            Vec::from_iter(barred.map(|(version, found)| (version, cluster::quote(found.problem.clone()))));
+        self.stint.state.send_if_modified(|state| {
+            state.barred.insert(self.name.into(), barred);
+            false
+        });
         let problem = found().find(|(_, found)| !found.problem.is_empty());
         let problem = problem.map(|(_, found)| Trouble::Failed(cluster::quote(found.problem.clone())));
         let is_relaying = asked.iter().zip(&reply.versions).any(|((question, _), found)| {
@@ -222,7 +232,7 @@ impl<'a> Asker<'a> {
     fn charge(&mut self, offers: &[Offer<VerifiedChanges>], tracks: &[Arc<Track>]) -> Duration {
         self.resting.retain(|_, until| Instant::now() < *until);
         let mut news = 0;
-        for (Offer { question, until, changes, .. }, track) in offers.iter().zip(tracks) {
+        for (Offer { question, until, changes, whole_at, .. }, track) in offers.iter().zip(tracks) {
             let rows = changes.as_ref().map_or(0, |changes| changes.rows.len());
             let spent = track.tally().rows.get(&question.member).copied().unwrap_or(0);
             // The bank is exempt from the per-version quota, so that its erasures are never held back for long.
@@ -232,7 +242,11 @@ impl<'a> Asker<'a> {
                 self.resting.insert(question.version, Instant::now() + rest);
                 self.breach(Resource::ChangedRows);
             }
-            if until.position > question.floor || question.since.position == until.position {
+            let floor = if question.floor <= self.raised.1 { self.raised.0 } else { question.floor };
+            if *whole_at > question.floor {
+                self.raised = (floor, self.raised.1.max(*whole_at));
+            }
+            if until.position > floor || question.since.position == until.position {
                 news = news.max(rows);
             }
         }
@@ -293,7 +307,7 @@ fn verify(asked: Asked, reply: wire::ChangesReply) -> Result<Vec<Offer<VerifiedC
         let is_able = found.problem.is_empty() && found.roster_changes_held >= question.roster_changes;
         let Some(changes) = found.changes else {
             let Question { since, .. } = question;
-            return Ok(Offer { question, since, until: since, changes: None, is_all: is_able });
+            return Ok(Offer { question, since, until: since, changes: None, is_all: is_able, whole_at: 0 });
         };
         let signed = SignedChanges::try_from(changes)?;
         let changes = match track.base.verify(Some(question.member), signed, &track.tally().added) {
@@ -303,7 +317,8 @@ fn verify(asked: Asked, reply: wire::ChangesReply) -> Result<Vec<Offer<VerifiedC
         let erasures =
             changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Erased(_))).count();
         let is_all = is_able && changes.until.position >= reply.head && erasures < FEW_ERASURES;
-        Ok(Offer { question, since: changes.since, until: changes.until, changes: Some(changes), is_all })
+        let (since, until, whole_at) = (changes.since, changes.until, found.whole_at);
+        Ok(Offer { question, since, until, changes: Some(changes), is_all, whole_at })
     };
     asked.into_iter().zip(reply.versions).map(offer).collect()
 }

@@ -26,7 +26,10 @@ use cluster::{
     store::{Store, unless_lost},
     wire,
 };
-use commit::overlay::{Head, Sequencer, Wanted};
+use commit::{
+    Outcome,
+    overlay::{Head, Sequencer, Wanted},
+};
 use control::{
     clock,
     ledger::keys::{self, LEADER, LOST_ENTRIES, OVERLAY},
@@ -70,6 +73,8 @@ struct State {
     /// The versions that are loaded and up to date, which are the ones that members are asked about.
     tracks: Vec<Arc<Track>>,
     lagging: BTreeMap<String, String>,
+    /// By member, the versions in which it has last said that it can never catch up, and why.
+    barred: BTreeMap<String, Vec<(Version, String)>>,
 }
 
 /// Why a stint ends.
@@ -108,6 +113,29 @@ pub async fn until_another_version_is_allowed(leader: &Leader) {
     let allows = |stint: Arc<Stint>| stint.consult(|sequencer| sequencer.allows_another_version());
     while !leader.hub.overlay.stint().is_some_and(allows) {
         sleep(BEAT / 4).await;
+    }
+}
+
+/// Returns once the next version waits for a member that can never catch up in it. A rollback can do without one
+/// such member, unless that is the bank.
+pub async fn find_a_dead_end(leader: &Leader) -> Outcome {
+    let bank = &leader.hub.charter().label_holder;
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Wanted { next, is_rollback, is_switching, .. } = Wanted::of(&leader.record(), bank);
+        let Some((next, stint)) = next.filter(|_| !is_switching).zip(leader.hub.overlay.stint()) else {
+            continue;
+        };
+        let state = stint.state.borrow();
+        let barred = Vec::from_iter(state.barred.iter().filter_map(|(member, versions)| {
+            Some((member, &versions.iter().find(|(version, _)| *version == next.version)?.1))
+        }));
+        let is_needed = |(member, _): &&(&String, _)| !is_rollback || barred.len() > 1 || *member == bank;
+        if let Some((member, why)) = barred.iter().find(is_needed) {
+            return Outcome::Halted {
+                reason: format!("{member} cannot catch up in version {}: {why}", next.version),
+            };
+        }
     }
 }
 
@@ -158,7 +186,12 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             replica.clear();
         }
         let sequencer = Sequencer::new(head, announced, is_lost);
-        let state = watch::Sender::new(State { sequencer, tracks: Vec::new(), lagging: BTreeMap::new() });
+        let state = watch::Sender::new(State {
+            sequencer,
+            tracks: Vec::new(),
+            lagging: BTreeMap::new(),
+            barred: BTreeMap::new(),
+        });
         let stint = Arc::new(Stint { leader: leader.clone(), state });
         *hub.overlay.stint.lock() = Arc::downgrade(&stint);
 

@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::{Entry, Losses, Segment};
+use updates::{Entry, Loss, Losses, Segment};
 
 use super::{
     Home,
@@ -47,6 +47,14 @@ pub struct Told {
     pub erased: HashMap<CustomerKey, u64>,
 }
 
+/// A version can never pass this loss.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "only a table that states `contains_updates = {}` or more has the updates that its store lost; train on one",
+    .0.last
+)]
+struct LeftToTable(Loss);
+
 type Loading = AbortOnDropHandle<Result<(Arc<Sealed>, Roster)>>;
 
 pub struct Followed {
@@ -60,6 +68,8 @@ pub struct Followed {
     offered: u64,
     /// Set once everyone whom the bank erased before the cursor is off this roster, to the log's latest repair by then.
     vetted_at: Option<u64>,
+    /// If the latest answer passes a loss and stops short of the rows that replace it, where those end.
+    whole_at: u64,
     /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
     loading: Option<Loading>,
 }
@@ -107,15 +117,18 @@ impl Home {
         let head = self.log.head();
         let mut versions = Vec::new();
         for followed in &mut told.versions {
+            followed.whole_at = 0;
             let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
             followed.offered = head;
+            let is_barred = found.as_ref().is_err_and(anyhow::Error::is::<LeftToTable>);
             let (changes, problem) = match found {
                 // Another embedder may have accepted updates that this one cannot see, so "no changes" could be false.
                 Ok(None) if !self.log.is_followed() => (None, "it cannot read the member's log".into()),
                 Ok(changes) => (changes, String::new()),
                 Err(error) => (None, cluster::quote(format!("{error:#}"))),
             };
-            versions.push(wire::ChangesFound { changes, roster_changes_held: held as u64, problem });
+            let (roster_changes_held, whole_at) = (held as u64, followed.whole_at);
+            versions.push(wire::ChangesFound { changes, roster_changes_held, problem, whole_at, is_barred });
         }
         wire::ChangesReply { versions, head }
     }
@@ -164,6 +177,8 @@ impl Home {
         if !self.is_bank {
             draft.answer_additions().await?;
         }
+        draft.followed.whole_at =
+            Some(draft.followed.whole_at).filter(|&it| it > draft.until.position).unwrap_or(0);
         blocking.filter(|_| draft.until == since).map_or(Ok(()), Err)?;
         draft.sign()
     }
@@ -192,6 +207,7 @@ impl Told {
                 is_settled: false,
                 offered: head,
                 vetted_at: None,
+                whole_at: 0,
                 loading: None,
             });
             let (first, held) = (wanted.first_roster_change as usize, &mut followed.roster_changes);
@@ -298,7 +314,8 @@ impl<'a> Draft<'a> {
     /// Takes the entries after the cursor, in order, each whole or not at all. It stops at a loss that is not repaired.
     async fn take_entries(&mut self, head: u64, losses: &Losses) -> Result<()> {
         let (began, repaired, mut rows, mut entries) = (Instant::now(), losses.repaired, 0, 0);
-        // A version that has passed a loss may be served at once, so the same reply must bring the rows that replace it.
+        // A version that has passed a loss may be served at once, so the same reply must bring the rows that replace it,
+        // or say where they end.
         let mut is_repairing = false;
         while self.until.position < head {
             let segment =
@@ -323,12 +340,16 @@ impl<'a> Draft<'a> {
                 if let Some(loss) = entry.loss().filter(|&loss| !is_repairing || !losses.is_repaired(loss)) {
                     // No entry up to `offered` has to wait for the next question.
                     if !losses.is_repaired(loss) || repaired > self.followed.offered.min(head) {
-                        return if self.until == self.followed.since { Err(loss.into()) } else { Ok(()) };
+                        return match self.until == self.followed.since {
+                            true if losses.is_left_to_table(loss) => Err(LeftToTable(loss).into()),
+                            true => Err(loss.into()),
+                            false => Ok(()),
+                        };
                     }
                     if entries > 0 {
                         return Ok(());
                     }
-                    is_repairing = true;
+                    (is_repairing, self.followed.whole_at) = (true, repaired);
                 }
                 self.take_entry(&segment, at).await?;
                 (rows, entries) = (rows + entry.keys().len(), entries + 1);

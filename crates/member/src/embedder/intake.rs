@@ -86,6 +86,14 @@ struct Erasures {
     customer_ids: Vec<CustomerId>,
 }
 
+#[derive(Deserialize)]
+struct Repair {
+    #[serde(flatten)]
+    lost: Loss,
+    #[serde(default)]
+    in_table: bool,
+}
+
 pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
     let IntakeConfig { listen, data, tokens, .. } = config;
     let node = home.node.clone();
@@ -209,6 +217,7 @@ impl Intake {
         };
         let (home, data) = (self.home.clone(), self.data.clone());
         let erasures = (kind == Kind::Erasures).then(|| body.clone());
+        let rows = (kind == Kind::Rows).then(|| body.clone());
         let parser = self.parsers.clone().acquire_owned().await;
         let submission = blocking(move || {
             let (_parser, digest, node) = (parser, Digest::of(&body), &home.node);
@@ -219,15 +228,22 @@ impl Intake {
                 return Ok(Submission::of_erasures(id, digest, &keys));
             }
             let Some(sealed) = sealed else {
-                let lost = (!body.is_empty()).then(|| serde_json::from_slice::<Loss>(&body));
-                return Ok(Submission::of_repair(id, lost.transpose().map_err(malformed)?));
+                let repair = (!body.is_empty()).then(|| serde_json::from_slice(&body));
+                return Ok(match repair.transpose().map_err(malformed)? {
+                    Some(Repair { lost, in_table: true }) => Submission::of_repair_by_table(id, lost),
+                    repair => Submission::of_repair(id, repair.map(|it| it.lost)),
+                });
             };
             let source = description(&data, node.identity.name())?.open_rows(Path::new("the update"), body);
             // No column is left out, since a version that was made under another charter may read it.
             let pieces = source.and_then(|it| it.whole_rows(home.is_bank, &sealed.binner, ENTRY_ROWS));
             Ok(Submission::of_rows(id, digest, &pieces.map_err(malformed)?))
         });
-        let (submission, (reply, appended)) = (submission.await?, oneshot::channel());
+        let submission = match (submission.await, rows) {
+            (Err(refusal), Some(rows)) => return self.repeated(id, rows).await?.ok_or(refusal),
+            (submission, _) => submission?,
+        };
+        let (reply, appended) = oneshot::channel();
         let rows = submission.rows();
         let submission = after.into_iter().fold(submission, Submission::older_than_all_after);
         self.queue.send((submission, reply)).ok();
@@ -286,6 +302,20 @@ impl Intake {
             body.extend_from_slice(&chunk);
         }
         Ok((body.into(), room))
+    }
+
+    /// The reply for rows that were applied once, although the version that is served now would refuse them.
+    async fn repeated(&self, id: Digest, body: Bytes) -> Result<Option<Value>, Refusal> {
+        let (digest, body) = blocking(move || (Digest::of(&body), body)).await;
+        let Some(position) = self.home.log.repeat(id, digest).await.map_err(unavailable)? else {
+            return Ok(None);
+        };
+        let (data, member) = (self.data.clone(), self.home.node.identity.name().to_owned());
+        let count = move || {
+            let source = description(&data, &member).ok()?.open_rows(Path::new("the update"), body).ok()?;
+            Some(source.customers().ok()?.len())
+        };
+        Ok(Some(json!({ "rows": blocking(count).await.unwrap_or(0), "position": position })))
     }
 
     /// Whether a submission that comes now, with this `Repair-After`, may be part of a repair.

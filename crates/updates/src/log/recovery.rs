@@ -239,7 +239,7 @@ impl Log {
             let lacking = journal.lacking(known.stamps.clone(), losses.clone()).await;
             let positions = Vec::from_iter(lacking.entries.keys().map(|&(position, _)| position));
             // Entries go back to their places only if they can all go back, or they would change their order.
-            let is_displaced = |&position: &u64| losses.open_within(position, position).is_empty();
+            let is_displaced = |&position: &u64| losses.impassable_within(position, position).is_empty();
             let is_shared = |pair: &[u64]| pair[0] == pair[1];
             if positions.iter().any(is_displaced) || positions.windows(2).any(is_shared) {
                 return self.append_again(known, journal, lacking).await;

@@ -269,6 +269,22 @@ async fn a_repair_replaces_nothing_that_came_after_the_loss() {
 }
 
 #[tokio::test]
+async fn a_loss_that_is_left_to_a_table_is_not_passable_until_a_journal_puts_it_back() {
+    let member = Member::new();
+    member.back_up();
+    member.send(&member.embedder_on("away").await, 1, 0).await;
+    member.restore();
+    let (log, lost) = (member.embedder().await, Loss { first: 1, last: 1 });
+    log.append(&[Submission::of_repair_by_table(id("repair"), lost)], 1).await.unwrap();
+    let losses = log.customers().await.losses.clone();
+    assert!(losses.open.is_none() && losses.is_left_to_table(lost) && !losses.is_repaired(lost));
+
+    let log = member.embedder_on("away").await;
+    assert_eq!(log.position_of(id("1:0")).await.unwrap(), Some(1));
+    assert!(!log.customers().await.losses.is_left_to_table(lost));
+}
+
+#[tokio::test]
 async fn a_repair_excuses_only_the_positions_that_it_names() {
     let member = Member::new();
     let log = member.embedder().await;

@@ -106,3 +106,49 @@ async fn a_repair_needs_no_served_version() {
     .await;
     assert!(consortium.is_unknown(erased).await);
 }
+
+#[tokio::test]
+async fn a_repair_with_no_files_frees_no_version_that_lacks_the_rows() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", safe, risky).await;
+    consortium.kill("payroll-embedder").await;
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.lose_journals("payroll");
+    consortium.start("payroll-embedder");
+    let intake = consortium.intake("payroll");
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+
+    let said = success(consortium.command(&["repair", "lost-updates", "--member", "payroll"]).await);
+    assert!(said.contains("contains_updates = 1"), "{said}");
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "contains_updates = 1"]);
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&safe.key()], held[&risky.key()]);
+
+    let (table, described) = (consortium.file("payroll"), consortium.file("payroll").with_extension("toml"));
+    let pairs = Vec::from_iter(
+        consortium.customers().into_iter().map(|it| (it, if it == safe { risky } else { it })),
+    );
+    let fresh = consortium.lend("payroll", &pairs);
+    fs::write(described, format!("source = {fresh:?}\ncontains_updates = 1\n")).unwrap();
+    fs::remove_file(table).unwrap();
+    success(consortium.command(&["refresh"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&safe.key()], held[&risky.key()]);
+    success(consortium.command(&["rollback", "--to", "1"]).await);
+    assert!(consortium.ask_each(safe).await.iter().all(|it| it.missing == ["payroll"]));
+}
+
+#[tokio::test]
+async fn a_retry_is_acknowledged_although_its_rows_would_now_be_refused() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let customer = consortium.customers()[0];
+    let (intake, rows) = (consortium.intake("payroll"), consortium.lent("payroll", &[(customer, customer)]));
+    let accepted = intake.update("monday", rows.clone()).await.unwrap();
+    // A description that cannot be read refuses them as surely as a version with a new column does.
+    fs::write(consortium.file("payroll").with_extension("toml"), "no such line").unwrap();
+    assert!(intake.update("tuesday", rows.clone()).await.is_err());
+    assert_eq!(intake.update("monday", rows).await.unwrap().position, accepted.position);
+}

@@ -144,6 +144,7 @@ impl World {
                 until: question.since,
                 changes: None,
                 is_all: true,
+                whole_at: 0,
             };
             self.send(Event::Reply(stint, id, questions.iter().map(nothing).collect()));
         }

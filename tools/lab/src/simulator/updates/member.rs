@@ -49,7 +49,8 @@ impl Member {
             roster_changes: if is_bank { made } else { question.roster_changes },
         };
         let changes = (until != since).then_some(Changes { after: since.position, through, erasures });
-        let offer = Offer { question, since, until, changes, is_all: through == self.head && !is_owing };
+        let offer =
+            Offer { question, since, until, changes, is_all: through == self.head && !is_owing, whole_at: 0 };
         self.said.extend(offer.changes.is_some().then(|| offer.clone()));
         offer
     }
