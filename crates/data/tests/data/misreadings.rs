@@ -23,10 +23,12 @@ fn two_stray_quotes_do_not_swallow_the_rows_between_them() {
         export.source()?.customers().map(|customers| customers.len())
     };
     for end in ["\n", "\r\n"] {
-        for second in ["\"Toms Ltd", "Toms 5\" Ltd", "\"Toms Ltd\""] {
+        for second in ["\"Toms Ltd", "Toms 5\" Ltd", "Toms 5\"", "\"Toms Ltd\""] {
             assert_refused(customers("\"Best Bakery", second, end), &["row 30000", "stray quote"]);
         }
-        for sound in ["\"Best\" Bakery", "5\" Ltd", "\"Best,\n\"\"Bakery\"\"\"", "\"\""] {
+        for sound in
+            ["\"Best\" Bakery", "\"a, b\nc, d, e\nf, g\"", "5\" Ltd", "\"Best,\n\"\"Bakery\"\"\"", "\"\""]
+        {
             assert_eq!(customers(sound, sound, end).unwrap(), 70_000);
         }
     }
@@ -161,4 +163,14 @@ fn a_duration_keeps_its_unit() {
 
     let bare = Export::parquet(vec![ids(0..3), column("tenure", arrow_array::Int64Array::from(ticks(1000)))]);
     assert_refused(table.shards(&roster(3), &bare.fit().unwrap()), &["`tenure`", "train afresh"]);
+}
+
+#[test]
+fn an_update_that_two_dialects_would_read_differently_is_refused() {
+    let table = Export::of("bank.toml", "source = \"cover.csv\"\ncsv = { decimal = \",\" }");
+    let description = Description::find(table.0.path(), "bank").unwrap();
+    let open =
+        |cell| description.open_rows(Path::new("rows"), format!("customer_id,cover\n7,{cell}\n").into());
+    assert_refused(open("31.337"), &["decimal point", "Parquet"]);
+    assert!(["1250", "\"1,25\"", "\"1.250,5\""].map(open).iter().all(Result::is_ok));
 }
