@@ -14,6 +14,11 @@ pub mod inference {
     include!(concat!(env!("OUT_DIR"), "/inference.rs"));
 }
 
+/// What the bank's gateways send to its own embedders.
+pub mod mirror {
+    include!(concat!(env!("OUT_DIR"), "/mirror.rs"));
+}
+
 /// Fits the largest batch that a charter allows.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const CHUNK_BYTES: usize = 1 << 20;
@@ -82,6 +87,29 @@ impl TryFrom<&SignedVersion> for charter::SignedVersion {
     fn try_from(signed: &SignedVersion) -> Result<Self, Status> {
         let signature = signature(&signed.signature)?;
         Ok(Self { version: Version(signed.version), manifest: digest(&signed.manifest)?, signature })
+    }
+}
+
+impl From<&commit::Floor> for Floor {
+    fn from(floor: &commit::Floor) -> Self {
+        let positions = floor.positions.clone().into_iter().collect();
+        Self { version: floor.version.0, revision: floor.revision.0, positions }
+    }
+}
+
+impl Floor {
+    /// Keeps only the positions of this charter's members, which bounds what a peer can make a node remember.
+    pub fn parse(self, charter: &charter::Charter) -> commit::Floor {
+        commit::Floor {
+            version: Version(self.version),
+            contents: None,
+            revision: charter::Revision(self.revision),
+            positions: self
+                .positions
+                .into_iter()
+                .filter(|(name, _)| charter.member(name).is_some())
+                .collect(),
+        }
     }
 }
 

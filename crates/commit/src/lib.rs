@@ -3,6 +3,7 @@
 
 pub mod ballot;
 mod chain;
+mod floor;
 pub mod overlay;
 pub mod presence;
 mod record;
@@ -12,6 +13,7 @@ mod time;
 pub mod training;
 
 pub use chain::{Chain, ChainError, Link};
+pub use floor::{Floor, Floors};
 pub use record::{
     Draw, DrawNote, Impasse, Next, Nights, Phase, Record, Rejection, ReportEntry, Serving, Tonight,
 };

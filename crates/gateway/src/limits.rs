@@ -99,6 +99,9 @@ pub const LEDGER_RETRY: Duration = Duration::from_millis(100);
 pub const LEDGER_POLL_BEFORE_SWITCH: Duration = Duration::from_millis(25);
 /// For this long after a read, the gateway takes the ledger to be answering.
 pub const LEDGER_READ_FRESH_FOR: Duration = Duration::from_millis(750);
+/// A gateway with no lease whose last read began this long ago checks the ledger against the bank's store. It is longer
+/// than a read may take, so that a slow ledger does not make a switch need the store.
+pub const AWAY_AFTER: Duration = Duration::from_secs(4);
 
 // Loading a version.
 
@@ -114,6 +117,9 @@ pub const PRESENCE_POLL: Duration = Duration::from_millis(25);
 
 /// Between reads of the ledger's head of updates.
 pub const HEAD_POLL: Duration = Duration::from_millis(100);
+
+/// Between tries at writing the floor to a disk that refuses it.
+pub const FLOOR_RETRY: Duration = Duration::from_millis(200);
 
 // Pings. How often they are sent follows from the charter, in `commit::presence`.
 
@@ -132,15 +138,25 @@ pub const REDIAL_AFTER: Duration = Duration::from_millis(200);
 pub const MAX_DIALS_IN_FLIGHT: usize = 4;
 pub const MAX_PINGS_IN_FLIGHT: usize = 16;
 /// A member may be hostile, so no longer reply is read.
-pub const MAX_PING_REPLY_BYTES: usize = 1024;
+pub const MAX_PING_REPLY_BYTES: usize = 2048;
+/// A gateway that has just started tells no embedder which version is served until all members but one have said what
+/// they remember. If they do not, it waits this long after the first reply.
+pub const FLOORS_PATIENCE: Duration = Duration::from_secs(5);
 
 // The decision log.
 
+/// How often the mirrors are matched with the bank's embedders.
+pub const MIRRORS_REFRESH: Duration = Duration::from_millis(50);
+/// A mirror that keeps failing is dialled ever less often, until a call to it has lasted this long.
+pub const MIRROR_TRUSTED_AFTER: Duration = Duration::from_secs(60);
+pub const MIRROR_LONGEST_RETRY: Duration = Duration::from_secs(4);
 /// How often the log's stream is announced in the ledger and the store, and how soon after a failure.
 pub const ANNOUNCE_EVERY: Duration = Duration::from_secs(60);
 pub const ANNOUNCE_RETRY: Duration = Duration::from_secs(1);
 /// How long a gateway that is stopping tries to store its last decisions.
 pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// And how long it then tries to tell the ledger how many there were.
+pub const LAST_ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(250);
 
 // The file of tokens, and the console.
 

@@ -8,6 +8,9 @@ use crate::{Job, Moment, Record, UnchangedTimer};
 /// How long everyone waits for a member other than the bank to catch up, where they could go on without it.
 const PATIENCE: Duration = Duration::from_secs(6);
 
+/// How far one reply may raise its member's floor beyond its cursor.
+const LONGEST_REPAIR: u64 = 1 << 32;
+
 /// What the ledger's record asks of the overlay.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Wanted {
@@ -65,6 +68,9 @@ pub struct Offer<C> {
     pub changes: Option<C>,
     /// The member has nothing more to say for now.
     pub is_all: bool,
+    /// If the changes pass a loss in the member's log and stop short of the rows that replace it, where those end.
+    /// The member's floor rises to there, so that it stays behind until it has sent them. Otherwise 0.
+    pub whole_at: u64,
 }
 
 impl<C> Offer<C> {
@@ -136,6 +142,10 @@ impl<C> Sequencer<C> {
 
     pub fn head(&self) -> &Head {
         &self.head
+    }
+
+    pub fn announced(&self) -> &Head {
+        &self.announced
     }
 
     /// Whether entries were lost, in which case there is no overlay to read until the next one is written.
@@ -248,6 +258,7 @@ impl<C> Sequencer<C> {
         if let Some(next) = self.imminent()
             && let Some(place) = next.place(member).filter(|&it| !summary.behind(next).contains(it))
         {
+            reply.retain(|offer| offer.whole_at <= offer.until.position);
             let offered = reply.iter().find(|offer| offer.question.version == next.version);
             let reach = offered.map_or(summary.cursors(next)[place.index()], |offer| offer.until).position;
             reply.retain(|offer| offer.until.position <= reach);
@@ -259,6 +270,10 @@ impl<C> Sequencer<C> {
             summary.firsts.entry(origin.version).or_insert(revision);
             let cursors = summary.cursors.entry(origin.version).or_insert_with(|| origin.cursors.clone());
             cursors[offer.question.member.index()] = offer.until;
+            let whole_at = offer.whole_at.min(offer.until.position.saturating_add(LONGEST_REPAIR));
+            if whole_at > summary.floor(member) {
+                summary.floors.insert(member.to_owned(), whole_at);
+            }
         }
         reply
     }
@@ -303,7 +318,8 @@ impl<C> Sequencer<C> {
     }
 
     /// The head to write to the ledger, if any. One that would put a member behind, as when lost entries are being made
-    /// again, is held back: for [`PATIENCE`], or if that member is the bank, until it has caught up.
+    /// again, is held back: for [`PATIENCE`], and if that member is the bank, until it has caught up in
+    /// the active version or the next.
     pub fn announcement(&mut self, now: Moment) -> Option<Head> {
         if self.restarting || self.head.revision <= self.announced.revision {
             return None;
@@ -314,6 +330,10 @@ impl<C> Sequencer<C> {
             loses_one |= after.iter().any(|member| !before.contains(member));
             loses_the_bank |= after.contains(origin.bank) && !before.contains(origin.bank);
         }
+        // A bank whose store has lost the active version never catches up in it, and no switch is allowed until the
+        // next version is announced. Gateways then refuse until the switch.
+        let next = self.wanted.next.as_ref();
+        loses_the_bank &= next.is_none_or(|next| self.head.summary.behind(next).contains(next.bank));
         let waited = self.awaited_for_announcement.observe((self.announced.revision, loses_the_bank), now);
         (!loses_one || !loses_the_bank && waited >= PATIENCE).then(|| self.head.clone())
     }
@@ -367,6 +387,59 @@ mod tests {
     }
 
     #[test]
+    fn a_bank_that_can_catch_up_only_in_the_next_version_lets_it_be_served() {
+        let at =
+            |position| vec![Cursor { position, roster_changes: 0 }, Cursor::default(), Cursor::default()];
+        let (floors, cursors) = ([("bank".into(), 1)].into(), [(Version(1), at(1))].into());
+        let summary = Summary { floors, cursors, ..Summary::default() };
+        let head = Head { revision: Revision(4), summary, ..Head::default() };
+        let mut sequencer = Sequencer::new(head.clone(), head, true);
+        let (active, next, kept) = (Some(origin(1)), Some(origin(2)), vec![Version(1), Version(2)]);
+        sequencer.on_record(Wanted { active, next, kept, ..Wanted::default() });
+        sequencer.draft().unwrap();
+        sequencer.on_written(Digest::default());
+        let announce = |sequencer: &mut Sequencer<()>, from: u64| {
+            (from..from + 60).find_map(|now| sequencer.announcement(Moment(Duration::from_secs(now))))
+        };
+        assert_eq!(announce(&mut sequencer, 0), None, "the bank has caught up in neither");
+
+        let question = sequencer.questions("bank")[1];
+        let offer = Offer {
+            question,
+            since: question.since,
+            until: at(1)[0],
+            changes: Some(()),
+            is_all: true,
+            whole_at: 0,
+        };
+        sequencer.on_reply("bank", vec![offer]).unwrap();
+        sequencer.draft().unwrap();
+        sequencer.on_written(Digest::default());
+        let head = announce(&mut sequencer, 60).expect("the head is announced");
+        assert!(head.summary.behind(&origin(1)).contains(MemberId(0)), "gateways refuse until the switch");
+        sequencer.on_announced(head);
+        assert_eq!(sequencer.allow_switch(Version(2), Moment(Duration::from_secs(120))), Ok(()));
+    }
+
+    #[test]
+    fn a_member_stays_behind_until_it_has_sent_the_whole_of_a_repair() {
+        let summary = Summary { floors: [("busy".into(), 3)].into(), ..Summary::default() };
+        let head = Head { summary, ..Head::default() };
+        let mut sequencer = Sequencer::new(head.clone(), head, false);
+        sequencer.on_record(Wanted { active: Some(origin(1)), kept: vec![Version(1)], ..Wanted::default() });
+        let mut is_behind_at = |position, whole_at| {
+            let question = sequencer.questions("busy")[0];
+            let (since, until) = (question.since, Cursor { position, roster_changes: 0 });
+            let offer = Offer { question, since, until, changes: Some(()), is_all: false, whole_at };
+            sequencer.on_reply("busy", vec![offer]).unwrap();
+            sequencer.draft().unwrap();
+            sequencer.on_written(Digest::default());
+            sequencer.head().summary.behind(&origin(1)).contains(MemberId(1))
+        };
+        assert_eq!([is_behind_at(5, 9), is_behind_at(8, 0), is_behind_at(9, 0)], [true, true, false]);
+    }
+
+    #[test]
     fn a_rollback_does_without_a_dead_member_while_another_keeps_updating() {
         let summary = Summary { floors: [("dead".into(), 1)].into(), ..Summary::default() };
         let head = Head { summary, ..Head::default() };
@@ -375,7 +448,14 @@ mod tests {
         sequencer.on_record(Wanted { active, next, kept, is_rollback: true, ..Wanted::default() });
         let offer = |question: Question| {
             let (since, position) = (question.since, question.since.position + 1);
-            Offer { question, since, until: Cursor { position, ..since }, changes: Some(()), is_all: true }
+            Offer {
+                question,
+                since,
+                until: Cursor { position, ..since },
+                changes: Some(()),
+                is_all: true,
+                whole_at: 0,
+            }
         };
         let allowed = (0..60).map(Duration::from_secs).find(|&now| {
             sequencer.on_reply("busy", sequencer.questions("busy").into_iter().map(offer).collect()).unwrap();

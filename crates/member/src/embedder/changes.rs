@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::{Entry, Segment};
+use updates::{Entry, Loss, Losses, Segment};
 
 use super::{
     Home,
@@ -47,6 +47,14 @@ pub struct Told {
     pub erased: HashMap<CustomerKey, u64>,
 }
 
+/// A version can never pass this loss.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "only a table that states `contains_updates = {}` or more has the updates that its store lost; train on one",
+    .0.last
+)]
+struct LeftToTable(Loss);
+
 type Loading = AbortOnDropHandle<Result<(Arc<Sealed>, Roster)>>;
 
 pub struct Followed {
@@ -60,6 +68,8 @@ pub struct Followed {
     offered: u64,
     /// Set once everyone whom the bank erased before the cursor is off this roster, to the log's latest repair by then.
     vetted_at: Option<u64>,
+    /// If the latest answer passes a loss and stops short of the rows that replace it, where those end.
+    whole_at: u64,
     /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
     loading: Option<Loading>,
 }
@@ -107,15 +117,18 @@ impl Home {
         let head = self.log.head();
         let mut versions = Vec::new();
         for followed in &mut told.versions {
+            followed.whole_at = 0;
             let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
             followed.offered = head;
+            let is_barred = found.as_ref().is_err_and(anyhow::Error::is::<LeftToTable>);
             let (changes, problem) = match found {
                 // Another embedder may have accepted updates that this one cannot see, so "no changes" could be false.
                 Ok(None) if !self.log.is_followed() => (None, "it cannot read the member's log".into()),
                 Ok(changes) => (changes, String::new()),
                 Err(error) => (None, cluster::quote(format!("{error:#}"))),
             };
-            versions.push(wire::ChangesFound { changes, roster_changes_held: held as u64, problem });
+            let (roster_changes_held, whole_at) = (held as u64, followed.whole_at);
+            versions.push(wire::ChangesFound { changes, roster_changes_held, problem, whole_at, is_barred });
         }
         wire::ChangesReply { versions, head }
     }
@@ -139,7 +152,7 @@ impl Home {
         ensure!(since.position >= sealed.start, "the cursor is before the version's start");
 
         let (losses, mut draft) =
-            (self.log.customers().await.losses, Draft::new(self, &sealed, &roster, followed));
+            (self.log.customers().await.losses.clone(), Draft::new(self, &sealed, &roster, followed));
         // The row that waits for a new customer may be among the lost, even if this version has passed them.
         let blocking = losses.open.filter(|loss| unanswered > 0 && loss.first <= since.position);
         if self.is_bank {
@@ -158,12 +171,14 @@ impl Home {
         };
         take_roster_changes(&mut draft);
         if draft.roster_changes.is_empty() {
-            draft.take_entries(head, losses.repaired).await?;
+            draft.take_entries(head, &losses).await?;
         }
         take_roster_changes(&mut draft);
         if !self.is_bank {
             draft.answer_additions().await?;
         }
+        draft.followed.whole_at =
+            Some(draft.followed.whole_at).filter(|&it| it > draft.until.position).unwrap_or(0);
         blocking.filter(|_| draft.until == since).map_or(Ok(()), Err)?;
         draft.sign()
     }
@@ -192,6 +207,7 @@ impl Told {
                 is_settled: false,
                 offered: head,
                 vetted_at: None,
+                whole_at: 0,
                 loading: None,
             });
             let (first, held) = (wanted.first_roster_change as usize, &mut followed.roster_changes);
@@ -296,9 +312,10 @@ impl<'a> Draft<'a> {
     }
 
     /// Takes the entries after the cursor, in order, each whole or not at all. It stops at a loss that is not repaired.
-    async fn take_entries(&mut self, head: u64, repaired: u64) -> Result<()> {
-        let (began, mut rows, mut entries) = (Instant::now(), 0, 0);
-        // A version that has passed a loss may be served at once, so the same reply must bring the rows that replace it.
+    async fn take_entries(&mut self, head: u64, losses: &Losses) -> Result<()> {
+        let (began, repaired, mut rows, mut entries) = (Instant::now(), losses.repaired, 0, 0);
+        // A version that has passed a loss may be served at once, so the same reply must bring the rows that replace it,
+        // or say where they end.
         let mut is_repairing = false;
         while self.until.position < head {
             let segment =
@@ -320,15 +337,19 @@ impl<'a> Draft<'a> {
                 if entry.position > head || must_wait || rows >= self.limit || (is_long && !is_repairing) {
                     return Ok(());
                 }
-                if let Some(loss) = entry.loss().filter(|_| !is_repairing) {
+                if let Some(loss) = entry.loss().filter(|&loss| !is_repairing || !losses.is_repaired(loss)) {
                     // No entry up to `offered` has to wait for the next question.
-                    if loss.last > repaired || repaired > self.followed.offered.min(head) {
-                        return if self.until == self.followed.since { Err(loss.into()) } else { Ok(()) };
+                    if !losses.is_repaired(loss) || repaired > self.followed.offered.min(head) {
+                        return match self.until == self.followed.since {
+                            true if losses.is_left_to_table(loss) => Err(LeftToTable(loss).into()),
+                            true => Err(loss.into()),
+                            false => Ok(()),
+                        };
                     }
                     if entries > 0 {
                         return Ok(());
                     }
-                    is_repairing = true;
+                    (is_repairing, self.followed.whole_at) = (true, repaired);
                 }
                 self.take_entry(&segment, at).await?;
                 (rows, entries) = (rows + entry.keys().len(), entries + 1);
@@ -375,7 +396,8 @@ impl<'a> Draft<'a> {
             return Ok(());
         }
         let customers = self.home.log.customers().await;
-        let (losses, positions) = (customers.losses, customers.rows_as_of(&keys, self.until.position));
+        let (losses, positions) =
+            (customers.losses.clone(), customers.rows_as_of(&keys, self.until.position));
         drop(customers);
         losses.open.filter(|loss| loss.first <= self.until.position).map_or(Ok(()), Err)?;
         let mut waiting = BTreeMap::<_, HashMap<_, _>>::new();
@@ -397,7 +419,7 @@ impl<'a> Draft<'a> {
             let segment = self.home.log.segment(position).await?.context("its log ends early")?;
             // This embedder may be the first to find that the store has lost the row.
             let mut lost = segment.entries().iter().filter_map(Entry::loss);
-            lost.find(|it| it.first <= position && position <= it.last && it.last > losses.repaired)
+            lost.find(|it| it.first <= position && position <= it.last && !losses.is_repaired(*it))
                 .map_or(Ok(()), Err)?;
             let Ok(at) = segment.entries().binary_search_by_key(&position, |entry| entry.position) else {
                 continue;

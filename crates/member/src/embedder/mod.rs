@@ -9,6 +9,7 @@
 mod changes;
 mod gateways;
 mod intake;
+mod mirror;
 mod roster_changes;
 mod sealed;
 mod upkeep;
@@ -17,7 +18,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use charter::{PublicKey, Role, Secret, SignedVersion};
 use cluster::{
-    Node,
+    FloorFile, Node,
     config::{self, EmbedderConfig},
     identity::Peer,
     net, on_own_thread,
@@ -39,6 +40,8 @@ use crate::{enlist::Enlistment, witness};
 /// How often the member's memory of the ledger is read from its store. It is longer than a gateway
 /// takes to read the ledger again, so that the gateway catches up with each head.
 const RECALL_EVERY: Duration = Duration::from_secs(3);
+/// How long the journal keeps an entry, unless the charter lets members keep old rows for fewer days.
+const JOURNAL_DAYS: u32 = 7;
 /// A call names the active version, and the next one during a roll-out.
 const MAX_VERSIONS: usize = 2;
 /// Checking a signature costs more than all the rest of a ping, so this many are remembered.
@@ -47,11 +50,13 @@ const REMEMBERED_SIGNATURES: usize = 4;
 pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> anyhow::Result<()> {
     let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
     let secret = config::read_secret(&config.secret)?;
-    let opening = async { tokio::join!(recall(cache.store().clone()), open_log(cache.store())) };
+    let opening = async { tokio::join!(recall(cache.store().clone()), open_log(&node, cache.store())) };
     let Some(((head, _recalling), log)) = node.stopping.run_until_cancelled(opening).await else {
         return Ok(());
     };
     let member = node.identity.peer().member;
+    let (routes, ship) = mirror::add(Routes::default(), &node, cache.store().clone()).await?;
+    let floor_file = FloorFile::new(&node.data_dir, &node.charter);
     let home = Arc::new(Home {
         key: node.charter.members[member.index()].public_key.clone(),
         secret,
@@ -60,15 +65,18 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         verified: Mutex::default(),
         log,
         versions: Versions::new(cache, node.identity.name()),
-        gateways: Gateways::new(&node.charter.serving).into(),
+        gateways: Gateways::new(floor_file.read()).into(),
         told: Arc::default(),
         metrics: Metrics::of(&node),
         node: node.clone(),
     });
+    let _journaling = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().keep_journal())));
     let _following = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().follow_log())));
     let _loading = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         home.clone().load_ahead(config.intake.is_some()),
     )));
+    let _remembering =
+        AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.gateways().keep_floor(floor_file))));
     let tending = on_own_thread(home.clone().tend_log());
     let tend = async {
         node.stopping.run_until_cancelled(tending).await;
@@ -78,7 +86,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     net::mark_low_delay(&listener);
     let callers = [Role::Gateway, Role::Coordinator].map(|role| node.bank(role));
     let service = embedder_server::EmbedderServer::new(Embedder(home.clone()));
-    let routes = Routes::new(service.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
+    let routes = routes.add_service(service.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
     let admit = move |peer| callers.contains(&peer);
     let serve =
         async { Ok(net::serve(listener, &node.identity, admit, routes, node.stopping.clone()).await?) };
@@ -90,13 +98,15 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         let Some(config) = config.intake else { return Ok(()) };
         intake::serve(home, config).await
     };
-    tokio::try_join!(serve, enlist, take_in, tend).map(drop)
+    tokio::try_join!(serve, enlist, take_in, tend, ship).map(drop)
 }
 
 /// An embedder that had not read the log could not tell whether a gateway lacks an update.
-async fn open_log(store: &Store) -> Log {
+async fn open_log(node: &Node, store: &Store) -> Log {
+    let days = node.charter.explain_days.clamp(1, JOURNAL_DAYS);
+    let (folder, kept_for) = (node.data_dir.join("updates"), Duration::from_hours(24) * days);
     loop {
-        match Log::open(store.clone()).await {
+        match Log::open_with_journal(store.clone(), &folder, kept_for).await {
             Ok(log) => return log,
             Err(error) => tracing::warn!("not answering until the log of updates is read: {error:#}"),
         }
@@ -213,8 +223,11 @@ impl embedder_server::Embedder for Embedder {
     async fn ping(&self, request: Request<PresenceRequest>) -> Result<Response<PresenceReply>, Status> {
         let home = &self.0;
         home.admit(&request, Role::Gateway, request.get_ref().versions.len())?;
-        let PresenceRequest { versions, positions, revision, mut gateway, floor } = request.into_inner();
+        let PresenceRequest { versions, positions, gateway, floor, served, .. } = request.into_inner();
+        let told = served.map(|served| served.parse(&home.node.charter));
+        let remembered = told.and_then(|told| home.gateways().hear(&told, home.node.identity.name()));
         let mut reply = PresenceReply {
+            served: remembered.as_ref().map(Into::into),
             head_json: wire::json(&*home.head.borrow()),
             head: home.log.head(),
             lost_through: home.gateways().lost_through,
@@ -227,7 +240,7 @@ impl embedder_server::Embedder for Embedder {
             let (has_signed, waited_ms) = (home.has_signed(&version), home.log.waited_ms(position));
             if has_signed && at == 0 && !gateway.is_empty() {
                 home.note_position(position);
-                home.gateways().hear(std::mem::take(&mut gateway), &version, position, revision);
+                home.gateways().version = Some(version);
             } else if has_signed && at > 0 {
                 home.gateways().next_version = Some(version);
             }
