@@ -164,8 +164,6 @@ fn release_for(answer: &Answer, file: &Path) -> anyhow::Result<Release> {
 /// Members give an order and no sizes. So a member's nth code weighs an nth of that member's driver, as
 /// in D'Hondt's method, and no member can promote its own codes by what it releases.
 fn rank(answer: &Answer, releases: &[Release]) -> Vec<Reason> {
-    let words =
-        |text: &str| text.chars().filter(|it| !it.is_control()).take(MAX_WORDS_CHARS).collect::<String>();
     let mut weighed = Vec::new();
     for driver in answer.field_drivers.iter().flatten() {
         let text = format!("The {} that was asked for", driver.field);
@@ -184,6 +182,11 @@ fn rank(answer: &Answer, releases: &[Release]) -> Vec<Reason> {
     weighed.retain(|&(weight, _)| weight > 0.0);
     weighed.sort_by(|a, b| b.0.total_cmp(&a.0));
     weighed.into_iter().map(|(_, reason)| reason).collect()
+}
+
+/// A member's words, which can neither break their line nor turn the name after them round.
+fn words(text: &str) -> String {
+    text.chars().filter(|&it| !cluster::is_control(it)).take(MAX_WORDS_CHARS).collect()
 }
 
 impl fmt::Display for Notice {
@@ -206,5 +209,13 @@ impl fmt::Display for Notice {
             writeln!(f, "No member's data, and no term of the loan, counted against this customer.")?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_members_words_cannot_turn_a_notice_round() {
+        assert_eq!(super::words("late\u{202e} bills\u{2028}\n"), "late bills");
     }
 }
