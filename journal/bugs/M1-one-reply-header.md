@@ -22,4 +22,8 @@ We also read tonic's decoder, client and reconnection, and hyper's HTTP/2 client
 **Tests.** `hostile::details_that_are_not_base64_fail_the_call_and_panic_nobody` and `tasks::a_panic_in_a_vital_task_ends_the_process` in `cluster`, and
 `election::tests::a_duty_that_panics_deposes_the_leader`. The gateway's two restarts have no test, since no known input makes those tasks panic.
 
+**Attacked.** An independent review ran a member's embedders and trainers as servers that answered some 4,000 calls with random frames, settings, headers and extreme values. It also made about 13,000
+such calls to the coordinators and to an embedder, and enlisted malformed addresses. Nothing panicked or exited. With the fix disabled, the same servers found this panic. It read the
+tasks under `cluster::vital` for a panic that a member can reach, and saw none. The gateway's two restarts, and the elections that a duty would cause by panicking every time, were only read.
+
 **Cost.** A few allocations for each call. A node whose background task panics now exits, where it used to run on without it.

@@ -8,4 +8,7 @@
 
 **Test.** `tests::a_quotation_cannot_turn_the_text_round` in `cluster`.
 
+**Attacked.** An independent review searched the code for other filters of members' words, and found that `tribunal notice` had a filter of its own, which let these controls through in reason codes. It now uses
+`cluster::is_control`, as `a_members_words_cannot_turn_a_notice_round` shows.
+
 **Cost.** None.

@@ -17,4 +17,9 @@ Two relatives turned up beside it.
 **Tests.** In `cluster`, `hostile::a_dropped_channel_closes_though_its_requests_were_never_read`, `a_member_that_answers_without_reading_is_named_and_sent_no_more`,
 `large_requests_that_are_never_read_count_by_their_size`, `a_member_cannot_keep_a_connection_open_for_each_call` and `a_reply_that_is_never_read_stays_a_call_in_flight`.
 
+**Attacked.** An independent review paused honest members for up to 20 s and the coordinators for up to 9 s, and restarted a member eight times, during a run. Nobody was named. Floods of empty
+frames and of endless messages left no lasting growth. But interim heads (status 103) did harm, since no window holds them back and one byte can stand for a header. From four addresses they took
+each coordinator to over 650 MB within 20 s. `net/heads.rs` now hangs up on a member that sends more heads than it was sent calls, which
+`hostile::a_member_that_sends_interim_heads_is_hung_up_on` shows. It reads nine bytes of each frame, and allows a call to be overtaken by 1,024 others.
+
 **Cost.** A few allocations for each call. `unread_calls` is a new value of `resource` in the metrics and in the heartbeats' breaches.

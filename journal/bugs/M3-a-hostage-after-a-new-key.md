@@ -11,4 +11,8 @@ The coordinator, the operator's commands and `doctor` read the filed charters on
 
 **Test.** `amendment::tests::a_second_member_may_go_before_the_next_version_only_if_it_signed_the_first_step` in `charter`. The filing and the reading are shown only by the case.
 
+**Attacked.** An independent review read the rule for forks, abandoned steps, unsigned steps and damaged files, and found no way for one member to unseat another or to block the second step.
+It added `onboarding::membership::a_member_that_signed_anothers_new_key_can_be_expelled_before_the_next_version`, which covers the filing and the reading on real processes. If the bank's store loses the first
+step after the second is installed, `train` is refused until a coordinator has run under the first again.
+
 **Cost.** The bank's store has one more small object for each charter. From the second step until the training ends, two members are missing from the served version, so applications are refused.

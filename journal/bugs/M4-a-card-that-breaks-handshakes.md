@@ -14,4 +14,6 @@ own threads. `identity/direct.rs` now shows the verifiers the leaf alone. Chains
 **Tests.** In `cluster`, `identity::a_charter_with_an_outsized_authority_is_refused`, `a_handshake_does_not_grow_with_the_names_of_other_members_authorities` and
 `no_handshake_looks_for_a_path_through_intermediates`.
 
+**Attacked.** An independent review only read this fix and its tests, for other parts of a card that reach a handshake, and for a rotation's two authorities. It found nothing.
+
 **Cost.** An authority that was not made by `tribunal keys` must have a certificate of at most 2 KB.

@@ -11,4 +11,7 @@ number after number. Nobody was named (`the_bank_fills_a_members_store_past_its_
 **Tests.** `store::manifests_and_notes_have_a_tenth_of_the_quota_even_when_runs_have_used_all_of_theirs` in `cluster`, and `edge::prying::a_term_has_one_training_stream_at_a_time_and_only_short_notes`.
 The chain's task has none.
 
+**Attacked.** An independent review only read this fix, for other folders that the bank can have written, and for calls that are cancelled between a save and its deletions. It found nothing
+beyond the tenth. A bank that fills that tenth with notes stops the member's signing, which it could as well do by not asking.
+
 **Cost.** A member whose kept manifests exceed a tenth of `store_quota_gb`, at 4 KiB each, signs no more until it raises that. The error says so.

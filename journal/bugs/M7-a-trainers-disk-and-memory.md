@@ -12,4 +12,8 @@ The length of the roster still sets a trainer's memory, up to an input of 2 GiB.
 
 **Tests.** `edge::floods::the_bank_cannot_fill_a_trainers_disk_by_freeing_the_store_through_another` and `edge::prying::a_term_has_one_training_stream_at_a_time_and_only_short_notes`.
 
+**Attacked.** An independent review found a way round the one stream. The bank leaves two long replies unread, and then makes one `Embed` or `Seal` call in each new term. Each waited for room
+and kept its term's roster and tables, up to the 64 calls that may be in flight. That wait now ends with the term, which `edge::prying::a_call_that_waits_behind_unread_replies_keeps_no_earlier_term_in_memory`
+shows. The clearing was only read. It happens only where an input is read or kept, and leaves loaded tables readable, so a large honest run fetches again once in a term and not in each step.
+
 **Cost.** A trainer lists its own disk for each input. One whose unpacked copies exceed `store_quota_gb` fetches them again in each term.

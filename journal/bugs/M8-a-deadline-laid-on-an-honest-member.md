@@ -12,4 +12,9 @@ This covers the training stage alone. In another stage, a member that ends a ter
 
 **Test.** `record::stage_clock::tests::the_time_of_lost_steps_goes_to_whoever_lost_them_and_only_once` in `commit`. The coordinator's part is shown only by the case.
 
+**Attacked.** An independent review had the telecom lose its checkpoints once, and then restart its trainer whenever the others had nearly caught up. Each restart went back to step 0, but the loss
+counted only once, and the halt named the insurer again. Now a term that ends while training catches up counts against the member that ended it, as well as against those that it waited for.
+`a_member_that_keeps_the_others_from_catching_up_is_charged_for_each_term_that_it_ends` in `commit` shows the rule. By reading, one more case is open: an honest member that loses its checkpoints after another has stalled takes over
+that share of the staller's time, since the clock cannot tell a stall from a long line.
+
 **Cost.** The record's stage clock has one more field, with a default. A term that resumes below the committed step writes the record once more.
