@@ -7,6 +7,7 @@ use std::{
     process::Stdio,
 };
 
+use charter::Role;
 use client::{Answer, Status};
 use cluster::{config::NodeConfig, net::metrics_page};
 use data::synth::World;
@@ -21,12 +22,15 @@ struct Machine {
     host: String,
     root: PathBuf,
     nodes: Vec<Child>,
+    /// Those that have yet to be seen ready, each with its place among the nodes.
+    unready: Vec<(usize, NodeConfig)>,
 }
 
 impl Machine {
     /// What the tutorial's first step leaves.
     fn install(folder: &Path, member: &'static str, host: String) -> Self {
-        let machine = Self { member, host, root: folder.join(member), nodes: Vec::new() };
+        let machine =
+            Self { member, host, root: folder.join(member), nodes: Vec::new(), unready: Vec::new() };
         for made in ["etc/tribunal", "srv/tribunal", "deploy"] {
             fs::create_dir_all(machine.root.join(made)).unwrap();
         }
@@ -67,24 +71,30 @@ impl Machine {
         success(output)
     }
 
-    /// Runs the unit's own command.
+    /// Runs the unit's own command. A gateway is ready only with a mirror, so it is waited for with the embedder.
     async fn start(&mut self, instance: &str) {
         let unit = include_str!("../../../../../deploy/systemd/tribunal@.service");
         let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/tribunal "));
         let command = self.localise(&command.unwrap().replace("%i", instance));
         let mut node = Command::new(PROGRAM);
         node.args(command.split(' ')).arg("--tethered").stdin(Stdio::piped()).env("RUST_LOG", "error");
-        let mut node = node.kill_on_drop(true).spawn().unwrap();
+        let node = node.kill_on_drop(true).spawn().unwrap();
         let config: NodeConfig = cluster::config::read(command.rsplit(' ').next().unwrap().as_ref()).unwrap();
-        eventually(&format!("{} is ready", config.name), async || {
-            assert!(node.try_wait().unwrap().is_none(), "{} exited", config.name);
-            matches!(
-                metrics_page(&format!("http://{}/metrics", config.metrics), "/readyz").await,
-                Ok(Some(_))
-            )
-        })
-        .await;
+        self.unready.push((self.nodes.len(), config));
         self.nodes.push(node);
+        for (place, config) in
+            self.unready.extract_if(.., |(_, it)| instance == "embedder" || it.role.role() != Role::Gateway)
+        {
+            let node = &mut self.nodes[place];
+            eventually(&format!("{} is ready", config.name), async || {
+                assert!(node.try_wait().unwrap().is_none(), "{} exited", config.name);
+                matches!(
+                    metrics_page(&format!("http://{}/metrics", config.metrics), "/readyz").await,
+                    Ok(Some(_))
+                )
+            })
+            .await;
+        }
     }
 }
 
