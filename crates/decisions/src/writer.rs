@@ -76,12 +76,16 @@ impl Writer {
             }
             self.commit(&mut groups);
         }
-        self.shared.writable.store(false, Relaxed);
-        self.shared.expects_a_mirror.store(false, Relaxed);
-        self.shared.note(None);
+        self.refuse_from_now_on();
         if let Some(Err(error)) = self.open.take().map(|open| self.close(open)) {
             tracing::error!(%error, "cannot close the decision log");
         }
+    }
+
+    fn refuse_from_now_on(&self) {
+        self.shared.writable.store(false, Relaxed);
+        self.shared.expects_a_mirror.store(false, Relaxed);
+        self.shared.note(None);
     }
 
     /// Releases the groups or refuses them, unless they are left to wait for a mirror. A failure of the disk ends the
@@ -204,7 +208,9 @@ impl Writer {
 }
 
 impl Drop for Writer {
+    /// A gateway whose writer has panicked must not go on calling itself ready.
     fn drop(&mut self) {
+        self.refuse_from_now_on();
         self.shared.mirrors.close();
     }
 }
