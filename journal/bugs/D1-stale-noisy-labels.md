@@ -15,11 +15,12 @@ Members can see the verdict, so it is reached by the sparse vector technique.
 - The threshold's noise is drawn once for each draw, and its seed stays in the bank's ledger. The measure's noise is new in each run. Both are exponential, which is all that the proof needs.
 - Any number of noes and one yes cost 0.05 ε. Every coin is now tossed at 0.95 ε, so the total is still ε.
 - The threshold is set so that the noise gives a false yes about once in e²⁰ runs. At ε = 1 that is a margin of 1,000 on the count.
-- A draw that was made before this change spent all of its ε on its coins, so it is never judged.
+- A draw that was made before this change spent all of its ε on its coins, so it is judged only in the exact way that follows.
 
-**What remains.** A small book cannot clear that margin. By arithmetic, at ε = 1 with one default in ten, a draw that has lost all meaning is noticed from about 40,000 labelled customers. Some such limit is forced:
-a verdict that keeps to 0.05 ε can become at most e^(0.05 × d) times likelier when d labels change. The exact measure needs no noise, as long as only the bank sees it, so in a smaller book each run warns and goes on.
-The default ε is meant for 110,000 labelled customers or more.
+A small book cannot clear that margin. By arithmetic, at ε = 1 with one default in ten, a draw that has lost all meaning is noticed from about 40,000 labelled customers. Some such limit is forced:
+a verdict that keeps to 0.05 ε can become at most e^(0.05 × d) times likelier when d labels change. So a draw is also stale whenever its exact agreement is below a third, with the same allowance for the coins.
+
+**What remains.** Between a third and two thirds, a small book's run warns and goes on. Its towers still learn the right thing, from a weaker signal. And under about 3,000 labelled customers the coins themselves can hide a draw that means nothing.
 
 A ledger that is put back to before the verdict forgets it, and reaches it again. That second yes costs another 0.04 ε, which `status` does not count.
 
@@ -28,6 +29,14 @@ A ledger that is put back to before the verdict forgets it, and reaches it again
 
 **What was ruled out.** Drawing again for the changed customers, or leaving them out, shows members who has defaulted. An automatic new draw spends ε unasked. Halting alone would stop every later night, since towers stay due.
 
-**Cost.** At ε = 1 a coin flips 27.9% of labels, where it flipped 26.9%, so towers need about a tenth more labels to learn as much. Figures that were measured at ε = 1 before this change were not measured again.
+**Attacked.** An independent review ran the fault on 6,000 customers at ε = 1, and broke the first fix, which had only the noisy verdict. After shuffled labels were corrected, `train` published an AUC of .496 with 100% certified approvals
+(`small_book_learns_from_stale_labels.py`). The exact level closes that, and `training::stale_labels::a_book_too_small_for_the_noisy_verdict_is_halted_too_and_judged_again_once_stale` shows it.
+Two older tests changed most labels of a small book and then trained on the old draw. They now change fewer, and assert what they did: the test of every third night in `training::nights`, and `change_files` in `training::inputs`.
+The sparse vector argument was read and found sound: both questions have a sensitivity of 1 given the noisy labels, the threshold moves by 1 and the measure by 2, and both only upwards. The four tests that took the coins' new rate are as strict as they were.
+The second verdict after a restore was only read, and stands as described above.
+
+**Cost.** The exact halt tells members one fact about the whole book that ε does not cover, as the checks of the bank's counts do. No member can steer it, since it reads only labels.
+By arithmetic it adds nothing to the noisy verdict from about 250,000 labelled customers.
+At ε = 1 a coin flips 27.9% of labels, where it flipped 26.9%, so towers need about a tenth more labels to learn as much. Figures that were measured at ε = 1 before this change were not measured again.
 `grade fit` assumes the new rate too, so it overstates the AUC on labels from an older draw.
 A refit now reads the draw, which is about a gigabyte at full size. The ledger's draw has two new fields, with defaults.

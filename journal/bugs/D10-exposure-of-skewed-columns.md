@@ -12,4 +12,6 @@ The normal scores stay, since they are the stricter measure for heavy tails. The
 
 **Test.** `the_exposure_of_a_skewed_column_is_that_of_its_values`, in `grade`.
 
+**Attacked.** An independent review only read the new measure, and found nothing new.
+
 **Cost.** `fit` reads the table once more. Under a limit, bands get wider for skewed columns, at some cost in AUC. Exposures that were measured before this change were not measured again.

@@ -14,4 +14,7 @@ It is done once, because an acceptance holds for one run, and a difference that 
 
 **Tests.** `broken_data::a_column_that_is_full_in_the_history_and_empty_today_stops_the_first_run`, and `a_column_that_has_lost_its_values_is_refused_unless_the_rows_are_few_or_it_is_meant` in `grade`.
 
+**Attacked.** An independent review read both checks, and reran the test of the history. It left the change of unit behind a grader open. A grader is frozen for years, in which honest columns such as dates move as far as a new unit would move them,
+so the table that it was fitted to is no fair baseline, and `apply` keeps no other.
+
 **Cost.** `grade apply` has a new option. A grader's file has a new field, with a default, and an earlier release refuses a file that has it.

@@ -8,4 +8,6 @@
 
 **Test.** `misreadings::a_partition_with_no_sampled_row_still_makes_its_column_one_of_categories`, in `data`.
 
+**Attacked.** An independent review reran the test, and tried no variant.
+
 **Cost.** None.

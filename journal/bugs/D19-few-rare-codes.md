@@ -8,4 +8,6 @@
 
 **Test.** `misreadings::a_few_rare_codes_do_not_turn_a_column_into_numbers`, in `data`.
 
+**Attacked.** An independent review read the rule, and reran its test. It found nothing new.
+
 **Cost.** None.

@@ -11,9 +11,14 @@ Before a run asks whether the draw is stale, it asks whether its agreement is be
 The note names the towers and not the draw, because a new draw, a refresh or a rollback leaves them as they are. It is dropped if a training arrives at the very same towers, which shows that it was the newer labels that were wrong.
 With label privacy off, the same check is exact, and the cure is just `train`.
 
-**What remains.** As in D1, a small book only gets a warning. By arithmetic, at ε = 1 with one default in ten, a swap halts training from about 17,000 labelled customers, and a refit from about 25,000.
-Labels that are reversed after the draw has been judged stale are not judged again, and only the check of the bank's counts stops them.
+An exact agreement below minus a third counts as a yes too. That is asked in every run, even once the draw is stale, so it also covers a later reversal, and a rollback to other towers from the same draw.
+
+**What remains.** By arithmetic, at ε = 1 with one default in ten, the coins can hide a swap among fewer than about 1,000 labelled customers.
+Once a new draw has replaced the swapped one, nothing stops a refit after a rollback to still older towers that learned from it.
 
 **Tests.** `training::stale_labels::corrected_labels_halt_every_run_that_would_learn_from_the_swapped_ones`, and `with_privacy_off_corrected_labels_need_only_new_towers`.
 
-**Cost.** Availability: those runs halt until an operator spends ε on a new draw, even if the labels that led to the verdict were the mistake. The ledger's record has one new field, with a default.
+**Attacked.** An independent review ran the swap on 6,000 customers at ε = 1, and broke the first fix. Both the refit and `train` published an AUC of .306, with 95.5% certified approvals (`small_book_learns_from_stale_labels.py`).
+The exact level closes that, and the test that [D1](D1-stale-noisy-labels.md) names also reverses the labels of a draw that is already stale.
+
+**Cost.** Availability: those runs halt until an operator spends ε on a new draw, even if the labels that led to the verdict were the mistake. A rollback to sound towers does not lift the halt while the reversed draw is the last one. The ledger's record has one new field, with a default.

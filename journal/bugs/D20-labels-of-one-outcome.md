@@ -9,4 +9,6 @@ Like the other checks of the bank's counts, this halt is exact. All that a membe
 
 **Test.** `training::stale_labels::labels_of_one_outcome_halt_before_anything_is_drawn`.
 
+**Attacked.** An independent review read the check, which comes before any draw and covers refits and exports, and reran its test. It found no way round.
+
 **Cost.** None.

@@ -10,8 +10,11 @@ or if over a third must have crossed some one value, unless the bank's change is
 
 A `train` halts as a refit does. A plain `refresh` keeps the heads, so it does not halt, and it hands on the served profile. Otherwise it would make the wrong unit the one that the next refit is held to.
 
-**What remains.** The first version to have a field has nothing to be compared with. A unit that changes only for new loans moves the distribution too slowly to be noticed, as in any other column.
+**What remains.** The first version to have a field has nothing to be compared with. A unit that changes only for new loans draws a warning once a tenth of the values have moved since the last training, and halts at a third. A slower change is not noticed, as in any other column.
 
 **Tests.** `broken_data::an_application_field_in_another_unit_stops_every_run_that_would_fit_heads_to_it`, and the test in `data/src/loan_terms.rs`.
+
+**Attacked.** An independent review found by reading that every refit became the next one's baseline, so a unit that changed for a quarter of the loans each night never halted a run. A refit now hands on the served profile too,
+unless the bank's change is accepted, so a warning repeats until the next training. `broken_data::a_unit_that_changes_for_more_loans_each_night_stops_a_refit` shows it. Rollbacks, exports of labels and old files of counts were only read, and held.
 
 **Cost.** A run sorts each field once. The file of counts has a new field, with a default, so the first run after an upgrade compares no fields.

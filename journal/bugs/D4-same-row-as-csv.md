@@ -12,4 +12,7 @@ If a table has commas both between its cells and as its decimal mark, nothing te
 
 **Tests.** `misreadings::a_row_gets_the_same_cells_in_either_format`, `a_plain_update_does_not_take_the_decimal_mark_of_a_table_with_tabs` and `an_update_that_two_dialects_would_read_differently_is_refused`, in `data`.
 
+**Attacked.** An independent review ran the comparison of a table with its updates, and found that it still had the old rule. A CSV update to `NA` was held to be in a Parquet table that had a null there, though the bins tell them apart,
+and an unchanged padded name was held to differ. The comparison now reads names as the bins do (`misreadings::a_table_has_an_update_only_if_their_categories_are_read_alike`, seen to fail before).
+
 **Cost.** In Parquet, a spelling of null that is too rare to have a bin is now missing, where it was "other".

@@ -14,4 +14,6 @@ If the second stray quote is the last byte of a cell in the same column, the fil
 
 **Test.** `misreadings::two_stray_quotes_do_not_swallow_the_rows_between_them`, in `data`.
 
+**Attacked.** An independent review read the reader of quotes, at the edges of reads and after a byte order mark, and reran its test. It found nothing new.
+
 **Cost.** CSV that has quotes is passed over once more, which was not timed. A header whose names are wrapped over two lines must be renamed.

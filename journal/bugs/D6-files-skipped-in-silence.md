@@ -7,8 +7,9 @@
 **Fix.** Spark's `.c000` now counts as no extension, so those files are read. Any other visible file that is not empty, and is not a known companion such as a README or a checksum, makes the folder an error.
 The error hides the partition's value, which is a cell. Only names are judged, since the folder is listed again after every pass.
 
-**What remains.** Rows that were exported as `.json` beside Parquet or CSV are taken for a manifest.
-
 **Test.** `misreadings::no_file_of_a_folder_is_skipped_in_silence`, in `data`.
+
+**Attacked.** An independent review put a part in `.json` beside Parquet, and it was skipped in silence. JSON is now passed over only if its name says that it is a manifest, a schema, a summary or metadata
+(`misreadings::rows_in_json_are_not_taken_for_a_manifest`, seen to fail before).
 
 **Cost.** A folder with other litter is refused until that is moved, or its name begins with `_`.

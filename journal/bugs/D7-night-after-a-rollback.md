@@ -12,5 +12,7 @@ Restoring the profile when the member signs a rollback would not have been enoug
 
 **Test.** `broken_data::after_a_rollback_files_are_compared_with_those_of_the_version_that_is_back`.
 
+**Attacked.** An independent review read the choice of baseline, and reran the test. It found nothing new.
+
 **Cost.** The request has a new optional field, and a member's store holds a profile for each kept version. The bank can choose among those baselines, which gives it a few bits about a whole column, and none about a customer.
 The first run after an upgrade warns that the served version has no profile.

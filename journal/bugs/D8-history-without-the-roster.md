@@ -9,4 +9,6 @@
 
 **Test.** `broken_data::the_bank_notices_a_history_whose_ids_do_not_match`.
 
+**Attacked.** An independent review read the check, and reran its test. It found nothing new.
+
 **Cost.** The reply has a new field, which is optional, so a trainer that does not send it is not halted. It tells the bank how many of the history's customers a member has a record of, which `threat-model.md` now lists.

@@ -13,4 +13,8 @@ A bare number that is handed in for a column of durations is taken for seconds.
 
 **Tests.** `misreadings::sparks_timestamps_do_not_wrap_round` and `a_duration_keeps_its_unit`, in `data`.
 
+**Attacked.** An independent review compared a table's timestamps with the same times in a CSV update, and 9 of 60 were held to differ, since ticks were multiplied by an inexact reciprocal.
+They are now divided, by the same steps as text is read (`misreadings::a_table_has_an_update_whose_times_are_written_as_text`, seen to fail before).
+Old bins that were fitted to wrapped dates were not mended. They do not say whether their column was INT96, so refusing them would refuse every older column of times.
+
 **Cost.** A model or a grader that was fitted to durations before this change must be fitted again. A preprocessing has a new field, which is written only for such a column.

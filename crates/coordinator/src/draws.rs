@@ -33,20 +33,20 @@ const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 pub const IS_STALE: &str = "its noisy labels are stale, since many true labels have changed. Nights refit the heads and \
     keep the towers, until `tribunal repair redraw-labels` spends more label privacy on a new draw";
-const LOOKS_STALE: &str = "its noisy labels no longer agree with its true ones, so the towers learn little or the wrong \
-    thing. Run `tribunal repair redraw-labels`, which spends more label privacy, and then `tribunal train`";
+const LOOKS_STALE: &str = "its noisy labels agree poorly with its true ones, so the towers learn less than they \
+    could. Run `tribunal repair redraw-labels`, which spends more label privacy, and then `tribunal train`";
 
 /// A row for each customer ever drawn for, in order: the 32 bytes of their key, then the noisy label.
 const DRAW: Tensor = Tensor { name: "draw", dtype: Dtype::U8 };
 
-/// The draw that the ledger's record names, with its file unless that is lost or is not needed.
+/// The draw that the ledger's record names, with its file unless that is lost.
 pub struct Stored {
     draw: Draw,
     rows: Option<Bytes>,
 }
 
 /// Compares the last draw with today's labels, and halts a run that would learn the wrong thing. Returns that draw, and
-/// any warning for the bank. Members can see a halt, so only a verdict that [`Agreement`] has blurred may cause one.
+/// any warning for the bank. Members can see a halt, so the verdict is blurred unless the case is a plain one.
 pub async fn review(
     leader: &Arc<Leader>,
     run: &Run,
@@ -55,10 +55,7 @@ pub async fn review(
     let hub = &leader.hub;
     let Some(mut draw) = leader.record().draw.clone() else { return Ok((None, None)) };
     let (epsilon, is_refit) = (draw.privacy.epsilon, run.job == Job::Refit);
-    let file = match is_refit && draw.is_stale {
-        true => None,
-        false => unless_lost(hub.store().load(&folder(draw.run), draw.digest).await)?,
-    };
+    let file = unless_lost(hub.store().load(&folder(draw.run), draw.digest).await)?;
     let rows = file.map(|file| DRAW.read::<2>(&file)).transpose()?.map(|(_, rows)| rows);
     // A run that reads the bank's file a second time has been through this already.
     if run.inputs.is_some() {
@@ -66,17 +63,19 @@ pub async fn review(
     }
 
     let mut looks_stale = false;
-    if let Some(rows) = rows.clone().filter(|_| !draw.is_stale) {
+    if let Some(rows) = rows.clone() {
         let known = known.clone();
         let agreement = blocking(move || Agreement::of(epsilon, pairs(rows.as_chunks().0, &known))).await;
         let coins = coins(leader, run.id, draw.privacy).derive(&format!("verdict of run {}", run.id));
-        let is_judged_below = |level| {
-            draw.threshold_seed
-                .is_some_and(|seed| agreement.is_judged_below(level, &Secret::new(seed.0), &coins))
+        // Only one noisy yes is paid for, so the graver question comes first, and a stale draw is asked no more.
+        let seed = draw.threshold_seed.filter(|_| !draw.is_stale);
+        let is_below = |plainly, level| {
+            agreement.is_below(plainly)
+                || seed.is_some_and(|seed| agreement.is_judged_below(level, &Secret::new(seed.0), &coins))
         };
-        // Only one yes is paid for, so the graver question comes first.
-        let is_reversed = is_judged_below(Agreement::REVERSED);
-        if is_reversed || epsilon != Epsilon::Off && is_judged_below(Agreement::STALE) {
+        let is_reversed = is_below(Agreement::PLAINLY_REVERSED, Agreement::REVERSED);
+        let can_go_stale = epsilon != Epsilon::Off && !draw.is_stale;
+        if is_reversed || can_go_stale && is_below(Agreement::PLAINLY_STALE, Agreement::STALE) {
             leader.update(move |record| record.condemn_draw(is_reversed)).await;
             draw.is_stale = true;
         }

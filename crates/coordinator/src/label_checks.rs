@@ -16,12 +16,12 @@ const MIN_PER_OUTCOME: usize = 30;
 const MAX_EXAMINED_ROWS: usize = 16_384;
 
 /// What the bank's file held. It is kept beside each version, as each member keeps a [`data::Profile`].
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Counts {
     customers: u64,
     repaid: u64,
     defaulted: u64,
-    /// By name: the application fields that the version's heads were fitted to.
+    /// By name: the application fields as they were at the last training, or when a change was last accepted.
     #[serde(default)]
     fields: BTreeMap<String, FieldProfile>,
 }
@@ -83,14 +83,19 @@ pub async fn check(
         fields.clone_from(&served.fields);
     }
     let (counts, file) = (Counts::of(roster, labels, fields), roster.to_bytes());
+    let (mut filed, is_accepted) = (counts.clone(), run.accepted_changes.contains(charter.bank()));
+    // A refit hands them on too, or a unit could change for a few more loans each night, and never halt one.
+    if let Some(served) = served.as_ref().filter(|_| run.job == Job::Refit && !is_accepted) {
+        filed.fields.extend(served.fields.clone());
+    }
     let roster = cluster::blocking(move || Digest::of(&file)).await;
-    hub.store().put(&Counts::name(run.id, roster), wire::json(&counts)).await?;
+    hub.store().put(&Counts::name(run.id, roster), wire::json(&filed)).await?;
     let Some(served) = served else {
         let lost = "its labels were not checked, as its store has lost the served version's counts";
         return Ok(active.map(|_| lost.into()).into_iter().collect());
     };
     let (falls, words): (Vec<_>, Vec<_>) = counts.falls_since(&served).into_iter().unzip();
-    if falls.contains(&Fall::Collapse) && !run.accepted_changes.contains(charter.bank()) {
+    if falls.contains(&Fall::Collapse) && !is_accepted {
         let collapse =
             DataError::Collapsed { member: charter.label_holder.clone(), changes: words.join("; ") };
         return Err(RunError::of(charter.bank(), collapse));

@@ -8,6 +8,9 @@
 //! the sparse vector technique (Dwork and Roth, "The Algorithmic Foundations of Differential Privacy", section 3.6).
 //! It may be asked for any number of times, until it first says yes, for [`VERDICT_SHARE`] of the draw's ε in all.
 //! The proof only ever moves the noise upwards, so exponential noise serves as well as Laplace's.
+//!
+//! That noise drowns a small book's verdict, so two graver levels are also judged exactly, as the bank's other checks
+//! for broken data are. In a large book the noisy verdict has said yes long before those are reached.
 
 use charter::{Epsilon, Secret};
 
@@ -31,6 +34,10 @@ impl Agreement {
     pub const STALE: f64 = 2.0 / 3.0;
     /// Below this, towers that learned from the draw rank customers backwards.
     pub const REVERSED: f64 = -0.1;
+    /// Below this, the draw is stale whatever the noise says.
+    pub const PLAINLY_STALE: f64 = 1.0 / 3.0;
+    /// Below this, it is reversed whatever the noise says.
+    pub const PLAINLY_REVERSED: f64 = -1.0 / 3.0;
 
     /// Takes each customer's true label and noisy label, from a draw with this ε.
     pub fn of(epsilon: Epsilon, labels: impl Iterator<Item = (bool, bool)>) -> Self {
@@ -39,7 +46,7 @@ impl Agreement {
         Self { epsilon, counts }
     }
 
-    /// Whether it is below `level` by more than the coins explain. This is exact, so only the bank may learn of it.
+    /// Whether it is below `level` by more than the coins explain. This is exact, so ε does not cover it.
     pub fn is_below(&self, level: f64) -> bool {
         self.shortfall(level) > 0.0
     }
@@ -116,6 +123,24 @@ mod tests {
         assert_eq!(judged(drawn_from(100_000, |_| false)), [1.0, 0.0]);
         assert_eq!(judged(drawn_from(100_000, |id| !defaults(id))), [1.0, 1.0]);
         assert!(drawn_from(1000, |id| !defaults(id)).is_below(Agreement::REVERSED));
+    }
+
+    #[test]
+    fn a_small_book_is_judged_exactly_and_a_large_one_only_as_the_noise_has_judged_it() {
+        let plainly =
+            |it: Agreement| [Agreement::PLAINLY_STALE, Agreement::PLAINLY_REVERSED].map(|at| it.is_below(at));
+        assert_eq!(plainly(drawn_from(3000, |id| defaults(id) && id % 15 > 0)), [false, false]);
+        assert_eq!(plainly(drawn_from(3000, |_| false)), [true, false]);
+        assert_eq!(plainly(drawn_from(3000, |id| !defaults(id))), [true, true]);
+
+        // With one default in ten, these are the last tables that the exact levels pass.
+        let with = |kept| Agreement { epsilon: EPSILON, counts: [[324_000, 126_000], [50_000 - kept, kept]] };
+        for (exact, noisy) in
+            [(Agreement::PLAINLY_STALE, Agreement::STALE), (Agreement::PLAINLY_REVERSED, Agreement::REVERSED)]
+        {
+            let edge = (0..).map(with).find(|it| !it.is_below(exact)).unwrap();
+            assert_eq!(verdicts(edge, noisy), 1.0);
+        }
     }
 
     #[test]

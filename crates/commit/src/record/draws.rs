@@ -18,7 +18,7 @@ pub struct Draw {
     pub run: RunId,
     pub digest: Digest,
     /// Random, and kept from the members. It blurs the threshold below which the draw is judged stale. A draw that
-    /// has none spent all of its ε on its coins, and is never judged.
+    /// has none spent all of its ε on its coins, and is judged only in a plain case.
     #[serde(default)]
     pub threshold_seed: Option<Digest>,
     /// So many true labels have changed that no more towers may learn from it. This is never taken back.

@@ -58,6 +58,11 @@ impl CategoryBins {
         Ok(names.iter().map(|name| name.map_or(MISSING, byte)).collect())
     }
 
+    /// The category that [`Self::bin`] takes a name for, or `None` for a null.
+    pub fn read(&self, name: &[u8]) -> Option<Category> {
+        Some(Category::named(name)).filter(|it| self.frequent.contains(it)).or_else(|| Category::tidied(name))
+    }
+
     /// The byte that these bins give to one of `old`'s. Its "other" may be any category that it did not know.
     pub fn translate(&self, old: &Self, byte: u8, now: u8) -> u8 {
         match (old.category(byte), self.category(now)) {

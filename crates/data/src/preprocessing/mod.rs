@@ -17,13 +17,12 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     binner::Binner,
-    categories::{MAX_FREQUENT, OTHER},
+    categories::{CategoryBins, MAX_FREQUENT, OTHER},
     layout::Layout,
     movement::Cohort,
 };
 pub use self::{binner::RowBinner, exposure::BinMeans};
 use self::{
-    categories::CategoryBins,
     numbers::{NumberBins, NumberIndex},
     sample::{ColumnSample, Sample},
 };
@@ -118,6 +117,14 @@ impl Preprocessing {
             Bins::Numbers(_) => Kind::Numbers,
             Bins::Categories(_) => Kind::Categories,
             Bins::Nothing => Kind::Nothing,
+        })
+    }
+
+    /// The name and the bins of each column of categories.
+    pub(crate) fn categories(&self) -> impl Iterator<Item = (&str, &CategoryBins)> {
+        self.columns.iter().filter_map(|column| match &column.bins {
+            Bins::Categories(bins) => Some((column.name.as_str(), bins)),
+            Bins::Numbers(_) | Bins::Nothing => None,
         })
     }
 

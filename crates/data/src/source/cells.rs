@@ -175,20 +175,28 @@ fn cast_numbers(cells: &ArrayRef) -> Option<Vec<f64>> {
         TimeUnit::Microsecond => 1e6,
         TimeUnit::Nanosecond => 1e9,
     };
-    let ticks = || cast(&cast(cells, &DataType::Int64)?, &DataType::Float64);
-    let (floats, scale) = match cells.data_type() {
+    let of_ticks =
+        |seconds: &dyn Fn(i64) -> f64| widen::<Int64Type>(&cast(cells, &DataType::Int64).ok()?, seconds);
+    match cells.data_type() {
         // Nearly all cells are of these types, and Arrow's cast would go through them one at a time.
-        DataType::Float32 => return widen::<Float32Type>(cells, f64::from),
-        DataType::Int32 => return widen::<Int32Type>(cells, f64::from),
-        DataType::Int64 => return widen::<Int64Type>(cells, |number| number as f64),
-        DataType::Date32 => (ticks(), 86_400.0),
+        DataType::Float32 => widen::<Float32Type>(cells, f64::from),
+        DataType::Int32 => widen::<Int32Type>(cells, f64::from),
+        DataType::Int64 => widen::<Int64Type>(cells, |number| number as f64),
+        DataType::Date32 => of_ticks(&|days| days as f64 * 86_400.0),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => {
+            of_ticks(&|ticks| seconds(ticks.div_euclid(1000), ticks.rem_euclid(1000) as u32))
+        }
         DataType::Timestamp(unit, _)
         | DataType::Time32(unit)
         | DataType::Time64(unit)
-        | DataType::Duration(unit) => (ticks(), 1.0 / per_second(unit)),
-        _ => (cast(cells, &DataType::Float64), 1.0),
-    };
-    widen::<Float64Type>(&floats.ok()?, |number| number * scale)
+        | DataType::Duration(unit) => of_ticks(&|ticks| ticks as f64 / per_second(unit)),
+        _ => widen::<Float64Type>(&cast(cells, &DataType::Float64).ok()?, |number| number),
+    }
+}
+
+/// A time must come to the very same number in every unit and as text, and today's nanoseconds do not fit an `f64`.
+fn seconds(micros: i64, nanos: u32) -> f64 {
+    micros as f64 / 1e6 + f64::from(nanos) / 1e9
 }
 
 fn widen<T: ArrowPrimitiveType>(cells: &ArrayRef, convert: impl Fn(T::Native) -> f64) -> Option<Vec<f64>> {
@@ -257,7 +265,7 @@ pub(super) fn parse_number(cell: &[u8], mark: DecimalMark) -> Option<f64> {
                 return Some(f64::NAN);
             }
             let time = string_to_datetime(UTC.as_ref()?, text).ok()?;
-            Some(time.timestamp_micros() as f64 / 1e6)
+            Some(seconds(time.timestamp_micros(), time.timestamp_subsec_nanos() % 1000))
         }),
     }
 }

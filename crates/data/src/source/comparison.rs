@@ -5,12 +5,13 @@
 
 use std::collections::HashMap;
 
+use arrow_array::Array;
 use charter::CustomerKey;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Cells, Kind, Source, cells::parse_number};
-use crate::{DataError, Preprocessing, Rows};
+use super::{Cells, Source, cells::parse_number};
+use crate::{DataError, Preprocessing, Rows, preprocessing::CategoryBins};
 
 /// Every whole number below this fits an `f32`.
 const EXACT_IN_F32: f64 = (1 << f32::MANTISSA_DIGITS) as f64;
@@ -28,7 +29,8 @@ pub struct Comparison {
 
 struct Column {
     name: String,
-    has_categories: bool,
+    /// These say whether a name such as `NA` is a category or a null.
+    categories: Option<CategoryBins>,
 }
 
 struct Update {
@@ -38,11 +40,9 @@ struct Update {
 
 impl Comparison {
     pub fn new(table: &Source, preprocessing: &Preprocessing, is_label_holder: bool) -> Self {
-        let kinds: HashMap<_, _> = preprocessing.columns().zip(preprocessing.kinds()).collect();
-        let column = |name: &str| Column {
-            name: name.into(),
-            has_categories: kinds.get(name) == Some(&Kind::Categories),
-        };
+        let categories: HashMap<_, _> = preprocessing.categories().collect();
+        let column =
+            |name: &str| Column { name: name.into(), categories: categories.get(name).copied().cloned() };
         let columns = table.features(is_label_holder).into_iter().map(column).collect();
         Self { is_label_holder, columns, shapes: Vec::new(), latest: HashMap::new() }
     }
@@ -104,10 +104,15 @@ impl Column {
             _ if number.abs() < EXACT_IN_F32 => hash(&(f64::from(number as f32) + 0.0).to_le_bytes()),
             _ => hash(&number.to_le_bytes()),
         };
-        if self.has_categories
-            && let Ok(categories) = cells.categories(places.iter().copied())
+        if let Some(bins) = &self.categories
+            && let Some(names) = cells.text()
         {
-            return categories.iter().map(|it| it.map_or(NULL, |it| hash(&it.0.to_le_bytes()))).collect();
+            let category = |&at: &usize| names.is_valid(at).then(|| bins.read(names.value(at)))?;
+            return places
+                .iter()
+                .map(category)
+                .map(|it| it.map_or(NULL, |it| hash(&it.0.to_le_bytes())))
+                .collect();
         }
         if let Ok(numbers) = cells.numbers() {
             return places.iter().map(|&at| of_number(numbers[at])).collect();

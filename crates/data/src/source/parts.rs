@@ -26,8 +26,10 @@ use crate::Problem;
 const INDEX_COLUMNS: [&str; 3] = ["", "Unnamed: 0", "__index_level_0__"];
 const PARQUET_EXTENSIONS: [&str; 3] = ["parquet", "parq", "pq"];
 /// What exports and people leave beside a table's files, by extension and by name.
-const COMPANION_EXTENSIONS: [&str; 5] = ["crc", "json", "md", "metadata", "toml"];
+const COMPANION_EXTENSIONS: [&str; 4] = ["crc", "md", "metadata", "toml"];
 const COMPANION_NAMES: [&str; 4] = ["license", "manifest", "readme", "success"];
+/// JSON may as well hold rows, so it is passed over only if its name has one of these words.
+const COMPANION_JSON: [&str; 4] = ["manifest", "metadata", "schema", "summary"];
 /// How Hive and Spark write a null in a folder's name.
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
@@ -71,7 +73,10 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
 fn is_companion(name: &str) -> bool {
     let stem = Path::new(name).file_stem().unwrap_or_default().to_string_lossy().to_lowercase();
     COMPANION_NAMES.contains(&stem.as_str())
-        || extension(name).is_some_and(|it| COMPANION_EXTENSIONS.contains(&it.as_str()))
+        || extension(name).is_some_and(|it| match it.as_str() {
+            "json" => COMPANION_JSON.iter().any(|word| stem.contains(word)),
+            other => COMPANION_EXTENSIONS.contains(&other),
+        })
 }
 
 /// The `.c000` with which Spark ends a name for Hive is a counter, and says nothing of the format.

@@ -174,3 +174,50 @@ fn an_update_that_two_dialects_would_read_differently_is_refused() {
     assert_refused(open("31.337"), &["decimal point", "Parquet"]);
     assert!(["1250", "\"1,25\"", "\"1.250,5\""].map(open).iter().all(Result::is_ok));
 }
+
+/// For how many of an update's customers the table has another row.
+fn differing(table: &Export, rows: String) -> usize {
+    let (source, binner) = (table.source().unwrap(), RowBinner::new(table.fit().unwrap()));
+    let update = Description::find(table.0.path(), "bank").unwrap().open_rows(Path::new("rows"), rows.into());
+    let mut comparison = data::Comparison::new(&source, &binner.preprocessing, true);
+    update.unwrap().whole_rows(true, &binner, 100).unwrap().iter().for_each(|rows| comparison.update(rows));
+    comparison.differing(&source).unwrap()
+}
+
+#[test]
+fn a_table_has_an_update_only_if_their_categories_are_read_alike() {
+    let name = |id: u64| ["NA", "lapsed  ", "lapsed", ""][id as usize % 4];
+    let table = Export::parquet(vec![
+        ids(0..400),
+        column("state", StringArray::from_iter_values((0..400).map(name))),
+    ]);
+    let differing = |rows| differing(&table, format!("customer_id,state\n{rows}\n"));
+    assert_eq!(differing("2,lapsed  \n3,NA"), 2);
+    assert_eq!(differing("0,NA\n1,lapsed  \n2, lapsed\n3,NULL"), 0);
+}
+
+#[test]
+fn a_table_has_an_update_whose_times_are_written_as_text() {
+    // A minute after 2027 began, and some seconds and milliseconds more.
+    let millis = || (0..60).map(|at| 1_798_761_660_000 + 1007 * at);
+    let rows: String = (0..60).map(|at| format!("{at},2027-01-01 00:01:{at:02}.{:03}\n", 7 * at)).collect();
+    let scaled = |by: i64| Vec::from_iter(millis().map(|it| it * by));
+    for times in [
+        column("paid", arrow_array::TimestampMillisecondArray::from(scaled(1))),
+        column("paid", arrow_array::TimestampMicrosecondArray::from(scaled(1000))),
+        column("paid", arrow_array::TimestampNanosecondArray::from(scaled(1_000_000))),
+    ] {
+        assert_eq!(
+            differing(&Export::parquet(vec![ids(0..60), times]), format!("customer_id,paid\n{rows}")),
+            0
+        );
+    }
+}
+
+#[test]
+fn rows_in_json_are_not_taken_for_a_manifest() {
+    let rows = parquet_bytes(vec![ids(0..30)], 64);
+    let with = |name| folder(&[("branch=1/part-0.parquet", &rows), (name, b"{}")]).source().map(drop);
+    assert_refused(with("branch=31337/part-00001-91bc.c000.json"), &["branch=*/part-00001-91bc.c000.json"]);
+    assert!(["manifest.json", "export-Manifest.json", "schema.json"].map(with).iter().all(Result::is_ok));
+}

@@ -270,3 +270,19 @@ async fn a_column_that_is_full_in_the_history_and_empty_today_stops_the_first_ru
     consortium.train_accepting(&["telecom"]).await;
     success(consortium.command(&["refresh"]).await);
 }
+
+#[tokio::test]
+async fn a_unit_that_changes_for_more_loans_each_night_stops_a_refit() {
+    let consortium = consortium(&["application = ['amount']"]).await;
+    let convert = |quarters: u64| {
+        let unit = |customer| u8::from(customer % 4 < quarters);
+        let cells = |id| format!("{},{RAW_VALUE}.{}e{}", bank(id), id * 17 % 991, unit(id));
+        write(&consortium.settings.data, "bank", "debt,default,amount", CUSTOMERS, cells);
+    };
+    convert(0);
+    consortium.train().await;
+    convert(1);
+    assert_warns(consortium.command(&["refresh", "--refit"]).await, &["bank", "`amount`", "unit"]);
+    convert(2);
+    assert_stops(consortium.command(&["refresh", "--refit"]).await, &["bank", "`amount`", "unit"]);
+}

@@ -8,9 +8,9 @@ use local::Lifetime;
 
 use super::{damage::empty, trial::*};
 
-/// The same customers, with other columns and other labels.
+/// The same customers, with other columns, and more defaults, though too few to make the noisy labels stale.
 fn change_files(trial: &Trial) {
-    let other = data::synth::Settings { default_rate: 0.3, missing: 0.3, ..Shape::default().world };
+    let other = data::synth::Settings { default_rate: 0.11, missing: 0.3, ..Shape::default().world };
     World::new(other).unwrap().write(&trial.settings.data, |_| ()).unwrap();
 }
 

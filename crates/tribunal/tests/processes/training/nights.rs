@@ -125,7 +125,11 @@ async fn towers_are_trained_every_third_night_and_the_heads_follow_the_labels_in
     assert_eq!(unchanged.model_digest(), trained.model_digest());
 
     let bank = calendar.consortium.file("bank");
-    let relabelled = Records::read(&bank).unwrap().with_labels(|customer| Some(customer.key().0[0] < 64));
+    // So few labels change that the draw does not go stale, which would keep the towers for good.
+    let world = &calendar.consortium.world;
+    let label = |index| (world.customer(index), world.defaults(index) ^ (index < 20));
+    let labels: std::collections::HashMap<_, _> = (0..world.settings().customers).map(label).collect();
+    let relabelled = Records::read(&bank).unwrap().with_labels(|customer| labels.get(&customer).copied());
     relabelled.unwrap().write(&bank).unwrap();
     let (third, refitted, same_draw) = night(3).await;
     assert_eq!((third.job, third.committed_step().0, same_draw), (Job::Refit, 0, draw));

@@ -100,6 +100,25 @@ async fn corrected_labels_halt_every_run_that_would_learn_from_the_swapped_ones(
 }
 
 #[tokio::test]
+async fn a_book_too_small_for_the_noisy_verdict_is_halted_too_and_judged_again_once_stale() {
+    let consortium = consortium(&[]).await;
+    let refit = ["refresh", "--refit"];
+    relabel(&consortium, |customer| !toss(0)(customer));
+    consortium.train().await;
+
+    relabel(&consortium, toss(1));
+    assert_fails_naming(consortium.command(&["train"]).await, &["stale", "repair redraw-labels"]);
+    success(consortium.command(&refit).await);
+    relabel(&consortium, toss(0));
+    assert_fails_naming(consortium.command(&refit).await, &["opposite", "repair redraw-labels"]);
+    assert_eq!((consortium.status().await.version, draws(&consortium).await), (Some(Version(2)), 1));
+
+    success(consortium.command(&["repair", "redraw-labels"]).await);
+    consortium.train().await;
+    success(consortium.command(&refit).await);
+}
+
+#[tokio::test]
 async fn with_privacy_off_corrected_labels_need_only_new_towers() {
     let consortium = consortium(&["privacy.label_epsilon = 'off'"]).await;
     relabel(&consortium, |customer| !toss(0)(customer));
