@@ -85,8 +85,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
     };
     let publish = async {
         announce(leader).await?;
-        gateways.roll_out(leader).await;
-        Ok(())
+        gateways.roll_out(leader).await
     };
     let outcome = tokio::select! {
         published = publish => match published {
@@ -95,6 +94,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
         },
         () = cancelled => Outcome::Cancelled,
         outcome = miss_a_deadline(leader) => outcome,
+        outcome = crate::overlay::find_a_dead_end(leader) => outcome,
     };
     // A cancellation may have come just too late.
     let record = leader.settled().await;

@@ -1,9 +1,9 @@
-//! From a gateway to the bank's store, by way of the node's disk, where files wait out any outage.
+//! From a gateway or a mirror to the bank's store, by way of the node's disk, where files wait out any outage.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    path::Path,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     file::{self, FOLDER, File, Kind, Name},
+    sent::Sent,
     stream::Stream,
 };
 
@@ -34,7 +35,9 @@ pub struct Counts {
 }
 
 pub struct Outbox {
+    dir: PathBuf,
     disk: Store,
+    sent: Sent,
     store: Store,
     counts: Counts,
     posted: Notify,
@@ -45,13 +48,15 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    /// Takes over whatever an earlier process left in `dir`.
+    /// Takes over whatever an earlier process left in `dir`, and in `sent` beside it.
     pub async fn open(dir: &Path, store: Store, counts: Counts) -> Result<Self, StoreError> {
         let disk = Store::open(&StoreConfig::folder(dir))?;
         let left = disk.list(FOLDER).await.unwrap_or_default();
         counts.waiting.set(left.iter().map(|name| i64::from(file::rows(name))).sum());
         Ok(Self {
+            dir: dir.into(),
             disk,
+            sent: Sent::open(dir.with_file_name("sent"))?,
             store,
             counts,
             posted: Notify::new(),
@@ -79,7 +84,19 @@ impl Outbox {
         }
     }
 
-    pub async fn keep_sending(&self) -> Infallible {
+    /// Sends files as they are posted, and once `posting` has ended, offers the store what is left.
+    pub async fn send_during(&self, posting: impl Future<Output = ()>) {
+        tokio::select! {
+            () = posting => {}
+            never = self.keep_sending() => match never {},
+            never = self.sent.keep_restoring(&self.store) => match never {},
+        }
+        if let Err(error) = self.send().await {
+            tracing::warn!(%error, "decisions stay on this node's disk until it starts again");
+        }
+    }
+
+    async fn keep_sending(&self) -> Infallible {
         loop {
             match self.send().await {
                 Ok(()) => self.posted.notified().await,
@@ -93,7 +110,7 @@ impl Outbox {
 
     /// Moves all that is on the disk to the store, oldest first. A file that the disk will not read or
     /// delete holds up no other.
-    pub async fn send(&self) -> Result<(), StoreError> {
+    async fn send(&self) -> Result<(), StoreError> {
         let (mut undeleted, mut unread) = (self.undeleted.lock().await, Ok(()));
         let mut names = self.disk.list(FOLDER).await?;
         names.retain(|name| !undeleted.contains(name));
@@ -103,20 +120,26 @@ impl Outbox {
                 None
             });
             let Some(bytes) = bytes else { continue };
-            let (rows, intact) = (file::rows(&name), File::checked(&name, bytes));
-            if let Some(file) = &intact {
-                self.store(file).await?;
-            }
+            let Some(Name { stream, .. }) = Name::parse(&name) else {
+                tracing::warn!(name, "the outbox holds a file that is not the log's, which is left alone");
+                undeleted.insert(name);
+                continue;
+            };
+            let (rows, intact) = (file::rows(&name), File::checked(&name, bytes.clone()));
+            let is_damaged = intact.is_none();
+            let file = intact.unwrap_or_else(|| File::of_damaged_file(&stream, bytes));
+            self.store(&file).await?;
+            self.sent.keep(self.dir.join(&name), &file.name).await;
             if let Err(error) = self.disk.delete(&name).await {
                 tracing::warn!(%error, "cannot clear decisions from this node's disk");
                 undeleted.insert(name.clone());
             }
             self.counts.waiting.dec_by(rows.into());
-            if intact.is_none() {
+            if is_damaged {
                 tracing::error!(
                     name,
                     rows,
-                    "a file was damaged in the outbox, so the decision log has a gap"
+                    "a file was damaged in the outbox, so the decision log may have a gap"
                 );
                 self.counts.damaged.inc();
             }

@@ -26,7 +26,10 @@ use cluster::{
     store::{Store, unless_lost},
     wire,
 };
-use commit::overlay::{Head, Sequencer, Wanted};
+use commit::{
+    Outcome,
+    overlay::{Head, Sequencer, Wanted},
+};
 use control::{
     clock,
     ledger::keys::{self, LEADER, LOST_ENTRIES, OVERLAY},
@@ -70,12 +73,14 @@ struct State {
     /// The versions that are loaded and up to date, which are the ones that members are asked about.
     tracks: Vec<Arc<Track>>,
     lagging: BTreeMap<String, String>,
+    /// By member, the versions in which it has last said that it can never catch up, and why.
+    barred: BTreeMap<String, Vec<(Version, String)>>,
 }
 
 /// Why a stint ends.
 #[derive(PartialEq)]
 enum Setback {
-    /// Another coordinator has written an entry.
+    /// Another coordinator has written an entry, or a gateway has one that this leader does not know.
     Overtaken,
     /// The store cannot give back an entry that a wanted version needs.
     Lost,
@@ -90,6 +95,11 @@ impl Overlay {
 
     pub fn lagging(&self) -> BTreeMap<String, String> {
         self.stint().map(|stint| stint.state.borrow().lagging.clone()).unwrap_or_default()
+    }
+
+    /// The revision that this leader has last found in the ledger, or written there.
+    pub fn announced(&self) -> Option<charter::Revision> {
+        self.stint().map(|stint| stint.state.borrow().sequencer.announced().revision)
     }
 
     fn stint(&self) -> Option<Arc<Stint>> {
@@ -108,6 +118,29 @@ pub async fn until_another_version_is_allowed(leader: &Leader) {
     let allows = |stint: Arc<Stint>| stint.consult(|sequencer| sequencer.allows_another_version());
     while !leader.hub.overlay.stint().is_some_and(allows) {
         sleep(BEAT / 4).await;
+    }
+}
+
+/// Returns once the next version waits for a member that can never catch up in it. A rollback can do without one
+/// such member, unless that is the bank.
+pub async fn find_a_dead_end(leader: &Leader) -> Outcome {
+    let bank = &leader.hub.charter().label_holder;
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Wanted { next, is_rollback, is_switching, .. } = Wanted::of(&leader.record(), bank);
+        let Some((next, stint)) = next.filter(|_| !is_switching).zip(leader.hub.overlay.stint()) else {
+            continue;
+        };
+        let state = stint.state.borrow();
+        let barred = Vec::from_iter(state.barred.iter().filter_map(|(member, versions)| {
+            Some((member, &versions.iter().find(|(version, _)| *version == next.version)?.1))
+        }));
+        let is_needed = |(member, _): &&(&String, _)| !is_rollback || barred.len() > 1 || *member == bank;
+        if let Some((member, why)) = barred.iter().find(is_needed) {
+            return Outcome::Halted {
+                reason: format!("{member} cannot catch up in version {}: {why}", next.version),
+            };
+        }
     }
 }
 
@@ -136,12 +169,13 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
     // Remember the latest head, so that no revision is reused even if the store and the ledger both lose it.
     let mut known = Head::default();
     loop {
-        let Ok((announced, _)) = keys::overlay(&hub.ledger).await else {
+        let floors = keys::floors(&hub.ledger).await;
+        let (Ok(floors), Ok((announced, _))) = (floors, keys::overlay(&hub.ledger).await) else {
             sleep(BEAT).await;
             continue;
         };
         known = known.or_later(announced.clone());
-        let head = match shelf(hub).later_than(known.clone(), &signers(&leader).await).await {
+        let mut head = match shelf(hub).later_than(known.clone(), &signers(&leader).await).await {
             Ok(head) => head,
             // It is damaged or forged, so all that it shows is that its revision is taken.
             Err(ReadError::Lost(revision)) => {
@@ -153,12 +187,25 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
                 continue;
             }
         };
+        // The ledger and the store may both have gone back, and then only the gateways know how far they had come.
+        if let Some(active) = &leader.record().serving.active {
+            for floor in floors {
+                if let Some(lifted) = floor.lift(&head, active) {
+                    (head, is_lost) = (lifted, true);
+                }
+            }
+        }
         if is_lost {
             tracing::error!("the bank's store has lost updates, so the members will be asked for them again");
             replica.clear();
         }
         let sequencer = Sequencer::new(head, announced, is_lost);
-        let state = watch::Sender::new(State { sequencer, tracks: Vec::new(), lagging: BTreeMap::new() });
+        let state = watch::Sender::new(State {
+            sequencer,
+            tracks: Vec::new(),
+            lagging: BTreeMap::new(),
+            barred: BTreeMap::new(),
+        });
         let stint = Arc::new(Stint { leader: leader.clone(), state });
         *hub.overlay.stint.lock() = Arc::downgrade(&stint);
 
@@ -168,6 +215,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             (never, ..) = select_all(askers) => match never {},
             never = stint.tidy() => match never {},
             () = stint.find_a_loss() => Setback::Lost,
+            () = stint.find_a_higher_floor() => Setback::Overtaken,
         };
         // After a restore of the ledger, two coordinators can hold the same revision. So check the name too.
         if hub
@@ -324,6 +372,22 @@ impl Stint {
                         Ok(None) | Err(_) => break,
                     }
                 }
+            }
+        }
+    }
+
+    /// Returns once a gateway has registered a floor that the head does not lead on from.
+    async fn find_a_higher_floor(&self) {
+        loop {
+            let floors = keys::floors(&self.leader.hub.ledger).await.unwrap_or_default();
+            // A gateway that starts may find an entry in the store before its writer has heard that it is there.
+            sleep(LOOK_EVERY).await;
+            let (record, State { sequencer, .. }) = (self.leader.record(), &*self.state.borrow());
+            let Some(active) = record.serving.active.as_ref().filter(|_| !sequencer.is_restarting()) else {
+                continue;
+            };
+            if floors.iter().any(|floor| floor.lift(sequencer.head(), active).is_some()) {
+                return;
             }
         }
     }
