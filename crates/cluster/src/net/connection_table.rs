@@ -59,12 +59,14 @@ pub struct Caller {
     pub(super) draining: Signal,
 }
 
-/// Counts a request against its connection while that has shown no token, until this is dropped.
-pub struct Underway(Option<Arc<Caller>>);
+/// Counts a request against its connection while that has shown no token.
+pub struct Underway<'a>(Option<&'a Caller>);
 
-impl Drop for Underway {
-    fn drop(&mut self) {
-        self.0.as_ref().inspect(|caller| _ = caller.strangers_requests.fetch_sub(1, Relaxed));
+impl Underway<'_> {
+    /// A request that is cancelled never gets here, and goes on counting. Otherwise a stranger could reset each
+    /// stream as it opens it, and so have any number begun.
+    pub fn answered(self) {
+        self.0.inspect(|caller| _ = caller.strangers_requests.fetch_sub(1, Relaxed));
     }
 }
 
@@ -101,14 +103,14 @@ impl Caller {
 
     /// Call this once the request's token has been looked at, and begin no work on `None`. A stranger that has too
     /// many requests under way is dismissed, since one that hangs up is not slowed by having its replies held back.
-    pub fn begin_request(self: &Arc<Self>) -> Option<Underway> {
+    pub fn begin_request(&self) -> Option<Underway<'_>> {
         if self.pace.owner.get().is_some() {
             return Some(Underway(None));
         }
         if self.strangers_requests.fetch_add(1, Relaxed) >= STRANGERS_REQUESTS {
             self.dismiss();
         }
-        Some(Underway(Some(self.clone()))).filter(|_| !self.dismissed.raised.load(Relaxed))
+        Some(Underway(Some(self))).filter(|_| !self.dismissed.raised.load(Relaxed))
     }
 
     /// Says that a handler has taken these bytes of a body. They account for their framing too.

@@ -26,19 +26,39 @@ impl Site for Counter {
     }
 }
 
-#[tokio::test]
-async fn most_of_a_strangers_burst_of_requests_is_never_read() {
+/// `GET /` over HTTP/2, with each header taken from the static table.
+fn get(nth: u32) -> Vec<u8> {
+    [&[0, 0, 3, 1, 5][..], &(2 * nth + 1).to_be_bytes(), &[0x82, 0x86, 0x84]].concat()
+}
+
+fn reset(nth: u32) -> Vec<u8> {
+    [&[0, 0, 4, 3, 0][..], &(2 * nth + 1).to_be_bytes(), &[0, 0, 0, 8]].concat()
+}
+
+/// How many requests have been begun when a connection that sends these frames ends.
+async fn begun_of(frames: impl Iterator<Item = u8>) -> usize {
     let ((socket, address), requests) = (listen_anywhere(), Arc::new(AtomicUsize::new(0)));
     let listener =
         PublicListener { socket, tls: None, max_connections: 1000, runtimes: vec![Handle::current()] };
     tokio::spawn(listener.serve(Counter(requests.clone()), CancellationToken::new()));
 
-    // `GET /` over HTTP/2, with each header taken from the static table.
-    let get = |nth: u32| [&[0, 0, 3, 1, 5][..], &(2 * nth + 1).to_be_bytes(), &[0x82, 0x86, 0x84]].concat();
     let mut burst = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
-    burst.extend((0..250).flat_map(get));
+    burst.extend(frames);
     let mut stream = TcpStream::connect(address).await.unwrap();
     stream.write_all(&burst).await.unwrap();
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok();
-    assert!((17..50).contains(&requests.load(Relaxed)), "{requests:?} requests were begun");
+    requests.load(Relaxed)
+}
+
+#[tokio::test]
+async fn most_of_a_strangers_burst_of_requests_is_never_read() {
+    let begun = begun_of((0..250).flat_map(get)).await;
+    assert!((17..50).contains(&begun), "{begun} requests were begun");
+}
+
+#[tokio::test]
+async fn a_stranger_gains_nothing_by_cancelling_each_request() {
+    // Nine zeros are data for no stream, which ends the connection if nothing else has.
+    let begun = begun_of((0..250).flat_map(|nth| [get(nth), reset(nth)].concat()).chain([0; 9])).await;
+    assert!((17..50).contains(&begun), "{begun} requests were begun");
 }

@@ -99,7 +99,7 @@ impl Api {
     /// Every request passes here, so none can cost anything that its token is not charged for.
     async fn attend(&self, visit: Arc<Visit>, mut request: Request) -> Response {
         // The connection is being closed, which ends this too.
-        let Some(_underway) = visit.caller.begin_request() else { return std::future::pending().await };
+        let Some(underway) = visit.caller.begin_request() else { return std::future::pending().await };
         let is_health_check = HEALTH_PATHS.contains(&request.uri().path());
         // Nearly every request is this one, and the router would add a tenth to its cost.
         let mut reply = if request.uri().path() == "/v1/score" {
@@ -109,6 +109,7 @@ impl Api {
             Box::pin(self.routes.respond(request, &visit.caller)).await
         };
         visit.settle(&mut reply, is_health_check).await;
+        underway.answered();
         tracing::debug!(status = reply.status().as_u16(), "replied");
         reply
     }
