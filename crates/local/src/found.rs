@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use charter::{Amendment, Charter, Digest, Member, Role, Secret};
+use charter::{Amendment, Charter, Member, Role, Secret};
 use cluster::{
     config::*,
     identity::{CharterFile, Credentials, Keys, LONGEST_LIFE_DAYS},
@@ -188,9 +188,8 @@ impl<'a> Founding<'a> {
             None => hex::encode(random::<24>()?),
         };
         let mut tokens = if file.exists() { Tokens::read(&file)? } else { Vec::new() };
-        for (name, token) in
-            [("trial", token.clone()), (OPERATOR_TOKEN, Digest::of(token.as_bytes()).to_string())]
-        {
+        // Neither token may follow from the other, or to withdraw a stolen one would leave the thief the second.
+        for (name, token) in [("trial", token.clone()), (OPERATOR_TOKEN, hex::encode(random::<24>()?))] {
             let quota_factor = tokens.iter().find(|it| it.name == name).and_then(|it| it.quota_factor);
             tokens.push(Token {
                 name: name.into(),

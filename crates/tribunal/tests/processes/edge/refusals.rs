@@ -1,8 +1,11 @@
 //! What a gateway says to a request that it will not score.
 
+use std::time::Duration;
+
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    time::timeout,
 };
 
 use super::*;
@@ -43,4 +46,18 @@ async fn a_body_that_is_late_is_not_called_malformed() {
     );
     let reply = exchange(&consortium, broken.as_bytes()).await;
     assert!(reply.starts_with("HTTP/1.1 400"), "{reply}");
+}
+
+#[tokio::test]
+async fn a_client_that_never_reads_its_receipt_loses_its_connection() {
+    let consortium = serving(|_| ()).await;
+    let body = json!({"customer_id": consortium.customers()[0], "receipt": true}).to_string();
+    // A setting that leaves the gateway no window for the body of any reply.
+    let no_window = [0, 0, 6, 4, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0, 0];
+    // Several, since a busy gateway may refuse one.
+    let requests = [1, 3, 5].map(|it| h2_post(it, "/v1/score", &consortium.cluster.token, body.as_bytes()));
+    let mut stream = TcpStream::connect(address(&consortium, "gateway")).await.unwrap();
+    stream.write_all(&[H2_PREFACE, &no_window, &requests.concat()].concat()).await.unwrap();
+    let ended = timeout(Duration::from_secs(120), stream.read_to_end(&mut Vec::new())).await.is_ok();
+    assert!(ended, "the gateway holds the receipts for ever");
 }

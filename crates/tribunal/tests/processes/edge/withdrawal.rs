@@ -2,7 +2,9 @@
 
 use std::fs;
 
+use charter::Digest;
 use client::Gateways;
+use rustix::fs::{CWD, Mode, mkfifoat};
 
 use super::*;
 
@@ -34,4 +36,31 @@ async fn a_withdrawn_token_stops_working_whatever_is_left_of_the_file() {
         assert_eq!(ask(&lender).await, for_the_lender, "{left:?}");
         assert_eq!(gateway.is_ready().await, for_the_lender != 503, "{left:?}");
     }
+}
+
+#[tokio::test]
+async fn no_token_outlasts_a_read_of_the_file_that_hangs() {
+    let consortium = Consortium::without_standbys().await;
+    let [file, pipe, copy] = ["tokens.toml", "pipe", "copy"].map(|name| consortium.cluster.dir.join(name));
+    let lender = consortium.client();
+    let ask = async || status(&lender, "/v1/score", "[]".into()).await;
+    fs::copy(&file, &copy).unwrap();
+
+    // Reading a pipe waits for as long as its writer is there, as reading from a silent server does.
+    mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+    let writer = fs::File::options().read(true).write(true).open(&pipe).unwrap();
+    fs::rename(&pipe, &file).unwrap();
+    eventually("the tokens are forgotten", async || ask().await == 503).await;
+
+    fs::rename(&copy, &file).unwrap();
+    drop(writer);
+    eventually("the token works again", async || ask().await == 400).await;
+}
+
+#[tokio::test]
+async fn the_operators_token_is_not_the_digest_of_the_trials() {
+    let consortium = Consortium::without_standbys().await;
+    let token = Digest::of(consortium.cluster.token.as_bytes()).to_string();
+    let thief = Client::new(Gateways { token, ..consortium.gateways() }).unwrap();
+    assert_eq!(status(&thief, "/v1/score", "[]".into()).await, 401);
 }
