@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, Permissions},
     io::{Read, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf, absolute},
 };
 
@@ -107,6 +107,9 @@ pub async fn write_whole<T>(
     write: impl AsyncFnOnce(&File) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let (out, unwritable) = (absolute(out)?, || format!("cannot write {}", out.display()));
+    // The rename would put a file in the place of a pipe, or of `/dev/null`.
+    let is_special = out.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir());
+    ensure!(!is_special, "{}, which is a pipe or a device; give --out a file", unwritable());
     let draft = tempfile::Builder::new()
         .permissions(Permissions::from_mode(readers as u32))
         .tempfile_in(out.parent().unwrap_or(&out))
@@ -123,8 +126,10 @@ pub async fn write_whole<T>(
 pub fn keep_inputs<'a>(out: &Path, inputs: impl IntoIterator<Item = &'a PathBuf>) -> anyhow::Result<()> {
     let folder = absolute(out)?.with_file_name("").canonicalize();
     let real = out.canonicalize().or_else(|_| folder.map(|it| it.join(out.file_name().unwrap_or_default())));
+    let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
     let holds_out = |input: &Path| {
-        input.canonicalize().is_ok_and(|it| real.as_ref().is_ok_and(|real| real.starts_with(it)))
+        inode(out).is_some_and(|it| Some(it) == inode(input))
+            || input.canonicalize().is_ok_and(|it| real.as_ref().is_ok_and(|real| real.starts_with(it)))
     };
     let is_read = inputs
         .into_iter()

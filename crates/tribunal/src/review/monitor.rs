@@ -16,6 +16,8 @@ use crate::{
     common::{Reporting, keep_inputs},
 };
 
+const USUAL_PAGE: &str = "monitor.html";
+
 #[derive(Args)]
 pub struct Monitor {
     #[command(flatten)]
@@ -37,7 +39,8 @@ pub struct Monitor {
 
 impl Monitor {
     pub async fn run(self) -> anyhow::Result<()> {
-        self.out.as_ref().map_or(Ok(()), |out| keep_inputs(out, &self.outcomes))?;
+        let page = self.out.as_deref().or((!self.target.json).then_some(USUAL_PAGE.as_ref()));
+        page.map_or(Ok(()), |page| keep_inputs(page, &self.outcomes))?;
         let (applications, defaulted) = self.outcomes.as_deref().map(read_outcomes).transpose()?.unzip();
         let store = self.target.cluster.store()?;
         let baselines = self.target.cluster.operator()?.reports().baselines().await?;
@@ -60,7 +63,7 @@ impl Monitor {
         let answers: u64 = monitoring.months.values().map(|month| month.answers).sum();
         let outcomes = monitoring.outcomes.map_or(0, |outcomes| outcomes.applications);
         let title = format!("The page on {answers} answers and {outcomes} outcomes");
-        self.target.print_with_page(&monitoring, (self.out, "monitor.html"), || monitoring.page(), &title)
+        self.target.print_with_page(&monitoring, (self.out, USUAL_PAGE), || monitoring.page(), &title)
     }
 }
 

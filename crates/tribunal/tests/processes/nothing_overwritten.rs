@@ -54,6 +54,12 @@ async fn monitor_does_not_put_its_page_in_the_place_of_the_outcomes() {
     let (dir, file) = (text(folder.path()), text(&outcomes));
     let monitor = tribunal(&["monitor", "--dir", dir, "--outcomes", file, "--out", file]).await;
     assert_fails_naming(monitor, &["outcomes.csv", "inputs"]);
+
+    // The same file by another name, which is the one that the page has unless --out is given.
+    fs::hard_link(&outcomes, folder.path().join("monitor.html")).unwrap();
+    let mut monitor = tokio::process::Command::new(PROGRAM);
+    monitor.args(["monitor", "--dir", dir, "--outcomes", file]).current_dir(dir);
+    assert_fails_naming(monitor.output().await.unwrap(), &["monitor.html", "inputs"]);
 }
 
 #[tokio::test]

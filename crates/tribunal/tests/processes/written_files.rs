@@ -2,6 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
+use rustix::fs::{CWD, Mode, mkfifoat};
 use tokio::process::Command;
 
 use crate::support::*;
@@ -35,4 +36,8 @@ async fn the_heads_are_private_and_on_the_disk_before_they_take_their_name() {
         matches!(synced[..], [first, .., last] if is_draft(first) && last == text(&folder)),
         "{synced:?}"
     );
+
+    let pipe = folder.join("pipe");
+    mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+    assert_fails_naming(consortium.command(&["heads", "--out", text(&pipe)]).await, &["a pipe or a device"]);
 }
