@@ -87,8 +87,9 @@ def test_application_ids_that_have_turned_into_floats_are_refused(cluster):
     with patient(cluster) as client:
         with pytest.raises(TypeError, match="application_id.*Int64"):
             client.score_frame(frame)
-        frame["application_id"] = pd.array([2**53 + 1, None], dtype="Int64")
-        assert client.score_frame(frame)["application_id"].dropna().tolist() == [str(2**53 + 1)]
+        for ids in pd.array([2**53 + 1, None], dtype="Int64"), pd.Categorical([2**53 + 1, None]):
+            frame["application_id"] = ids
+            assert client.score_frame(frame)["application_id"].dropna().tolist() == [str(2**53 + 1)]
         frame["application_id"] = np.nan
         assert client.score_frame(frame)["application_id"].isna().all()
 

@@ -12,6 +12,9 @@ def application_ids(frame: pandas.DataFrame) -> list[str | None] | None:
     if "application_id" not in frame.columns:
         return None
     ids = frame["application_id"]
+    # pandas would turn categories that are integers into floats on the way to text, if any ID is null.
+    if isinstance(ids.dtype, pandas.CategoricalDtype):
+        ids = ids.astype(object)
     # A float may already have lost digits, and would be sent as "1001.0".
     if any(pandas.api.types.is_float(each) for each in ids.dropna()):
         raise TypeError(
