@@ -10,4 +10,6 @@
 
 **What failed.** We thought of a marker in each folder that `up` makes, and did not build it. A marker would stay beside keys that were later copied over it, and would let `up` delete keys that had signed versions, once their charter was lost.
 
+**Attacked.** An independent review ran `up` over keys of the last member, a folder with one hidden file, a link to keys elsewhere, a file in a folder's place, and a whole cluster whose charter was lost. It refused each and changed no file. An `up` that failed on its terms left no keys. `amend --admit` was only read.
+
 **Cost.** After an `up` that is killed between making the keys and writing the charter, the user must move the keys away, as the error says.

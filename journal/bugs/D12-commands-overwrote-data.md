@@ -10,4 +10,7 @@
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review ran `synth` over a history's table, a folder of partitions and a CSV file, and over a table with `--streamed`. Nothing was lost.
+It broke `monitor` twice: the page replaced outcomes that were called `monitor.html`, which is its usual name, and outcomes to which `--out` was a hard link. Both are now refused, and the test of `monitor` covers them.
+
 **Cost.** Files from an earlier release of `synth`, and those that a script has rewritten, must be deleted before `synth` runs there again.

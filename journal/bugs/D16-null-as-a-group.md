@@ -10,4 +10,6 @@
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review ran the command on CSV files with nine spellings of a null, in a column of text and one of numbers, and each was unstated. `None` is a group, since the readers do not take it for a null.
+
 **Cost.** In CSV, a group cannot be called `NA`, as no category in a member's table can.

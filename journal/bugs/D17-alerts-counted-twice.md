@@ -10,4 +10,6 @@
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review read the fix and its tests, and found no fault. It ran nothing new. A total over sheets from both before and after the new mark may be too low, and is never too high.
+
 **Cost.** The sheets and `tribunal_tally_total` have one more mark for each member.

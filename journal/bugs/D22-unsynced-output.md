@@ -10,4 +10,6 @@
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review read the fix, ran its test, and found no fault.
+
 **Cost.** These commands wait for the disk before they end.

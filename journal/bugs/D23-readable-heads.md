@@ -10,4 +10,6 @@
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review found that the heads are private even where they replace a file that all could read. But `--out` with a pipe now put a file in the pipe's place, and by reading it would have done the same to `/dev/null`. Every command that writes through `write_whole` now refuses a pipe or a device, which the same test checks.
+
 **Cost.** `--out` must be a file in a folder that the user can write to, as for the other exports.

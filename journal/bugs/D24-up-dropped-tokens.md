@@ -10,4 +10,6 @@
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review left only a token of its own in the file, and ran `up` again. The cluster started, and the file was unchanged.
+
 **Cost.** `up` no longer mends a broken `tokens.toml`, unless the user deletes it.

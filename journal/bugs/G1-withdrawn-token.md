@@ -12,4 +12,8 @@ The file may be half written, so one that is empty or faulty is read again after
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review ran a gateway whose file became a folder, a dangling link, bytes that are not text, comments alone, a misspelt table, a repeated entry and a pipe that hangs. The withdrawn token stopped working each time, and rewriting the file in place all the while cost a lender nothing.
+It broke one thing: `up` made the operator's token the digest of the trial's, so whoever had stolen the trial's could work out a second token that outlived its withdrawal. The two are now drawn separately (`edge::withdrawal::the_operators_token_is_not_the_digest_of_the_trials`). A file that an earlier `up` wrote still has the old pair, so replace both there.
+The time limit now has a test, `edge::withdrawal::no_token_outlasts_a_read_of_the_file_that_hangs`. A gateway answers 503 until the read that hangs has ended, even if the file is replaced meanwhile. A full pool of threads was not tried.
+
 **Cost.** Availability: a typing mistake that breaks the file's TOML stops every gateway that reads it, until it is mended. In the protocol, a 503 from `/v1` may now have an `error` in the place of an answer, which `/openapi.json` says.

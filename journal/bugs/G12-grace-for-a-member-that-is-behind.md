@@ -10,4 +10,6 @@
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review read the auditor beside the scorer, and found that no gateway grants the grace which the auditor now rejects. It ran nothing new.
+
 **Cost.** None.

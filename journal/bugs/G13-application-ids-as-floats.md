@@ -10,4 +10,6 @@
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review gave the function eleven kinds of column. Integers with a null in a categorical column still became "1001.0", and large ones lost digits. They now keep their digits, and the same test checks that.
+
 **Cost.** None.

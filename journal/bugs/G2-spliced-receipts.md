@@ -12,5 +12,8 @@ So a receipt that verifies shows the embeddings and the alerts that the customer
 
 **What failed.** The first design required only that the alerts be no older than any contribution, and changed no entry. We dropped it before building it: once a member takes its replay back, the replayed embedding would pass beside the newer alerts, which are clean.
 
+**Attacked.** An independent review verified honest receipts from both gateways after updates, an erasure and a return, new customers, the death of each coordinator, a refresh, a rollback and a restart of the gateways. All passed.
+It also started this code on a folder whose entries the old code had written. Answers were as before, an erased customer stayed unknown, and `decisions --check`, `explain` and `reasons` ran without an error. It looked for another splice by reading, and found none.
+
 **Cost.** A format changes. Each row of an entry's alerts has 19 bytes, where it had 3. Entries from before fail their check, so they count as damaged and the changes are collected anew, and older gateways cannot read the new ones. Receipts from before no longer verify if they cite an update.
 A coordinator keeps a digest of 16 bytes, in a map, for each row and member that has changed under a version. A receipt that cites an update may read one more entry from the store.

@@ -11,4 +11,6 @@ Addresses are hashed to 4,096 queues, so there is no table to fill or to tidy, a
 
 **What failed.** We thought of taking the turn only for a handshake's first poll, and did not build it. A hello that came in two pieces would then be answered outside any turn.
 
+**Attacked.** An independent review flooded a gateway for 5 s each with hellos that stay connected, that come in two pieces, that come from the lender's own address, and that come from 4,000 addresses, with 900 open at a time. Every new client was answered, the slowest in 0.38 s.
+
 **Cost.** Each handshake yields to the others once more. We did not measure that.

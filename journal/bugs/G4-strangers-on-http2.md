@@ -11,4 +11,8 @@ Until a connection has shown a token it is also read 256 bytes at a time, and th
 
 **What failed.** The limit of 16 alone left the lender 20 to 25% on time, on a busy machine. HTTP/2 had by then decoded all 250 requests, and started a task for each. With the sips the lender was 100% on time in all three rounds, though the machine was less busy.
 
+**Attacked.** An independent review broke it. A stranger that reset each stream as it opened it never had 16 under way, and the sips kept HTTP/2's own limit on such resets from ever being reached. The lender was 31% on time, where it had been 100% before the sips.
+A stranger's request now counts until it is answered, so one that is cancelled counts for good, and the lender was 100% on time again (`strangers::a_stranger_gains_nothing_by_cancelling_each_request`, in `cluster`).
+Floods of 16 requests a connection, of one, and of unknown frames left the lender 100% on time, apart from one round at 57% that came straight after the flood of resets, before this was mended. The console has 14 files, and was not opened in a browser.
+
 **Cost.** A client that opens a connection with many requests and a wrong token may see it closed, where it got 401 for each. A connection's first request, and every request for metrics, takes one read for each 256 bytes of its head.

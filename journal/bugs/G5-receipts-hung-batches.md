@@ -10,4 +10,6 @@
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review read the fix and its test, and found no fault. It ran nothing new.
+
 **Cost.** A store that takes over 5 s to give what a receipt cites now means 502, where the receipt came late. A token that asks for both receipts and batches can keep twice as many workers busy.

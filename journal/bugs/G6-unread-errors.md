@@ -10,4 +10,6 @@
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review asked for receipts and gave the gateway no window for them. It lost its connection, as it should, and that is now the test `edge::refusals::a_client_that_never_reads_its_receipt_loses_its_connection`. Reports were only read.
+
 **Cost.** A very long error loses its end. A token whose memory is full gets 429 for a receipt or a report.

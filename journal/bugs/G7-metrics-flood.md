@@ -10,4 +10,6 @@
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review sent 10,000 requests for metrics on 40 connections that it kept open and never read. Two seconds later the gateway had 16 threads, and scored at once.
+
 **Cost.** None. The jobs already ran one at a time, under the registry's lock.

@@ -10,4 +10,6 @@
 
 **What failed.** Nothing else was tried. The usual status, 408, makes neither client fail over.
 
+**Attacked.** An independent review read the fix and its test, and found no fault. It ran nothing new.
+
 **Cost.** A gateway that was paused for over 5 s may answer 503 to a request whose body came during the pause, where it scored it.

@@ -10,4 +10,6 @@
 
 **What failed.** Nothing else was tried.
 
+**Attacked.** An independent review sent repeated keys at the top of a request and of a batch, inside a batch's application and inside a `/v2` input, and 100,000 nested brackets. Each got 400.
+
 **Cost.** Such requests are now refused.
