@@ -131,7 +131,14 @@ impl Plot<'_> {
         Some(seal)
     }
 
-    /// The honest member that is framed, or that happens to be down.
+    /// The honest member that happens to be down. It is never the bank, without which there is no answer to attack.
+    pub fn absentee(&self) -> MemberId {
+        let (members, bank) = (self.trained.seals.len(), self.trained.scene.charter.bank());
+        let step = if self.victim() == bank { 2 } else { 1 };
+        MemberId(((self.attacker.index() + step) % members) as u8)
+    }
+
+    /// The honest member that is framed.
     pub fn victim(&self) -> MemberId {
         MemberId(((self.attacker.index() + 1) % self.trained.seals.len()) as u8)
     }

@@ -67,7 +67,7 @@ impl Arena for InProcess {
     fn tell(&mut self, attack: &Attack, plot: &Plot, lie: &Lie) -> Result<(Route, Vec<Outcome>)> {
         let forged = plot.forge(lie);
         let missing =
-            if forged.is_none() { Some(plot.attacker) } else { attack.outage.then(|| plot.victim()) };
+            if forged.is_none() { Some(plot.attacker) } else { attack.outage.then(|| plot.absentee()) };
         Ok((Route::InProcess, plot.trained.judge(plot.targets, forged.as_ref(), missing)))
     }
 }

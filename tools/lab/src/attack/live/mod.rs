@@ -80,7 +80,7 @@ impl Live<'_> {
         }
         let told = match lie {
             Lie::Silence => (Route::Silence, self.ask_without(plot.attacker, plot.targets).await?),
-            _ if attack.outage => (Route::Sealed, self.ask_without(plot.victim(), plot.targets).await?),
+            _ if attack.outage => (Route::Sealed, self.ask_without(plot.absentee(), plot.targets).await?),
             _ => (Route::Sealed, self.ask(plot.targets).await?),
         };
         self.rig.run(Job::Rollback { to }).await?;
