@@ -234,7 +234,9 @@ async fn no_old_disk_lost_store_or_forged_entry_makes_a_gateway_serve_what_it_sh
     symlink(&link, &link).unwrap();
     let outlast_the_limit = async {
         eventually("the other gateway serves the update", async || {
-            other.score(changed, false).await.is_ok_and(|it| it.risk > stale.risk)
+            // One member alone need not move the risk, which the other members' panels may hold in place.
+            let highest = |answer: &Answer| answer.risk_bounds.map(|[_, highest]| highest);
+            other.score(changed, false).await.is_ok_and(|it| highest(&it) > highest(&stale))
         })
         .await;
         tokio::time::sleep(scene.operator.charter.serving.staleness() + PRESENCE).await;
