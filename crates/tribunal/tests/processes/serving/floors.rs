@@ -4,10 +4,13 @@ use std::{fs, path::Path};
 
 use charter::{CustomerId, Version};
 use client::{Answer, Status};
-use cluster::FloorFile;
-use commit::Floor;
+use cluster::{FloorFile, store::Store};
+use commit::{Floor, Record};
 use control::{
-    ledger::keys::{GATEWAYS, GatewayStatus, RECORD},
+    ledger::{
+        keys::{GATEWAYS, GatewayStatus, RECORD},
+        mirror,
+    },
     operator::State,
 };
 use lab::campaign::disk::{self, Damage};
@@ -134,8 +137,8 @@ async fn the_members_remember_a_later_version_than_a_backup_from_a_roll_out_woul
     let mut scene = Scene::with_short_leases().await;
     scene.signal("gateway", Signal::STOP);
     let refresh = tokio::spawn(scene.command(&["refresh"]));
-    let store = cluster::store::Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
-    let is_announced = async || control::ledger::mirror::newest(&store).await.unwrap().serving.next.is_some();
+    let store = Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
+    let is_announced = async || mirror::newest(&store).await.unwrap().serving.next.is_some();
     eventually("version 2 is announced", is_announced).await;
     let ledger = scene.back_up_the_bank();
     scene.signal("gateway", Signal::CONT);
@@ -273,21 +276,18 @@ async fn a_gateway_that_slept_through_a_restore_does_not_serve_its_candidate_und
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gateway_that_was_away_does_not_believe_a_ledger_that_went_back_without_breaking_its_connection() {
-    let mut scene = Scene::with_short_leases().await;
-    let old = scene.operator.record().await.unwrap();
-    scene.signal("gateway-1", Signal::STOP);
-    scene.publish(&["refresh"]).await;
-
-    // Only the bank's store is left to show that version 2 was served.
-    for part in ["coordinator", "gateway-0", "trainer", "embedder"] {
-        scene.kill(part).await;
-    }
-    scene.wipe("embedder");
-    scene.forget_the_chain();
-    scene.ledger().put(RECORD, cluster::wire::json(&old), &[]).await.unwrap();
-    scene.start("embedder");
-    scene.signal("gateway-1", Signal::CONT);
+    let scene = Scene::with_short_leases().await;
+    scene.kill("coordinator").await;
+    let (ledger, old) = (scene.ledger(), scene.operator.record().await.unwrap());
+    // A pause would break the connection, and a record that cannot be read does not.
+    ledger.put(RECORD, "away".into(), &[]).await.unwrap();
     let gateway = scene.nodes("gateway-1").remove(0);
+    eventually("its lease runs out", async || !gateway.is_ready().await).await;
+
+    // Only the bank's store shows what has happened meanwhile.
+    let store = Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
+    mirror::write(&store, &Record { sequence: old.sequence + 1, ..old.clone() }).await.unwrap();
+    ledger.put(RECORD, cluster::wire::json(&old), &[]).await.unwrap();
     eventually("it refuses the ledger", async || {
         assert_eq!(scene.ask(1, scene.world.customer(0)).await.and_then(|it| it.version), None);
         gateway.log().contains("restore-ledger")
