@@ -94,6 +94,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
         },
         () = cancelled => Outcome::Cancelled,
         outcome = miss_a_deadline(leader) => outcome,
+        outcome = crate::overlay::find_a_dead_end(leader) => outcome,
     };
     // A cancellation may have come just too late.
     let record = leader.settled().await;
@@ -217,6 +218,13 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         error.member().inspect(|&member| queues.pass_over(member));
         let late = MemberSet::only(member);
         leader.progress.keep_holding(&mut pause, late, reason);
+        if let Some(member) = error.member()
+            && leader.settled().await.taken_while_catching_up().is_some()
+        {
+            let (name, began) =
+                (charter.name(member).to_owned(), before.stage_clock.as_ref().map(|it| it.taken));
+            leader.update(move |record| record.count_lost_term(began.unwrap_or_default(), &name)).await;
+        }
         let is_fruitless = error.member().is_some() && leader.settled().await.runs == before.runs;
         fruitless = if is_fruitless { fruitless + 1 } else { 0 };
         sleep(backoff(fruitless, began.elapsed())).await;

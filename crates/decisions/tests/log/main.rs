@@ -1,20 +1,30 @@
 //! The log from `record` to a search, with crashes, and with harm done to the disk and the store.
 
+mod mirrors;
+
 use std::{
     fs,
+    future::ready,
     ops::Range,
     path::{Path, PathBuf},
     process::Command,
-    sync::atomic::{AtomicI64, Ordering::SeqCst},
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
 use charter::{Digest, MemberId, MemberSet, Revision, Version};
 use chrono::DateTime;
-use cluster::store::{Store, StoreConfig};
-use decisions::{
-    Counts, Decision, Log, Loss, Origin, Search, Settings, Stream, Unavailable, Witnessed, recent,
+use cluster::{
+    store::{Store, StoreConfig},
+    wire::mirror::Synced,
 };
+use decisions::{
+    Counts, Decision, Log, Loss, Origin, Progress, Search, Settings, Stream, Unavailable, Witnessed, recent,
+};
+use futures::StreamExt;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -58,9 +68,16 @@ impl Site {
         site
     }
 
-    /// A log that has recorded these groups of customers, and shipped nothing.
+    /// A log that has recorded these groups of customers, and shipped nothing. Its mirror keeps nothing, as if
+    /// its disk were lost each time, so that the gateway's own copy has to do.
     async fn start(&self, groups: &[Range<u64>]) -> Log {
         let log = Log::open(self.settings.clone(), self.store.clone()).await.unwrap();
+        let mirrors = log.mirrors();
+        let forgetful = |entries: decisions::Entries| {
+            let numbers = futures::stream::iter([0]).chain(entries.map(|entry| entry.number));
+            ready(Ok(numbers.map(|number| Ok(Synced { number, leaving: false }))))
+        };
+        tokio::spawn(async move { mirrors.feed(forgetful).await });
         eventually(|| log.is_writable()).await;
         for group in groups {
             record(&log, group.clone()).await.unwrap();
@@ -234,7 +251,7 @@ async fn a_restart_recovers_everything_and_leaves_the_disk_clean() {
         site.recover().await;
         assert_eq!(site.logged().await, whole(0..9001));
         assert_eq!(Search::default().check(&site.store).await.unwrap().recovered.len(), 1);
-        assert_eq!(site.files("disk", ""), [] as [PathBuf; 0]);
+        assert_eq!(site.files("disk", ""), site.files("disk/sent", ""));
     }
 }
 
@@ -369,11 +386,43 @@ async fn an_old_image_of_a_disk_cannot_close_a_stream_early() {
     record(&log, 2..4).await.unwrap();
     stop(log).await;
     fs::remove_file(&site.files("store", "_closed")[0]).unwrap();
+    fs::remove_dir_all(site.path("disk/sent")).unwrap();
 
     fs::write(site.path("image"), image).unwrap();
     fs::rename(site.path("image"), segment).unwrap();
     site.recover().await;
     assert_eq!(site.logged().await, (vec![0, 1, 2, 3], vec![(4, None, Loss::Unclosed)]));
+}
+
+#[tokio::test]
+async fn a_recovered_closing_record_yields_to_what_the_ledger_was_told() {
+    let site = Site::with_one_segment();
+    let log = site.start(&[0..1, 1..2]).await;
+    let (stream, segment) = (stream_of(&log), site.files("disk", ".msgpack").remove(0));
+    let image = fs::read(&segment).unwrap();
+    record(&log, 2..4).await.unwrap();
+    let logged = log.progress().pop().unwrap().logged;
+    crash(log).await;
+    fs::write(segment, image).unwrap();
+    site.recover().await;
+
+    let gaps = async |witnessed| site.search(Search { witnessed, ..Search::default() }).await.1;
+    let told = |logged| Witnessed { logged: [(stream.clone(), logged)].into(), ..Witnessed::default() };
+    assert_eq!(gaps(told(logged)).await, [(2, None, Loss::Unclosed)]);
+    assert_eq!(gaps(told(2)).await, []);
+    let open = Witnessed { open: [(stream.clone(), logged)].into(), ..told(0) };
+    assert_eq!(gaps(open).await, [(2, Some(4), Loss::Missing)], "an open stream has not ended");
+}
+
+#[tokio::test]
+async fn a_stream_that_a_dead_disk_ends_keeps_its_own_count() {
+    let site = Site::with_one_segment();
+    let log = site.start(&[0..1, 1..3]).await;
+    let ended = Progress { stream: stream_of(&log), logged: 3, ended: true };
+    fs::remove_dir_all(&site.settings.folder).unwrap();
+    eventually(|| stream_of(&log) != ended.stream).await;
+    let open = Progress { stream: stream_of(&log), logged: 0, ended: false };
+    assert_eq!(log.progress(), [ended, open]);
 }
 
 #[tokio::test]
@@ -396,6 +445,26 @@ async fn nothing_is_confirmed_into_a_folder_that_was_deleted_or_replaced() {
         stop(log).await;
         assert_eq!(site.logged().await.0, if confirmed { vec![0, 1] } else { vec![1] });
     }
+}
+
+#[tokio::test]
+async fn a_store_that_is_put_back_is_sent_again_what_it_has_lost() {
+    let site = Site::new();
+    stop(site.start(&[0..2, 2..4]).await).await;
+    copy(&site.path("store"), &site.path("backup"));
+    stop(site.start(&[4..6, 6..8]).await).await;
+    let files = site.files("store/decisions", "");
+    fs::remove_dir_all(site.path("store")).unwrap();
+    fs::rename(site.path("backup"), site.path("store")).unwrap();
+    assert_eq!(site.logged().await, whole(0..4));
+
+    let log = site.start(&[]).await;
+    let close_when_restored = async {
+        eventually(|| files.iter().all(|file| file.exists())).await;
+        log.close();
+    };
+    tokio::join!(log.ship(), close_when_restored);
+    assert_eq!(site.logged().await, whole(0..8));
 }
 
 #[tokio::test]
@@ -423,6 +492,8 @@ async fn files_wait_for_the_store_and_a_damaged_or_unreadable_one_holds_up_no_ot
     site.recover().await;
     assert_eq!(site.logged().await, (vec![4, 5], vec![(0, Some(4), Loss::Missing)]));
     assert_eq!(site.settings.counts.damaged.get(), 1);
+    let kept = site.files("store", "_damaged").into_iter().map(|file| fs::read(file).unwrap());
+    assert_eq!(Vec::from_iter(kept), [b"damaged"], "it is kept, in case more can be saved");
 
     fs::rename(site.path("aside"), &waiting[0]).unwrap();
     site.recover().await;
