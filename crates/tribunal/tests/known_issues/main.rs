@@ -1,0 +1,57 @@
+//! The bugs that are still open, which the README lists. Each has a script here that shows it on real processes.
+//!
+//! Every test is expected to fail. One whose script finds that the promise holds fails the build, so that whoever
+//! fixes a bug also takes it off the list. Those that could hold by chance, or that need more than the other tests do,
+//! run only with `cargo test --test known_issues -- --ignored`.
+
+use std::sync::LazyLock;
+
+use servers::Python;
+use tokio::sync::Semaphore;
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// Each script starts two dozen processes, so only a few run at once.
+static TURNS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4)));
+
+/// A script exits with 0 if the promise holds, 1 if it is broken, and 2 if it did not get far enough to tell.
+/// The scripts' waits are short, so a slow machine can cause a 2, which therefore does not fail the build.
+async fn check(name: &str) {
+    let python = Python::for_known_issues().unwrap();
+    let _turn = TURNS.acquire().await.unwrap();
+    let mut script = python.script(&format!("crates/tribunal/tests/known_issues/{name}.py"));
+    let ended = script.env("TRIBUNAL", env!("CARGO_BIN_EXE_tribunal")).current_dir(ROOT).output().unwrap();
+    let (seen, errors) = (String::from_utf8_lossy(&ended.stdout), String::from_utf8_lossy(&ended.stderr));
+    // Python also exits with 1 if the script itself is at fault, and it has then reported nothing.
+    assert!(!seen.trim().is_empty(), "the script could not run: {errors}");
+    assert!(ended.status.success(), "not known to be fixed ({}): {seen}", ended.status);
+}
+
+macro_rules! expected_to_fail {
+    ($($(#[$attribute:meta])* $name:ident,)*) => {$(
+        $(#[$attribute])*
+        #[tokio::test]
+        #[should_panic(expected = "not known to be fixed")]
+        async fn $name() {
+            check(stringify!($name)).await;
+        }
+    )*};
+}
+
+expected_to_fail! {
+    u13_added_customers_lose_members_rows_when_updates_are_collected_anew,
+    u13_new_customer_lacks_an_acknowledged_row_and_names_nobody,
+    n8_too_many_new_customers_stop_every_update,
+    v9_hung_reader_is_never_replaced_by_its_standby,
+    m5_a_stolen_embedder_key_holds_up_training_after_a_new_key,
+    u15_two_updates_stop_all_scoring_without_a_coordinator,
+    v7_a_ledger_restart_in_a_switch_stops_scoring_for_a_lease,
+    n11_reasons_cite_an_erased_row_that_was_not_scored,
+    d15_reasons_cite_a_value_that_was_never_scored,
+    m9_a_gate_tells_a_member_one_true_label_each_run,
+    u16_replaced_embedder_makes_a_store_outage_degrade_answers,
+    n10_refresh_clears_an_alert_that_an_update_raised,
+    n10_records_withdrawn_by_update_draw_no_warning,
+    v14_forgotten_label_draws_are_not_counted,
+}
