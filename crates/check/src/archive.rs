@@ -105,6 +105,11 @@ impl Archive {
         })
     }
 
+    /// The name of the label holder.
+    pub fn bank(&self) -> &str {
+        &self.operator.charter.label_holder
+    }
+
     /// Keeps the versions in memory with their updates so far, so that their answers can be checked after they have
     /// been retired. That is the served one, and those that were preserved before.
     pub async fn preserve(&mut self) -> Result<()> {

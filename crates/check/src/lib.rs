@@ -37,7 +37,7 @@ pub async fn check(archive: &Archive, histories: &[PathBuf], clock_skew: Duratio
         timelines.extend(archive.timeline(version).await?.map(|found| (version, found)));
     }
     let newest = archive.newest().await?;
-    let checker = Checker { surveys, timelines, newest, clock_skew };
+    let checker = Checker { surveys, timelines, newest, bank: archive.bank().into(), clock_skew };
     let paths = histories.to_vec();
     blocking(move || checker.run(&paths)).await
 }
@@ -48,6 +48,8 @@ struct Checker {
     /// Lacks the versions that have been retired, or were never published.
     timelines: BTreeMap<Version, Timeline>,
     newest: Option<Version>,
+    /// The name of the label holder.
+    bank: String,
     clock_skew: Duration,
 }
 
@@ -86,7 +88,7 @@ impl Checker {
         let Some(version) = answer.version.map(Version) else {
             return report.note(
                 Promise::Recomputed,
-                promises::fair_refusal(line, answer, *customer, None),
+                promises::fair_refusal(line, answer, *customer, None, &self.bank),
                 &place,
             );
         };

@@ -61,12 +61,13 @@ pub fn unanimous(line: &Line, answer: &Answer, customer: CustomerId, reference: 
 }
 
 /// A refusal must predict nothing, and give a reason that is true. `reference` is the version that it
-/// names, if it names one.
+/// names, if it names one, and `bank` is the name of the label holder.
 pub fn fair_refusal(
     line: &Line,
     answer: &Answer,
     customer: CustomerId,
     reference: Option<&Reference>,
+    bank: &str,
 ) -> Kept {
     let Answer { status, action, prediction, risk, risk_bounds, could_flip, alerts, .. } = answer;
     let refuses = (status, action) == (&Status::Refused, &Action::Refer);
@@ -87,7 +88,9 @@ pub fn fair_refusal(
     let (is_true, http_status) = match answer.reason.as_deref() {
         Some("unknown customer") => (is_on_roster == Some(false), 404),
         // A gateway that hears none of the bank's embedders names no version, and the bank may be all that it lacks.
-        Some("too few members") => (answer.missing.len() >= if reference.is_some() { 2 } else { 1 }, 503),
+        Some("too few members") => {
+            (answer.missing.len() >= 2 || reference.is_none() && answer.missing == [bank], 503)
+        }
         Some("overload") => (reference.is_none(), 429),
         // The rest are about the gateway's own state, which a history does not show.
         Some(_) => (reference.is_none(), 503),
@@ -108,7 +111,7 @@ pub fn recomputed(line: &Line, answer: &Answer, customer: CustomerId, reference:
         "it was given from data that was out of date: {answer:?}"
     )?;
     let Some(scored) = Scored::of(line, customer, reference).filter(|_| missing.len() < 2) else {
-        return fair_refusal(line, answer, customer, Some(reference));
+        return fair_refusal(line, answer, customer, Some(reference), &reference.charter().label_holder);
     };
     let expected = scored.answer(missing, line.explain, answer);
     require!(*answer == expected, "{answer:?} should be {expected:?}")?;

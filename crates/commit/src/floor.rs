@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use charter::{Digest, MemberId, Publication, Revision, Version};
+use charter::{Digest, MemberId, MemberSet, Publication, Revision, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Serving, overlay::Head};
@@ -42,6 +42,17 @@ impl Floor {
     /// The same, for a caller that already has the digest.
     pub fn admits_contents(&self, version: Version, contents: Digest) -> bool {
         version > self.version || version == self.version && self.contents.is_none_or(|it| it == contents)
+    }
+
+    /// If these floors forbid the roll-out of this, the highest version that does. The members remember only a number,
+    /// which may have been another model's, so a floor that came from them needs a gateway that saw the contents.
+    pub fn forbidding<'a>(
+        floors: impl Iterator<Item = &'a Self> + Clone,
+        next: &Publication,
+    ) -> Option<Version> {
+        let was_seen = floors.clone().any(|it| it.version == next.version && it.contents.is_some());
+        let forbids = |it: &&Self| !it.admits(next) || it.version == next.version && !was_seen;
+        floors.filter(forbids).map(|it| it.version).max()
     }
 
     /// Whether the ledger has forgotten the version in this floor.
@@ -127,6 +138,20 @@ impl Floors {
 
     pub fn members_heard(&self) -> usize {
         self.heard.len()
+    }
+
+    /// The members that alone remember more than this floor, while one of `all` has yet to reply and might bear them
+    /// out. They count as missing meanwhile, which a liar could also achieve by staying away.
+    pub fn objectors(&self, all: MemberSet) -> MemberSet {
+        if all.iter().all(|member| self.heard.contains_key(&member)) {
+            return MemberSet::EMPTY;
+        }
+        let own = &self.own;
+        let is_further = |it: &Floor| {
+            it.revision > own.revision || own.positions.iter().any(|(member, &at)| it.position(member) > at)
+        };
+        let objects = |it: &Floor| it.version > own.version || it.version == own.version && is_further(it);
+        all.iter().filter(|member| self.heard.get(member).is_some_and(objects)).collect()
     }
 
     /// Takes in a record that the lease has accepted. `bank` is the name of the label holder.

@@ -12,7 +12,7 @@ use cluster::{
     wire,
 };
 use commit::{
-    Moment, Outcome, Phase, Record, Stage,
+    Floor, Moment, Outcome, Phase, Record, Stage,
     overlay::Head,
     rollout::{Decision, Delay, Rollout, Sighting},
 };
@@ -106,7 +106,7 @@ impl Gateways {
             let (decision, is_loading) = match self.look(leader).await {
                 Ok((mut rollout, gateways)) => {
                     let floors = gateways.iter().map(|(_, gateway)| &gateway.floor);
-                    let above = floors.filter(|it| !it.admits(&next.publication)).map(|it| it.version).max();
+                    let above = Floor::forbidding(floors, &next.publication);
                     let decision = match (above, next.phase) {
                         (Some(served), Phase::Announced) => return Err(below_the_floor(version, served)),
                         // No run ends in the middle of a switch.

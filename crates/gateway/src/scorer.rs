@@ -22,8 +22,9 @@ pub struct Scorer {
     missing: MemberSet,
     /// Whether every missing member was present within the charter's grace.
     recently_present: bool,
-    /// Whether one of the bank's embedders has answered a ping in time.
-    hears_the_bank: bool,
+    /// No answer may name the version. Either a member remembers more than it has, or none of the bank's embedders,
+    /// which keep the second copy of each decision, has answered a ping in time.
+    is_withheld: bool,
 }
 
 impl Scorer {
@@ -31,23 +32,30 @@ impl Scorer {
     pub async fn pin(versions: &Versions) -> Result<Self, Refusal> {
         // The replies to pings may raise the floor, so it is checked again after the roll call. A request that a switch
         // has overtaken meanwhile starts afresh.
-        for _ in 0..PINS {
+        for pin in 0..PINS {
             let Served { presence, .. } = versions.pin().await?;
             let absence = presence.roll_call(versions.patience).await?;
+            // A member that has never replied is missing, so nobody objects while all are present.
+            let objectors =
+                if absence.missing.is_empty() { MemberSet::EMPTY } else { versions.objectors(&presence) };
+            // An honest member may tell of a switch a moment before the ledger does.
+            if pin == 0 && !objectors.is_empty() {
+                continue;
+            }
             if let Some((snapshot, behind)) = versions.confirm(&presence) {
-                return Ok(Self::new(snapshot, absence, behind));
+                return Ok(Self::new(snapshot, absence, behind, objectors));
             }
         }
         Err(Refusal::CatchingUp)
     }
 
     /// A member that is `behind`, whose acknowledged updates the snapshot lacks, is missing too, and has no grace.
-    fn new(snapshot: Arc<Snapshot>, absence: Absence, behind: MemberSet) -> Self {
+    fn new(snapshot: Arc<Snapshot>, absence: Absence, behind: MemberSet, objectors: MemberSet) -> Self {
         let charter = &snapshot.bundle.charter;
-        let missing = MemberSet::from_bits(absence.missing.bits() | behind.bits());
+        let missing = MemberSet::from_bits(absence.missing.bits() | behind.bits() | objectors.bits());
         let recently_present = behind.is_empty() && absence.longest < charter.policy.absence_grace();
-        let hears_the_bank = !absence.unheard.contains(charter.bank());
-        Self { snapshot, missing, recently_present, hears_the_bank }
+        let is_withheld = absence.unheard.contains(charter.bank()) || !objectors.is_empty();
+        Self { snapshot, missing, recently_present, is_withheld }
     }
 
     pub fn charter(&self) -> &Charter {
@@ -55,9 +63,9 @@ impl Scorer {
     }
 
     pub fn score(&self, customer: CustomerId, application: FieldValues, explain: bool) -> Answer {
-        let Self { ref snapshot, missing, recently_present, hears_the_bank } = *self;
-        // The bank's embedders keep the second copy of each decision. An answer with no version is not logged.
-        if !hears_the_bank {
+        let Self { ref snapshot, missing, recently_present, is_withheld } = *self;
+        // An answer with no version is not logged.
+        if is_withheld {
             let refused = Answer::refused(customer, Refusal::TooFewMembers);
             return Answer { missing, withheld: Some(snapshot.bundle.clone()), ..refused };
         }

@@ -1,4 +1,4 @@
-use charter::{Contents, Manifest, MemberId, Publication, Revision, RunId, Version};
+use charter::{Contents, Manifest, MemberId, MemberSet, Publication, Revision, RunId, Version};
 use commit::{
     Floor, Floors, Record, Serving,
     overlay::{Head, Summary},
@@ -55,6 +55,32 @@ fn two_members_raise_a_floor_and_one_does_not() {
     assert_eq!(*floors.own(), before);
     floors.on_reply(MemberId(2), Some(remembered.shared()));
     assert_eq!(floors.own(), remembered.shared());
+}
+
+#[test]
+fn a_number_that_only_the_members_remember_goes_to_no_roll_out() {
+    let (mut new, seen) = (having_served(1, &head(0, 0)), having_served(2, &head(0, 0)));
+    (0..2).for_each(|member| new.on_reply(MemberId(member), Some(seen.shared())));
+    let forbidding = |floors: &[&Floors], next| Floor::forbidding(floors.iter().map(|it| it.own()), &next);
+    assert_eq!(forbidding(&[&new], publication(2, BOTH)), Some(Version(2)));
+    assert_eq!(forbidding(&[&new], publication(3, BOTH)), None);
+    assert_eq!(forbidding(&[&new, &seen], publication(2, BOTH)), None);
+    let namesake = Publication { version: Version(2), ..publication(7, BOTH) };
+    assert_eq!(forbidding(&[&new, &seen], namesake), Some(Version(2)));
+}
+
+#[test]
+fn a_member_that_alone_remembers_more_objects_until_every_other_has_replied() {
+    let all = MemberSet::all(3);
+    for (version, remembered) in [(2, head(0, 0)), (1, head(4, 1)), (1, head(3, 2))] {
+        let mut floors = having_served(1, &head(3, 1));
+        floors.on_reply(MemberId(0), Some(having_served(1, &head(2, 1)).shared()));
+        assert_eq!(floors.objectors(all), MemberSet::EMPTY);
+        floors.on_reply(MemberId(1), Some(having_served(version, &remembered).shared()));
+        assert_eq!(floors.objectors(all), MemberSet::only(MemberId(1)));
+        floors.on_reply(MemberId(2), None);
+        assert_eq!(floors.objectors(all), MemberSet::EMPTY);
+    }
 }
 
 #[test]

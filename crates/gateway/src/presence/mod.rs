@@ -105,6 +105,12 @@ impl Presence {
         short.map(|(place, _)| place).chain(snapshot.behind.iter()).collect()
     }
 
+    /// See [`Floors::objectors`]. They are given by place in the version.
+    pub fn objectors(&self, floors: &Floors) -> MemberSet {
+        let objectors = floors.objectors(self.needed);
+        places_where(&self.places, |it| it.is_some_and(|it| objectors.contains(it)))
+    }
+
     fn absence(&self, now: Moment) -> Absence {
         if now.0 < Duration::from_nanos(self.all_present_until.load(Relaxed)) {
             return Absence::default();
@@ -324,7 +330,11 @@ impl Members {
         let announced = self.announced.borrow().get(name).copied().unwrap_or(0);
         let mut ping = {
             let floors = self.floors.borrow();
-            let is_nameless = is_unseated || self.has_lapsed.load(Relaxed) || !self.has_heard_enough(&floors);
+            let is_contested = versions.values().next().is_some_and(|it| !it.objectors(&floors).is_empty());
+            let is_nameless = is_unseated
+                || is_contested
+                || self.has_lapsed.load(Relaxed)
+                || !self.has_heard_enough(&floors);
             wire::PresenceRequest {
                 gateway: if is_nameless { String::new() } else { self.node.name.clone() },
                 floor: announced.max(floors.position(name)).max(self.logs[member.index()].head.load(SeqCst)),

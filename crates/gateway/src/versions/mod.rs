@@ -247,6 +247,11 @@ impl Versions {
         Some((served.snapshot.clone(), known.behind(served)?))
     }
 
+    /// The members whose memory says that this version must not be answered from, until another has been heard.
+    pub fn objectors(&self, pinned: &Presence) -> MemberSet {
+        pinned.objectors(&self.known.borrow().floors.borrow())
+    }
+
     async fn pin_under_lease(&self) -> Result<Served, Refusal> {
         let arrived = clock::now();
         let patience = match &*self.known.borrow() {

@@ -155,6 +155,10 @@ async fn the_checker_takes_no_field_on_trust_and_calls_nothing_kept_without_evid
         let refusal = json!({"customer_id": id, "status": "refused", "action": "refer", "reason": reason});
         serde_json::from_value::<Answer>(refusal).unwrap()
     };
+    let lacking = |member: &str| {
+        altered(503, &|it| *it = Answer { missing: vec![member.into()], ..refusal("too few members") })
+    };
+    assert_eq!(bench.broken_by(&[&[lacking("bank")]]).await, []);
     let failed = Line { answer: None, http_status: None, error: Some("timed out".into()), ..line.clone() };
     let forgeries = [
         ("a dropped alert", altered(200, &drop_alert)),
@@ -172,6 +176,7 @@ async fn the_checker_takes_no_field_on_trust_and_calls_nothing_kept_without_evid
         ("a refusal under HTTP 200", altered(200, &|it| *it = refusal("overload"))),
         ("a known customer called unknown", altered(404, &|it| *it = refusal("unknown customer"))),
         ("a refusal for the wrong reason", altered(429, &|it| *it = refusal("too few members"))),
+        ("a refusal for want of one member that is not the bank", lacking("payroll")),
         (
             "a refusal that accuses a member",
             altered(429, &|it| *it = Answer { could_flip: vec!["bank".into()], ..refusal("overload") }),

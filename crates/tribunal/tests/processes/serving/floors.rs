@@ -1,6 +1,6 @@
 //! Gateways and members remember what was served, so the bank's backups take nothing back.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use charter::{CustomerId, Version};
 use client::{Answer, Status};
@@ -201,6 +201,39 @@ async fn the_members_remember_an_erasure_that_the_banks_whole_site_has_forgotten
     .await;
     success(repairing.await.unwrap());
     stays_erased().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_erasure_that_two_members_remember_holds_while_one_of_them_is_down() {
+    let mut scene = Scene::with_short_leases().await;
+    let (erased, ledger) = (scene.world.customer(1), scene.back_up_the_bank());
+    success(scene.command(&["erase", erased.as_str()]).await);
+    let [up, down] = [MEMBERS[1], MEMBERS[2]];
+    for member in [up, down] {
+        scene.until_remembered(&format!("{member}-embedder"), |it| it.position("bank") > 0).await;
+    }
+
+    scene.kill("").await;
+    scene.wipe("bank-");
+    MEMBERS[3..].iter().for_each(|member| scene.wipe(&format!("{member}-embedder")));
+    scene.put_the_bank_back(ledger);
+    let others = MEMBERS.into_iter().filter(|&member| member != down);
+    others.for_each(|member| scene.start(&format!("{member}-")));
+    for &gateway in BOTH {
+        eventually("the gateway names the two", async || {
+            let answer = scene.ask(gateway, erased).await;
+            let answer = answer.inspect(|it| assert_eq!(it.status, Status::Refused));
+            answer.is_some_and(|it| it.missing == [up, down] && it.version.is_none())
+        })
+        .await;
+    }
+    // If this took the lost position, the loss would never be noticed.
+    let another = scene.command(&["erase", scene.world.customer(2).as_str()]);
+    tokio::time::timeout(Duration::from_secs(3), another).await.ok();
+
+    scene.start(&format!("{down}-"));
+    let intake = local::intake_in(&scene.cluster.dir, "bank").unwrap();
+    eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|lost| lost.is_some())).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
