@@ -13,4 +13,6 @@ It cannot tell that from a ledger whose gateways are all down. A revision that a
 
 **The tests** are those in `serving/floors.rs` that call `assert_refuses_below`, and `gateways_that_outlive_the_banks_restore_take_later_revisions_and_versions_by_themselves`.
 
+**Attacked.** An independent review ran the case again, and the witness, in whose six restores of the ledger and stores no answer named an older version and no revision had two meanings.
+
 **Cost.** `status` and each look of a waiting command list the gateways once more.

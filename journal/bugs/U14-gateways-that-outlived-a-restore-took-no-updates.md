@@ -11,4 +11,6 @@ That forgets no erasure, because its floor still holds the positions. A floor co
 
 **The tests** are `gateways_that_outlive_the_banks_restore_take_later_revisions_and_versions_by_themselves`, in `serving/floors.rs`, and the story `the_leader_goes_on_above_a_floor_from_entries_that_it_has_lost`.
 
+**Attacked.** An independent review read the fix and ran the case again. In the witness's six restores of the ledger and stores, one of them under running gateways, the documented repairs brought back full service.
+
 **Cost.** The leader lists the gateways twice more each second. A gateway that cannot chain a head reads the overlay once more for that head.

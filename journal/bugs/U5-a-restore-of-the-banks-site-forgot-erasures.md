@@ -14,4 +14,10 @@ A member's position is forgotten when a version lacks that member, since it may 
 
 **The test** is `the_members_remember_an_erasure_that_the_banks_whole_site_has_forgotten`, in `serving/floors.rs`, in which the gateways' disks are wiped too.
 
+**Attacked.** An independent review broke it on real processes. With three members, the bank lost its whole site while one of the two others was down. The one that was up remembered the erasure, but one reply is not believed,
+so the customer was scored, as `degraded`. Now a member that alone remembers more counts as missing until every other has replied once (`Floors::objectors`). The gateway refuses with no version, names both,
+and tells no embedder a version, so that no submission takes the lost position. The test is `an_erasure_that_two_members_remember_holds_while_one_of_them_is_down`, which was seen to fail without that.
+A member that is expelled and admitted with a new log was not held to its old one. From reading alone, it would be if embedders of two members slept through both changes, and would then have to repair a loss that never was.
+
 **Cost.** After such a restore nothing is scored until the bank has repaired its log. Each member now learns from the pings how far the other members' logs have come, though nothing of what is in them.
+While one member has been away since a gateway started, a liar can make that gateway refuse, as it could by staying away, and is named. If that is so at every gateway, an embedder that restarts meanwhile takes no submissions.

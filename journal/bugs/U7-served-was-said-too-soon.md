@@ -21,6 +21,10 @@ With two embedders a gateway could be skipped by one and hear the other all the 
 `Lease`, `Attendance`, `Floors` and `Rollout`. Six planted flaws are each caught, and the first of them is the old rule. On real processes there is
 `an_erasure_is_served_only_once_a_paused_gateway_has_no_lease_and_a_restored_ledger_cannot_hide_it`, in `serving/floors.rs`.
 
+**Attacked.** An independent review ran 95 erasures across 40 versions, while gateways were paused for about a lease or killed and wiped, the ledger restarted, coordinators froze and embedders died.
+None of 30,805 answers scored an erased customer or took a version back. `erase` also returned after a clean stop, a rollback, a second `up`, an expulsion and an admission, and beside a gateway with an empty store
+or one that could not write its floor. The witness was clean with gateways cut off and the ledger restored. The review found that `tribunal check` had come to accept a refusal for want of any one member, and it now insists on the bank.
+
 **Cost.** `update`, `erase` and `/v1/served` wait up to a lease and a fifteenth, 64 s by default, after a gateway dies or the leader connects to the ledger anew. They also need a leader to report.
 The durable acknowledgement does not wait. Each entry adds a write to the ledger, and a gateway reads one more key while a head is pending. Pings and registrations have a new field.
 Until every gateway and the leader run this release, an embedder of this release reports nothing as served.

@@ -11,4 +11,6 @@ would not have been enough, since the store may be copied back after the coordin
 
 **The test** is `a_coordinator_that_saw_a_lost_ledger_empty_still_waits_for_the_leases_that_it_forgot`, in `crates/commit/tests/stories/rollout.rs`.
 
+**Attacked.** An independent review read the fix and found no way round it. The witness, with three restores of the ledger, was clean. Nothing else was run against it.
+
 **Cost.** A roll-out just after `restore-ledger` waits up to a lease, as it was always meant to. A restored record has one more field, `was_restored`.

@@ -9,4 +9,6 @@ The case is `gateway_serves_another_model_under_a_reused_number.py`.
 
 **The test** is `a_gateway_that_slept_through_a_restore_does_not_serve_its_candidate_under_anothers_number`, in `serving/floors.rs`. It covers the gateway. The replica's part was found by reading, and has no test.
 
+**Attacked.** An independent review read the fix, found nothing, and ran the case again. It tried no variant.
+
 **Cost.** None.

@@ -10,4 +10,6 @@ The 4 s are longer than a read of the ledger may take, and shorter than any leas
 
 **The test** is `a_gateway_that_was_away_does_not_believe_a_ledger_that_went_back_without_breaking_its_connection`, in `serving/floors.rs`.
 
+**Attacked.** An independent review read the fix and found nothing. It ran nothing against etcd.
+
 **Cost.** A gateway whose lease has lapsed needs the bank's store before it answers again, as it already did after a broken connection.

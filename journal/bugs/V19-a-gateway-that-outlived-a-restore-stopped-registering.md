@@ -8,4 +8,6 @@
 
 **The test** is the second round of `gateways_that_outlive_the_banks_restore_take_later_revisions_and_versions_by_themselves`, in `serving/floors.rs`.
 
+**Attacked.** An independent review read the fix and found nothing. The witness lost a version once under running gateways, and service came back.
+
 **Cost.** None.

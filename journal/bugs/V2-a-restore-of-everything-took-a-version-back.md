@@ -13,5 +13,10 @@ If the disks of all gateways and of all members but one are lost with the stores
 
 **The tests** are `with_every_store_restored_the_gateways_disks_keep_a_version_from_going_back_or_being_used_twice`, in `serving/floors.rs`, and the stories in `commit/tests/stories/floors.rs`.
 
+**Attacked.** An independent review broke it on real processes. Every store was restored, the gateways' disks were lost, and `train` had taken the number 2 before a gateway started. The members remembered a version 2, but not its contents,
+so their floor admitted another model under that number. A roll-out now halts if a floor has its number and no gateway has seen those contents (`Floor::forbidding`), and the next `train` took the number 3.
+The test is the story `a_number_that_only_the_members_remember_goes_to_no_roll_out`. The witness found that the number of a *run* is still given out again after such a restore, so `status` can show that run at a lower step. That is open.
+
 **Cost.** After such a restore nothing is scored until a run publishes. The first requests after a switch wait for one small file to be synced, and a gateway whose disk refuses that file refuses the new version.
 A gateway's disk has one more file, which is written again for each revision.
+If the gateways' disks are lost too, `train` may have to be run twice.

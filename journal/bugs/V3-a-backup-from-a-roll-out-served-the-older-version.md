@@ -11,4 +11,7 @@ and a request that a switch has overtaken pins again. The embedder keeps it on i
 
 **The tests** are `the_members_remember_a_later_version_than_a_backup_from_a_roll_out_would_end_on`, in `serving/floors.rs`, in which all of the bank's disks are wiped, and the story `two_members_raise_a_floor_and_one_does_not`.
 
+**Attacked.** An independent review put a false embedder into consortia of three and five. Its replies had the highest possible version, revision, positions, `head` and `lost_through`. It got only its own member named as missing,
+and updates, erasures, refreshes and rollbacks went on. Believing no single reply was too little while another member was down, which [U5](U5-a-restore-of-the-banks-site-forgot-erasures.md) describes.
+
 **Cost.** Pings and replies have a new field, and a reply may now have 2,048 bytes. An embedder's disk has one more file. Two members that lie together can stop scoring, as they could by staying away.

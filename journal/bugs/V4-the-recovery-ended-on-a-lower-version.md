@@ -10,4 +10,6 @@ A switch that has begun is first put off, since no run ends in a switch. One tha
 
 **The test** is `the_members_remember_a_later_version_than_a_backup_from_a_roll_out_would_end_on`, in `serving/floors.rs`.
 
+**Attacked.** An independent review found that a roll-out could pass a floor with its own number, which [V2](V2-a-restore-of-everything-took-a-version-back.md) describes. The witness restored the ledger and stores six times, and no version went back.
+
 **Cost.** After such a restore, `train` may have to be run twice.
