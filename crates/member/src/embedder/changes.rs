@@ -47,13 +47,19 @@ pub struct Told {
     pub erased: HashMap<CustomerKey, u64>,
 }
 
-/// A version can never pass this loss.
+/// Why a version can never catch up.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "only a table that states `contains_updates = {}` or more has the updates that its store lost; train on one",
-    .0.last
-)]
-struct LeftToTable(Loss);
+enum Barred {
+    #[error(
+        "only a table that states `contains_updates = {}` or more has the updates that its store lost; train on one",
+        .0.last
+    )]
+    LeftToTable(Loss),
+    #[error(
+        "its log has dropped the updates up to position {0}, since its store had lost this version; train anew"
+    )]
+    Dropped(u64),
+}
 
 type Loading = AbortOnDropHandle<Result<(Arc<Sealed>, Roster)>>;
 
@@ -62,6 +68,8 @@ pub struct Followed {
     pub signed: SignedVersion,
     pub since: Cursor,
     pub roster_changes: RosterChanges,
+    /// The furthest position that any version has reached.
+    floor: u64,
     /// Whether the bank has no more roster changes to relay.
     pub is_settled: bool,
     /// The head of the log when the previous question was answered.
@@ -120,7 +128,7 @@ impl Home {
             followed.whole_at = 0;
             let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
             followed.offered = head;
-            let is_barred = found.as_ref().is_err_and(anyhow::Error::is::<LeftToTable>);
+            let is_barred = found.as_ref().is_err_and(anyhow::Error::is::<Barred>);
             let (changes, problem) = match found {
                 // Another embedder may have accepted updates that this one cannot see, so "no changes" could be false.
                 Ok(None) if !self.log.is_followed() => (None, "it cannot read the member's log".into()),
@@ -179,6 +187,12 @@ impl Home {
         }
         draft.followed.whole_at =
             Some(draft.followed.whole_at).filter(|&it| it > draft.until.position).unwrap_or(0);
+        // A sweep spares only the versions that the store has, and this one may have outlived a restore in memory.
+        // The mark is written before the sweep, so it is read after the entries.
+        if since.position < draft.followed.floor {
+            let dropped = updates::compact::dropped_through(self.log.store()).await?;
+            ensure!(since.position >= dropped, Barred::Dropped(dropped));
+        }
         blocking.filter(|_| draft.until == since).map_or(Ok(()), Err)?;
         draft.sign()
     }
@@ -204,6 +218,7 @@ impl Told {
                 signed,
                 since,
                 roster_changes: RosterChanges::default(),
+                floor: 0,
                 is_settled: false,
                 offered: head,
                 vetted_at: None,
@@ -230,7 +245,7 @@ impl Told {
             followed.is_settled =
                 wanted.roster_changes.is_empty() && since.roster_changes == held.len() as u64;
             followed.vetted_at.take_if(|_| since.roster_changes < followed.since.roster_changes);
-            followed.since = since;
+            (followed.since, followed.floor) = (since, wanted.floor);
             self.versions.push(followed);
         }
         Ok(())
@@ -341,7 +356,7 @@ impl<'a> Draft<'a> {
                     // No entry up to `offered` has to wait for the next question.
                     if !losses.is_repaired(loss) || repaired > self.followed.offered.min(head) {
                         return match self.until == self.followed.since {
-                            true if losses.is_left_to_table(loss) => Err(LeftToTable(loss).into()),
+                            true if losses.is_left_to_table(loss) => Err(Barred::LeftToTable(loss).into()),
                             true => Err(loss.into()),
                             false => Ok(()),
                         };

@@ -1,6 +1,7 @@
 //! What the embedders' journals put back after a restore, and the repair by hand when they are gone too.
 
 use client::Status;
+use cluster::store::{Store, StoreConfig};
 use lab::campaign::disk::{self, Damage};
 
 use super::*;
@@ -151,4 +152,18 @@ async fn a_retry_is_acknowledged_although_its_rows_would_now_be_refused() {
     fs::write(consortium.file("payroll").with_extension("toml"), "no such line").unwrap();
     assert!(intake.update("tuesday", rows.clone()).await.is_err());
     assert_eq!(intake.update("monday", rows).await.unwrap().position, accepted.position);
+}
+
+#[tokio::test]
+async fn a_version_whose_rows_a_sweep_has_dropped_does_without_the_member() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let customer = consortium.customers()[0];
+    consortium.update_with("payroll", customer, customer).await;
+    success(consortium.command(&["refresh"]).await);
+    // A sweep begins so if the store has lost version 1, and the later tables contain the update.
+    let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("payroll"))).unwrap();
+    updates::compact::will_drop_through(&store, 1).await.unwrap();
+    success(consortium.command(&["rollback", "--to", "1"]).await);
+    assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing == ["payroll"]));
 }
