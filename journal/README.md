@@ -4,6 +4,7 @@ One entry for each design decision: the problem, the options with their numbers,
 early model in PyTorch, whose figures are marked as such.
 
 - [The baseline](baseline.md): the first whole system, which later figures are measured against.
+- [Bugs](bugs/README.md): how each one showed, what caused it, how it was fixed, and what that cost.
 
 ## The model
 - [Ten panels](ten-panels.md): the top layer, and the ones it beat.
