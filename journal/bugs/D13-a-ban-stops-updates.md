@@ -8,4 +8,6 @@
 
 **Test.** `intake::nights::an_update_keeps_a_banned_column_for_the_versions_that_read_it`.
 
+**Attacked.** As for N9.
+
 **Cost.** As for N9.

@@ -11,7 +11,7 @@ latest update since the last signed table. Otherwise the run halts and names the
 
 - `data::Comparison` compares parsed values in the columns that the update and the table share. Numbers below 2^24 are compared as `f32`, so that a CSV update equals its row in a Parquet table.
 - An absent row counts as nulls, except at the bank. A bank's row makes a customer even if it has no value, so there an absent row always differs.
-- A proof stops before an open loss, whose rows cannot be compared.
+- There is no proof across an open loss, whose rows cannot be compared.
 - Three things remain the member's word, and draw a warning: a changed table that repeats its position and differs from later updates, an earlier table that is put back under a later position, and a table that no run has read whose date has fallen.
 - A time is refused by the run and not by the parser, since the intake reads the same description, and updates must go on.
 
@@ -22,6 +22,18 @@ Deciding for each customer would be unsound. A row that has not changed since an
 **Tests.** `intake::nights::no_date_decides_which_updates_a_table_contains`, and the rules one by one in `updates`' `tests::positions`. Those replace
 `files_contain_the_entries_that_were_accepted_before_they_were_written`, which pinned the old rule. The story in `intake::stories` now expects the halt, and states the position that the date used to give.
 The audit already stated its positions. The tables of `bench/nights.py` either equal their updates or never change.
+
+**Attacked.** An independent review broke it twice on real processes, and found one needless halt. All three are fixed.
+
+- Payroll's store was put back, and its trainer read a newer table before its embedders had put the log back. The table got position 0, for good, and an old update outranked it in silence. The bank now sends each
+  member's floor with `Prepare` and `Ingest`. A table that no run has read halts the run if the log ends before that, or has an open loss among the updates to compare, where the proof used to stop before the loss. So does a known table whose
+  position is beyond such a log's end. The tests are `intake::nights::a_table_that_is_read_before_lost_updates_are_put_back_is_not_outranked_by_them`, and `a_log_that_ends_before_what_was_served_gives_no_table_too_low_a_position` in `updates`.
+  That costs a field in two messages, which is 0 if absent, and those halts. If the bank has lost its floors too, and no embedder has started, nothing tells the trainer.
+- An export that followed a table which was put back, but never signed, passed for a newer one. See [N6](N6-going-back-to-an-older-table.md).
+- An `f32` above 2^24 in a Parquet table seldom equalled its own digits in a CSV update, so each night with such an update halted. The table's row is now also compared as it would be read back from text (`a_large_f32_equals_the_digits_that_it_is_written_with` in `data`).
+
+Seven nights with a graded member, a history, a steady feed, erasures, returns, new customers and rollbacks ran without a halt or a wrong row. So did a member that was expelled and admitted again, and a partitioned table with dates, times,
+decimals and codes. A category such as `NA`, or one with a leading space, is read differently from CSV than from Parquet, and does halt. A table in S3 was not tried.
 
 **Cost.** Every run reads each table once more to hash it, which for a table in S3 is a second download, and once more again if the table has changed while updates are pending.
 A run now halts where it used to guess, so a member whose updates never pause must state a position with each export. `contains_updates` no longer takes a time.

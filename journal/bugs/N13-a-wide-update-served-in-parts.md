@@ -8,4 +8,6 @@
 
 **Test.** `updates::a_piece_of_wide_rows_is_as_long_as_any_other` in `data`.
 
+**Attacked.** An independent review handed in Parquet of several row groups, with a column of nulls and with dictionaries that together overflow their keys, on real processes. The joined piece was accepted.
+
 **Cost.** The rows of a wide submission are copied once more at the intake.

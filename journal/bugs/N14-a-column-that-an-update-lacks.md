@@ -11,4 +11,7 @@ An update that arrives between the ingest and the switch is still checked only a
 
 **Test.** `intake::nights::a_training_halts_on_a_new_column_that_a_pending_update_lacks`.
 
+**Attacked.** An independent review found on real processes that `--accept-data-change` did not last. While the update stayed outside the table, every later `train` halted again, a scheduled one too. A column that the served version
+already reads as null in an update no longer counts. The test now ends with that.
+
 **Cost.** Each `train` reads the cells of the pending updates once, and halts where it used to go on.

@@ -10,4 +10,6 @@ once been ahead (`one_leap_of_an_embedder_clock_outranks_later_tables.py`).
 
 **Tests.** The exports that are dated an hour early in `intake::nights::no_date_decides_which_updates_a_table_contains`, and `a_table_that_is_copied_or_put_back_keeps_its_position_whatever_its_date` in `updates`.
 
+**Attacked.** An independent review made a stale update outrank a newer table after a restore, on real processes. [N1](N1-a-date-taken-as-proof.md) has that and its fix. With the embedders up, the same restore ended in a halt, and a stated position then gave the newer row.
+
 **Cost.** As for N1.

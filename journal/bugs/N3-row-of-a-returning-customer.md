@@ -14,4 +14,6 @@ Sparing only the served version's additions would have been one line, but loses 
 
 **Test.** `intake::sweeps::the_row_of_a_customer_who_was_erased_and_added_again_stays_while_a_kept_version_adds_them`, which includes the rollback.
 
+**Attacked.** An independent review read it, and ran seven nights with two kept versions, in which customers were erased and added again between refreshes and rollbacks. Nothing halted, and each returning customer was scored. It did not compare those customers' rows, beyond running the case.
+
 **Cost.** One small new object for each kept version in the store of a member that sends updates. After an upgrade, or a version that was served for only a moment, contained rows stay for up to `keep_versions` more versions.

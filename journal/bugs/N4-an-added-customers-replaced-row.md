@@ -13,5 +13,8 @@ If the object is lost, the member is missing for that customer and `status` asks
 
 **Test.** `intake::nights::an_added_customer_gets_the_row_of_the_table_that_contains_their_update`.
 
+**Attacked.** An independent review ran rows that awaited their customers through refreshes, rollbacks and a restore of the member's store, and each customer got the table's row. By reading, one narrow gap remains. If a table states a position beyond an
+open loss, and a journal puts the lost row back only after the ingest, a customer whom the bank then adds gets that row until the next run, since the table's was not stored.
+
 **Cost.** Each version of a member that sends updates stores a key, and a byte for each column, for each contained row in its log. The trainer holds those in memory, and so does an embedder once it needs one.
 A version from before this change has no such object, so the member's updates stop at such an addition until the next run.

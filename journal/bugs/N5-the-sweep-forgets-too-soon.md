@@ -15,5 +15,7 @@ This also removes the harm of U20. A sweep that sees no additions yet only begin
 
 **Tests.** `intake::sweeps::a_leap_of_the_date_drops_no_waiting_row_and_forgets_no_submission`, and `tests::ages` in `updates`.
 
+**Attacked.** An independent review only read it, and found nothing.
+
 **Cost.** One more walk of the indexes in each sweep, and one new object with 32 bytes for each stranger. The time between an embedder's last sweep and its restart is not counted, so rows and IDs
 can stay for longer than before. Every wait begins again at the upgrade.

@@ -11,4 +11,6 @@ The coordinator does not read again by itself. Its inputs are pinned by then, an
 
 **Test.** `intake::nights::a_run_halts_if_the_banks_roster_and_position_come_from_different_tables`, which gives the two nodes different copies, and so needs no race.
 
+**Attacked.** An independent review ran seven nights in which the bank erased, added and added again between its tables, some of which still listed the erased, and the check never halted one. By reading, position 0 needs no check, since every addition and erasure is replayed.
+
 **Cost.** A rename that falls between the two readings, and changes the customers, halts that run. The bank's trainer looks each customer up once more.

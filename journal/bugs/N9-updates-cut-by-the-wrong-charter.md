@@ -9,4 +9,6 @@ with a null `amount`, and every further update was refused for lacking a column 
 
 **Test.** `intake::nights::an_update_keeps_a_banned_column_for_the_versions_that_read_it`.
 
+**Attacked.** An independent review only read it, and found nothing. The comparison of [N1](N1-a-date-taken-as-proof.md) passes over the columns that the table leaves out.
+
 **Cost.** The member's own log holds the banned columns and application fields that it hands in. A column under `ignore` is still dropped.

@@ -9,4 +9,6 @@ reads the log's indexes if there is any candidate. The sweep keeps the erasure, 
 
 **Tests.** `intake::nights::a_customer_whom_the_banks_table_has_yet_to_add_again_gets_no_row_from_before_the_erasure`, and `a_sweep_keeps_what_shows_whether_a_table_contains_a_customers_return` in `updates`.
 
+**Attacked.** An independent review read it, and ran erasures and returns through refreshes and rollbacks without a halt or an unknown customer. It tried a table between an erasure and its return only by the case.
+
 **Cost.** One more row in the bank's log for each such customer, and one walk of the indexes when a version with such a customer begins.

@@ -10,4 +10,6 @@ no row is judged against rosters that have gone missing. Loose segments are stil
 
 **Test.** `intake::sweeps::a_store_that_lists_no_version_is_not_swept`.
 
+**Attacked.** An independent review read the sweep, and put a member's store back on real processes, to before the served version and a mark of dropped rows. The journals put the log back, and three more versions had the right rows. It found nothing. It tried an emptied store only by the case.
+
 **Cost.** While a store lacks the served version, erased customers' rows stay in its log. The `train` that such a store needs anyway ends that.

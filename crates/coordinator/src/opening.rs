@@ -107,6 +107,7 @@ impl Attempt<'_> {
         self.leader.settled().await;
         let (at, inputs) = (member.index(), &pinned.inputs);
         let known = self.pinned(|run| run.ingested[at]);
+        let floor = super::overlay::announced(&self.leader.hub).await.floor(self.charter().name(member));
         let request = wire::IngestRequest {
             term: self.term.0,
             roster: wire::bytes(inputs.roster),
@@ -117,6 +118,7 @@ impl Attempt<'_> {
             pinned: known.map(Into::into),
             accept_change: self.pinned(|run| run.accepted_changes.contains(member)),
             served_run: self.leader.record().serving.active.as_ref().map(|it| it.manifest.contents.run.0),
+            floor,
         };
         let wire::IngestReply { ingested, warning, columns, records, history_records } =
             trainer.ingest(request).await?.into_inner();

@@ -28,7 +28,7 @@ use super::{
     labels::{self, Pinned},
     leader::Leader,
     opening::Reading,
-    rollout, steps,
+    overlay, rollout, steps,
     trainers::{TrainerQueues, Trainers},
 };
 
@@ -124,11 +124,13 @@ async fn pin_labels(
     let prepare = async {
         let data = leader.hub.data.clone();
         let history = blocking(move || data::history_in(&data).is_some()).await;
+        let summary = overlay::announced(&leader.hub).await;
         let request = |member: MemberId| wire::PrepareRequest {
             run: run.id.0,
             history,
             preprocessing: served
                 .map(|served| wire::Earlier::new(served.run, served.preprocessing[member.index()])),
+            floor: summary.floor(leader.hub.charter().name(member)),
         };
         queues.prepare(leader, request).await;
         std::future::pending().await

@@ -5,7 +5,8 @@
 //!
 //! 1. The table's description states a position.
 //! 2. An earlier run read the same bytes, and found their position.
-//! 3. The table has each customer's latest update since the last signed table's position, so it contains them all.
+//! 3. The table has each customer's latest update since the position of the last table, so it contains them all.
+//!    That is the lower of the last that was signed and the last that was read, and none of those updates may be lost.
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
 
 use std::{
@@ -53,6 +54,19 @@ pub enum PositionError {
          which later tables had; export a table that has them, and state `contains_updates = {dropped}` or more"
     )]
     TooOld { position: u64, dropped: u64 },
+    #[error(
+        "cannot tell which updates its table contains, since its store has lost those at positions {} to {}. Start its \
+         embedders, which put back what their journals have, run `repair lost-updates` for any that are left, and order \
+         the run again. Or state the table's `contains_updates` in its TOML file (see docs/updates.md)",
+        .0.first,
+        .0.last
+    )]
+    Lost(Loss),
+    #[error(
+        "cannot tell which updates its table contains, since the one before it lacked some that its log no longer \
+         keeps. If this one has them, state `contains_updates = {dropped}` or more in its TOML file"
+    )]
+    FollowsOneTooOld { dropped: u64 },
     #[error(transparent)]
     Table(#[from] DataError),
     #[error(transparent)]
@@ -66,6 +80,8 @@ pub enum PositionError {
 pub struct Extent {
     head: u64,
     open_loss: Option<Loss>,
+    /// What has been served beyond the head. The store has lost it, and no embedder has noticed yet.
+    unmarked_loss: Option<Loss>,
 }
 
 /// A member's table, as a run has opened it.
@@ -90,12 +106,14 @@ struct TableRead {
 }
 
 impl Extent {
-    pub async fn of(store: &Store) -> anyhow::Result<Self> {
+    /// `floor` is a position that the log is known to have reached before this call.
+    pub async fn of(store: &Store, floor: u64) -> anyhow::Result<Self> {
         let (mut walk, mut losses) = (Walk::after(store, 0), Losses::default());
         while let Some((_, index)) = walk.next().await? {
             index.entries.iter().for_each(|entry| losses.note(entry));
         }
-        Ok(Self { head: walk.position, open_loss: losses.open })
+        let unmarked_loss = (walk.position < floor).then(|| Loss { first: walk.position + 1, last: floor });
+        Ok(Self { head: walk.position, open_loss: losses.open, unmarked_loss })
     }
 }
 
@@ -109,12 +127,10 @@ pub async fn find(
 ) -> Result<Found, PositionError> {
     let mut read: Vec<TableRead> = store.get_json(TABLES_READ).await?.unwrap_or_default();
     let (known, written) = (read.iter().find(|it| it.digest == table.digest), table.source.written());
-    // A log that has lost its end may have yet to hear so. A version that starts before the loss waits for its repair.
-    let since = signed.max(compact::dropped_through(store).await?).min(log.head);
     let mut warning = None;
     let position = match (table.source.stated_position()?, known) {
         (Some(stated), _) => {
-            let head = if stated > log.head { Extent::of(store).await?.head } else { log.head };
+            let head = if stated > log.head { Extent::of(store, 0).await?.head } else { log.head };
             if stated > head {
                 return Err(PositionError::BeyondTheLog { stated, head });
             }
@@ -135,14 +151,27 @@ pub async fn find(
             }
             stated
         }
-        (None, Some(known)) => known.position.min(log.head),
+        (None, Some(known)) => match log.unmarked_loss {
+            Some(loss) if known.position > log.head => return Err(PositionError::Lost(loss)),
+            _ => known.position.min(log.head),
+        },
         (None, None) => {
+            // A table that was read and never signed shows that the exports have gone back, and this may follow it.
+            let (dropped, last) = (compact::dropped_through(store).await?, read.last().map(|it| it.position));
+            if last.is_some_and(|last| last < dropped) {
+                return Err(PositionError::FollowsOneTooOld { dropped });
+            }
+            let since = last.map_or(signed, |last| last.min(signed)).max(dropped).min(log.head);
+            // Lost updates cannot be compared, and would outrank the table once they are put back.
+            if let Some(loss) = log.unmarked_loss.or(log.open_loss.filter(|loss| loss.last > since)) {
+                return Err(PositionError::Lost(loss));
+            }
             let differing = differing(store, &table, since, log.head).await?;
             if differing > 0 {
                 return Err(PositionError::InDoubt { since, head: log.head, differing });
             }
-            // Lost updates cannot be compared.
-            let position = log.open_loss.map_or(log.head, |loss| since.max(loss.first - 1));
+            // Only a statement takes a table further while a loss is open.
+            let position = if log.open_loss.is_some() { since } else { log.head };
             if position > 0 && read.last().is_some_and(|last| written < last.written) {
                 warning = Some(format!(
                     "its table is dated before the last one, and is taken to contain the updates up to position \
@@ -152,14 +181,15 @@ pub async fn find(
             position
         }
     };
-    require_later_updates(store, position).await?;
 
+    // One that is too old is remembered too, since the next export may be made from it.
     let now = TableRead { digest: table.digest, position, written };
     if read.last() != Some(&now) {
         read.retain(|it| it.digest != now.digest);
         read.push(now);
         store.put(TABLES_READ, wire::json(&&read[read.len().saturating_sub(REMEMBERED_TABLES)..])).await?;
     }
+    require_later_updates(store, position).await?;
     Ok(Found { position, warning })
 }
 
@@ -198,28 +228,34 @@ pub async fn erased_for(store: &Store, position: u64) -> anyhow::Result<HashSet<
 }
 
 /// A column that a version with this preprocessing would read as null in some customer's latest update after this
-/// position, because the update lacks it or has another kind of value in it.
+/// position, because the update lacks it or has another kind of value in it. What the `served` version already reads
+/// as null there has been accepted, and does not count again.
 pub async fn unreadable_column(
     store: &Store,
     position: u64,
     preprocessing: &Preprocessing,
+    served: Option<Preprocessing>,
 ) -> anyhow::Result<Option<String>> {
-    let (head, state) =
-        (Extent::of(store).await?.head, (RowBinner::new(preprocessing.clone()), HashMap::new()));
-    let (_, unreadable) = fold(store, position, head, state, |(binner, unreadable), segment, at| {
-        let entry = &segment.entries()[at];
-        match if entry.has_rows() { binner.unreadable(&segment.rows(at)?) } else { None } {
-            Some(column) => unreadable.extend(entry.keys().map(|key| (key, column))),
+    let head = Extent::of(store, 0).await?.head;
+    let state = (RowBinner::new(preprocessing.clone()), served.map(RowBinner::new), HashMap::new());
+    let (.., unreadable) = fold(store, position, head, state, |(binner, served, unreadable), segment, at| {
+        let (entry, mut columns) = (&segment.entries()[at], Vec::new());
+        if entry.has_rows() {
+            let rows = segment.rows(at)?;
+            columns = binner.unreadable(&rows);
+            if let Some(served) = served.as_ref().filter(|_| !columns.is_empty()) {
+                let accepted = served.unreadable(&rows);
+                columns.retain(|column| !accepted.contains(column));
+            }
+        }
+        match columns.first().map(|&column| Arc::<str>::from(column)) {
+            Some(column) => unreadable.extend(entry.keys().map(|key| (key, column.clone()))),
             None => entry.keys().for_each(|key| _ = unreadable.remove(&key)),
         }
         Ok(())
     })
     .await?;
-    Ok(unreadable
-        .into_values()
-        .min()
-        .and_then(|column| preprocessing.columns().nth(column))
-        .map(String::from))
+    Ok(unreadable.into_values().min().map(|column| column.to_string()))
 }
 
 /// For how many of the customers who were updated after `since`, and up to `head`, the table lacks the latest row.

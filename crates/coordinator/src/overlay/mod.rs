@@ -28,7 +28,7 @@ use cluster::{
 };
 use commit::{
     Outcome,
-    overlay::{Head, Sequencer, Wanted},
+    overlay::{Head, Sequencer, Summary, Wanted},
 };
 use control::{
     clock,
@@ -118,6 +118,16 @@ pub async fn until_another_version_is_allowed(leader: &Leader) {
     let allows = |stint: Arc<Stint>| stint.consult(|sequencer| sequencer.allows_another_version());
     while !leader.hub.overlay.stint().is_some_and(allows) {
         sleep(BEAT / 4).await;
+    }
+}
+
+/// The summary that the ledger has, once it answers.
+pub async fn announced(hub: &Hub) -> Summary {
+    loop {
+        match keys::overlay(&hub.ledger).await {
+            Ok((head, _)) => return head.summary,
+            Err(_) => sleep(BEAT).await,
+        }
     }
 }
 

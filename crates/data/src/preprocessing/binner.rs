@@ -74,9 +74,10 @@ impl RowBinner {
         transpose(&columns.collect::<Vec<_>>(), rows.len())
     }
 
-    /// The first column that [`Self::bin`] would have to leave out.
-    pub fn unreadable(&self, rows: &Rows) -> Option<usize> {
-        self.columns(rows, 1).position(|bytes| bytes.is_err())
+    /// The columns that [`Self::bin`] would have to leave out.
+    pub fn unreadable(&self, rows: &Rows) -> Vec<&str> {
+        let columns = self.preprocessing.columns().zip(self.columns(rows, 1));
+        columns.filter_map(|(name, bytes)| bytes.is_err().then_some(name)).collect()
     }
 
     /// Fails if [`Self::bin`] would have to leave a column out.

@@ -3,8 +3,9 @@
 //! Values are compared as they are parsed, since an update may be CSV where the table is Parquet, and not as they
 //! are binned, since bins change. Only a hash of each update's row is held.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
+use arrow_array::{Float64Array, cast::AsArray, types::Float32Type};
 use charter::CustomerKey;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -82,10 +83,13 @@ impl Comparison {
                 return Ok(());
             }
             let columns = self.columns.par_iter().zip(&batch.columns);
-            let columns: Vec<_> = columns.map(|(column, cells)| column.hashes(cells, &places)).collect();
+            let columns: Vec<_> = columns.map(|(column, cells)| column.both_ways(cells, &places)).collect();
             for (at, update) in updates.iter().enumerate() {
-                let shared = columns.iter().zip(&self.shapes[update.shape]).filter(|(_, has)| **has);
-                differing += usize::from(shared.fold(NULL, |row, (cells, _)| row ^ cells[at]) != update.hash);
+                let differs = |way: usize| {
+                    let shared = columns.iter().zip(&self.shapes[update.shape]).filter(|(_, has)| **has);
+                    shared.fold(NULL, |row, (cells, _)| row ^ cells[way][at]) != update.hash
+                };
+                differing += usize::from(differs(0) && differs(1));
             }
             Ok(())
         })?;
@@ -95,6 +99,16 @@ impl Comparison {
 }
 
 impl Column {
+    /// The table's cells as they are, and as they come back from text, which has only a large `f32`'s first digits.
+    fn both_ways(&self, cells: &Cells, places: &[usize]) -> [Vec<u64>; 2] {
+        let exact = self.hashes(cells, places);
+        let Cells::Typed(typed) = cells else { return [exact.clone(), exact] };
+        let Some(floats) = typed.as_primitive_opt::<Float32Type>() else { return [exact.clone(), exact] };
+        let reread = |&at: &usize| floats.value(at).to_string().parse().ok().filter(|_| !cells.is_null(at));
+        let reread = Cells::Typed(Arc::new(Float64Array::from_iter(places.iter().map(reread))));
+        [exact, self.hashes(&reread, &Vec::from_iter(0..places.len()))]
+    }
+
     fn hashes(&self, cells: &Cells, places: &[usize]) -> Vec<u64> {
         let seed = xxh3_64(self.name.as_bytes());
         let hash = |bytes: &[u8]| xxh3_64_with_seed(bytes, seed);

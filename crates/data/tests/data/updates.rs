@@ -36,3 +36,16 @@ fn an_update_in_csv_is_compared_with_a_table_in_parquet_by_its_values() {
     assert_eq!(differing("0,01,0.1,7\n1,gold,2,7\n2,gold,,7"), 0);
     assert_eq!(differing("0,1,0.1,7\n1,gold,2.001,7\n2,gold,0,7\n3,gold,,7"), 4);
 }
+
+#[test]
+fn a_large_f32_equals_the_digits_that_it_is_written_with() {
+    let debts = column("debt", Float32Array::from(vec![Some(856_408_064.0), Some(1.0), None]));
+    let table = open(parquet_bytes(vec![ids(0..3), debts], 2));
+    let binner = RowBinner::new(Preprocessing::fit(&table, false).unwrap());
+    for (debt, differing) in [("856408064", 0), ("8.5640806e8", 0), ("856408100", 1)] {
+        let mut comparison = Comparison::new(&table, &binner.preprocessing, false);
+        let update = open(format!("customer_id,debt\n0,{debt}\n2,\n"));
+        comparison.update(&update.whole_rows(false, &binner, 10).unwrap()[0]);
+        assert_eq!(comparison.differing(&table).unwrap(), differing, "{debt}");
+    }
+}

@@ -25,6 +25,7 @@ use super::{
 use crate::{
     error::TrainerError,
     listing::{Listing, Part},
+    signed,
     waiting::Waiting,
 };
 
@@ -236,11 +237,28 @@ impl Session {
         if order.preprocessing.is_some() || order.pinned.is_some() || order.accept_change {
             return Ok(());
         }
-        let column = updates::position::unreadable_column(self.store(), position, preprocessing).await;
+        let served = self.served_preprocessing(order).await?;
+        let column =
+            updates::position::unreadable_column(self.store(), position, preprocessing, served).await;
         let member = self.charter().name(self.member()).into();
         column
             .map_err(TrainerError::Log)?
             .map_or(Ok(()), |column| Err(TrainerError::UnreadableUpdate { column, member }))
+    }
+
+    /// There is none if this member has not signed the served version, or its store has lost it.
+    async fn served_preprocessing(&self, order: &Order) -> Result<Option<Preprocessing>, TrainerError> {
+        let manifests = signed::manifests(self.store()).await.map_err(TrainerError::Log)?;
+        let served = manifests.iter().map(|it| &it.contents).find(|it| Some(it.run) == order.served_run);
+        let Some((served, member)) =
+            served.and_then(|it| Some((it, it.place(self.home.node.identity.name())?)))
+        else {
+            return Ok(None);
+        };
+        let (folder, digest) =
+            (folders::sealed(served.run, "preprocessing"), served.preprocessing[member.index()]);
+        let json = unless_lost(self.store().load(&folder, digest).await)?;
+        Ok(json.map(|json| wire::document(&json)).transpose()?)
     }
 
     /// The roster comes from the coordinator's reading of the bank's table, and the position from this one. If they

@@ -192,7 +192,8 @@ impl trainer_server::Trainer for Trainer {
     }
 
     async fn prepare(&self, request: Request<wire::PrepareRequest>) -> Reply<wire::Empty> {
-        let wire::PrepareRequest { run, history, preprocessing } = request.into_inner();
+        let wire::PrepareRequest { run, history, preprocessing, floor } = request.into_inner();
+        self.home.reader.note_floor(floor);
         let preprocessing = preprocessing.as_ref().map(wire::Earlier::parse).transpose()?;
         self.home.read_ahead(Wanted { run: RunId(run), history, preprocessing });
         Ok(Response::new(wire::Empty {}))
@@ -257,6 +258,7 @@ impl trainer_server::Trainer for Trainer {
             served_run: request.served_run.map(RunId),
         };
         let session = self.session(request.term)?;
+        self.home.reader.note_floor(request.floor);
         let (ingested, warnings) = session.in_turn(session.ingest(order)).await?;
         let material = session.material()?;
         let counted = material.clone();

@@ -4,7 +4,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -42,9 +42,15 @@ pub struct Reader {
     ahead: Mutex<Option<Ahead>>,
     /// Held until a reading has really stopped, so that no number of calls can have two under way.
     turn: Arc<tokio::sync::Mutex<()>>,
+    /// How far the bank last said that the log has been served. It moves during a run, so it is no part of [`Wanted`].
+    floor: AtomicU64,
 }
 
 impl Reader {
+    pub fn note_floor(&self, floor: u64) {
+        self.floor.store(floor, Ordering::Relaxed);
+    }
+
     pub fn is_reading(&self) -> bool {
         self.turn.try_lock().is_err()
     }
@@ -98,7 +104,8 @@ impl Home {
         };
         let (turn, cancel) = (self.reader.turn.clone().lock_owned().await, CancelOnDrop::default());
         let (cancelled, store) = (cancel.0.clone(), self.cache.store().clone());
-        let log = Extent::of(&store).await.map_err(TrainerError::Log)?;
+        let floor = self.reader.floor.load(Ordering::Relaxed);
+        let log = Extent::of(&store, floor).await.map_err(TrainerError::Log)?;
         let signed = self.signed_position().await.map_err(TrainerError::Log)?;
         let read = move || {
             let charter = &self.node.charter;

@@ -21,14 +21,18 @@ impl Member {
         line: &str,
         signed: u64,
     ) -> Result<Found, PositionError> {
+        let table = self.table(is_label_holder, date, rows, line);
+        position::find(&self.store, table, Extent::of(&self.store, 0).await.unwrap(), signed).await
+    }
+
+    fn table(&self, is_label_holder: bool, date: SystemTime, rows: &str, line: &str) -> Arc<Table> {
         let [file, description] = ["table.csv", "table.toml"].map(|name| self.folder.path().join(name));
         fs::write(&file, format!("customer_id,debt\n{}\n", rows.replace(' ', "\n"))).unwrap();
         File::options().write(true).open(file).unwrap().set_modified(date).unwrap();
         fs::write(&description, format!("source = 'table.csv'\n{line}")).unwrap();
-        let (log, source) = (Extent::of(&self.store).await.unwrap(), Source::at(&description).unwrap());
+        let source = Source::at(&description).unwrap();
         let (digest, preprocessing) = (source.digest().unwrap(), self.binner.preprocessing.clone());
-        let table = Table { source, digest, preprocessing, is_label_holder };
-        position::find(&self.store, Arc::new(table), log, signed).await
+        Arc::new(Table { source, digest, preprocessing, is_label_holder })
     }
 
     async fn position(&self, rows: &str, signed: u64) -> Option<u64> {
@@ -115,8 +119,39 @@ async fn only_a_statement_takes_a_table_past_lost_updates() {
     let log = member.embedder().await;
     append(&log, member.rows("a", &[(1, 7)])).await;
     log.append(&[member.rows("b", &[(2, 8)])], 4).await.unwrap();
-    assert_eq!(member.position("1,7 2,8", 0).await, Some(1));
+    let lost = member.export("1,7 2,8", "", 0).await;
+    assert!(matches!(lost, Err(PositionError::Lost(Loss { first: 2, last: 4 }))));
     assert_eq!(member.export("1,7 2,9", "contains_updates = 5", 0).await.unwrap().position, 5);
+    assert_eq!(member.position("1,7 2,10", 5).await, Some(5));
+}
+
+#[tokio::test]
+async fn a_log_that_ends_before_what_was_served_gives_no_table_too_low_a_position() {
+    let member = Member::new();
+    assert_eq!(member.position("1,1", 0).await, Some(0));
+    append(&member.embedder().await, member.rows("a", &[(1, 7)])).await;
+    assert_eq!(member.position("1,7", 0).await, Some(1));
+    fs::remove_file(member.folder.path().join("store").join(shelf::Object::Loose { first: 1 }.name()))
+        .unwrap();
+    let export = async |rows| {
+        let (table, log) = (member.table(false, SystemTime::now(), rows, ""), Extent::of(&member.store, 1));
+        position::find(&member.store, table, log.await.unwrap(), 0).await
+    };
+    for rows in ["1,7", "1,8"] {
+        assert!(matches!(export(rows).await, Err(PositionError::Lost(Loss { first: 1, last: 1 }))), "{rows}");
+    }
+    assert_eq!(export("1,1").await.unwrap().position, 0, "an earlier run has found this one's");
+}
+
+#[tokio::test]
+async fn an_export_that_follows_an_older_table_is_compared_from_there_even_if_that_was_never_signed() {
+    let member = Member::new();
+    assert_eq!(member.position("1,1 2,2", 0).await, Some(0));
+    append(&member.embedder().await, member.rows("a", &[(1, 7)])).await;
+    assert_eq!(member.position("1,7 2,2", 0).await, Some(1));
+    assert_eq!(member.position("1,1 2,2", 1).await, Some(0));
+    assert_eq!(member.position("1,1 2,3", 1).await, None);
+    assert_eq!(member.position("1,7 2,3", 1).await, Some(1));
 }
 
 #[tokio::test]
@@ -132,7 +167,10 @@ async fn a_table_from_before_the_rows_that_were_dropped_is_refused() {
     for (rows, line) in [("1,1", ""), ("1,2", "contains_updates = 8")] {
         assert!(matches!(member.export(rows, line, 9).await, Err(PositionError::TooOld { dropped: 9, .. })));
     }
-    assert_eq!(member.position("1,3", 9).await, Some(9));
+    let next = member.export("1,3", "", 9).await;
+    assert!(matches!(next, Err(PositionError::FollowsOneTooOld { dropped: 9 })));
+    member.export("1,3", "contains_updates = 9", 9).await.unwrap();
+    assert_eq!(member.position("1,4", 9).await, Some(9));
     assert!(member.store.list(shelf::DROPPED).await.unwrap().len() < 6);
 }
 

@@ -170,11 +170,40 @@ async fn a_training_halts_on_a_new_column_that_a_pending_update_lacks() {
     let [customer, donor] = consortium.customers().as_chunks().0[0];
     consortium.update_with("payroll", customer, donor).await;
     let (file, table) = (consortium.file("payroll"), Records::read(&consortium.file("payroll")).unwrap());
-    let bonuses = Int32Array::from_iter_values((0..).take(table.customers().unwrap().len()));
+    let table_rows = table.customers().unwrap().len();
+    let bonuses = Int32Array::from_iter_values((0..).take(table_rows));
     table.with("bonus", Arc::new(bonuses)).unwrap().write(&file).unwrap();
     consortium.state_position("payroll", 0);
     assert_fails_naming(consortium.command(&["train"]).await, &["`bonus`", "--accept-data-change payroll"]);
 
     consortium.update_with("payroll", customer, donor).await;
     consortium.train().await;
+
+    // Nulls that have been accepted once do not halt every later training.
+    let bonuses = Int32Array::from_iter_values((0..).take(table_rows));
+    Records::read(&file).unwrap().with("second_bonus", Arc::new(bonuses)).unwrap().write(&file).unwrap();
+    assert_fails_naming(consortium.command(&["train"]).await, &["`second_bonus`"]);
+    consortium.train_accepting(&["payroll"]).await;
+    consortium.train().await;
+}
+
+#[tokio::test]
+async fn a_table_that_is_read_before_lost_updates_are_put_back_is_not_outranked_by_them() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let customer = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
+    consortium.update_with("payroll", customer, safe).await;
+    consortium.export("payroll", &[(customer, risky)]);
+
+    consortium.kill("payroll-embedder").await;
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "positions 1 to 1"]);
+
+    consortium.start("payroll-embedder");
+    consortium.ready("payroll-embedder").await;
+    consortium.state_position("payroll", 1);
+    success(consortium.command(&["refresh"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&customer.key()], held[&risky.key()]);
 }
