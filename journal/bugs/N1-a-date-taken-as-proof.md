@@ -33,7 +33,7 @@ The audit already stated its positions. The tables of `bench/nights.py` either e
 - An `f32` above 2^24 in a Parquet table seldom equalled its own digits in a CSV update, so each night with such an update halted. The table's row is now also compared as it would be read back from text (`a_large_f32_equals_the_digits_that_it_is_written_with` in `data`).
 
 Seven nights with a graded member, a history, a steady feed, erasures, returns, new customers and rollbacks ran without a halt or a wrong row. So did a member that was expelled and admitted again, and a partitioned table with dates, times,
-decimals and codes. A category such as `NA`, or one with a leading space, is read differently from CSV than from Parquet, and does halt. A table in S3 was not tried.
+decimals and codes. A table in S3 was not tried.
 
 **Cost.** Every run reads each table once more to hash it, which for a table in S3 is a second download, and once more again if the table has changed while updates are pending.
 A run now halts where it used to guess, so a member whose updates never pause must state a position with each export. `contains_updates` no longer takes a time.
