@@ -56,7 +56,7 @@ start_etcd() {
     --cert-file "$keys/etcd.pem" --key-file "$keys/etcd.key" \
     --peer-client-cert-auth --peer-trusted-ca-file "$keys/authority.pem" --peer-cert-allowed-cn etcd \
     --peer-cert-file "$keys/etcd.pem" --peer-key-file "$keys/etcd.key" \
-    --auto-compaction-mode revision --auto-compaction-retention 10000 >>"$dir/etcd.log" 2>&1 &
+    --snapshot-count 1000 --auto-compaction-mode revision --auto-compaction-retention 10000 >>"$dir/etcd.log" 2>&1 &
 }
 
 start_s3() {

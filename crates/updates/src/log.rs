@@ -296,6 +296,15 @@ impl Log {
         Ok(())
     }
 
+    /// Finishes an append that has stood half done since the last call. It would otherwise land with the next append,
+    /// and outrank a table that was exported in between. `seen` is kept from one call to the next.
+    pub async fn finish_abandoned(&self, seen: &mut Vec<String>) -> Result<()> {
+        // An append that is under way here will finish it, and must not be raced.
+        let is_next =
+            |name: &str| !self.is_moving() && name == Object::Loose { first: self.head() + 1 }.name();
+        Ok(self.store.settle_votes(shelf::LOOSE, seen, is_next).await?)
+    }
+
     /// Forgets the rows that compaction has dropped, and notes as a loss whatever else the store no longer has.
     pub async fn reread(&self) -> Result<()> {
         let afresh = Self::open(self.store.clone()).await?;

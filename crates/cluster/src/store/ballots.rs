@@ -3,7 +3,7 @@
 //! The ballots for `FOLDER/LEAF` are `FOLDER-ballots/LEAF.BALLOT`. The folder is flat, because SeaweedFS lists emptied
 //! folders slowly, and it is nearly empty, because a put deletes the ballots that it saw once the object exists.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use bytes::Bytes;
 use commit::ballot::{Ballot, Call, Writer};
@@ -57,15 +57,10 @@ impl Store {
                     continue;
                 }
                 Call::Adopt(ballot) => {
-                    let vote = ballot_name(name, ballot);
-                    let Some(found) = self.get(&vote).await? else {
+                    let Some(found) = self.read_vote(name, ballot).await? else {
                         writer.start_again();
                         continue;
                     };
-                    if Some(digest(found.clone()).await) != ballot.vote {
-                        let advice = "stop this store's writers, delete it, and start them again";
-                        return Err(failed(format!("{vote} is damaged; {advice}")));
-                    }
                     bytes = found;
                 }
                 Call::Pause if pauses == PAUSES => {
@@ -82,6 +77,43 @@ impl Store {
             }
             writer.done();
         }
+    }
+
+    async fn read_vote(&self, name: &str, ballot: Ballot) -> Result<Option<Bytes>, StoreError> {
+        let vote = ballot_name(name, ballot);
+        let Some(found) = self.get(&vote).await? else { return Ok(None) };
+        if Some(digest(found.clone()).await) != ballot.vote {
+            let advice = "stop this store's writers, delete it, and start them again";
+            return Err(self.unwritten(name, &format!("{vote} is damaged; {advice}").into()));
+        }
+        Ok(Some(found))
+    }
+
+    /// Settles the votes for objects in this folder that have lain there since the last call, which left their names in
+    /// `seen`. Otherwise the next writer of the name would publish one, however much later, and even in the place of an
+    /// object that has been lost. A vote is deleted if its object exists, and else its put is finished if `is_next`.
+    pub async fn settle_votes(
+        &self,
+        folder: &str,
+        seen: &mut Vec<String>,
+        is_next: impl Fn(&str) -> bool,
+    ) -> Result<(), StoreError> {
+        let Place::Bucket(_) = self.place else { return Ok(()) };
+        let earlier = mem::replace(seen, self.list(&ballot_folder(folder)).await?);
+        let old = Vec::from_iter(seen.iter().filter(|it| earlier.contains(it)).filter_map(|it| parse(it)));
+        for (name, ballot) in old {
+            if ballot.vote.is_none() {
+                continue;
+            }
+            if self.get(&name).await?.is_some() {
+                self.delete(&ballot_name(&name, ballot)).await?;
+            } else if is_next(&name)
+                && let Some(bytes) = self.read_vote(&name, ballot).await?
+            {
+                self.agree(&name, bytes).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Deletes the ballots that interrupted puts have left for objects in this folder. A vote holds its object's bytes,

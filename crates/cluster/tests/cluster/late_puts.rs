@@ -133,3 +133,32 @@ async fn a_damaged_vote_is_named_and_never_published() {
     assert!(error.contains(&format!("{vote} is damaged")), "{error}");
     assert_eq!(store.get(NAME).await.unwrap(), None);
 }
+
+#[tokio::test]
+async fn a_dead_writers_put_is_finished_without_waiting_for_another_writer() {
+    let ((server, store), mut seen) = (start(), Vec::new());
+    stall(&server, &store, 2).await.abort();
+    // At first sight its writer may be alive.
+    for is_next in [true, false] {
+        store.settle_votes("log", &mut seen, |_| is_next).await.unwrap();
+        assert_eq!(store.get(NAME).await.unwrap(), None);
+    }
+    store.settle_votes("log", &mut seen, |name| name == NAME).await.unwrap();
+    assert_eq!(store.get(NAME).await.unwrap().unwrap(), "first");
+    assert_eq!(store.list("").await.unwrap(), [NAME]);
+}
+
+#[tokio::test]
+async fn a_dead_losers_vote_does_not_take_the_place_of_an_object_that_is_lost_later() {
+    let ((server, store), mut seen) = (start(), Vec::new());
+    stall(&server, &store, 2).await.abort();
+    // The vote lands only after another writer has won, and has tidied up.
+    let late = std::mem::take(&mut *server.objects.lock());
+    assert!(store.put_if_absent(NAME, "second".into()).await.unwrap());
+    server.objects.lock().extend(late);
+    for _ in 0..2 {
+        store.settle_votes("log", &mut seen, |_| false).await.unwrap();
+    }
+    store.delete(NAME).await.unwrap();
+    assert!(store.put_if_absent(NAME, "a mark of the loss".into()).await.unwrap());
+}

@@ -71,6 +71,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         node: node.clone(),
     });
     let _journaling = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().keep_journal())));
+    let _finishing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().finish_appends())));
     let _following = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().follow_log())));
     let _loading = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         home.clone().load_ahead(config.intake.is_some()),

@@ -19,6 +19,8 @@ use crate::signed;
 const POLL_EVERY: Duration = Duration::from_millis(200);
 const POLLS_PER_CATCH_UP: u32 = 10;
 const TEND_EVERY: Duration = Duration::from_secs(2);
+/// An append that stands still for this long is finished by whichever embedder sees it.
+const ABANDONED_AFTER: Duration = Duration::from_secs(5);
 /// Loose segments are packed once there are this many, since a starting embedder reads them one at a time.
 const LOOSE_SEGMENTS: usize = 256;
 /// The log is swept after each new version or erasure, and otherwise this often.
@@ -53,6 +55,19 @@ impl Home {
                 tracing::error!("{}: {loss}", self.node.identity.name());
             }
             self.metrics.position.set(self.log.head() as i64);
+        }
+    }
+
+    /// Sees to it that a submission which got no answer is either applied soon, or never.
+    pub async fn finish_appends(self: Arc<Self>) {
+        let (mut failing, mut seen) = (false, Vec::new());
+        loop {
+            if let Err(error) = self.log.finish_abandoned(&mut seen).await.map(|()| failing = false)
+                && !std::mem::replace(&mut failing, true)
+            {
+                tracing::warn!("cannot finish the appends that were left half done: {error:#}");
+            }
+            sleep(ABANDONED_AFTER).await;
         }
     }
 
