@@ -15,7 +15,7 @@ is no worse off than before.
 A put deletes the ballots that it saw as soon as the object exists. That is safe because a writer looks for the object after its last listing. It
 also means that a name which an operator has freed, or which a restore has taken away, does not get old bytes back from a ballot, and that votes,
 which hold rows, do not outlive their object. What a dead writer leaves is deleted with the objects below the log's or the overlay's mark, where no
-put counts any more, and never by age. Until its name is taken, a dead writer's vote may be published by the next writer, just as its put might
+put counts any more, and never by age. A dead writer's vote may be published by another, just as its put might
 have landed late. A vote's name holds its digest, so a damaged one is named in an error and never published. Members' quotas cover only the folders
 of runs, which have no ballots.
 
@@ -26,6 +26,19 @@ shows that leaving out the adoption, the second listing or the last look breaks 
 **What would not do.** Reading back cannot work, since the overwrite may be minutes late. One round of ballots is not enough either: of three
 writers, one that sees both the others cannot tell which of them may have won. Neither was built.
 
+**Attacked.** An independent review read the argument and its model, and found no way to publish two values. It fed both of a member's embedders on
+three real SeaweedFS servers, which were killed three times and frozen four times for 30 s. All 1,475 acknowledged updates were served, each at a position of its own.
+
+It broke the fix twice, on real nodes, through votes that dead writers had left. A submission that got no answer landed only with the member's next one,
+and so outranked a newer table that had been served in between. And a loser's vote took the place of an object that was lost together with both journals,
+so that the loss went unmarked. Embedders now list the ballots every 5 s. A vote that is seen twice is deleted if its object exists, and is published if it is the log's
+next object. The last two tests in `late_puts` cover that. A vote still waits while both embedders are down, and a backup can still catch a loser's vote, which matters only
+if the journals are lost too. A dead leader's vote for a revision waits for the next revision, as a frozen leader's put could. That, and packing, were only read.
+
+Of two embedders that are both fed without a pause, one can wait for as long as the other is busy. It did so before the fix as well.
+
 **Cost.** A put that meets no rival takes seven calls one after another and then two deletions, in place of one call. Three of the seven are
-writes, and the bytes are sent twice. That lengthens each append to a log of updates and each revision on S3. It was not measured. Stores gain the
+writes, and the bytes are sent twice. That lengthens each append to a log of updates and each revision on S3. On three SeaweedFS servers
+that shared one overloaded machine, one client's single rows went from 21 to 8 a second, and eight clients' from 93 to 36. Those figures include the cost of the embedders'
+journals, and come from one run of 8 s each. Each embedder makes one more listing every 5 s. Stores gain the
 folders `updates/log-ballots` and `overlay/entries-ballots`, which are nearly always empty.

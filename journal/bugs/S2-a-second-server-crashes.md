@@ -11,4 +11,6 @@ started one of them. The case is `one_lost_store_server_crashes_a_second.py`.
 held through six kills and five panics. An earlier run of it, on a badly overloaded machine, gave no verdict: the three servers did not all take puts
 within its minute, and their logs were not kept.
 
+**Attacked.** An independent review killed and froze the script's servers under a feed of updates (see S1). Updates were taken again after each fault.
+
 **Cost.** None. Each such panic still costs an election, and the document says so.

@@ -11,4 +11,7 @@ whose name has outlived its bytes (S6). Those two are not mended.
 It failed at first, because SeaweedFS copies no volume from a loopback address unless it is told to. The tests' servers now are. That also showed
 that the command exits 0 when every copy fails, so the document says to repeat it until it finds nothing to do.
 
+**Attacked.** An independent review doubted that the recipe works without the flag that the tests' servers were given. It emptied one of `bench/servers.sh`'s servers,
+which have private addresses and no such flag. One repair copied four volumes, and the next found nothing to do.
+
 **Cost.** None.

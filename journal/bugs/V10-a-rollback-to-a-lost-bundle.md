@@ -11,4 +11,7 @@ number. A store that is only down is still a pause. A bundle that is lost after 
 
 **Test.** `a_rollback_to_a_damaged_bundle_halts_and_spends_no_number`.
 
+**Attacked.** An independent review took each of a bundle's ten objects away in turn. Nine rollbacks halted, named the object and spent no number, and the tenth was
+served without its object. Rollbacks to a training, a refit, a refresh and an earlier rollback all still passed.
+
 **Cost.** Each term of a rollback or an approval reads the bundle once more, which is some gigabytes at full size.

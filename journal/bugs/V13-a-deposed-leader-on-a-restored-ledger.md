@@ -12,5 +12,9 @@ The simulator's ledger still lets the record's sequence number stand for its rev
 
 **Tests.** `a_leader_does_not_write_over_another_record_that_has_its_revision`, and a new part of what every ledger must do.
 
+**Attacked.** An independent review measured the record: 11 kB after one version, and 74 kB with five members and the most versions that can be kept. So it stays far
+from etcd's limit for a request. But etcd 3.5 holds its last 100,000 requests in memory. With a value of 25 kB to compare, a real server grew by 780 MB in 15,000
+requests, which a leader's pulses make in under an hour. The recipe and `bench/servers.sh` now pass `--snapshot-count 1000`, with which it stayed at 340 MB through 25,000.
+
 **Cost.** Every pulse and write carries a copy of the record. With etcd's default limit of 1.5 MB for a request, that bounds the record at about
-750 kB. An older embedded ledger refuses the comparison, so it must be upgraded before the coordinators.
+750 kB. An etcd that already runs needs the new flag. An older embedded ledger refuses the comparison, so it must be upgraded before the coordinators.

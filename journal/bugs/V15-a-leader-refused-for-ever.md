@@ -10,4 +10,7 @@ old ledger.
 
 **Test.** `a_leader_that_has_refused_the_ledger_relents_once_the_banks_store_is_put_back_too`.
 
+**Attacked.** An independent review made the bank's store, and then only its copies of the record, look empty for 8 s under a leader that had refused. In the second
+run the leader did relent, and wrote a copy of the old record. The gateway that was asked went on refusing, so did `refresh` once the store was back, and `restore-ledger` then gave the right version.
+
 **Cost.** None.

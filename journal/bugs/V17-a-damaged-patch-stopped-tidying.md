@@ -10,4 +10,6 @@ Otherwise `reasons` fails for that version and those that lean on it, with an er
 
 **Test.** `a_damaged_patch_is_reported_and_costs_no_later_version_nor_any_room`.
 
+**Attacked.** An independent review only read this fix, and found nothing. It saw the test fail without the fix.
+
 **Cost.** `doctor` reads each signed manifest and its patch, for 5 s at most.

@@ -10,4 +10,7 @@ without its flags fails, and says what to do.
 
 **Test.** `train_waits_for_a_refresh_and_drops_no_flag_to_attach_to_a_training`.
 
+**Attacked.** An independent review started three commands at once, in three mixes of `train`, `--epochs`, `--accept-data-change` and `refresh`. Every `train` that
+succeeded had followed a training, and one whose `--epochs` had lost the race was refused.
+
 **Cost.** None.

@@ -12,4 +12,6 @@ after the seal loses the seal's note too, and the member then does not sign. A s
 
 **Test.** `what_a_store_loses_in_mid_run_is_stored_again_before_the_version_is_published`.
 
+**Attacked.** An independent review only read this fix, and found no way round it but the damaged shard that is named above.
+
 **Cost.** A trainer reads the roster from its store once more at the start of each term, and once at the seal.

@@ -18,4 +18,7 @@ It counts for each tidying and not for each run, so two wrong clocks still cost 
 `all_of_a_days_versions_expire_together_and_two_wrong_clocks_cost_only_the_oldest_days`. The older test of a version's days pinned the limit of two
 versions. It now expects all that are due to go at once, and its clock that goes back is the member's alone.
 
+**Attacked.** An independent review read what a dishonest bank can do with the new field. It can keep tables longer, as it could before, but cannot cut their days short.
+If a backlog is due, as after `explain_days` is lowered, each run still clears only two days of it. Nothing was run on real nodes. Both new tests were seen to fail with one clock and the old limit.
+
 **Cost.** `RetireRequest` has a new field. Without it, a member goes by its own clock.
