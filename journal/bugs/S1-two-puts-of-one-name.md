@@ -32,7 +32,7 @@ three real SeaweedFS servers, which were killed three times and frozen four time
 It broke the fix twice, on real nodes, through votes that dead writers had left. A submission that got no answer landed only with the member's next one,
 and so outranked a newer table that had been served in between. And a loser's vote took the place of an object that was lost together with both journals,
 so that the loss went unmarked. Embedders now list the ballots every 5 s. A vote that is seen twice is deleted if its object exists, and is published if it is the log's
-next object. The last two tests in `late_puts` cover that. A vote still waits while both embedders are down, and a backup can still catch a loser's vote, which matters only
+next object. The last two tests in `late_puts` cover that, and the same feed then held again, with 1,627 updates. A vote still waits while both embedders are down, and a backup can still catch a loser's vote, which matters only
 if the journals are lost too. A dead leader's vote for a revision waits for the next revision, as a frozen leader's put could. That, and packing, were only read.
 
 Of two embedders that are both fed without a pause, one can wait for as long as the other is busy. It did so before the fix as well.
