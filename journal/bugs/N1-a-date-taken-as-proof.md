@@ -35,6 +35,9 @@ The audit already stated its positions. The tables of `bench/nights.py` either e
 Seven nights with a graded member, a history, a steady feed, erasures, returns, new customers and rollbacks ran without a halt or a wrong row. So did a member that was expelled and admitted again, and a partitioned table with dates, times,
 decimals and codes. A table in S3 was not tried.
 
+Those fixes changed two tests, `only_a_statement_takes_a_table_past_lost_updates` and `a_table_from_before_the_rows_that_were_dropped_is_refused`. Each expected a position that was a guess, and now expects
+the exact halt, and that a stated position ends it. A second review found both as strict as before, and added to the first that a proof takes a table no further while the loss is open.
+
 **Cost.** Every run reads each table once more to hash it, which for a table in S3 is a second download, and once more again if the table has changed while updates are pending.
 A run now halts where it used to guess, so a member whose updates never pause must state a position with each export. `contains_updates` no longer takes a time.
 A member's store has one new object, `tables-read`, with the last 4,096 tables' digests. The first run after an upgrade knows no digest, and may halt once.

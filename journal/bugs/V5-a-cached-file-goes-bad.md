@@ -15,12 +15,13 @@ the next one fetches the shard again. The files that an ingest spills (V25) now 
 
 A mapped file that is cut short, or a disk that returns an error, still kills the trainer with `SIGBUS`. Its standby takes over.
 
-**Tests.** `training::bad_caches` damages tables, labels and rosters under running nodes. `a_resident_object_of_any_size_needs_no_disk` covers what
-V16 rests on, and `cells_that_change_on_the_disk_are_refused` covers V25.
+**Tests.** `training::bad_caches` damages tables, labels and rosters under running nodes. The coordinator's
+`a_leader_whose_disk_is_broken_loads_a_large_list_of_customers` covers V16, and fails if the run's inputs are read in place, as they used to be.
+`cells_that_change_on_the_disk_are_refused` covers V25.
 
 **Attacked.** An independent review changed every node's cached files in mid-run, in four ways: it flipped one bit, swapped two pages, cut the file to 100 bytes, and
-deleted it. Each run ended with the clean run's model, and the same answers for 4,000 customers. The test for V16 pins `load_resident`, which the fix did not change, so
-it would pass without the fix. That the labels are loaded by it is shown by `training::bad_caches` and by the case.
+deleted it. Each run ended with the clean run's model, and the same answers for 4,000 customers. It also found that V16 had no test that
+failed without the fix, so the one above was added.
 
 **Cost.** Embedders, trainers and the leading coordinator keep each roster that they use in memory, which is about a gigabyte at full size. A trainer
 keeps 4 bytes for each row, and copies and hashes each row that it reads. The time was not measured.

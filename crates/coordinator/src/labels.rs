@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{Digest, Epsilon, Row};
-use cluster::{blocking, folders};
+use charter::{Digest, Epsilon, Row, RunId};
+use cluster::{blocking, cache::Cache, folders};
 use commit::{Draw, Inputs, Job, Record, Run};
 use data::{CustomerList, Labelled, LoanTerms, Roster, Tensor};
 use model::Plan;
@@ -64,7 +64,7 @@ impl Pinned {
 pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
     let hub = &leader.hub;
     if let Some(inputs) = &run.inputs {
-        match load(hub, run, inputs).await {
+        match load(&hub.cache, run.id, inputs).await {
             Err(RunError::Store(error)) if error.is_lost() => {}
             loaded => return loaded,
         }
@@ -74,7 +74,7 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
     if run.inputs.as_ref().is_some_and(|pinned| *pinned != inputs) {
         return Err(RunError::LabelsLost(run.id));
     }
-    let pinned = load(hub, run, &inputs).await?;
+    let pinned = load(&hub.cache, run.id, &inputs).await?;
     let (bank, warning) = (hub.charter().label_holder.clone(), cluster::quote(warnings.join("; ")));
     let is_stale = draw.is_none() && draws::is_stale_and_in_force(hub, &leader.record()).await?;
     let doubt = if is_stale { Some(draws::IS_STALE) } else { doubt };
@@ -103,9 +103,9 @@ pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError>
     Ok(leader.hub.store().save(&folders::exported_labels(run.id), file.await).await?)
 }
 
-async fn load(hub: &Hub, run: &Run, inputs: &Inputs) -> Result<Pinned, RunError> {
-    let folder = folders::scratch(run.id, "labels");
-    let load = |digest| hub.cache.load_resident(&folder, digest);
+async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunError> {
+    let folder = folders::scratch(run, "labels");
+    let load = |digest| cache.load_resident(&folder, digest);
     let (labelled, labels, held_out, trained) = tokio::try_join!(
         load(inputs.labelled),
         load(inputs.labels),
@@ -264,4 +264,53 @@ async fn read(
         warning: plan.and_then(|plan| plan.warning(charter.privacy.label_epsilon)),
     };
     Ok((inputs, draw, doubt))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use cluster::{
+        cache::MAX_IN_MEMORY_BYTES,
+        store::{Store, StoreConfig},
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_leader_whose_disk_is_broken_loads_a_large_list_of_customers() {
+        const CUSTOMERS: u64 = 150_000;
+        let dir = tempfile::tempdir().unwrap();
+        let [disk, store] = ["disk", "store"].map(|name| dir.path().join(name));
+        let cache = Cache::open(&disk, Store::open(&StoreConfig::folder(&store)).unwrap()).unwrap();
+        // A file in the folder's place fails every write below it, as a full disk would.
+        fs::remove_dir_all(&disk).unwrap();
+        fs::write(&disk, "not a directory").unwrap();
+
+        let customers = CustomerList::sorted((0..CUSTOMERS).map(|id| format!("{id:0128}").parse().unwrap()));
+        let roster = Roster::for_inspection(&customers).unwrap();
+        assert!(customers.to_bytes().len() > MAX_IN_MEMORY_BYTES);
+        let run = RunId(1);
+        let save = async |file| cache.save(&folders::scratch(run, "labels"), file).await.unwrap();
+        save(customers.to_bytes()).await;
+        let nobody = save(Sample::default().to_bytes().unwrap()).await;
+        let inputs = Inputs {
+            roster: save(roster.to_bytes()).await,
+            history: None,
+            labelled: save(Labelled::new(&[Row(7)], &roster).unwrap().to_bytes()).await,
+            labels: save(LABELS.write(&[1, 2], &[1, 0]).unwrap()).await,
+            held_out: nobody,
+            trained: nobody,
+            loan_terms: None,
+            customers: CUSTOMERS,
+            labelled_rows: 1,
+            held_out_rows: 0,
+            steps: 1,
+            warning: None,
+        };
+
+        let pinned = load(&cache, run, &inputs).await.unwrap();
+        assert_eq!(pinned.roster.row(customers.customer(Row(7))), Some(Row(7)));
+        assert_eq!(pinned.labels.truth(&[0]), [true]);
+    }
 }

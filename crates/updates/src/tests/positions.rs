@@ -123,6 +123,8 @@ async fn only_a_statement_takes_a_table_past_lost_updates() {
     assert!(matches!(lost, Err(PositionError::Lost(Loss { first: 2, last: 4 }))));
     assert_eq!(member.export("1,7 2,9", "contains_updates = 5", 0).await.unwrap().position, 5);
     assert_eq!(member.position("1,7 2,10", 5).await, Some(5));
+    append(&log, member.rows("c", &[(1, 3)])).await;
+    assert_eq!(member.position("1,3 2,10", 5).await, Some(5), "the loss is still open");
 }
 
 #[tokio::test]
