@@ -93,10 +93,13 @@ impl<'a> Chain<'a> {
         }
     }
 
+    /// A node that has lost part of its copy names no file before its next one, which says nothing against
+    /// another node's. That helps no forger, who must rewrite every later file to change what one of them names.
     fn link(&mut self, first: u64, previous: Option<Digest>) {
+        let names_another = previous.is_some() && previous != self.last_digest;
         if first > self.last.end {
             self.report(self.last.end..first, Loss::Missing);
-        } else if self.last_digest.is_some() && (first < self.last.end || previous != self.last_digest) {
+        } else if self.last_digest.is_some() && (first < self.last.end || names_another) {
             self.report(self.last.clone(), Loss::Unchained);
         }
     }

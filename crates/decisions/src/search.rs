@@ -147,7 +147,8 @@ impl Search {
                 }
                 Kind::Closing => {
                     let both = inventory.closing.into_iter().chain(closing(store, &name).await?);
-                    inventory.closing = both.max_by_key(|closing| (closing.decisions, !closing.recovered));
+                    inventory.closing =
+                        both.max_by_key(|it| (it.decisions, !it.recovered, it.last.is_some()));
                 }
                 Kind::Damaged => {}
             }

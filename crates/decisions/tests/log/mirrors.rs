@@ -168,3 +168,24 @@ async fn a_mirror_closes_a_stream_that_a_loss_of_power_has_torn() {
     joined.ship().await;
     assert_eq!(site.logged().await, whole(0..2));
 }
+
+#[tokio::test]
+async fn a_segment_that_is_damaged_on_one_disk_is_no_gap_whichever_chain_is_followed() {
+    let site = Site::new();
+    let log = site.unmirrored().await;
+    let joined = site.join(&log, "mirror").await;
+    for group in [0..2, 2..4, 4..6] {
+        record(&log, group).await.unwrap();
+    }
+    stop(log).await;
+    let closing = site.files("store", "_closed").remove(0);
+    fs::write(&site.files("mirror", ".msgpack")[0], "damaged").unwrap();
+    joined.ship().await;
+    assert_eq!(site.files("store", ".parquet").len(), 5, "the mirror has had to begin a chain of its own");
+    assert_eq!(site.logged().await, whole(0..6));
+
+    fs::remove_file(closing).unwrap();
+    assert_eq!(site.logged().await, whole(0..6));
+    fs::remove_file(&site.files("store", ".parquet")[0]).unwrap();
+    assert_eq!(site.logged().await, (vec![2, 3, 4, 5], vec![(0, Some(2), Loss::Missing)]));
+}
