@@ -16,6 +16,8 @@ const NOTICE_US: u64 = 5 * SECOND_US;
 const RECOVERY_US: u64 = 30 * SECOND_US;
 /// A member counts as present for this long after the last ping that it answered was sent.
 const PRESENCE_US: u64 = 250_000;
+/// An answer that no mirror syncs within this time is refused.
+const LOG_TIMEOUT_US: u64 = 2 * SECOND_US;
 /// A lease of 60 s must carry scoring through this long without a ledger.
 const LEDGER_OUTAGE_US: u64 = 45 * SECOND_US;
 
@@ -109,11 +111,13 @@ fn on_time_without_embedders(evidence: &Evidence, findings: &mut Findings) {
     let mut applications: BTreeMap<u32, bool> = BTreeMap::new();
     for fault in lone_silences {
         let load = evidence.record.replies.iter().filter(|reply| reply.application != NOT_LOAD);
-        // Until the bank is missed, a gateway cannot tell its silent embedders from mirrors that are about to sync.
-        let from_us = fault.from_us + if fault.silences("bank", "embedder") { PRESENCE_US } else { 0 };
-        for reply in load.filter(|reply| (from_us..fault.to_us).contains(&reply.due_us)) {
+        for reply in load.filter(|reply| (fault.from_us..fault.to_us).contains(&reply.due_us)) {
+            // Until the bank is missed, a gateway cannot tell its silent embedders from mirrors that are about to sync.
+            let awaits_mirrors =
+                fault.silences("bank", "embedder") && reply.due_us < fault.from_us + PRESENCE_US;
+            let allowed_us = ON_TIME_US + if awaits_mirrors { LOG_TIMEOUT_US } else { 0 };
             *applications.entry(reply.application).or_default() |=
-                reply.answer.status >= REFUSED && reply.received_us <= reply.due_us + ON_TIME_US;
+                reply.answer.status >= REFUSED && reply.received_us <= reply.due_us + allowed_us;
         }
     }
     let (due, late) = (applications.len(), applications.values().filter(|on_time| !**on_time).count());

@@ -282,6 +282,12 @@ const PLANTS: &[(Promise, Plant)] = &[
         e.faults[WIPE].silenced = vec!["insurer-embedder".into()];
         e.record.replies.push(Reply { gateway: 1, application: 9, ..reply(47, 0, 0, Answer::default()) });
     }),
+    (SilentMembersDelayNobody, |e| {
+        e.faults[0].silenced = vec!["bank-embedder".into()];
+        let hung =
+            Reply { application: 9, received_us: 23 * SECOND_US, ..reply(20, 0, 0, Answer::bare(REFUSED)) };
+        e.record.replies.push(hung);
+    }),
     (MembersReturnWithinASecond, |e| answer(e, AFTER_RETURN).missing = INSURER),
     (ScoringOutlivesTheLedger, |e| *answer(e, WITHOUT_LEDGER) = Answer::bare(REFUSED)),
     (SilentMembersPauseTraining, |e| last_poll(e).waiting_for = vec!["payroll".into()]),
