@@ -80,38 +80,45 @@ impl Log {
 
     /// Makes each stream known outside this disk, with how many answers it has and how many are in the store, so
     /// that any loss shows as a gap. That is repeated now and then, since a restored ledger or store has forgotten it.
+    /// The ledger and the store are told apart, so that neither waits for the other.
     pub async fn keep_announcing(&self, ledger: &Ledger) -> Infallible {
-        let (mut begun, mut last) = (self.log.stream(), None::<(Stream, Instant)>);
-        let mut noted = BTreeMap::new();
-        loop {
-            let latest = begun.borrow_and_update().clone();
-            if let Some(stream) = latest {
-                if last.as_ref().is_none_or(|(it, at)| *it != stream || at.elapsed() > limits::ANNOUNCE_EVERY)
-                {
-                    noted.clear();
-                    match self.announce(ledger, &mut noted).await {
-                        Ok(()) => last = Some((stream, Instant::now())),
-                        Err(error) => {
-                            tracing::warn!(%stream, "cannot announce the log's stream yet: {error:#}")
-                        }
-                    }
-                } else {
-                    self.enter(ledger, &mut noted).await.ok();
-                }
-            }
-            timeout(limits::ANNOUNCE_RETRY, begun.changed()).await.ok();
+        tokio::select! {
+            never = self.keep_entering(ledger) => never,
+            never = self.keep_indexing(ledger) => never,
         }
     }
 
-    /// Either the ledger or the store is told even if the other is away. The store's index also gains the
-    /// streams that it missed in such an outage.
-    async fn announce(&self, ledger: &Ledger, noted: &mut BTreeMap<Stream, Note>) -> anyhow::Result<()> {
+    async fn keep_entering(&self, ledger: &Ledger) -> Infallible {
+        let mut begun = self.log.stream();
+        loop {
+            let (mut noted, began) = (BTreeMap::new(), Instant::now());
+            while began.elapsed() < limits::ANNOUNCE_EVERY {
+                if let Err(error) = self.enter(ledger, &mut noted).await {
+                    tracing::warn!("cannot tell the ledger how far the log has come: {error:#}");
+                }
+                timeout(limits::ANNOUNCE_RETRY, begun.changed()).await.ok();
+            }
+        }
+    }
+
+    async fn keep_indexing(&self, ledger: &Ledger) -> Infallible {
+        let mut begun = self.log.stream();
+        loop {
+            let (latest, mut pause) = (begun.borrow_and_update().clone(), limits::ANNOUNCE_EVERY);
+            if let Some(stream) = latest
+                && let Err(error) = self.index(ledger).await
+            {
+                tracing::warn!(%stream, "cannot announce the log's stream yet: {error:#}");
+                pause = limits::ANNOUNCE_RETRY;
+            }
+            timeout(pause, begun.changed()).await.ok();
+        }
+    }
+
+    /// The store is told even if the ledger is away. Its index also gains the streams that it missed in an outage.
+    async fn index(&self, ledger: &Ledger) -> anyhow::Result<()> {
         let own = self.log.progress().into_iter().map(|it| it.stream);
-        let entered = async {
-            self.enter(ledger, noted).await?;
-            streams::trim(ledger).await
-        };
-        let entered = entered.await;
+        let entered = streams::trim(ledger).await;
         let known = entered.iter().flatten().filter_map(|name| name.parse().ok());
         decisions::index::add(&self.store, &known.chain(own).collect()).await?;
         Ok(entered.map(drop)?)

@@ -1,18 +1,33 @@
 //! Every answer is on two nodes' disks before it leaves, and the log says so if it loses both.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use charter::Role;
 use cluster::{net, wire::mirror::mirror_client::MirrorClient};
 use lab::campaign::disk::{Damage, StoreOutage};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 use tonic::Code;
 
 use crate::support::{Consortium, assert_fails_naming, config_of, eventually, success};
 
 const GATEWAY: &str = "bank-gateway-0";
 const MIRRORS: [&str; 2] = ["bank-embedder-0", "bank-embedder-1"];
+/// Far less than the five minutes after which a folder's read is given up, and far more than the ledger needs.
+const HANG: Duration = Duration::from_secs(120);
+/// Listing the store's index of streams never returns.
+const SILENT_INDEX: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <string.h>
+#include <unistd.h>
+
+void *opendir(const char *path) {
+    while (strstr(path, "decision-streams")) sleep(1);
+    return ((void *(*)(const char *))dlsym(RTLD_NEXT, "opendir"))(path);
+}
+"#;
 
 /// Sends ten more applications to the first gateway, all of which must be answered, and notes their IDs.
 async fn ask(consortium: &Consortium, told: &mut Vec<String>) {
@@ -123,4 +138,30 @@ async fn the_check_fails_once_both_copies_are_gone_although_the_gateway_lives() 
     assert_fails_naming(consortium.command(&["decisions", "--check"]).await, &["not complete"]);
     assert_eq!(logged(&consortium).await, told[..10]);
     assert!(explain().await.contains("the latest decision may be in a gap"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_ledger_is_told_of_every_stream_and_answer_while_the_store_is_silent() {
+    let (mut consortium, mut told) = (Consortium::without_standbys().await, Vec::new());
+    consortium.train().await;
+    let preload = consortium.preload("silent-index", SILENT_INDEX);
+    consortium.kill(GATEWAY).await;
+    consortium.run_under(GATEWAY, &["env", &preload]);
+    consortium.start(GATEWAY);
+    let (operator, client) = (consortium.operator(), consortium.client());
+    for _ in 0..2 {
+        // Each return of the mirror begins a stream.
+        consortium.kill(MIRRORS[0]).await;
+        consortium.start(MIRRORS[0]);
+        let body = json!({"customer_id": consortium.customers()[0]}).to_string();
+        eventually("the gateway answers", async || {
+            matches!(client.post(0, "/v1/score", body.clone().into()).await, Ok((status, _)) if status == 200)
+        })
+        .await;
+        ask(&consortium, &mut told).await;
+    }
+    let counted = eventually("the ledger has the counts", async || {
+        operator.log_streams().await.unwrap().iter().map(|it| it.logged).sum::<u64>() >= 22
+    });
+    timeout(HANG, counted).await.expect("the counts wait for the store");
 }
