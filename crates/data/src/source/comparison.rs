@@ -3,14 +3,15 @@
 //! Values are compared as they are parsed, since an update may be CSV where the table is Parquet, and not as they
 //! are binned, since bins change. Only a hash of each update's row is held.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
+use arrow_array::{Array, Float64Array, cast::AsArray, types::Float32Type};
 use charter::CustomerKey;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Cells, Kind, Source, cells::parse_number};
-use crate::{DataError, Preprocessing, Rows};
+use super::{Cells, Source, cells::parse_number};
+use crate::{DataError, Preprocessing, Rows, preprocessing::CategoryBins};
 
 /// Every whole number below this fits an `f32`.
 const EXACT_IN_F32: f64 = (1 << f32::MANTISSA_DIGITS) as f64;
@@ -28,7 +29,8 @@ pub struct Comparison {
 
 struct Column {
     name: String,
-    has_categories: bool,
+    /// These say whether a name such as `NA` is a category or a null.
+    categories: Option<CategoryBins>,
 }
 
 struct Update {
@@ -38,11 +40,9 @@ struct Update {
 
 impl Comparison {
     pub fn new(table: &Source, preprocessing: &Preprocessing, is_label_holder: bool) -> Self {
-        let kinds: HashMap<_, _> = preprocessing.columns().zip(preprocessing.kinds()).collect();
-        let column = |name: &str| Column {
-            name: name.into(),
-            has_categories: kinds.get(name) == Some(&Kind::Categories),
-        };
+        let categories: HashMap<_, _> = preprocessing.categories().collect();
+        let column =
+            |name: &str| Column { name: name.into(), categories: categories.get(name).copied().cloned() };
         let columns = table.features(is_label_holder).into_iter().map(column).collect();
         Self { is_label_holder, columns, shapes: Vec::new(), latest: HashMap::new() }
     }
@@ -82,10 +82,13 @@ impl Comparison {
                 return Ok(());
             }
             let columns = self.columns.par_iter().zip(&batch.columns);
-            let columns: Vec<_> = columns.map(|(column, cells)| column.hashes(cells, &places)).collect();
+            let columns: Vec<_> = columns.map(|(column, cells)| column.both_ways(cells, &places)).collect();
             for (at, update) in updates.iter().enumerate() {
-                let shared = columns.iter().zip(&self.shapes[update.shape]).filter(|(_, has)| **has);
-                differing += usize::from(shared.fold(NULL, |row, (cells, _)| row ^ cells[at]) != update.hash);
+                let differs = |way: usize| {
+                    let shared = columns.iter().zip(&self.shapes[update.shape]).filter(|(_, has)| **has);
+                    shared.fold(NULL, |row, (cells, _)| row ^ cells[way][at]) != update.hash
+                };
+                differing += usize::from(differs(0) && differs(1));
             }
             Ok(())
         })?;
@@ -95,6 +98,16 @@ impl Comparison {
 }
 
 impl Column {
+    /// The table's cells as they are, and as they come back from text, which has only a large `f32`'s first digits.
+    fn both_ways(&self, cells: &Cells, places: &[usize]) -> [Vec<u64>; 2] {
+        let exact = self.hashes(cells, places);
+        let Cells::Typed(typed) = cells else { return [exact.clone(), exact] };
+        let Some(floats) = typed.as_primitive_opt::<Float32Type>() else { return [exact.clone(), exact] };
+        let reread = |&at: &usize| floats.value(at).to_string().parse().ok().filter(|_| !cells.is_null(at));
+        let reread = Cells::Typed(Arc::new(Float64Array::from_iter(places.iter().map(reread))));
+        [exact, self.hashes(&reread, &Vec::from_iter(0..places.len()))]
+    }
+
     fn hashes(&self, cells: &Cells, places: &[usize]) -> Vec<u64> {
         let seed = xxh3_64(self.name.as_bytes());
         let hash = |bytes: &[u8]| xxh3_64_with_seed(bytes, seed);
@@ -104,10 +117,15 @@ impl Column {
             _ if number.abs() < EXACT_IN_F32 => hash(&(f64::from(number as f32) + 0.0).to_le_bytes()),
             _ => hash(&number.to_le_bytes()),
         };
-        if self.has_categories
-            && let Ok(categories) = cells.categories(places.iter().copied())
+        if let Some(bins) = &self.categories
+            && let Some(names) = cells.text()
         {
-            return categories.iter().map(|it| it.map_or(NULL, |it| hash(&it.0.to_le_bytes()))).collect();
+            let category = |&at: &usize| names.is_valid(at).then(|| bins.read(names.value(at)))?;
+            return places
+                .iter()
+                .map(category)
+                .map(|it| it.map_or(NULL, |it| hash(&it.0.to_le_bytes())))
+                .collect();
         }
         if let Ok(numbers) = cells.numbers() {
             return places.iter().map(|&at| of_number(numbers[at])).collect();
