@@ -189,3 +189,18 @@ async fn a_segment_that_is_damaged_on_one_disk_is_no_gap_whichever_chain_is_foll
     fs::remove_file(&site.files("store", ".parquet")[0]).unwrap();
     assert_eq!(site.logged().await, (vec![2, 3, 4, 5], vec![(0, Some(2), Loss::Missing)]));
 }
+
+#[tokio::test]
+async fn a_mirror_takes_only_so_many_calls_and_another_once_one_has_ended() {
+    let site = Site::new();
+    let mirror = site.mirror("mirror", CancellationToken::new()).await;
+    let call = || {
+        let hang_up = CancellationToken::new();
+        let entries = futures::stream::pending().take_until(hang_up.clone().cancelled_owned());
+        mirror.keep(entries).ok().map(|replies| (replies, hang_up.drop_guard()))
+    };
+    let mut calls = Vec::from_iter(std::iter::from_fn(call).take(300));
+    assert_eq!(calls.len(), 256);
+    calls.pop();
+    eventually(|| call().is_some()).await;
+}
