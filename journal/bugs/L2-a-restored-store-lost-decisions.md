@@ -14,4 +14,7 @@
 
 **What remains.** A backup that is older than all that `sent` holds still loses the decisions between the two. No bounded disk can prevent that.
 
+**Attacked.** An independent review put the store's decisions back on real processes, after wiping the disk of the gateway that had answered. `--check` failed at once, and passed a minute later,
+when the mirrors had sent all 572 answers again. The bounds of `sent` were only read.
+
 **Cost.** Up to 8 GiB of each gateway's and mirror's disk, and a listing of the store each minute. A day that is deleted on purpose comes back while it is in some node's `sent`. `--check` needs the ledger.

@@ -9,4 +9,6 @@ because one that loses its gateway closes its copy early. The ledger lags by up 
 
 **Test.** `a_recovered_closing_record_yields_to_what_the_ledger_was_told` in `decisions`.
 
+**Attacked.** An independent review read the rule, and saw its test fail without it. It depends on the ledger's count, which a silent store could hold back, as [L3](L3-the-check-passed-with-a-dead-disk.md) tells.
+
 **Cost.** None.

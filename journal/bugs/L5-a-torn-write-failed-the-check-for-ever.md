@@ -8,4 +8,7 @@
 
 **Test.** `a_mirror_closes_a_stream_that_a_loss_of_power_has_torn` in `decisions`, which sees the gap before the mirror has sent its copy, and none after.
 
+**Attacked.** An independent review killed every gateway and mirror at once under load and wiped a gateway's disk, and the log was whole. It tore no write of its own, but damage to an earlier segment
+gave the false gap that [L1](L1-a-lost-disk-lost-answers.md) tells of, which is fixed.
+
 **Cost.** None of its own.

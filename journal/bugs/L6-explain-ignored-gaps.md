@@ -8,4 +8,6 @@
 
 **Test.** `decision_mirrors::the_check_fails_once_both_copies_are_gone_although_the_gateway_lives` expects no warning from a whole log, and one after a loss.
 
+**Attacked.** An independent review read the fix and ran its test, and found nothing. It tried no variant.
+
 **Cost.** Both commands watch the gateways' heartbeats first, for up to 3 s. Without the ledger they still work, and warn of open streams too.

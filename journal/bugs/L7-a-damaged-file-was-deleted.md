@@ -8,4 +8,6 @@
 
 **Test.** `files_wait_for_the_store_and_a_damaged_or_unreadable_one_holds_up_no_other` in `decisions` now finds the damaged bytes in the store.
 
+**Attacked.** An independent review read the fix, and saw its test fail without it. It tried no variant on the outbox.
+
 **Cost.** None.
