@@ -228,6 +228,10 @@ const PLANTS: &[(Promise, Plant)] = &[
     (UpdatedAnswersAreTheTwins, |e| *answer(e, UPDATED) = with_rows([1, 3, 0, 0, 3])),
     (UpdatedAnswersAreTheTwins, |e| *answer(e, ADDED) = with_rows([2, 1, 0, 0, 0])),
     (UpdatedAnswersAreTheTwins, |e| {
+        // The alert does not excuse an answer that lacks a member and names nobody, however new the customer is.
+        *answer(e, ADDED) = Answer { no_record: 1, action: REFER, ..with_rows([2, 1, 0, 0, 0]) };
+    }),
+    (UpdatedAnswersAreTheTwins, |e| {
         // A member has still not answered, 3 s after an addition that was itself held up for 73 s.
         e.record.updates.remove(4);
         e.record.updates[3].served_us = Some(87 * SECOND_US);

@@ -23,8 +23,6 @@ struct Change {
     /// too long.
     promised_us: u64,
     overdue_us: u64,
-    /// For the addition of a customer, when a gateway was first seen to score them.
-    scored_us: u64,
 }
 
 /// Each member's changes to one customer, in order. The first is what its file holds.
@@ -41,9 +39,6 @@ pub fn check(evidence: &Evidence, history: &History, findings: &mut Findings) {
         let is_unknown =
             answer.status == REFUSED && (reply.http == 404 || reply.batched == 1 && answer.missing == 0);
         if answer.status >= DEGRADED {
-            if let Some(added) = changes[BANK].get_mut(1) {
-                added.scored_us = added.scored_us.min(reply.received_us);
-            }
             against_exemplars(evidence, history, reply, changes, findings);
         } else if is_unknown && answer.version != 0 {
             let may_be = possible_rows(reply, changes, |change| change.promised_us)[BANK] & 1 == 1;
@@ -147,18 +142,12 @@ fn against_exemplars(
     }
 }
 
-/// Until every member has answered for a new customer, no exemplar is like them, and they must be referred.
+/// Until every member has answered for a new customer, no exemplar is like them. They must then be referred, with a
+/// member named as missing.
 fn may_lack_members(reply: &Reply, at_bank: &[Change]) -> bool {
-    let Answer { action, missing, no_record, .. } = reply.answer;
-    // Members hear of an addition only once it is served, which an outage can put off for longer than 60 s.
-    // An answer can show that it is served before the bank is told so.
-    let answered_by_us = |added: &Change| match added.promised_us {
-        u64::MAX => added.overdue_us,
-        promised_us => added.overdue_us.max(promised_us.min(added.scored_us) + 2 * SECOND_US),
-    };
-    let added = at_bank.get(1).filter(|added| at_bank[0].row == 0 && added.sent_us <= reply.received_us);
-    action == REFER
-        && added.is_some_and(|added| missing != 0 || no_record == 1 && reply.sent_us < answered_by_us(added))
+    let is_added =
+        at_bank.get(1).is_some_and(|added| at_bank[0].row == 0 && added.sent_us <= reply.received_us);
+    is_added && reply.answer.action == REFER && reply.answer.missing != 0
 }
 
 fn is_overdue(reply: &Reply, changes: &Changes) -> bool {
@@ -191,7 +180,7 @@ fn combinations(possible: [u8; 5]) -> impl Iterator<Item = Rows> {
 fn filed(customer: u32) -> Changes {
     cast::filed(customer)
         .unwrap_or_default()
-        .map(|row| vec![Change { row, sent_us: 0, promised_us: 0, overdue_us: 0, scored_us: 0 }])
+        .map(|row| vec![Change { row, sent_us: 0, promised_us: 0, overdue_us: 0 }])
 }
 
 fn changes(evidence: &Evidence) -> HashMap<u32, Changes> {
@@ -202,8 +191,7 @@ fn changes(evidence: &Evidence) -> HashMap<u32, Changes> {
         let promised_us = if_owed(update.served_us);
         let overdue_us = if_owed(update.durable_us.map(|durable_us| durable_us + MAX_WAIT_US));
         for &(customer, row) in &update.rows {
-            let change =
-                Change { row, sent_us: update.sent_us, promised_us, overdue_us, scored_us: u64::MAX };
+            let change = Change { row, sent_us: update.sent_us, promised_us, overdue_us };
             changes.entry(customer).or_insert_with(|| filed(customer))[update.member].push(change);
         }
     }

@@ -183,7 +183,7 @@ impl Receipt {
             return Err(Unproven::Spliced);
         }
         let proofs = charter.everyone().iter().zip(&self.contributions);
-        let awaited = proofs.filter(|(_, proof)| matches!(proof, Proof::Awaited) && !alerts.no_record);
+        let awaited = proofs.filter(|(_, proof)| matches!(proof, Proof::Awaited));
         let behind =
             awaited.map(|(member, _)| member).chain(head.summary.behind(&claim.origin).iter()).collect();
         Ok(Proven { revision: head.revision, behind, embeddings, alerts })

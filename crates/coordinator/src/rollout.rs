@@ -13,7 +13,7 @@ use cluster::{
 };
 use commit::{
     Moment, Outcome, Phase, Record, Stage,
-    overlay::Head,
+    overlay::{Head, Origin},
     rollout::{Decision, Delay, Rollout, Sighting},
 };
 use control::{
@@ -34,6 +34,15 @@ const DECLARE_EVERY: Duration = Duration::from_millis(40);
 const USUAL: Duration = Duration::from_secs(3);
 
 type Listing = Vec<(String, GatewayStatus)>;
+
+/// A head that is yet to be declared served. It is kept until then, since the gateways might never reach the very
+/// newest of a steady stream.
+struct Awaited {
+    head: Head,
+    read_at: Moment,
+    /// The head that has the members' answers for its added customers. The gateways must reach this one too.
+    answered: Option<Head>,
+}
 
 pub struct Gateways(Mutex<Rollout>);
 
@@ -64,31 +73,36 @@ impl Gateways {
         }
     }
 
-    /// Returns whether there was a head to declare. One is `awaited` until the gateways have reached it, with when it
-    /// was read, since they might never reach the very newest of a steady stream.
-    async fn declare(
-        &self,
-        leader: &Leader,
-        awaited: &mut Option<(Head, Moment)>,
-    ) -> Result<bool, ReadError> {
+    /// Returns whether there was a head to declare.
+    async fn declare(&self, leader: &Leader, awaited: &mut Option<Awaited>) -> Result<bool, ReadError> {
         let (ledger, began) = (&leader.hub.ledger, clock::now());
         let (served, revision) = keys::served(ledger).await?;
-        let (head, read_at) = match awaited.take() {
+        let Awaited { head, read_at, mut answered } = match awaited.take() {
             Some(awaited) => awaited,
-            None => (keys::overlay(ledger).await?.0, began),
+            None => Awaited { head: keys::overlay(ledger).await?.0, read_at: began, answered: None },
         };
         if head.revision <= served.revision {
             return Ok(false);
         }
+        if answered.is_none() {
+            let newest = if read_at == began { head.clone() } else { keys::overlay(ledger).await?.0 };
+            let wait = leader.record().serving.active.as_ref().map(|active| {
+                let origin = Origin::of(active, &leader.hub.charter().label_holder);
+                head.summary.wait_for_answers(&origin, &served.summary, &newest.summary)
+            });
+            answered = (began.since(read_at) >= wait.unwrap_or_default()).then_some(newest);
+        }
         let (rollout, gateways) = self.look(leader).await?;
+        let is_reached = |head| gateways.iter().all(|(_, gateway)| gateway.floor.has_reached(head));
         let is_served = rollout.lists_every_lease(&leader.record(), began)
-            && gateways.iter().all(|(_, gateway)| gateway.floor.has_reached(&head));
+            && is_reached(&head)
+            && answered.as_ref().is_some_and(is_reached);
         drop(rollout);
         // A gateway that returns must find this head in the ledger, and a restored one may lack it.
         if ledger.unbroken_since() <= read_at {
             match is_served {
                 true => _ = leader.put(SERVED, wire::json(&head), revision).await?,
-                false => *awaited = Some((head, read_at)),
+                false => *awaited = Some(Awaited { head, read_at, answered }),
             }
         }
         Ok(true)

@@ -51,8 +51,8 @@ pub struct Inputs {
     /// Every member's embedding, side by side in the charter's order.
     pub contributions: Vec<u8>,
     pub alerts: Alerts,
-    /// The members that must count as missing, because they have yet to answer for this added customer. While the
-    /// customer has `no_record` there are none, since that alert already demotes the answer.
+    /// The members that must count as missing, because they have yet to answer for this added customer. The
+    /// alert `no_record` is no excuse, since their silence may be its only cause.
     pub awaited: MemberSet,
     width: usize,
 }
@@ -102,7 +102,7 @@ impl Snapshot {
                 unanswered &= !(1 << member);
             }
         });
-        let awaited = MemberSet::from_bits(if alerts.no_record { 0 } else { unanswered });
+        let awaited = MemberSet::from_bits(unanswered);
         Inputs { contributions, alerts, awaited, width }
     }
 

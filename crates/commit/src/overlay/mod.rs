@@ -13,12 +13,19 @@
 
 mod sequencer;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use charter::{Cursor, Digest, MemberId, MemberSet, Publication, Revision, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::sequencer::{Draft, Misconduct, Offer, Question, Sequencer, Wanted};
+
+/// How long the report of an addition waits for one member's answer, and for those of several.
+const PATIENCE_FOR_ONE: Duration = Duration::from_secs(2);
+const PATIENCE_FOR_SEVERAL: Duration = Duration::from_secs(6);
 
 /// Where a version's overlay starts from.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,6 +122,26 @@ impl Summary {
         let members = (0..).map(MemberId).zip(origin.members.iter().zip(cursors));
         let below = members.filter(|(_, (name, cursor))| cursor.position < self.floor(name));
         below.map(|(member, _)| member).chain(self.awaits_erasures(origin).then_some(origin.bank)).collect()
+    }
+
+    /// The members that have answered for fewer than this many of the version's roster changes.
+    pub fn unanswered(&self, origin: &Origin, roster_changes: u64) -> MemberSet {
+        let members = (0..).map(MemberId).zip(self.cursors(origin));
+        members.filter(|(_, it)| it.roster_changes < roster_changes).map(|(member, _)| member).collect()
+    }
+
+    /// How long the leader puts off declaring this served, given the `newest` entry and the one that was last `served`.
+    ///
+    /// A member is missing for an added customer until it has answered for them, and the bank must be able to score
+    /// them once it is told. One member that was late already is not waited for again, since it may be dead.
+    pub fn wait_for_answers(&self, origin: &Origin, served: &Self, newest: &Self) -> Duration {
+        let (before, now) = (served.roster_changes(origin), self.roster_changes(origin));
+        match newest.unanswered(origin, now).len() {
+            _ if before == now => Duration::ZERO,
+            2.. => PATIENCE_FOR_SEVERAL,
+            1 if newest.unanswered(origin, before).is_empty() => PATIENCE_FOR_ONE,
+            _ => Duration::ZERO,
+        }
     }
 
     fn raise_floors_to(&mut self, origin: &Origin) {

@@ -115,6 +115,9 @@ pub struct Sequencer<C> {
     restarting: bool,
     /// The next version, and its count of roster changes when the bank caught up in it. All must answer that many.
     roster_target: Option<(Version, u64)>,
+    /// The entry with which the active version's overlay began again, and its count of roster changes when the bank
+    /// caught up in it. The announcement waits for all to answer that many.
+    restart_target: Option<(Revision, u64)>,
     /// The next version, once a switch to it has been allowed.
     in_step: Option<Version>,
     awaited_for_switch: UnchangedTimer<Version>,
@@ -134,6 +137,7 @@ impl<C> Sequencer<C> {
             has_written: false,
             restarting: lost,
             roster_target: None,
+            restart_target: None,
             in_step: None,
             awaited_for_switch: UnchangedTimer::default(),
             awaited_for_announcement: UnchangedTimer::default(),
@@ -319,12 +323,12 @@ impl<C> Sequencer<C> {
 
     /// The head to write to the ledger, if any. One that would put a member behind, as when lost entries are being made
     /// again, is held back: for [`PATIENCE`], and if that member is the bank, until it has caught up in
-    /// the active version or the next.
+    /// the active version or the next. So is one that would take back a member's answers for added customers.
     pub fn announcement(&mut self, now: Moment) -> Option<Head> {
         if self.restarting || self.head.revision <= self.announced.revision {
             return None;
         }
-        let (mut loses_one, mut loses_the_bank) = (false, false);
+        let (mut loses_one, mut loses_the_bank) = (self.loses_answers(), false);
         for origin in self.wanted.active.iter().chain(self.imminent()) {
             let (before, after) = (self.announced.summary.behind(origin), self.head.summary.behind(origin));
             loses_one |= after.iter().any(|member| !before.contains(member));
@@ -336,6 +340,22 @@ impl<C> Sequencer<C> {
         loses_the_bank &= next.is_none_or(|next| self.head.summary.behind(next).contains(next.bank));
         let waited = self.awaited_for_announcement.observe((self.announced.revision, loses_the_bank), now);
         (!loses_one || !loses_the_bank && waited >= PATIENCE).then(|| self.head.clone())
+    }
+
+    /// Whether the active version's overlay has begun again since the last announcement, and a member has yet to answer
+    /// for the customers whom the bank has added again.
+    fn loses_answers(&mut self) -> bool {
+        let (Some(active), summary) = (&self.wanted.active, &self.head.summary) else { return false };
+        let [before, after] = [&self.announced.summary, summary].map(|it| it.firsts.get(&active.version));
+        let Some((_, &first)) = before.zip(after).filter(|(before, after)| before != after) else {
+            return false;
+        };
+        self.restart_target.take_if(|&mut (of, _)| of != first);
+        if summary.behind(active).contains(active.bank) {
+            return false;
+        }
+        let (_, target) = *self.restart_target.get_or_insert((first, summary.roster_changes(active)));
+        !summary.unanswered(active, target).is_empty()
     }
 
     /// Whether another version may be announced. The active one may hold updates beyond the floors, from its files or
@@ -363,8 +383,7 @@ impl<C> Sequencer<C> {
             self.roster_target = Some((version, told.roster_changes(next)));
         }
         if let Some((_, target)) = self.roster_target.filter(|&(of, _)| of == version) {
-            let unanswered = (0..).map(MemberId).zip(cursors).filter(|(_, it)| it.roster_changes < target);
-            late = unanswered.map(|(member, _)| member).chain(late.iter()).collect();
+            late = told.unanswered(next, target).iter().chain(late.iter()).collect();
         }
 
         // One timer serves all members. Busy ones are briefly late with each entry, and must not restart it.

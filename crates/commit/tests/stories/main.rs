@@ -1,5 +1,6 @@
 //! Single faults, told one step at a time. The lab's simulator tries them in every combination.
 
+mod additions;
 mod floors;
 mod presence;
 mod rollout;

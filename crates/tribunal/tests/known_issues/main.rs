@@ -40,8 +40,6 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    u13_added_customers_lose_members_rows_when_updates_are_collected_anew,
-    u13_new_customer_lacks_an_acknowledged_row_and_names_nobody,
     n8_too_many_new_customers_stop_every_update,
     v9_hung_reader_is_never_replaced_by_its_standby,
     m5_a_stolen_embedder_key_holds_up_training_after_a_new_key,

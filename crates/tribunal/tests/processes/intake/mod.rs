@@ -7,6 +7,7 @@ mod nights;
 mod old_stores;
 mod stories;
 mod sweeps;
+mod unanswered;
 mod unheard;
 mod waking;
 mod worst_moments;
