@@ -43,6 +43,8 @@ pub struct Leader {
     mirrored: watch::Sender<Arc<Record>>,
     /// When the record was last checked against the copy in the bank's store, and found to be up to date.
     compared: Mutex<Moment>,
+    /// The ledger's `unbroken_since`, just after it last took a record from this leader.
+    pub wrote_over: parking_lot::Mutex<Moment>,
     pub deposed: CancellationToken,
 }
 
@@ -57,6 +59,7 @@ impl Leader {
             written: Arc::new(Mutex::new(written)),
             mirrored: watch::Sender::default(),
             compared: Mutex::default(),
+            wrote_over: parking_lot::Mutex::default(),
             deposed: CancellationToken::new(),
         }
     }
@@ -137,6 +140,7 @@ impl Leader {
                 Err(_) => sleep(BEAT).await,
             }
         };
+        *self.wrote_over.lock() = self.hub.ledger.unbroken_since();
         // A restored ledger may have given this leader back a seat that it had lost.
         let is_unbroken = self.hub.ledger.unbroken_since() <= *self.compared.lock().await;
         (is_unbroken || self.is_current(&written.0).await).then(|| written.0.clone())

@@ -139,7 +139,9 @@ impl Gateways {
                             "a lease that may be held, or an update, postpones the switch"
                         );
                     }
-                    leader.update(move |record| record.enter(phase)).await;
+                    let written = leader.update(move |record| record.enter(phase)).await;
+                    let unbroken_since = *leader.wrote_over.lock();
+                    self.0.lock().await.on_written(&written, unbroken_since);
                     continue;
                 }
                 Some(Decision::Activate) => {

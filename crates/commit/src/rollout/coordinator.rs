@@ -51,6 +51,13 @@ pub struct Rollout {
     first_ready: UnchangedTimer<Option<Version>>,
     /// A switch is postponed only once, or a gateway that comes and goes could put it off for ever.
     postponed: Option<Version>,
+    /// The sequence number of the record under which every gateway was last seen to have yielded, and the connection
+    /// over which they were.
+    yields: Option<(u64, Moment)>,
+    /// The sequence number of a decision that this leader wrote itself, to the very ledger that showed those yields.
+    /// No lease is left that could have been forgotten. A decision that it only finds there proves no such thing,
+    /// since it may come from a backup, after which the switch was put off and leases were given again.
+    decided: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -92,12 +99,22 @@ impl Rollout {
         let next = record.serving.next.as_ref()?;
         let version = Some(next.publication.version);
         Some(match (next.phase, self.forgotten_leases(record, now)) {
+            (Phase::Decided, _) if self.decided == Some(record.sequence) => Decision::Activate,
             (Phase::Switching, Some(_)) => Decision::Enter(Phase::Announced),
             (_, Some(remaining)) => Decision::Wait(Delay::ForgottenLeases(remaining)),
             (Phase::Announced, None) => self.begin(version, now),
             (Phase::Switching, None) => self.finish(version, record.sequence),
             (Phase::Decided, None) => Decision::Activate,
         })
+    }
+
+    /// The ledger has taken this record from this leader, and so has the bank's store. `unbroken_since` must have been
+    /// read after the ledger's reply.
+    pub fn on_written(&mut self, record: &Record, unbroken_since: Moment) {
+        let yields = self.yields.take().map(|(sequence, connection)| (sequence + 1, connection));
+        let is_own =
+            record.phase() == Some(Phase::Decided) && yields == Some((record.sequence, unbroken_since));
+        self.decided = is_own.then_some(record.sequence);
     }
 
     /// Whether the last listing, which began after `began`, has every gateway that holds a lease.
@@ -147,6 +164,7 @@ impl Rollout {
         }
         let holding = self.names(holds);
         if holding.is_empty() {
+            self.yields = Some((sequence, self.unbroken_since));
             Decision::Enter(Phase::Decided)
         } else {
             Decision::Wait(Delay::Gateways(holding))

@@ -216,3 +216,23 @@ fn a_coordinator_that_saw_a_lost_ledger_empty_still_waits_for_the_leases_that_it
     rollout.observe(vec![seen("back", 2, None)], at(0), at(17));
     assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Enter(Phase::Switching));
 }
+
+#[test]
+fn only_the_leader_that_saw_every_yield_and_wrote_the_decision_activates_straight_after_a_restart() {
+    let (mut record, mut rollout) = (announced(), founded());
+    write(&mut record, |record| record.enter(Phase::Switching));
+    let listing = vec![seen("gateway", 1, Some(record.sequence))];
+    rollout.observe(listing.clone(), at(0), at(99));
+    assert_eq!(decide(&mut rollout, &record, at(99)), Decision::Enter(Phase::Decided));
+    write(&mut record, |record| record.enter(Phase::Decided));
+
+    let after_a_restart = |mut rollout: Rollout, record: &Record, wrote_over| {
+        rollout.on_written(record, wrote_over);
+        rollout.observe(listing.clone(), at(100), at(101));
+        decide(&mut rollout, record, at(101))
+    };
+    let wait = Decision::Wait(Delay::ForgottenLeases(LEASE));
+    assert_eq!(after_a_restart(rollout.clone(), &record, at(0)), Decision::Activate);
+    assert_eq!(after_a_restart(rollout, &record, at(100)), wait, "it may have written to a backup");
+    assert_eq!(after_a_restart(founded(), &record, at(0)), wait, "it has inherited the decision");
+}

@@ -44,7 +44,6 @@ expected_to_fail! {
     v9_hung_reader_is_never_replaced_by_its_standby,
     m5_a_stolen_embedder_key_holds_up_training_after_a_new_key,
     u15_two_updates_stop_all_scoring_without_a_coordinator,
-    v7_a_ledger_restart_in_a_switch_stops_scoring_for_a_lease,
     n11_reasons_cite_an_erased_row_that_was_not_scored,
     d15_reasons_cite_a_value_that_was_never_scored,
     m9_a_gate_tells_a_member_one_true_label_each_run,

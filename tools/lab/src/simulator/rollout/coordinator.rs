@@ -35,7 +35,7 @@ impl CoordinatorNode {
         ledger: &mut Ledger,
         copy: &mut Arc<Record>,
         order: &Order,
-        now: Duration,
+        [now, restored]: [Duration; 2],
     ) -> Vec<Event> {
         let (current, now) = (self.leadership.attempt, self.clock.read(now));
         let mut events = Vec::new();
@@ -57,6 +57,7 @@ impl CoordinatorNode {
                     return events;
                 }
                 keep_newest(copy, &self.leadership.record);
+                self.rollout.on_written(&self.leadership.record, self.clock.read(restored));
                 let write = (self.flaw == Some(Flaw::StaleListing)).then(|| self.work(order, now)).flatten();
                 events.push(write.map_or(Event::List(attempt), Event::Write));
             }

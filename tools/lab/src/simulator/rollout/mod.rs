@@ -61,9 +61,13 @@ impl World for Serving {
         let events = match event.party() {
             Party::Ledger => self.at_ledger(event)?.into_iter().collect(),
             Party::Gateway(machine) => self.at_gateway(machine, event)?,
-            Party::Coordinator(node) => {
-                self.coordinators[node].apply(event, &mut self.ledger, &mut self.copy, &self.order, self.now)
-            }
+            Party::Coordinator(node) => self.coordinators[node].apply(
+                event,
+                &mut self.ledger,
+                &mut self.copy,
+                &self.order,
+                [self.now, self.restored],
+            ),
             Party::Outside => {
                 self.operate(&event);
                 Vec::new()
