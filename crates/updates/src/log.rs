@@ -88,6 +88,8 @@ pub struct Customers {
     pub horizon: u64,
     pub erasures: HashMap<CustomerKey, u64>,
     pub losses: Losses,
+    /// The log has no more rows and erasures than this.
+    pub noted: usize,
 }
 
 #[derive(Default)]
@@ -157,6 +159,10 @@ impl Submission {
         Self { after: Some(position), ..self }
     }
 
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().map(|(entry, _)| entry)
+    }
+
     pub fn rows(&self) -> usize {
         self.entries.iter().map(|(entry, _)| entry.keys().len()).sum()
     }
@@ -182,6 +188,7 @@ impl Customers {
 
     pub(crate) fn note(&mut self, entry: &Entry) {
         self.losses.note(entry);
+        self.noted += entry.keys().len();
         if entry.erases {
             return self.erasures.extend(entry.keys().map(|key| (key, entry.position)));
         }

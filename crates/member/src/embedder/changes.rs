@@ -55,6 +55,14 @@ pub struct Told {
 )]
 struct LeftToTable(Loss);
 
+/// A version can never take the bank's next entry. The intake prevents that for the served one, but not for an older.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the version has no room for more additions and erasures; bring the bank's table up to date with its customers, \
+     and run `refresh`"
+)]
+struct Full;
+
 type Loading = AbortOnDropHandle<Result<(Arc<Sealed>, Roster)>>;
 
 pub struct Followed {
@@ -120,7 +128,8 @@ impl Home {
             followed.whole_at = 0;
             let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
             followed.offered = head;
-            let is_barred = found.as_ref().is_err_and(anyhow::Error::is::<LeftToTable>);
+            let is_barred =
+                found.as_ref().is_err_and(|error| error.is::<LeftToTable>() || error.is::<Full>());
             let (changes, problem) = match found {
                 // Another embedder may have accepted updates that this one cannot see, so "no changes" could be false.
                 Ok(None) if !self.log.is_followed() => (None, "it cannot read the member's log".into()),
@@ -137,7 +146,6 @@ impl Home {
         let (since, held) = (followed.since, followed.roster_changes.len());
         // An embedder behind the cursor could miss an erasure, or a row that waits for its customer to be added.
         ensure!(since.position <= head, "it has not read the member's log as far as the cursor");
-        ensure!(held < MAX_ROSTER_CHANGES, "the version can take no more roster changes; run `refresh`");
         let Some(unanswered) = held.checked_sub(since.roster_changes as usize) else { return Ok(None) };
         let may_have_erased = self.is_bank && head > 0 && followed.vetted_at.is_none();
         if since.position >= head && unanswered == 0 && !may_have_erased {
@@ -269,6 +277,22 @@ impl<'a> Draft<'a> {
         self.followed.roster_changes.row(self.roster, key, self.until.roster_changes as usize)
     }
 
+    fn room(&self) -> usize {
+        MAX_ROSTER_CHANGES.saturating_sub(self.followed.roster_changes.len())
+    }
+
+    async fn has_room_for(&self, entry: &Entry) -> bool {
+        if !self.home.is_bank || entry.keys().len() <= self.room() {
+            return true;
+        }
+        let customers = self.home.log.customers().await;
+        let changes_the_roster = |key: &CustomerKey| match self.row(key) {
+            Some(_) => entry.erases,
+            None => !entry.erases && !customers.is_erased_after(key, entry.position),
+        };
+        entry.keys().filter(changes_the_roster).count() <= self.room()
+    }
+
     /// Only the bank's embedder changes the roster.
     fn change_roster(&mut self, change: RosterChange) {
         self.followed.roster_changes.push(&change);
@@ -290,6 +314,7 @@ impl<'a> Draft<'a> {
         };
         let erased = customers.erasures.iter().filter(stands).map(|(&key, _)| key);
         let stragglers: Vec<_> = erased.filter(|key| self.row(key).is_some()).take(self.limit / 2).collect();
+        ensure!(stragglers.len() <= self.room(), Full);
         self.followed.vetted_at = stragglers.is_empty().then_some(repaired);
         stragglers.into_iter().for_each(|key| self.change_roster(RosterChange::Erased(key)));
         Ok(())
@@ -350,6 +375,10 @@ impl<'a> Draft<'a> {
                         return Ok(());
                     }
                     (is_repairing, self.followed.whole_at) = (true, repaired);
+                }
+                if !self.has_room_for(entry).await {
+                    ensure!(self.until != self.followed.since, Full);
+                    return Ok(());
                 }
                 self.take_entry(&segment, at).await?;
                 (rows, entries) = (rows + entry.keys().len(), entries + 1);

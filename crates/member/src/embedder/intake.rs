@@ -18,7 +18,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use charter::{CustomerId, Digest};
+use charter::{CustomerId, Digest, SignedVersion};
 use cluster::{
     blocking,
     config::{IntakeConfig, Permission, Tokens},
@@ -33,9 +33,12 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit, mpsc, oneshot},
     time::{sleep, timeout},
 };
-use updates::{Appended, ENTRY_ROWS, Loss, Submission};
+use updates::{Appended, ENTRY_ROWS, Entry, Loss, Submission};
 
-use super::Home;
+use super::{
+    Home,
+    headroom::{Headroom, NoRoom, Reservation},
+};
 use crate::signed;
 
 const MAX_CONNECTIONS: usize = 4096;
@@ -69,6 +72,7 @@ struct Intake {
     queue: mpsc::UnboundedSender<Waiting>,
     /// Counts the submissions that came with no ID.
     unnamed: AtomicU64,
+    headroom: Headroom,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -107,7 +111,8 @@ pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
     tokio::spawn(cluster::vital(commit(home.clone(), waiting)));
     let owner = Owner::new(node.identity.accounts().of_token("updates"));
     let (buffers, parsers) = (Semaphore::new(BUFFER_BYTES), Semaphore::new(PARSERS).into());
-    let intake = Intake { home, data, tokens, owner, buffers, parsers, queue, unnamed: 0.into() };
+    let (unnamed, headroom) = Default::default();
+    let intake = Intake { home, data, tokens, owner, buffers, parsers, queue, unnamed, headroom };
     listener.serve(intake, node.stopping.clone()).await;
     Ok(())
 }
@@ -243,6 +248,7 @@ impl Intake {
             (Err(refusal), Some(rows)) => return self.repeated(id, rows).await?.ok_or(refusal),
             (submission, _) => submission?,
         };
+        let _reservation = self.reserve(version.as_ref(), id, &submission).await?;
         let (reply, appended) = oneshot::channel();
         let rows = submission.rows();
         let submission = after.into_iter().fold(submission, Submission::older_than_all_after);
@@ -270,6 +276,31 @@ impl Intake {
                 StatusCode::UNPROCESSABLE_ENTITY,
                 "another submission has had this ID; give each its own".into(),
             )),
+        }
+    }
+
+    /// Only the bank's submissions change the roster.
+    async fn reserve(
+        &self,
+        version: Option<&SignedVersion>,
+        id: Digest,
+        submission: &Submission,
+    ) -> Result<Option<Reservation>, Refusal> {
+        let Some(version) = version.filter(|_| self.home.is_bank && submission.rows() > 0) else {
+            return Ok(None);
+        };
+        match self.headroom.reserve(&self.home, version, submission).await {
+            Ok(reservation) => Ok(Some(reservation)),
+            Err(error) if error.is::<NoRoom>() => {
+                match self.home.log.position_of(id).await.map_err(unavailable)? {
+                    // A repeat takes no room.
+                    Some(_) => Ok(None),
+                    None => Err(Refusal(StatusCode::CONFLICT, error.to_string())),
+                }
+            }
+            Err(error) if submission.entries().any(Entry::has_rows) => Err(unavailable(error)),
+            // An erasure needs no version, which a store that is an old copy may lack.
+            Err(_) => Ok(None),
         }
     }
 

@@ -8,6 +8,7 @@
 
 mod changes;
 mod gateways;
+mod headroom;
 mod intake;
 mod mirror;
 mod roster_changes;

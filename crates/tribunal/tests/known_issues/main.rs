@@ -40,7 +40,6 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    n8_too_many_new_customers_stop_every_update,
     v9_hung_reader_is_never_replaced_by_its_standby,
     m5_a_stolen_embedder_key_holds_up_training_after_a_new_key,
     u15_two_updates_stop_all_scoring_without_a_coordinator,

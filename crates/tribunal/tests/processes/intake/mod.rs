@@ -2,6 +2,7 @@
 
 mod cut_short;
 mod faults;
+mod headroom;
 mod journals;
 mod nights;
 mod old_stores;
