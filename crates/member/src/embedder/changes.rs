@@ -47,21 +47,25 @@ pub struct Told {
     pub erased: HashMap<CustomerKey, u64>,
 }
 
-/// A version can never pass this loss.
+/// Why a version can never catch up.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "only a table that states `contains_updates = {}` or more has the updates that its store lost; train on one",
-    .0.last
-)]
-struct LeftToTable(Loss);
-
-/// A version can never take the bank's next entry. The intake prevents that for the served one, but not for an older.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "the version has no room for more additions and erasures; bring the bank's table up to date with its customers, \
-     and run `refresh`"
-)]
-struct Full;
+enum Barred {
+    #[error(
+        "only a table that states `contains_updates = {}` or more has the updates that its store lost; train on one",
+        .0.last
+    )]
+    LeftToTable(Loss),
+    #[error(
+        "its log has dropped the updates up to position {0}, since its store had lost this version; train anew"
+    )]
+    Dropped(u64),
+    /// The intake prevents this for the served version, but not for an older one.
+    #[error(
+        "the version has no room for more additions and erasures; bring the bank's table up to date with its \
+         customers, and run `refresh`"
+    )]
+    Full,
+}
 
 type Loading = AbortOnDropHandle<Result<(Arc<Sealed>, Roster)>>;
 
@@ -70,6 +74,8 @@ pub struct Followed {
     pub signed: SignedVersion,
     pub since: Cursor,
     pub roster_changes: RosterChanges,
+    /// The furthest position that any version has reached.
+    floor: u64,
     /// Whether the bank has no more roster changes to relay.
     pub is_settled: bool,
     /// The head of the log when the previous question was answered.
@@ -128,8 +134,7 @@ impl Home {
             followed.whole_at = 0;
             let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
             followed.offered = head;
-            let is_barred =
-                found.as_ref().is_err_and(|error| error.is::<LeftToTable>() || error.is::<Full>());
+            let is_barred = found.as_ref().is_err_and(anyhow::Error::is::<Barred>);
             let (changes, problem) = match found {
                 // Another embedder may have accepted updates that this one cannot see, so "no changes" could be false.
                 Ok(None) if !self.log.is_followed() => (None, "it cannot read the member's log".into()),
@@ -187,6 +192,12 @@ impl Home {
         }
         draft.followed.whole_at =
             Some(draft.followed.whole_at).filter(|&it| it > draft.until.position).unwrap_or(0);
+        // A sweep spares only the versions that the store has, and this one may have outlived a restore in memory.
+        // The mark is written before the sweep, so it is read after the entries.
+        if since.position < draft.followed.floor {
+            let dropped = updates::compact::dropped_through(self.log.store()).await?;
+            ensure!(since.position >= dropped, Barred::Dropped(dropped));
+        }
         blocking.filter(|_| draft.until == since).map_or(Ok(()), Err)?;
         draft.sign()
     }
@@ -212,6 +223,7 @@ impl Told {
                 signed,
                 since,
                 roster_changes: RosterChanges::default(),
+                floor: 0,
                 is_settled: false,
                 offered: head,
                 vetted_at: None,
@@ -238,7 +250,7 @@ impl Told {
             followed.is_settled =
                 wanted.roster_changes.is_empty() && since.roster_changes == held.len() as u64;
             followed.vetted_at.take_if(|_| since.roster_changes < followed.since.roster_changes);
-            followed.since = since;
+            (followed.since, followed.floor) = (since, wanted.floor);
             self.versions.push(followed);
         }
         Ok(())
@@ -314,7 +326,7 @@ impl<'a> Draft<'a> {
         };
         let erased = customers.erasures.iter().filter(stands).map(|(&key, _)| key);
         let stragglers: Vec<_> = erased.filter(|key| self.row(key).is_some()).take(self.limit / 2).collect();
-        ensure!(stragglers.len() <= self.room(), Full);
+        ensure!(stragglers.len() <= self.room(), Barred::Full);
         self.followed.vetted_at = stragglers.is_empty().then_some(repaired);
         stragglers.into_iter().for_each(|key| self.change_roster(RosterChange::Erased(key)));
         Ok(())
@@ -366,7 +378,7 @@ impl<'a> Draft<'a> {
                     // No entry up to `offered` has to wait for the next question.
                     if !losses.is_repaired(loss) || repaired > self.followed.offered.min(head) {
                         return match self.until == self.followed.since {
-                            true if losses.is_left_to_table(loss) => Err(LeftToTable(loss).into()),
+                            true if losses.is_left_to_table(loss) => Err(Barred::LeftToTable(loss).into()),
                             true => Err(loss.into()),
                             false => Ok(()),
                         };
@@ -377,7 +389,7 @@ impl<'a> Draft<'a> {
                     (is_repairing, self.followed.whole_at) = (true, repaired);
                 }
                 if !self.has_room_for(entry).await {
-                    ensure!(self.until != self.followed.since, Full);
+                    ensure!(self.until != self.followed.since, Barred::Full);
                     return Ok(());
                 }
                 self.take_entry(&segment, at).await?;
