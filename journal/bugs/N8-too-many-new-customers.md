@@ -1,0 +1,17 @@
+# N8. Too many new customers stopped every erasure, and then scoring
+
+**How it showed.** The bank handed in 4.25 million new customers, which were accepted. At 4,194,304 roster changes `erase` never returned, and the other members' updates stalled too.
+The case is `too_many_new_customers_stop_every_update.py`.
+
+**The cause.** An embedder gave no changes at all for a version that had reached the limit, and the intake never looked at it.
+
+**The fix.** The bank's intake counts the additions and erasures that the served version makes of the log (`embedder/headroom.rs`). It refuses new customers beyond three quarters of the limit,
+and erasures only at the limit itself, and says how to make room. It counts only once the log is long enough for that to matter. A full version goes on taking rows for known customers, from every member.
+
+The count is for the served version, and not for the oldest that is kept, so that one `refresh` makes room. An older version that has no room for the bank's next entry says that it can never catch up,
+which halts a rollback to it with that reason. Two embedders that take large submissions at the same moment do not see each other's. If together they pass the limit, the bank's updates wait for a `refresh`.
+
+**The test** is `new_customers_are_refused_before_they_leave_no_room_for_erasures`, in `crates/tribunal/tests/processes/intake/headroom.rs`.
+
+**Cost.** A version takes 3,145,728 additions where it took 4,194,304. Once the bank's log has that many rows, an embedder that takes a submission reads the log once for each served version,
+and keeps a key for each roster change. No format changes.

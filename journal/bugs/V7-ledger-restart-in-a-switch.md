@@ -1,0 +1,16 @@
+# V7. A restart of the ledger in a switch stopped all scoring for a lease
+
+**How it showed.** The ledger was killed as the bank's store took the record that said `decided`, and came straight back with its own file. No gateway answered for a whole lease.
+The case is `a_ledger_restart_in_a_switch_stops_scoring_for_a_lease.py`.
+
+**The cause.** The gateways had given up their leases, found `decided` in the store's copy, and refused until the version was activated. The leader first waited out any lease that the ledger might have forgotten.
+
+**The fix.** `Rollout` remembers a decision that this leader wrote itself, over the same connection on which it saw every gateway yield. No lease is then left to forget, so it activates at once.
+The activation is fenced by the record's value, so it cannot land on an earlier backup. The roll-out simulator drives the same call.
+
+**What still waits.** A leader that inherits the decision waits, and so does one whose connection broke before the ledger had acknowledged it. Either may be looking at a backup, after which another
+leader put the switch off and leases were given again. Nothing that they can read rules that out.
+
+**The test** is `only_the_leader_that_saw_every_yield_and_wrote_the_decision_activates_straight_after_a_restart`, in `crates/commit/tests/stories/rollout.rs`.
+
+**Cost.** None.
