@@ -21,6 +21,15 @@ use crate::{
 /// The most rows in one member's changes, and the most roster changes.
 pub const MAX_ROWS: usize = 65_536;
 
+/// The furthest position that a member may claim for its log, and that its log skips to on a coordinator's word. So
+/// whatever a thief of its key has claimed, the log can get there and go on.
+///
+/// A fixed bound would leave no room beyond itself. This one gains a million positions a second, which no log does.
+/// Honest logs stay far below its least value, so no clock matters to them.
+pub fn furthest_position() -> u64 {
+    (cluster::clock::unix_us().max(0) as u64).max(1 << 48)
+}
+
 /// The rows and roster changes that take one member from the cursor `since` to `until`, under one version.
 #[derive(Clone, Debug)]
 pub struct Changes {

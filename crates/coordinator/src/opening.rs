@@ -121,6 +121,11 @@ impl Attempt<'_> {
         let wire::IngestReply { ingested, warning, columns, records, history_records } =
             trainer.ingest(request).await?.into_inner();
         let ingested = Ingested::try_from(ingested.unwrap_or_default())?;
+        if ingested.position > bundle::changes::furthest_position() {
+            return Err(
+                tonic::Status::invalid_argument("its table is at a position that no log can reach").into()
+            );
+        }
         let name = self.charter().name(member).to_owned();
         self.declare(&name, &columns).await;
         if let Some(known) = known {

@@ -39,8 +39,10 @@ const CACHED_SEGMENTS: usize = 256;
 const CACHED_BYTES: usize = 128 << 20;
 /// Packs have their own cache, or a version that is catching up would push out the newest segments.
 const CACHED_PACKS: usize = 2;
-/// The most positions that one append may skip. The bank's word decides the skip, and must not use them all up.
+/// The most positions that an embedder skips on a gateway's word, which must not use them all up.
 pub const LONGEST_SKIP: u64 = 1 << 32;
+/// No append skips straight to beyond this position, whoever asks.
+const FURTHEST_SKIP: u64 = 1 << 62;
 /// How many arrival times are kept. Entries within a second of each other share one, so this covers over an hour.
 const ARRIVALS: usize = 4096;
 /// A log that has had no word from its store for this long may lack what other embedders have appended.
@@ -333,10 +335,10 @@ impl Log {
 
     /// Stores these submissions as one object, leaving out repeats. New entries come after `served`, the highest
     /// position that the bank has seen. That is beyond the head only if the store was restored from an older copy,
-    /// and the positions in between are then marked as lost.
+    /// and the positions in between are then marked as lost. The caller decides how far to trust the bank.
     pub async fn append(&self, group: &[Submission], served: u64) -> Result<Vec<Appended>> {
         let mut known = self.submissions.lock().await;
-        let served = served.min(self.head() + LONGEST_SKIP);
+        let served = if served <= FURTHEST_SKIP { served } else { served.min(self.head() + LONGEST_SKIP) };
         loop {
             self.settle(&mut known, None).await?;
             if let Some(appended) = self.try_append(&mut known, group, served).await? {

@@ -22,6 +22,8 @@ pub enum Forgery {
     Flood,
     /// No changes, and the claim that it holds no roster changes, so that all are sent again.
     Amnesia,
+    /// Changes that end at a position which no log can reach.
+    Leap,
 }
 
 /// It forges under the version that was served when it was made.
@@ -67,6 +69,7 @@ impl Forger {
         let (since, until) = match forgery {
             Forgery::Replay => (Cursor::at_start(&publication.manifest.contents, self.member), later),
             Forgery::Equivocation => (asked, asked),
+            Forgery::Leap => (asked, Cursor { position: 1 << 62, ..asked }),
             Forgery::Flood | Forgery::Amnesia => (asked, later),
         };
         let (rows, width) = (roster.len(), self.bundle.layout.embedding_bytes(self.member));

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use bundle::changes::{BadChanges, MAX_ROWS, SignedChanges, VerifiedChanges};
+use bundle::changes::{BadChanges, MAX_ROWS, SignedChanges, VerifiedChanges, furthest_position};
 use charter::{MemberId, Role, RosterChange, Version};
 use cluster::{
     blocking, explain,
@@ -314,10 +314,14 @@ fn verify(asked: Asked, reply: wire::ChangesReply) -> Result<Vec<Offer<VerifiedC
             Err(BadChanges::NotForward) => return Err(Misconduct::Equivocation.into()),
             verified => verified?,
         };
+        let furthest = furthest_position();
+        if changes.until.position > furthest {
+            return Err(BadChanges::Malformed("they end at a position that no log can reach".into()).into());
+        }
         let erasures =
             changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Erased(_))).count();
         let is_all = is_able && changes.until.position >= reply.head && erasures < FEW_ERASURES;
-        let (since, until, whole_at) = (changes.since, changes.until, found.whole_at);
+        let (since, until, whole_at) = (changes.since, changes.until, found.whole_at.min(furthest));
         Ok(Offer { question, since, until, changes: Some(changes), is_all, whole_at })
     };
     asked.into_iter().zip(reply.versions).map(offer).collect()

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bundle::changes::{Changes, MAX_ROWS};
-use charter::{Cursor, CustomerKey, RosterChange, Row, SignedVersion, Version};
+use charter::{Cursor, CustomerKey, Role, RosterChange, Row, SignedVersion, Version};
 use cluster::{on_own_thread, wire};
 use data::{MISSING, Roster};
 use tokio::{
@@ -99,7 +99,10 @@ impl Home {
             if !self.has_signed(&signed) {
                 return Err(Status::invalid_argument("this member has not signed that version"));
             }
-            self.note_position(version.floor.max(version.since.unwrap_or_default().position));
+            self.note_position(
+                version.floor.max(version.since.unwrap_or_default().position),
+                Role::Coordinator,
+            );
             wanted.push((signed, version));
         }
         let cursors: Vec<_> = wanted.iter().map(|(_, wanted)| wanted.since.unwrap_or_default()).collect();

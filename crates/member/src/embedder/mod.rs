@@ -180,13 +180,14 @@ impl Home {
         self.gateways.lock()
     }
 
-    /// The bank has seen this position in the log. No store can have lost more than the longest skip, so the bank is
-    /// named for a position beyond that.
-    fn note_position(&self, position: u64) {
-        let furthest = self.log.head() + updates::LONGEST_SKIP;
+    /// A node of the bank's has seen this position in the log. No store can have lost more than the longest skip. But a
+    /// thief of the member's key may have claimed more, so a coordinator is followed as far as it would have let one go.
+    fn note_position(&self, position: u64, witness: Role) {
+        let near = self.log.head() + updates::LONGEST_SKIP;
+        let far = near.max(bundle::changes::furthest_position());
         let bank = self.node.identity.accounts().of(self.node.charter.bank());
-        bank.require(position <= furthest, Resource::StoreSpace).ok();
-        let position = position.min(furthest);
+        bank.require(position <= far, Resource::StoreSpace).ok();
+        let position = position.min(if witness == Role::Coordinator { far } else { near });
         let highest = &mut self.gateways().highest_position;
         *highest = position.max(*highest);
     }
@@ -235,12 +236,12 @@ impl embedder_server::Embedder for Embedder {
             ..PresenceReply::default()
         };
         // A gateway that can load no version may still be the only node to remember a position.
-        home.note_position(floor);
+        home.note_position(floor, Role::Gateway);
         for (at, version) in versions.iter().enumerate() {
             let (version, position) = (version.try_into()?, positions.get(at).copied().unwrap_or(0));
             let (has_signed, waited_ms) = (home.has_signed(&version), home.log.waited_ms(position));
             if has_signed && at == 0 && !gateway.is_empty() {
-                home.note_position(position);
+                home.note_position(position, Role::Gateway);
                 home.gateways().version = Some(version);
             } else if has_signed && at > 0 {
                 home.gateways().next_version = Some(version);

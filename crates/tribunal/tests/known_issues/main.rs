@@ -41,7 +41,6 @@ macro_rules! expected_to_fail {
 
 expected_to_fail! {
     v9_hung_reader_is_never_replaced_by_its_standby,
-    m5_a_stolen_embedder_key_holds_up_training_after_a_new_key,
     u15_two_updates_stop_all_scoring_without_a_coordinator,
     n11_reasons_cite_an_erased_row_that_was_not_scored,
     d15_reasons_cite_a_value_that_was_never_scored,

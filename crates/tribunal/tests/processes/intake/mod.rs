@@ -1,6 +1,7 @@
 //! A member's side of updates: handing rows in, new customers, erasure, and faults on the way.
 
 mod cut_short;
+mod far_positions;
 mod faults;
 mod headroom;
 mod journals;

@@ -1,0 +1,50 @@
+//! A thief of a member's key claims a position far beyond the end of its log.
+
+use cluster::{
+    net,
+    wire::{self, embedder_client::EmbedderClient},
+};
+use lab::{
+    forger::{Forger, Forgery},
+    liar::Liar,
+};
+
+use super::*;
+
+#[tokio::test]
+async fn a_position_that_no_log_can_reach_raises_no_floor() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    consortium.flooder = Some("telecom");
+    let liar = Liar::stand_before(&mut consortium.cluster, "telecom-embedder-0").await.unwrap();
+    liar.forge(Forgery::Leap, Forger::new(&consortium.cluster, "telecom-trainer-0").await.unwrap());
+    eventually("it is named", async || {
+        assert_eq!(consortium.operator().head().await.unwrap().summary.floor("telecom"), 0);
+        consortium.status().await.lagging.get("telecom").is_some_and(|lag| lag.contains("no log can reach"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_log_skips_straight_to_a_far_floor_and_its_updates_are_served_after_one_repair() {
+    const FLOOR: u64 = 1 << 50;
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let served = consortium.operator().record().await.unwrap().serving.active.unwrap();
+    let signed = served.signed_versions().nth(served.manifest.contents.place("payroll").unwrap().index());
+    let signed = signed.as_ref().map(Into::into);
+    let wanted = wire::ChangesWanted { version: 1, signed, floor: FLOOR, ..Default::default() };
+    let [coordinator, embedder] =
+        ["coordinator", "payroll-embedder"].map(|it| consortium.nodes(it).remove(0));
+    let peer = embedder.identity().unwrap().peer();
+    let channel = net::channel(&coordinator.identity().unwrap(), &embedder.address, peer).unwrap();
+    EmbedderClient::new(channel).changes(wire::ChangesRequest { versions: vec![wanted] }).await.unwrap();
+
+    let intake = consortium.intake("payroll");
+    let lost = intake.lost().await.unwrap().unwrap();
+    assert_eq!(lost.last, FLOOR);
+    let customer = consortium.customers()[0];
+    let rows = consortium.lend("payroll", &[(customer, customer)]);
+    success(consortium.command(&["repair", "lost-updates", "--member", "payroll", text(&rows)]).await);
+    consortium.update_with("payroll", customer, customer).await;
+}
