@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bundle::changes::{Changes, MAX_ROWS};
-use charter::{Cursor, CustomerKey, RosterChange, Row, SignedVersion, Version};
+use charter::{Cursor, CustomerKey, Role, RosterChange, Row, SignedVersion, Version};
 use cluster::{on_own_thread, wire};
 use data::{MISSING, Roster};
 use tokio::{
@@ -59,6 +59,12 @@ enum Barred {
         "its log has dropped the updates up to position {0}, since its store had lost this version; train anew"
     )]
     Dropped(u64),
+    /// The intake prevents this for the served version, but not for an older one.
+    #[error(
+        "the version has no room for more additions and erasures; bring the bank's table up to date with its \
+         customers, and run `refresh`"
+    )]
+    Full,
 }
 
 type Loading = AbortOnDropHandle<Result<(Arc<Sealed>, Roster)>>;
@@ -93,7 +99,10 @@ impl Home {
             if !self.has_signed(&signed) {
                 return Err(Status::invalid_argument("this member has not signed that version"));
             }
-            self.note_position(version.floor.max(version.since.unwrap_or_default().position));
+            self.note_position(
+                version.floor.max(version.since.unwrap_or_default().position),
+                Role::Coordinator,
+            );
             wanted.push((signed, version));
         }
         let cursors: Vec<_> = wanted.iter().map(|(_, wanted)| wanted.since.unwrap_or_default()).collect();
@@ -145,7 +154,6 @@ impl Home {
         let (since, held) = (followed.since, followed.roster_changes.len());
         // An embedder behind the cursor could miss an erasure, or a row that waits for its customer to be added.
         ensure!(since.position <= head, "it has not read the member's log as far as the cursor");
-        ensure!(held < MAX_ROSTER_CHANGES, "the version can take no more roster changes; run `refresh`");
         let Some(unanswered) = held.checked_sub(since.roster_changes as usize) else { return Ok(None) };
         let may_have_erased = self.is_bank && head > 0 && followed.vetted_at.is_none();
         if since.position >= head && unanswered == 0 && !may_have_erased {
@@ -284,6 +292,22 @@ impl<'a> Draft<'a> {
         self.followed.roster_changes.row(self.roster, key, self.until.roster_changes as usize)
     }
 
+    fn room(&self) -> usize {
+        MAX_ROSTER_CHANGES.saturating_sub(self.followed.roster_changes.len())
+    }
+
+    async fn has_room_for(&self, entry: &Entry) -> bool {
+        if !self.home.is_bank || entry.keys().len() <= self.room() {
+            return true;
+        }
+        let customers = self.home.log.customers().await;
+        let changes_the_roster = |key: &CustomerKey| match self.row(key) {
+            Some(_) => entry.erases,
+            None => !entry.erases && !customers.is_erased_after(key, entry.position),
+        };
+        entry.keys().filter(changes_the_roster).count() <= self.room()
+    }
+
     /// Only the bank's embedder changes the roster.
     fn change_roster(&mut self, change: RosterChange) {
         self.followed.roster_changes.push(&change);
@@ -305,6 +329,7 @@ impl<'a> Draft<'a> {
         };
         let erased = customers.erasures.iter().filter(stands).map(|(&key, _)| key);
         let stragglers: Vec<_> = erased.filter(|key| self.row(key).is_some()).take(self.limit / 2).collect();
+        ensure!(stragglers.len() <= self.room(), Barred::Full);
         self.followed.vetted_at = stragglers.is_empty().then_some(repaired);
         stragglers.into_iter().for_each(|key| self.change_roster(RosterChange::Erased(key)));
         Ok(())
@@ -365,6 +390,10 @@ impl<'a> Draft<'a> {
                         return Ok(());
                     }
                     (is_repairing, self.followed.whole_at) = (true, repaired);
+                }
+                if !self.has_room_for(entry).await {
+                    ensure!(self.until != self.followed.since, Barred::Full);
+                    return Ok(());
                 }
                 self.take_entry(&segment, at).await?;
                 (rows, entries) = (rows + entry.keys().len(), entries + 1);
