@@ -12,4 +12,7 @@ The case waits for `status` to report the loss, which the journals now prevent. 
 
 The test is `a_member_stays_behind_until_it_has_sent_the_whole_of_a_repair` in `commit`.
 
+**Attacked.** An independent review found by reading that a member could name a `whole_at` beyond its cursor in any reply, and so hold back everyone's announcements for 6 s, again and again.
+A member other than the bank that is behind by its own word now holds back nobody, as `a_member_that_raises_its_own_floor_holds_back_nobody` in `sequencer.rs` shows. The copy of the case that wipes the journals differs in nothing else but `--give-up`, and is as strict.
+
 **Cost.** A gateway that had the lost rows may count the member as missing until the repair is collected. The reply to the coordinator has one more field.

@@ -1,4 +1,7 @@
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use charter::{Cursor, Digest, MemberId, MemberSet, Revision, Version};
 
@@ -117,6 +120,8 @@ pub struct Sequencer<C> {
     roster_target: Option<(Version, u64)>,
     /// The next version, once a switch to it has been allowed.
     in_step: Option<Version>,
+    /// The members that are behind by their own word, until they have sent the whole of a repair.
+    repairing: BTreeSet<String>,
     awaited_for_switch: UnchangedTimer<Version>,
     awaited_for_announcement: UnchangedTimer<(Revision, bool)>,
 }
@@ -135,6 +140,7 @@ impl<C> Sequencer<C> {
             restarting: lost,
             roster_target: None,
             in_step: None,
+            repairing: BTreeSet::new(),
             awaited_for_switch: UnchangedTimer::default(),
             awaited_for_announcement: UnchangedTimer::default(),
         }
@@ -231,7 +237,11 @@ impl<C> Sequencer<C> {
         let is_claim = !self.has_written && self.head.revision > Revision(0) && !self.replies.is_empty();
         let mut offers = Vec::new();
         while !is_claim && let Some((member, reply)) = self.replies.pop_first() {
-            offers.extend(self.take(&member, reply, &mut summary, revision));
+            let taken = self.take(&member, reply, &mut summary, revision);
+            if taken.iter().any(|offer| offer.whole_at > offer.until.position) {
+                self.repairing.insert(member);
+            }
+            offers.extend(taken);
         }
         self.raise_floors(&mut summary);
         if !is_claim && summary == self.head.summary {
@@ -324,10 +334,21 @@ impl<C> Sequencer<C> {
         if self.restarting || self.head.revision <= self.announced.revision {
             return None;
         }
+        // Nobody waits for those, or a member could hold back everyone's updates again and again.
+        let is_behind = |name: &String, origin: &Origin| {
+            let mut summaries = self.writing.iter().chain([&self.head.summary]);
+            origin.place(name).is_some_and(|at| summaries.any(|it| it.behind(origin).contains(at)))
+        };
+        self.repairing
+            .retain(|name| self.wanted.active.iter().chain(&self.wanted.next).any(|it| is_behind(name, it)));
         let (mut loses_one, mut loses_the_bank) = (false, false);
         for origin in self.wanted.active.iter().chain(self.imminent()) {
             let (before, after) = (self.announced.summary.behind(origin), self.head.summary.behind(origin));
-            loses_one |= after.iter().any(|member| !before.contains(member));
+            loses_one |= after.iter().any(|member| {
+                let is_repairing =
+                    member != origin.bank && self.repairing.contains(&origin.members[member.index()]);
+                !before.contains(member) && !is_repairing
+            });
             loses_the_bank |= after.contains(origin.bank) && !before.contains(origin.bank);
         }
         // A bank whose store has lost the active version never catches up in it, and no switch is allowed until the
@@ -437,6 +458,25 @@ mod tests {
             sequencer.head().summary.behind(&origin(1)).contains(MemberId(1))
         };
         assert_eq!([is_behind_at(5, 9), is_behind_at(8, 0), is_behind_at(9, 0)], [true, true, false]);
+    }
+
+    #[test]
+    fn a_member_that_raises_its_own_floor_holds_back_nobody() {
+        for (member, is_announced) in [("busy", true), ("bank", false)] {
+            let mut sequencer = Sequencer::new(Head::default(), Head::default(), false);
+            sequencer.on_record(Wanted {
+                active: Some(origin(1)),
+                kept: vec![Version(1)],
+                ..Wanted::default()
+            });
+            let question = sequencer.questions(member)[0];
+            let (since, until) = (question.since, Cursor { position: 1, roster_changes: 0 });
+            let offer = Offer { question, since, until, changes: Some(()), is_all: false, whole_at: 2 };
+            sequencer.on_reply(member, vec![offer]).unwrap();
+            sequencer.draft().unwrap();
+            sequencer.on_written(Digest::default());
+            assert_eq!(sequencer.announcement(Moment(Duration::ZERO)).is_some(), is_announced, "{member}");
+        }
     }
 
     #[test]
