@@ -6,10 +6,14 @@ retry was applied again and undid a later erasure (U10 and R5, `retry_after_a_re
 
 The journal of [R7](R7-restore-loses-updates.md) puts all three back with the entries. A journal that returns after a repair by hand appends what that left out.
 
-If no journal has the entries, because every embedder's disk is gone too or the backup is older than they reach, there is no copy to restore from. The command then says that what was left out is given up,
-and that a table makes up for neither an erasure nor a return. We did not make it refuse without a further option, since the repair that brings scoring back ([U6](U6-repair-never-ends.md)) is that very call.
+If no journal has the entries, because every embedder's disk is gone too or the backup is older than they reach, there is no copy to restore from. The command then refuses until it is told `--give-up`, and says what that
+gives up. Only a member other than the bank that leaves the loss to its table gives up nothing, and needs no option.
 
 The tests are `an_erasure_that_nobody_has_collected_outlives_a_restore` in `intake/journals.rs`, and `a_journal_puts_back_what_was_lost_at_the_same_positions_and_under_the_same_ids` and
 `a_journal_that_comes_back_after_a_repair_adds_what_the_repair_left_out` in `updates`.
 
-**Cost.** That of R7.
+**Attacked.** An independent review ran the three cases with the journals wiped, and all three failed, since the command then asked for nothing. The refusal closes U9 and R8
+(`repair_without_journals_silently_gives_up_an_erasure.py`, `repair_without_files_or_journals_erases_a_returned_customer.py`), and `a_repair_needs_no_served_version` tests it.
+U10 remains when no copy of the ID is left (`retry_after_a_repair_without_journals_undoes_a_later_update.py`): the retry cannot be told from a new submission, and the refusal warns of it.
+
+**Cost.** That of R7. A script that repairs by hand must add `--give-up`, and so did the tests that do.

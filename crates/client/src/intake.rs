@@ -58,6 +58,9 @@ pub struct Losses {
     /// The embedders have put it back from their journals.
     #[serde(default)]
     pub recovered: Option<Span>,
+    /// Whether this is the bank's log, which has the erasures too.
+    #[serde(default)]
+    pub has_erasures: bool,
 }
 
 #[derive(Clone, Default)]

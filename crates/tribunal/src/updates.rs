@@ -84,6 +84,9 @@ pub struct LostUpdates {
     /// The lost rows are in the member's next table, and in no file. That is taken for granted if you give nothing
     #[arg(long, conflicts_with = "files")]
     in_table: bool,
+    /// Go on although no embedder has a copy of what was lost, and give up whatever is not handed in here
+    #[arg(long)]
+    give_up: bool,
     /// The files of rows, oldest first
     files: Vec<PathBuf>,
 }
@@ -147,14 +150,28 @@ impl Submitting {
 
 impl LostUpdates {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { dir, member, erase, in_table, files } = self;
+        let Self { dir, member, erase, in_table, give_up, files } = self;
         let in_table = in_table || (erase.is_empty() && files.is_empty());
         let intake = local::intake_in(&dir, &member)?;
         // A file that cannot be read must stop the repair before any of it is served.
         let files = files.iter().map(|file| read_rows(file)).collect::<anyhow::Result<Vec<_>>>()?;
-        let Losses { lost, recovered } = intake.losses().await?;
+        let Losses { lost, recovered, has_erasures } = intake.losses().await?;
         let span =
             lost.or(recovered).with_context(|| format!("{member} has lost no updates that it knows of"))?;
+        // A table makes up for every lost row, but nothing can show that files or a list of erasures are complete.
+        if let Some(Span { first, last }) = lost.filter(|_| !give_up && (has_erasures || !in_table)) {
+            let at_stake = match has_erasures {
+                true => {
+                    "A lost erasure that you do not list is undone, and a customer whose return was lost stays erased until you add them again"
+                }
+                false => "A lost row that is in none of your files is gone",
+            };
+            bail!(
+                "no running embedder has a copy of positions {first} to {last} of {member}'s log. Start any that is \
+                 down and still has its disk. If there is none, run this again with `--give-up`. {at_stake}, and a \
+                 lost submission is applied anew if it is sent again"
+            );
+        }
         // Nothing is replaced that the log has after this position, so whatever is newest goes in first.
         let (Span { first, last }, after) = (span, lost.map_or(span.first - 1, |lost| lost.last));
         if !erase.is_empty() {

@@ -329,7 +329,7 @@ impl Intake {
         log.reread().await.map_err(unavailable)?;
         log.append(&[], seen).await.map_err(unavailable)?;
         let losses = &log.customers().await.losses;
-        Ok(json!({ "lost": losses.open, "recovered": losses.recovered }))
+        Ok(json!({ "lost": losses.open, "recovered": losses.recovered, "has_erasures": self.home.is_bank }))
     }
 
     /// After a restore a position may hold another submission, so the caller's ID says which one it means.

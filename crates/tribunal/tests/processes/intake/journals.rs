@@ -72,7 +72,16 @@ async fn a_repair_by_hand_undoes_nothing_that_is_newer() {
     consortium.put_back("bank", false).await;
     consortium.update_with("bank", changed, risky).await;
 
-    let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str(), text(&monday)];
+    let repair = [
+        "repair",
+        "lost-updates",
+        "--member",
+        "bank",
+        "--give-up",
+        "--erase",
+        erased.as_str(),
+        text(&monday),
+    ];
     assert_fails_naming(consortium.command(&[&repair[..], &["mistyped.csv"]].concat()).await, &["mistyped"]);
     consortium.update_with("bank", safe, safe).await;
     assert!(consortium.is_unknown(erased).await);
@@ -99,7 +108,10 @@ async fn a_repair_needs_no_served_version() {
     eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
 
     let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str()];
-    success(consortium.command(&repair).await);
+    assert_fails_naming(consortium.command(&repair).await, &["--give-up", "erasure"]);
+    assert_fails_naming(consortium.command(&repair[..4]).await, &["--give-up", "add them again"]);
+    assert!(intake.lost().await.unwrap().is_some());
+    success(consortium.command(&[&repair[..], &["--give-up"]].concat()).await);
     consortium.start("gateway");
     eventually("the others are scored again", async || {
         consortium.client().score(other, false).await.is_ok_and(|it| it.status != Status::Refused)

@@ -57,7 +57,7 @@ async fn a_bank_that_has_forgotten_an_erasure_scores_nobody_until_it_is_made_aga
     assert_fails_naming(consortium.command(&["refresh"]).await, &["repair lost-updates"]);
     stays_erased(&consortium).await;
 
-    let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str()];
+    let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str(), "--give-up"];
     let repairing = tokio::spawn(consortium.command(&repair));
     eventually("the others are scored again", async || {
         stays_erased(&consortium).await;
@@ -77,7 +77,7 @@ async fn no_new_version_does_without_a_members_lost_update() {
     consortium.train().await;
     let [safe, risky] = consortium.opposites().await;
     let store = consortium.cluster.store("payroll");
-    let repair = ["repair", "lost-updates", "--member", "payroll"];
+    let repair = ["repair", "lost-updates", "--member", "payroll", "--give-up"];
 
     let sealed = consortium.held_from("payroll").await;
     let differs = |it: &CustomerId| *it != safe && sealed[&it.key()] != sealed[&risky.key()];
@@ -183,7 +183,11 @@ async fn a_lost_row_that_was_waiting_for_its_customer_is_not_taken_for_nulls() {
     eventually("it is named", async || consortium.is_said_to_have_lost_updates("payroll").await).await;
 
     let rows = consortium.lend("payroll", &[(newcomer, donor)]);
-    success(consortium.command(&["repair", "lost-updates", "--member", "payroll", text(&rows)]).await);
+    success(
+        consortium
+            .command(&["repair", "lost-updates", "--member", "payroll", "--give-up", text(&rows)])
+            .await,
+    );
     consortium.update_with("payroll", donor, donor).await;
     assert!(consortium.are_alike(newcomer, donor).await);
 }

@@ -178,7 +178,11 @@ async fn a_member_misses_a_busy_rollback_and_returns_from_an_old_store(
         .await;
     assert!(consortium.ask_each(donor).await.iter().all(|it| it.missing == ["payroll"]));
     let rows = consortium.lend("payroll", &[(donor, donor)]);
-    success(consortium.command(&["repair", "lost-updates", "--member", "payroll", text(&rows)]).await);
+    success(
+        consortium
+            .command(&["repair", "lost-updates", "--member", "payroll", "--give-up", text(&rows)])
+            .await,
+    );
     let is_whole = async || consortium.ask_each(donor).await.iter().all(|it| it.status.is_full());
     eventually("payroll is back", is_whole).await;
 }

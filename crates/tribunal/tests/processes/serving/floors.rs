@@ -192,7 +192,7 @@ async fn the_members_remember_an_erasure_that_the_banks_whole_site_has_forgotten
     .await;
     assert_fails_naming(scene.command(&["refresh"]).await, &["repair lost-updates"]);
 
-    let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str()];
+    let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str(), "--give-up"];
     let repairing = tokio::spawn(scene.command(&repair));
     eventually("the others are scored again", async || {
         stays_erased().await;
