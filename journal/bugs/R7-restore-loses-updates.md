@@ -13,5 +13,20 @@ waiting version has all the rows when it reaches its floor. Only an entry whose 
 The tests are `a_journal_puts_back_what_was_lost_at_the_same_positions_and_under_the_same_ids`, `journals_that_each_have_a_part_of_a_loss_put_back_all_of_it` and
 `a_journal_that_comes_back_after_a_repair_adds_what_the_repair_left_out` in `updates`, and the process tests in `intake/journals.rs`. The tests of the repair by hand now delete the journals too.
 
+**Attacked.** An independent review broke this in six ways, with tests of the log and random histories of two embedders. The first form of the fix lost or undid an acknowledged change in 7 of 300 histories.
+
+- An entry that was appended again gave way to anything at a later position. But a peer's journal, a repair by hand and a retry all put *older* rows there, so an erasure or a newer row was dropped in silence.
+  One restore and two sound embedders were enough, if one lagged and its mark took the other's last position. Such entries now say where they came from, and `log/rivals.rs` ranks them by that.
+- Entries went back in place under an older row that stood later. They are now appended again.
+- A retry that was taken while its journal was away undid what had followed it. When the journal returns, the newer entries are now appended again.
+- A position that a journal had vacated looked swept to a journal with another fork's entry there. It now holds a blank entry.
+- A journal that came back after a sweep put its old rows over newer tables. It now leaves out the rows that a later table contains.
+- An embedder with a full disk did not finish a recovery. By reading, a running one also stored a new mark at every attempt. It now finishes, and goes on following.
+
+The tests in `tests/restores.rs` from `a_journal_that_comes_back_is_not_outranked_by_the_older_rows_of_a_repair` on show these. Five of them, and six of the seeds, were seen to fail on the first form.
+Of 1,800 histories, 3 still failed. In each, a retry reached an embedder that had never seen its ID while the one journal that had it was away, and the store was restored more than once.
+`a_retry_between_two_restores_undoes_nothing` is expected to fail for that. Even with one restore, such a retry is served until the journal is back.
+
 **Cost.** Raw rows stay on the embedders' disks for up to 15 days. The log has two new kinds of mark, and a longer name for a pack with a loss in it. An earlier release reports those as damaged or lost,
 so upgrade all of a member's nodes before its store is restored. A pack in which an earlier release marked a loss is not mended.
+An entry of a repair has a new field, which an earlier release reports as damage too. A recovery reads the log's indexes once more. Between two forks that were both lost, the embedders' clocks decide which entry is newer.

@@ -10,4 +10,6 @@ so that a peer's append cannot come between. The command reads every file first,
 
 The tests are `a_repair_replaces_nothing_that_came_after_the_loss` in `updates`, and `a_repair_by_hand_undoes_nothing_that_is_newer` in `intake/journals.rs`.
 
+**Attacked.** An independent review broke the rule from the other side, in a test of the log: a repair's old row counted as newer than the erasure in a journal that came back later. That is fixed under [R7](R7-restore-loses-updates.md).
+
 **Cost.** The command holds all its files in memory. The intake has one more header.

@@ -36,6 +36,10 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Journal(Arc<Shared>);
 
+#[derive(Debug, thiserror::Error)]
+#[error("the embedder cannot write its journal in {}", .0.display())]
+pub(crate) struct Unwritable(PathBuf);
+
 struct Shared {
     folder: PathBuf,
     kept_for: Duration,
@@ -131,6 +135,7 @@ impl Journal {
                 match entry.loss() {
                     Some(loss) => loss.take_from(&mut covered),
                     None if stamps.agree(entry.position, Some(entry.stamp())) => {}
+                    None if entry.is_blank() && !covered.iter().any(|it| it.contains(entry.position)) => {}
                     // A later copy of the same entry may have been swept, so the first is the best.
                     None => match lacking.entries.entry((entry.position, entry.stamp())) {
                         btree_map::Entry::Vacant(place) => _ = place.insert((entry, cells)),
@@ -150,8 +155,7 @@ impl Journal {
     async fn run(&self, work: impl FnOnce(&Shared) -> io::Result<()> + Send + 'static) -> Result<()> {
         let shared = self.0.clone();
         let done = tokio::time::timeout(DISK_TIMEOUT, blocking(move || work(&shared))).await;
-        done.unwrap_or_else(|elapsed| Err(elapsed.into()))
-            .with_context(|| format!("the embedder cannot write its journal in {}", self.0.folder.display()))
+        done.unwrap_or_else(|elapsed| Err(elapsed.into())).with_context(|| Unwritable(self.0.folder.clone()))
     }
 }
 
@@ -208,7 +212,7 @@ impl Shared {
 
     fn begin_file(&self) -> io::Result<(PathBuf, Instant)> {
         fs::create_dir_all(&self.folder)?;
-        let number = self.files()?.last_key_value().map_or(1, |(number, _)| number + 1);
+        let number = self.files()?.last_key_value().map_or(1, |(number, _)| number.saturating_add(1));
         let path = self.folder.join(format!("{number:020}"));
         File::create_new(&path)?;
         // The node's `data_dir` may be as new as the folder in it.

@@ -1,6 +1,7 @@
 //! Appending to the log, following what other embedders append, and reading it back. The *head* is its last position.
 
 mod recovery;
+mod rivals;
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
@@ -26,7 +27,7 @@ use self::recovery::Doubts;
 use crate::{
     journal::Journal,
     losses::Losses,
-    segment::{self, ENTRY_ROWS, Entry, Index, Loss, Mark, Segment, Stamps},
+    segment::{self, ENTRY_ROWS, Entry, Index, Loss, Mark, Origin, Segment, Stamps},
     shelf::{self, LOOKS, Object, Walk},
 };
 
@@ -153,7 +154,8 @@ impl Submission {
 
     /// Makes it part of a repair, which leaves out every customer of whom the log has anything after this position.
     #[must_use]
-    pub fn older_than_all_after(self, position: u64) -> Self {
+    pub fn older_than_all_after(mut self, position: u64) -> Self {
+        self.entries.iter_mut().for_each(|(entry, _)| entry.origin = Some(Origin::Repair(position)));
         Self { after: Some(position), ..self }
     }
 

@@ -28,6 +28,17 @@ pub struct Entry {
     /// The last entry of a submission has the digests of its ID and of its body.
     pub(crate) submission: Option<(Digest, Digest)>,
     pub(crate) keys: Bytes,
+    /// An entry that makes up for a loss is older than its position suggests.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) origin: Option<Origin>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// A journal has appended it again. It was first accepted here and then.
+    Journal { position: u64, accepted_ms: u64 },
+    /// The operator has handed it in for a loss that ends at this position.
+    Repair(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,6 +106,19 @@ impl Entry {
     pub fn loss(&self) -> Option<Loss> {
         let Some(Mark::LostFrom(first)) = self.mark else { return None };
         Some(Loss { first, last: self.position })
+    }
+
+    /// It only holds a position, and says nothing.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.keys.is_empty() && self.mark.is_none() && self.submission.is_none()
+    }
+
+    /// The time and the position that it had before any journal moved it.
+    pub(crate) fn first_accepted(&self) -> (u64, u64) {
+        match self.origin {
+            Some(Origin::Journal { position, accepted_ms }) => (accepted_ms, position),
+            _ => (self.accepted_ms, self.position),
+        }
     }
 
     pub(crate) fn stamp(&self) -> Stamp {

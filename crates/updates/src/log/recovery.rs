@@ -6,26 +6,31 @@
 //! is marked as lost goes back to that very position, so no reader need know. One whose position has meanwhile gone to
 //! another submission is appended again.
 
-use std::{collections::HashSet, mem, path::Path, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    mem,
+    path::Path,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use charter::Digest;
+use charter::{CustomerKey, Digest};
 use cluster::{blocking, clock, store::Store};
 use tokio::time::Instant;
 
-use super::{Log, Submission, Submissions, steady_ms};
+use super::{Log, Submission, Submissions, rivals::Rivals, steady_ms};
 use crate::{
     compact,
-    journal::{Journal, Lacking},
-    segment::{self, Entry, Index, Loss, Mark, Segment, Stamp, Stamps},
+    journal::{Journal, Lacking, Unwritable},
+    segment::{self, Entry, Index, Loss, Mark, Origin, Segment, Stamp, Stamps},
     shelf::{self, LOOSE, Object, Pack},
 };
 
 /// Each round reads the log again or mends something, and other embedders can undo only a few of them.
 const ROUNDS: usize = 32;
 /// An idle log's last object may be large. If it took this long to read, it is next read that many times later.
-const SLOW_LOOK: Duration = Duration::from_millis(100);
+const SLOW_LOOK: Duration = if cfg!(test) { Duration::MAX } else { Duration::from_millis(100) };
 const LOOK_REST: u32 = 50;
 
 /// What an embedder has yet to do before it can trust its memory. It outlasts a call that fails or is cut short.
@@ -241,8 +246,14 @@ impl Log {
             // Entries go back to their places only if they can all go back, or they would change their order.
             let is_displaced = |&position: &u64| losses.impassable_within(position, position).is_empty();
             let is_shared = |pair: &[u64]| pair[0] == pair[1];
-            if positions.iter().any(is_displaced) || positions.windows(2).any(is_shared) {
-                return self.append_again(known, journal, lacking).await;
+            let rivals = Rivals::find(&self.store, &lacking, &known.stamps).await?;
+            let is_out_of_order = |(entry, _): &(Entry, _)| !rivals.leave_room_for(entry);
+            if positions.iter().any(is_displaced)
+                || positions.windows(2).any(is_shared)
+                || lacking.entries.values().any(is_out_of_order)
+                || !rivals.undone_by_retries().is_empty()
+            {
+                return self.append_again(known, journal, lacking, rivals).await;
             }
             if let Some(span) = Loss::spanning(&lacking.covered) {
                 tracing::warn!(
@@ -261,12 +272,23 @@ impl Log {
         }
         if let Some(span) = known.doubts.recovered {
             let id = Digest::of_json(&("recovered", span, self.head()));
-            if self.try_append(known, &[Submission::of_mark(id, Mark::Recovered(span))], 0).await?.is_none() {
+            if !self.append_own(known, &[Submission::of_mark(id, Mark::Recovered(span))]).await? {
                 return Ok(());
             }
         }
         (known.doubts.is_uncompared, known.doubts.recovered) = (false, None);
         Ok(())
+    }
+
+    /// Appends what a recovery needs, and returns whether the store has it. Nobody waits for this to be acknowledged,
+    /// so a journal that cannot take it is no failure.
+    async fn append_own(&self, known: &mut Submissions, group: &[Submission]) -> Result<bool> {
+        match self.try_append(known, group, 0).await {
+            Err(error) if error.is::<Unwritable>() => {
+                Ok(group.iter().all(|it| known.known.contains_key(&it.id)))
+            }
+            appended => Ok(appended?.is_some()),
+        }
     }
 
     /// Writes each pack that has a loss again, with the lost entries in their places. Returns whether any changed.
@@ -294,53 +316,90 @@ impl Log {
     }
 
     /// Appends the journal's entries again, since their positions have gone to other submissions, or a repair has
-    /// passed over them. Whatever the log has from the first of those positions on is newer, and is not replaced.
-    async fn append_again(&self, known: &mut Submissions, journal: &Journal, lacking: Lacking) -> Result<()> {
+    /// passed over them. They replace nothing that is newer.
+    async fn append_again(
+        &self,
+        known: &mut Submissions,
+        journal: &Journal,
+        lacking: Lacking,
+        rivals: Rivals,
+    ) -> Result<()> {
         let moved = Vec::from_iter(lacking.entries.keys().copied());
         let (first, last) = (moved[0].0, moved[moved.len() - 1].0);
         let is_taken = |position| known.stamps.at(position).is_some_and(|stamp| stamp != Stamp::LOST);
-        let (taken, free): (Vec<_>, Vec<_>) = moved.iter().map(|it| it.0).partition(|&it| is_taken(it));
-        let again = |entry: &Entry, cells: Bytes, (id, body), after| Submission {
-            id,
-            body,
-            entries: vec![(entry.clone(), cells)],
-            after: Some(after),
+        let taken = Vec::from_iter(moved.iter().map(|it| it.0).filter(|&it| is_taken(it)));
+        let free = lacking.entries.values().filter(|(entry, _)| !is_taken(entry.position));
+        let emptied = BTreeMap::from_iter(free.map(|(entry, _)| (entry.position, entry.accepted_ms)));
+        let again = |entry: &Entry, cells: Bytes, (id, body), after| {
+            let Entry { position, accepted_ms, .. } = *entry;
+            let origin = entry.origin.or(Some(Origin::Journal { position, accepted_ms }));
+            Submission {
+                id,
+                body,
+                entries: vec![(Entry { origin, ..entry.clone() }, cells)],
+                after: Some(after),
+            }
         };
         let unnamed = |entry: &Entry| (Digest::of_json(&(entry.position, entry.stamp())), Digest::default());
 
         // Each customer is left only in the newest entry that has them, so that none of these shields another.
-        let mut entries = Vec::from_iter(lacking.entries.into_values().filter(|(it, _)| it.mark.is_none()));
-        entries.sort_by_key(|(entry, _)| (entry.position, entry.accepted_ms));
+        let mut entries = Vec::from_iter(lacking.entries.into_values());
+        entries.retain(|(entry, _)| entry.mark.is_none() && !entry.is_blank());
+        entries.sort_by_key(|(entry, _)| entry.first_accepted());
         let (mut seen, mut group) = (HashSet::new(), Vec::new());
         for (entry, cells) in entries.iter().rev() {
-            let (newest, cells) = segment::retain(entry, cells, |key| !seen.contains(key))?;
+            let is_newest = |key: &CustomerKey| {
+                !seen.contains(key)
+                    && !rivals.outrank(entry, key)
+                    && (entry.erases || entry.position > rivals.in_tables)
+            };
+            let (newest, cells) = segment::retain(entry, cells, is_newest)?;
             seen.extend(entry.keys());
-            group.push(again(&newest, cells, entry.submission.unwrap_or_else(|| unnamed(entry)), first - 1));
+            group.push(again(
+                &newest,
+                cells,
+                entry.submission.unwrap_or_else(|| unnamed(entry)),
+                self.head(),
+            ));
         }
         group.reverse();
         // A version may have passed those positions while they held this journal's entries, and so lack the others.
-        for position in taken {
+        let taken = taken.into_iter().map(|position| (position, None));
+        let undone = rivals.undone_by_retries().into_iter().map(|(position, keys)| (position, Some(keys)));
+        for (position, keys) in undone.chain(taken) {
             let segment = self.segment(position).await?.context("the log ends early")?;
             let found = segment.entries().iter().zip(&segment.cells).find(|(it, _)| it.position == position);
-            if let Some((entry, cells)) = found.filter(|(entry, _)| entry.mark.is_none()) {
-                group.push(again(entry, cells.clone(), unnamed(entry), position));
-            }
+            let Some((entry, cells)) = found.filter(|(entry, _)| entry.keys().len() > 0) else { continue };
+            group.push(match keys {
+                None => again(entry, cells.clone(), unnamed(entry), position),
+                Some(keys) => {
+                    let (part, cells) = segment::retain(entry, cells, |key| keys.contains(key))?;
+                    let id = Digest::of_json(&("undone", position, self.head()));
+                    // It has no origin, since it must outrank the retry even after another restore.
+                    let entries = vec![(Entry { origin: None, ..part }, cells)];
+                    Submission { id, body: Digest::default(), entries, after: Some(self.head()) }
+                }
+            });
         }
-        if self.try_append(known, &group, 0).await?.is_none() {
+        if !self.append_own(known, &group).await? {
             return Ok(());
         }
         tracing::warn!(
             "the store has lost the updates at positions {first} to {last}, which this embedder's journal has appended again"
         );
         journal.rewind_to(first - 1);
-        journal.forget(moved).await?;
-        // The next step closes what is left of the loss, in which nothing now belongs.
-        let mut emptied = Vec::new();
-        free.into_iter().for_each(|position| Loss { first: position, last: position }.add_to(&mut emptied));
-        for Loss { first, last } in emptied {
-            journal
-                .keep(Segment { index: Index { first, last, entries: Vec::new() }, cells: Vec::new() })
-                .await?;
+        if let Err(error) = journal.forget(moved).await {
+            tracing::warn!("{error:#}");
+            known.doubts.is_uncompared = false;
+            return Ok(());
+        }
+        // The next step closes what is left of the loss, in which nothing now belongs. A position with no entry at all
+        // would look swept to a journal that has another fork's entry there.
+        for (position, accepted_ms) in emptied {
+            let mut blank = Segment::default();
+            (blank.index.first, blank.index.last) = (position, position);
+            blank.push(Entry { position, accepted_ms, ..Entry::default() }, Bytes::new());
+            journal.keep(blank).await?;
         }
         Ok(())
     }

@@ -1,0 +1,148 @@
+//! Which of a log's entries are newer than those that a journal is about to put back.
+//!
+//! Positions do not always say. A repair, a retry and another journal all put old rows at new positions, and a log that
+//! has forked gave one position to two entries. But the time of acceptance never falls within one history, so clocks
+//! decide only between two forks that were both lost.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use anyhow::Result;
+use charter::CustomerKey;
+use cluster::store::Store;
+
+use crate::{
+    compact,
+    journal::Lacking,
+    segment::{Entry, Loss, Mark, Origin, Stamp, Stamps},
+    shelf::Walk,
+};
+
+#[derive(Default)]
+pub(super) struct Rivals {
+    /// For each customer of the lacking entries, the position and the rank of all that the log has of them.
+    ranks: HashMap<CustomerKey, Vec<(u64, Rank)>>,
+    /// Every kept table was written after the lacking rows up to here. So it has them, or newer ones that are swept.
+    pub in_tables: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Rank {
+    Newest,
+    /// The operator's rows may be newer than any that were lost. But they undo no erasure that a journal has, if that
+    /// knows how the loss ended.
+    BelowErasures,
+    /// When and where it was first accepted.
+    At((u64, u64)),
+    /// The same, for a submission that the log has taken anew since it was lost.
+    Retry((u64, u64)),
+}
+
+impl Rivals {
+    pub async fn find(store: &Store, lacking: &Lacking, stamps: &Stamps) -> Result<Self> {
+        let mut positions = lacking.entries.keys().map(|&(position, _)| position);
+        let (Some(first), Some(last)) = (positions.clone().min(), positions.clone().max()) else {
+            return Ok(Self::default());
+        };
+        let fork = positions.find(|&it| stamps.at(it).is_some_and(|stamp| stamp != Stamp::LOST));
+        let (mut by_id, mut by_body, mut rivals) = (HashMap::new(), HashMap::new(), HashMap::new());
+        for (entry, _) in lacking.entries.values() {
+            rivals.extend(entry.keys().map(|key| (key, Vec::new())));
+            if let Some((id, body)) = entry.submission {
+                by_id.entry(id).or_insert(entry.first_accepted());
+                by_body.insert(body, entry.first_accepted());
+            }
+        }
+        let (mut walk, mut forked, mut recovered) = (Walk::after(store, 0), Vec::new(), Vec::new());
+        let (dropped, mut rowless) = (compact::dropped_through(store).await?, 0);
+        while let Some((_, index)) = walk.next().await? {
+            // Only the last entry of a submission names it.
+            let mut named = None;
+            for entry in index.entries.iter().rev() {
+                named = entry.submission.or(named);
+                if let Some(Mark::Recovered(span)) = entry.mark {
+                    span.add_to(&mut recovered);
+                }
+                let held = entry.loss().unwrap_or(Loss { first: entry.position, last: entry.position });
+                if let Some(held) = held
+                    .within(first, dropped)
+                    .filter(|_| entry.erases || entry.mark.is_some() || entry.is_blank())
+                {
+                    rowless += held.last + 1 - held.first;
+                }
+                let retried = named.and_then(|(id, _)| by_id.get(&id));
+                let rank = match (retried, entry.origin) {
+                    (Some(&original), _) => Rank::Retry(original.min(entry.first_accepted())),
+                    (_, Some(Origin::Repair(end))) if entry.position >= first => {
+                        match named.and_then(|(_, body)| by_body.get(&body)) {
+                            _ if entry.erases => Rank::Newest,
+                            Some(&original) => Rank::At(original),
+                            None if end <= last => Rank::BelowErasures,
+                            None => Rank::Newest,
+                        }
+                    }
+                    (_, None) if fork.is_some_and(|fork| fork <= entry.position) => {
+                        forked.push(entry.position);
+                        Rank::At(entry.first_accepted())
+                    }
+                    _ => Rank::At(entry.first_accepted()),
+                };
+                for key in entry.keys() {
+                    rivals.entry(key).and_modify(|all| all.push((entry.position, rank)));
+                }
+            }
+        }
+        // What a fork has taken, and never lost, came after the restore, whatever the clocks say.
+        forked.retain(|&position| !recovered.iter().any(|span| span.contains(position)));
+        forked.sort_unstable();
+        for (position, rank) in rivals.values_mut().flatten() {
+            if forked.binary_search(position).is_ok() {
+                *rank = Rank::Newest;
+            }
+        }
+        // A table gets past positions that hold no rows without being written again.
+        let in_tables = if first + rowless <= dropped { dropped } else { 0 };
+        Ok(Self { ranks: rivals, in_tables })
+    }
+
+    /// Whether the log has something newer than this entry of this customer.
+    pub fn outrank(&self, entry: &Entry, customer: &CustomerKey) -> bool {
+        self.of(customer).any(|rival| outranks(rival, entry))
+    }
+
+    /// Whether the entry, in its own position, would come after all that is older and before all that is newer.
+    pub fn leave_room_for(&self, entry: &Entry) -> bool {
+        entry.keys().all(|key| {
+            let last = self.of(&key).max_by_key(|&(position, _)| position);
+            self.outrank(entry, &key) == last.is_some_and(|(position, _)| position > entry.position)
+        })
+    }
+
+    /// By position, the customers whose newest entry stands there, before a retry of an older one.
+    pub fn undone_by_retries(&self) -> BTreeMap<u64, HashSet<CustomerKey>> {
+        let mut undone = BTreeMap::<_, HashSet<_>>::new();
+        for (&key, all) in &self.ranks {
+            let Some(&(_, Rank::Retry(retried))) = all.iter().max_by_key(|it| it.0) else { continue };
+            let is_newer = |(_, rank): &&(u64, Rank)| match *rank {
+                Rank::At(accepted) | Rank::Retry(accepted) => accepted > retried,
+                Rank::Newest | Rank::BelowErasures => true,
+            };
+            if let Some(position) = all.iter().filter(is_newer).map(|it| it.0).max() {
+                undone.entry(position).or_default().insert(key);
+            }
+        }
+        undone
+    }
+
+    fn of(&self, customer: &CustomerKey) -> impl Iterator<Item = (u64, Rank)> {
+        self.ranks.get(customer).into_iter().flatten().copied()
+    }
+}
+
+fn outranks((position, rank): (u64, Rank), entry: &Entry) -> bool {
+    match (rank, entry.origin) {
+        (_, Some(Origin::Repair(end))) => position > end,
+        (Rank::Newest, _) => true,
+        (Rank::BelowErasures, _) => !entry.erases,
+        (Rank::At(accepted) | Rank::Retry(accepted), _) => accepted > entry.first_accepted(),
+    }
+}
