@@ -34,6 +34,8 @@ A ledger that is put back to before the verdict forgets it, and reaches it again
 Two older tests changed most labels of a small book and then trained on the old draw. They now change fewer, and assert what they did: the test of every third night in `training::nights`, and `change_files` in `training::inputs`.
 The sparse vector argument was read and found sound: both questions have a sensitivity of 1 given the noisy labels, the threshold moves by 1 and the measure by 2, and both only upwards. The four tests that took the coins' new rate are as strict as they were.
 The second verdict after a restore was only read, and stands as described above.
+A second review read those two tests, and found them as strict as ruling 5 allows. The heads must now follow 20 changed labels, which asks more than before, and the draw must still be the same.
+`change_files` still changes every member's columns and some of the bank's labels, which is all that its three users need. What they no longer do, training on a draw that has lost its meaning, is now refused, and `training::stale_labels` tests that.
 
 **Cost.** The exact halt tells members one fact about the whole book that ε does not cover, as the checks of the bank's counts do. No member can steer it, since it reads only labels.
 By arithmetic it adds nothing to the noisy verdict from about 250,000 labelled customers.

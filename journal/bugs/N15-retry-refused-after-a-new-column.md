@@ -8,4 +8,6 @@ When rows are refused, the intake now asks the log for that ID and body first, a
 
 The test is `a_retry_is_acknowledged_although_its_rows_would_now_be_refused` in `intake/journals.rs`.
 
+**Attacked.** An independent review only read this, and found nothing.
+
 **Cost.** A refusal of rows takes a look at the store, and is a 503 while the store is down.

@@ -13,4 +13,6 @@ A repair at the bank that lists erasures, and has neither files nor `--in-table`
 
 The tests are `a_repair_with_no_files_frees_no_version_that_lacks_the_rows` in `intake/journals.rs`, and `a_loss_that_is_left_to_a_table_is_not_passable_until_a_journal_puts_it_back` in `updates`.
 
+**Attacked.** An independent review only read this. A member that claims falsely to be barred halts a training that it could stop anyway, and cannot halt a rollback alone. The copy of the case that wipes the journals differs in nothing else, and is as strict.
+
 **Cost.** After such a repair, earlier versions cannot have that member again. There is one more kind of mark, one more field in the reply to the coordinator, and one more option.

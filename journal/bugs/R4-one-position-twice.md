@@ -10,4 +10,6 @@ A loss is now always an object by itself, and the check after each put compares 
 
 The test is `two_embedders_never_acknowledge_one_position_after_a_restore` in `updates`.
 
+**Attacked.** An independent review ran random histories of two embedders with journals, under updates, erasures, retries, packs, restarts and repeated restores, and the witness with seed 7341 on `bank-store,member-store`, which was clean. Two embedders still give one position to two submissions if the second has heard of the first from nobody. The journal then appends the first again, and the faults in that are under [R7](R7-restore-loses-updates.md).
+
 **Cost.** That of U1, and one more put when an append finds a loss.

@@ -12,4 +12,6 @@ old head, and takes the store's head for its own. All of that is in `updates/src
 
 The test is `an_embedder_whose_head_lies_within_a_loss_does_not_write_where_nobody_reads` in `updates`.
 
+**Attacked.** An independent review ran random histories of two embedders with journals, under updates, erasures, retries, packs, restarts and repeated restores, and the witness with seed 7341 on `bank-store,member-store`, which was clean. No append went where nobody reads. What it found in the journals is under [R7](R7-restore-loses-updates.md).
+
 **Cost.** Each append reads the object before it, which is one more call to the store. So does each thorough look at an idle log, every 2 s, or less often if that object is slow to read.

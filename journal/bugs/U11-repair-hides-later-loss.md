@@ -9,4 +9,6 @@ repair runs, which the command reports. A mark from an earlier release keeps its
 
 The test is `a_repair_excuses_only_the_positions_that_it_names` in `updates`.
 
+**Attacked.** An independent review read the fix and found nothing. The tests in `intake::old_stores` and the step of `worst_moments` that now take away the journals assert all that they did, and are as strict.
+
 **Cost.** The log has a new kind of mark, which an earlier release reports as damage.

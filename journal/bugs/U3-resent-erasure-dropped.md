@@ -10,4 +10,6 @@ appends go on, `Log::inspect` compares the store's whole listing with the object
 
 The tests are `a_submission_that_the_store_has_lost_is_stored_when_it_comes_again` and `a_running_embedder_puts_back_an_old_pack_that_goes_missing` in `updates`.
 
+**Attacked.** An independent review ran random histories of two embedders with journals, under updates, erasures, retries, packs, restarts and repeated restores, and the witness with seed 7341 on `bank-store,member-store`, which was clean. No retry was acknowledged without being stored.
+
 **Cost.** A repeated submission takes two or three calls to the store, and fails while the store is down. Each embedder makes three more listings every 2 s.

@@ -13,5 +13,7 @@ submission first, the journal shows that too, since it compares entries and not 
 The tests are `nothing_is_acknowledged_until_the_journal_has_it`, `a_journal_that_has_expired_or_is_damaged_still_shows_the_loss` and
 `an_entry_whose_position_went_to_another_is_appended_again_and_replaces_nothing_newer` in `updates`, and the process tests in `intake/journals.rs`.
 
+**Attacked.** An independent review ran random histories of two embedders with journals, under updates, erasures, retries, packs, restarts and repeated restores, and the witness with seed 7341 on `bank-store,member-store`, which was clean. It found that a returning journal could drop its own entries in silence, which is fixed under [R7](R7-restore-loses-updates.md). A bank that sends a false `floor` was only read: it can force a repair, as it could before, and destroys no entry.
+
 **Cost.** Each acknowledgement waits for one more sync, on the embedder's disk, and an embedder whose disk fails takes no submissions. Every embedder needs a disk that lasts, with about 512 MB of room.
 It keeps 16 more bytes in memory for each entry of the log. `/v1/served` with an ID needs the store.

@@ -11,4 +11,6 @@ usual 6 s, a head in which the bank has caught up in the next version. Gateways 
 
 The tests are `a_bank_that_can_catch_up_only_in_the_next_version_lets_it_be_served` in `commit`, and `a_repair_needs_no_served_version` in `intake/journals.rs`.
 
+**Attacked.** An independent review read the fix, and ran the witness with seed 7341 on `bank-store,member-store`, which was clean. It tried no variant of its own.
+
 **Cost.** If the overlay is begun again during a roll-out, and the bank takes over 6 s longer to catch up in the active version than in the next, gateways refuse until it has, or until the switch.
