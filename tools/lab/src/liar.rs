@@ -28,6 +28,8 @@ pub enum Lie {
     Disowning,
     /// It remembers more of the ledger than there is.
     Ahead,
+    /// Its log of updates is longer than any can be.
+    Endless,
     Garbled,
     /// The true reply, padded to the most that the protocol carries.
     Bloated,
@@ -84,6 +86,7 @@ impl Embedder for Service {
             None => {}
             Some(Lie::Disowning) => reply.stands_by.fill(false),
             Some(Lie::Ahead) => reply.head_json = wire::json(&Link { height: u64::MAX, ..Link::default() }),
+            Some(Lie::Endless) => reply.head = u64::MAX,
             Some(Lie::Garbled) => reply.head_json.truncate(9),
             Some(Lie::Bloated) => reply.stands_by.resize(wire::MAX_MESSAGE_BYTES - 1024, true),
             Some(Lie::Late(delay)) => sleep(delay).await,

@@ -367,7 +367,8 @@ impl Members {
     /// never makes its member present before that is known.
     fn hear_of_the_past(&self, member: MemberId, reply: &mut wire::PresenceReply) {
         let log = &self.logs[member.index()];
-        log.head.fetch_max(reply.head, SeqCst);
+        let announced = self.announced.borrow().get(self.node.charter.name(member)).copied().unwrap_or(0);
+        log.head.fetch_max(reply.head.min(announced.saturating_add(limits::LONGEST_BACKLOG)), SeqCst);
         log.lost_through.fetch_max(reply.lost_through, SeqCst);
         let remembered = reply.served.take().map(|floor| floor.parse(&self.node.charter));
         self.floors.send_if_modified(|floors| {

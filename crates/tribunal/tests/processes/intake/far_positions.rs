@@ -6,7 +6,7 @@ use cluster::{
 };
 use lab::{
     forger::{Forger, Forgery},
-    liar::Liar,
+    liar::{Liar, Lie},
 };
 
 use super::*;
@@ -47,4 +47,24 @@ async fn a_log_skips_straight_to_a_far_floor_and_its_updates_are_served_after_on
     let rows = consortium.lend("payroll", &[(customer, customer)]);
     success(consortium.command(&["repair", "lost-updates", "--member", "payroll", text(&rows)]).await);
     consortium.update_with("payroll", customer, customer).await;
+}
+
+#[tokio::test]
+async fn a_false_head_in_a_ping_is_not_blamed_on_the_bank_and_one_repair_mends_it() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let intake = consortium.intake("payroll");
+    let liar = Liar::stand_before(&mut consortium.cluster, "payroll-embedder-0").await.unwrap();
+    liar.tell(Some(Lie::Endless));
+    eventually("the log skips", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+    liar.tell(None);
+    let breaches = r#"tribunal_quota_breaches_total{member="bank",resource="store_space"}"#;
+    assert!(consortium.nodes("payroll-embedder")[0].metric(breaches).await <= Some(0.0));
+
+    let customer = consortium.customers()[0];
+    let rows = consortium.lend("payroll", &[(customer, customer)]);
+    let repair = ["repair", "lost-updates", "--member", "payroll", "--give-up", text(&rows)];
+    success(consortium.command(&repair).await);
+    consortium.update_with("payroll", customer, customer).await;
+    assert!(intake.lost().await.unwrap().is_none());
 }
