@@ -45,6 +45,10 @@ async fn a_log_skips_straight_to_a_far_floor_and_its_updates_are_served_after_on
     assert_eq!(lost.last, FLOOR);
     let customer = consortium.customers()[0];
     let rows = consortium.lend("payroll", &[(customer, customer)]);
-    success(consortium.command(&["repair", "lost-updates", "--member", "payroll", text(&rows)]).await);
+    success(
+        consortium
+            .command(&["repair", "lost-updates", "--member", "payroll", "--give-up", text(&rows)])
+            .await,
+    );
     consortium.update_with("payroll", customer, customer).await;
 }
