@@ -1,6 +1,7 @@
 //! Appending to the log, following what other embedders append, and reading it back. The *head* is its last position.
 
 mod recovery;
+mod rivals;
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
@@ -26,7 +27,7 @@ use self::recovery::Doubts;
 use crate::{
     journal::Journal,
     losses::Losses,
-    segment::{self, ENTRY_ROWS, Entry, Index, Loss, Mark, Segment, Stamps},
+    segment::{self, ENTRY_ROWS, Entry, Index, Loss, Mark, Origin, Segment, Stamps},
     shelf::{self, LOOKS, Object, Walk},
 };
 
@@ -39,8 +40,10 @@ const CACHED_SEGMENTS: usize = 256;
 const CACHED_BYTES: usize = 128 << 20;
 /// Packs have their own cache, or a version that is catching up would push out the newest segments.
 const CACHED_PACKS: usize = 2;
-/// The most positions that one append may skip. The bank's word decides the skip, and must not use them all up.
+/// The most positions that an embedder skips on a gateway's word, which must not use them all up.
 pub const LONGEST_SKIP: u64 = 1 << 32;
+/// No append skips straight to beyond this position, whoever asks.
+const FURTHEST_SKIP: u64 = 1 << 62;
 /// How many arrival times are kept. Entries within a second of each other share one, so this covers over an hour.
 const ARRIVALS: usize = 4096;
 /// A log that has had no word from its store for this long may lack what other embedders have appended.
@@ -88,6 +91,8 @@ pub struct Customers {
     pub horizon: u64,
     pub erasures: HashMap<CustomerKey, u64>,
     pub losses: Losses,
+    /// The log has no more rows and erasures than this.
+    pub noted: usize,
 }
 
 #[derive(Default)]
@@ -153,8 +158,13 @@ impl Submission {
 
     /// Makes it part of a repair, which leaves out every customer of whom the log has anything after this position.
     #[must_use]
-    pub fn older_than_all_after(self, position: u64) -> Self {
+    pub fn older_than_all_after(mut self, position: u64) -> Self {
+        self.entries.iter_mut().for_each(|(entry, _)| entry.origin = Some(Origin::Repair(position)));
         Self { after: Some(position), ..self }
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().map(|(entry, _)| entry)
     }
 
     pub fn rows(&self) -> usize {
@@ -182,6 +192,7 @@ impl Customers {
 
     pub(crate) fn note(&mut self, entry: &Entry) {
         self.losses.note(entry);
+        self.noted += entry.keys().len();
         if entry.erases {
             return self.erasures.extend(entry.keys().map(|key| (key, entry.position)));
         }
@@ -335,10 +346,10 @@ impl Log {
 
     /// Stores these submissions as one object, leaving out repeats. New entries come after `served`, the highest
     /// position that the bank has seen. That is beyond the head only if the store was restored from an older copy,
-    /// and the positions in between are then marked as lost.
+    /// and the positions in between are then marked as lost. The caller decides how far to trust the bank.
     pub async fn append(&self, group: &[Submission], served: u64) -> Result<Vec<Appended>> {
         let mut known = self.submissions.lock().await;
-        let served = served.min(self.head() + LONGEST_SKIP);
+        let served = if served <= FURTHEST_SKIP { served } else { served.min(self.head() + LONGEST_SKIP) };
         loop {
             self.settle(&mut known, None).await?;
             if let Some(appended) = self.try_append(&mut known, group, served).await? {

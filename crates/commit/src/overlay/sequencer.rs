@@ -1,4 +1,7 @@
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use charter::{Cursor, Digest, MemberId, MemberSet, Revision, Version};
 
@@ -115,8 +118,13 @@ pub struct Sequencer<C> {
     restarting: bool,
     /// The next version, and its count of roster changes when the bank caught up in it. All must answer that many.
     roster_target: Option<(Version, u64)>,
+    /// The entry with which the active version's overlay began again, and its count of roster changes when the bank
+    /// caught up in it. The announcement waits for all to answer that many.
+    restart_target: Option<(Revision, u64)>,
     /// The next version, once a switch to it has been allowed.
     in_step: Option<Version>,
+    /// The members that are behind by their own word, until they have sent the whole of a repair.
+    repairing: BTreeSet<String>,
     awaited_for_switch: UnchangedTimer<Version>,
     awaited_for_announcement: UnchangedTimer<(Revision, bool)>,
 }
@@ -134,7 +142,9 @@ impl<C> Sequencer<C> {
             has_written: false,
             restarting: lost,
             roster_target: None,
+            restart_target: None,
             in_step: None,
+            repairing: BTreeSet::new(),
             awaited_for_switch: UnchangedTimer::default(),
             awaited_for_announcement: UnchangedTimer::default(),
         }
@@ -231,7 +241,11 @@ impl<C> Sequencer<C> {
         let is_claim = !self.has_written && self.head.revision > Revision(0) && !self.replies.is_empty();
         let mut offers = Vec::new();
         while !is_claim && let Some((member, reply)) = self.replies.pop_first() {
-            offers.extend(self.take(&member, reply, &mut summary, revision));
+            let taken = self.take(&member, reply, &mut summary, revision);
+            if taken.iter().any(|offer| offer.whole_at > offer.until.position) {
+                self.repairing.insert(member);
+            }
+            offers.extend(taken);
         }
         self.raise_floors(&mut summary);
         if !is_claim && summary == self.head.summary {
@@ -319,15 +333,26 @@ impl<C> Sequencer<C> {
 
     /// The head to write to the ledger, if any. One that would put a member behind, as when lost entries are being made
     /// again, is held back: for [`PATIENCE`], and if that member is the bank, until it has caught up in
-    /// the active version or the next.
+    /// the active version or the next. So is one that would take back a member's answers for added customers.
     pub fn announcement(&mut self, now: Moment) -> Option<Head> {
         if self.restarting || self.head.revision <= self.announced.revision {
             return None;
         }
-        let (mut loses_one, mut loses_the_bank) = (false, false);
+        // Nobody waits for those, or a member could hold back everyone's updates again and again.
+        let is_behind = |name: &String, origin: &Origin| {
+            let mut summaries = self.writing.iter().chain([&self.head.summary]);
+            origin.place(name).is_some_and(|at| summaries.any(|it| it.behind(origin).contains(at)))
+        };
+        self.repairing
+            .retain(|name| self.wanted.active.iter().chain(&self.wanted.next).any(|it| is_behind(name, it)));
+        let (mut loses_one, mut loses_the_bank) = (self.loses_answers(), false);
         for origin in self.wanted.active.iter().chain(self.imminent()) {
             let (before, after) = (self.announced.summary.behind(origin), self.head.summary.behind(origin));
-            loses_one |= after.iter().any(|member| !before.contains(member));
+            loses_one |= after.iter().any(|member| {
+                let is_repairing =
+                    member != origin.bank && self.repairing.contains(&origin.members[member.index()]);
+                !before.contains(member) && !is_repairing
+            });
             loses_the_bank |= after.contains(origin.bank) && !before.contains(origin.bank);
         }
         // A bank whose store has lost the active version never catches up in it, and no switch is allowed until the
@@ -336,6 +361,22 @@ impl<C> Sequencer<C> {
         loses_the_bank &= next.is_none_or(|next| self.head.summary.behind(next).contains(next.bank));
         let waited = self.awaited_for_announcement.observe((self.announced.revision, loses_the_bank), now);
         (!loses_one || !loses_the_bank && waited >= PATIENCE).then(|| self.head.clone())
+    }
+
+    /// Whether the active version's overlay has begun again since the last announcement, and a member has yet to answer
+    /// for the customers whom the bank has added again.
+    fn loses_answers(&mut self) -> bool {
+        let (Some(active), summary) = (&self.wanted.active, &self.head.summary) else { return false };
+        let [before, after] = [&self.announced.summary, summary].map(|it| it.firsts.get(&active.version));
+        let Some((_, &first)) = before.zip(after).filter(|(before, after)| before != after) else {
+            return false;
+        };
+        self.restart_target.take_if(|&mut (of, _)| of != first);
+        if summary.behind(active).contains(active.bank) {
+            return false;
+        }
+        let (_, target) = *self.restart_target.get_or_insert((first, summary.roster_changes(active)));
+        !summary.unanswered(active, target).is_empty()
     }
 
     /// Whether another version may be announced. The active one may hold updates beyond the floors, from its files or
@@ -363,8 +404,7 @@ impl<C> Sequencer<C> {
             self.roster_target = Some((version, told.roster_changes(next)));
         }
         if let Some((_, target)) = self.roster_target.filter(|&(of, _)| of == version) {
-            let unanswered = (0..).map(MemberId).zip(cursors).filter(|(_, it)| it.roster_changes < target);
-            late = unanswered.map(|(member, _)| member).chain(late.iter()).collect();
+            late = told.unanswered(next, target).iter().chain(late.iter()).collect();
         }
 
         // One timer serves all members. Busy ones are briefly late with each entry, and must not restart it.
@@ -437,6 +477,25 @@ mod tests {
             sequencer.head().summary.behind(&origin(1)).contains(MemberId(1))
         };
         assert_eq!([is_behind_at(5, 9), is_behind_at(8, 0), is_behind_at(9, 0)], [true, true, false]);
+    }
+
+    #[test]
+    fn a_member_that_raises_its_own_floor_holds_back_nobody() {
+        for (member, is_announced) in [("busy", true), ("bank", false)] {
+            let mut sequencer = Sequencer::new(Head::default(), Head::default(), false);
+            sequencer.on_record(Wanted {
+                active: Some(origin(1)),
+                kept: vec![Version(1)],
+                ..Wanted::default()
+            });
+            let question = sequencer.questions(member)[0];
+            let (since, until) = (question.since, Cursor { position: 1, roster_changes: 0 });
+            let offer = Offer { question, since, until, changes: Some(()), is_all: false, whole_at: 2 };
+            sequencer.on_reply(member, vec![offer]).unwrap();
+            sequencer.draft().unwrap();
+            sequencer.on_written(Digest::default());
+            assert_eq!(sequencer.announcement(Moment(Duration::ZERO)).is_some(), is_announced, "{member}");
+        }
     }
 
     #[test]

@@ -1,12 +1,15 @@
 //! A member's side of updates: handing rows in, new customers, erasure, and faults on the way.
 
 mod cut_short;
+mod far_positions;
 mod faults;
+mod headroom;
 mod journals;
 mod nights;
 mod old_stores;
 mod stories;
 mod sweeps;
+mod unanswered;
 mod unheard;
 mod waking;
 mod worst_moments;
