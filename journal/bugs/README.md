@@ -43,6 +43,7 @@ Of the review's smaller items, these have been neither shown by a test nor fixed
 - [U13](U13-added-customers-without-members-rows.md). Added customers were scored without members' rows, and nobody was named.
 - [U14](U14-gateways-that-outlived-a-restore-took-no-updates.md). Gateways that outlived a restore took no more updates.
 - [U17](U17-rows-from-before-an-erasure.md). A customer who was added again got the members' rows from before the erasure.
+- [U23](U23-a-retry-while-its-journal-is-away.md). A retry is applied again while the only journal with its ID is away.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
