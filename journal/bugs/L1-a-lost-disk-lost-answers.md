@@ -37,6 +37,12 @@ A file that names none now says nothing against the one before it, which helps n
 With both mirrors frozen for 4 s, the applications in flight were refused after 2.01 s at most, and one of them turned up in the log as an answer, as after any sync that takes too long.
 Refusing them within 150 ms would refuse every slow sync too. But the audit had stopped checking them at all, and now holds them to the log's timeout and 150 ms.
 
+**Attacked again.** A second review altered files in a real store and took out the links of the files after them, to pass them off as a chain begun anew. `decisions --check` failed each time, as it did for a damaged link.
+Whoever can also rewrite the closing record passes, as before. From reading alone, so does a forger of the one file that comes just before an honest new beginning, if no other copy of the next file names it.
+
+It also read two changed checks. The lab's attack with a member down (`Plot::absentee`) now picks a member other than the bank, without which every answer is refused and the attack would show nothing. It is as strict.
+The audit's 2 s more is a real loosening, and a cost of this fix. It is held to the first 250 ms of a silence of the bank's embedders, those replies are still counted, and a planted fault shows that a later one fails.
+
 **Cost.** Each answer waits for a round trip within the bank and two syncs, one after the other, where it waited for one sync. A gateway with no mirror refuses, after at most `log_timeout_ms`, and is not ready.
 If a stream's only mirror dies, the group in flight is refused. The store is sent each file once by every mirror as well. After a crash it may hold a shorter rival of a file, which those who read the files
 directly see as repeats. There is a new call, in `proto/mirror.proto`, so the bank must upgrade its embedders before its gateways. The bank's embedders need a lasting disk, and see who applies.

@@ -14,4 +14,8 @@ After a theft, a member whose clock differs from the bank's may have to wait out
 
 **The tests** are in `crates/tribunal/tests/processes/intake/far_positions.rs`.
 
+**Attacked.** An independent review had one embedder claim a `head` of 2^62 in its replies to pings, on real processes. The gateways repeated that to the member's real embedders, which named the honest bank
+for a breach of quota and went on skipping after the liar had gone. Other members' updates and erasures were served meanwhile. A gateway now believes a head only up to 2^31 beyond what is announced, so the log skips once and one repair mends it.
+`a_false_head_in_a_ping_is_not_blamed_on_the_bank_and_one_repair_mends_it` fails without that. From reading alone, a false `lost_through` keeps the liar's own member missing until the gateways restart, as they do for a new key.
+
 **Cost.** A dishonest coordinator can make a member's log skip much further than before, which one repair still mends. The bank is named only for a position beyond the bound. No format changes.

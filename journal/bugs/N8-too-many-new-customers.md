@@ -13,5 +13,7 @@ which halts a rollback to it with that reason. Two embedders that take large sub
 
 **The test** is `new_customers_are_refused_before_they_leave_no_room_for_erasures`, in `crates/tribunal/tests/processes/intake/headroom.rs`.
 
+**Attacked.** An independent review read the count and the reservations, and reran the case, which holds. It found nothing, but ran no variant, and so not the race between two embedders either.
+
 **Cost.** A version takes 3,145,728 additions where it took 4,194,304. Once the bank's log has that many rows, an embedder that takes a submission reads the log once for each served version,
 and keeps a key for each roster change. No format changes.

@@ -17,5 +17,9 @@ And an overlay that had begun again was announced as soon as the positions were 
 **The tests** are `a_member_whose_silence_causes_no_record_is_named_as_missing`, in `crates/tribunal/tests/processes/intake/unanswered.rs`, the stories in `crates/commit/tests/stories/additions.rs`,
 and one more planted fault in the audit's own tests.
 
+**Attacked.** An independent review timed additions, erasures and another member's updates on real processes. A paused or dead member delayed the first addition by 2 s and nothing after it. One that kept answering
+just in time delayed the report of each addition and erasure by under 2 s. Nothing was stopped, and every answer named the absent member. A recorded run with kills and five restores of the bank's store broke no promise in 1,191,533 answers.
+The audit's check of updates was read, and is strictly tighter: it only lost an excuse.
+
 **Cost.** An addition or an erasure is reported one entry later, or up to 6 s later if members are away, and updates that follow it wait with it. A new customer is refused, where they were
 referred with `no_record`, while two members have yet to answer for them. A receipt or a logged decision of the old, wrong kind no longer verifies. No format changes.

@@ -19,5 +19,11 @@ so the customer was scored, as `degraded`. Now a member that alone remembers mor
 and tells no embedder a version, so that no submission takes the lost position. The test is `an_erasure_that_two_members_remember_holds_while_one_of_them_is_down`, which was seen to fail without that.
 A member that is expelled and admitted with a new log was not held to its old one. From reading alone, it would be if embedders of two members slept through both changes, and would then have to repair a loss that never was.
 
+**Attacked again.** A second review ran `Floors::objectors` and `Floor::forbidding` on real processes, with one member dead since before the gateways started, a steady feed from two others, and three rollbacks.
+No answer of 29,600 was refused, and no update or rollback failed. A liar beside that dead member did make the gateways refuse, and the bank's restarted embedders report no erasure, as the cost below says.
+One false reply is enough, and that lasts until the dead member replies, which ended it.
+
+It also checked `no_old_disk_lost_store_or_forged_entry_makes_a_gateway_serve_what_it_should_not`, which now waits for the upper bound to rise and not the risk. That is as strict: only the update can move the bound, and no assertion changed.
+
 **Cost.** After such a restore nothing is scored until the bank has repaired its log. Each member now learns from the pings how far the other members' logs have come, though nothing of what is in them.
 While one member has been away since a gateway started, a liar can make that gateway refuse, as it could by staying away, and is named. If that is so at every gateway, an embedder that restarts meanwhile takes no submissions.

@@ -16,4 +16,6 @@ The tests are `an_erasure_that_nobody_has_collected_outlives_a_restore` in `inta
 (`repair_without_journals_silently_gives_up_an_erasure.py`, `repair_without_files_or_journals_erases_a_returned_customer.py`), and `a_repair_needs_no_served_version` tests it.
 U10 remains when no copy of the ID is left (`retry_after_a_repair_without_journals_undoes_a_later_update.py`): the retry cannot be told from a new submission, and the refusal warns of it.
 
+**The changed tests** were checked by an independent review. Those that gained `--give-up` destroy the journals first and keep every assertion, and `a_repair_needs_no_served_version` shows the refusal without the flag.
+
 **Cost.** That of R7. A script that repairs by hand must add `--give-up`, and so did the tests that do.

@@ -13,4 +13,7 @@ leader put the switch off and leases were given again. Nothing that they can rea
 
 **The test** is `only_the_leader_that_saw_every_yield_and_wrote_the_decision_activates_straight_after_a_restart`, in `crates/commit/tests/stories/rollout.rs`.
 
+**Attacked.** An independent review killed the ledger at the decision on real processes: alone, twice, with a gateway paused, with a gateway killed, and with the coordinators killed. None of 14,494 answers went back a version.
+Scoring stopped for 0.4 s, except that it stopped for a lease when the coordinators died too, as said above. A backup from that moment was not tried.
+
 **Cost.** None.
