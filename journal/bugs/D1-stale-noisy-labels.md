@@ -36,6 +36,8 @@ The sparse vector argument was read and found sound: both questions have a sensi
 The second verdict after a restore was only read, and stands as described above.
 A second review read those two tests, and found them as strict as ruling 5 allows. The heads must now follow 20 changed labels, which asks more than before, and the draw must still be the same.
 `change_files` still changes every member's columns and some of the bank's labels, which is all that its three users need. What they no longer do, training on a draw that has lost its meaning, is now refused, and `training::stale_labels` tests that.
+A third test, `true_labels_change_no_bit_of_the_slopes`, turned half of the book into defaulters and trained again, which now halts. It now trains after about 90 labels have changed, and then refits after all of that half have.
+Each time it still asks for a different model and for slopes that are the same to the bit.
 
 **Cost.** The exact halt tells members one fact about the whole book that ε does not cover, as the checks of the bank's counts do. No member can steer it, since it reads only labels.
 By arithmetic it adds nothing to the noisy verdict from about 250,000 labelled customers.

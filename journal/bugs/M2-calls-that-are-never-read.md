@@ -6,7 +6,7 @@ The member stayed present and breached no quota (`a_member_that_never_reads_its_
 **Cause.** hyper's tasks keep a request's unsent body, and the connection under it, after the call has been answered and every handle has been dropped.
 
 **Fix.** `cluster::net::Channel` gives tonic an executor of its own, whose tasks all end when the last clone, call and reply of the channel is dropped. That closes its sockets.
-Each request also takes one of 256 permits, and one more for each 512 KiB, which its bytes hold until they have been written to the socket. With none left, the member is named
+Each request also takes one of 64 permits, and one more for each 2 MiB, which its bytes hold until they have been written to the socket. With none left, the member is named
 for `unread_calls`, and the call waits. Its caller's own timeout then gives the channel up.
 
 Two relatives turned up beside it.
@@ -21,5 +21,8 @@ Two relatives turned up beside it.
 frames and of endless messages left no lasting growth. But interim heads (status 103) did harm, since no window holds them back and one byte can stand for a header. From four addresses they took
 each coordinator to over 650 MB within 20 s. `net/heads.rs` now hangs up on a member that sends more heads than it was sent calls, which
 `hostile::a_member_that_sends_interim_heads_is_hung_up_on` shows. It reads nine bytes of each frame, and allows a call to be overtaken by 1,024 others.
+
+**Found later.** With 256 permits the case once saw a gateway gain 14 MB, against its limit of 12. Runs of 100 s showed no leak, but each channel that was given up had held 256 requests, and the allocator keeps freed
+memory for 30 s. So there are now 64 permits.
 
 **Cost.** A few allocations for each call. `unread_calls` is a new value of `resource` in the metrics and in the heartbeats' breaches.

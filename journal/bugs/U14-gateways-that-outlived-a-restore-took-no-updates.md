@@ -14,3 +14,6 @@ That forgets no erasure, because its floor still holds the positions. A floor co
 **Attacked.** An independent review read the fix and ran the case again. In the witness's six restores of the ledger and stores, one of them under running gateways, the documented repairs brought back full service.
 
 **Cost.** The leader lists the gateways twice more each second. A gateway that cannot chain a head reads the overlay once more for that head.
+
+**Found later.** The test failed in two runs of eight. While the leader waited out forgotten leases, it held on to a head from before the overlay had begun again, and then declared that one served. No gateway answered without
+the update, but `update` named an earlier revision than the one that had it. The leader now reads the head afresh until it lists every lease, and no gateway's floor is beyond what it has announced.

@@ -3,7 +3,7 @@
 This bug is open.
 
 **How it showed.** An independent check put the ledger and the bank's store back to before a run, under load. The next `train` got that run's number, so a client that polled `status` saw the same run at a lower
-`committed_step`. No model or answer was affected.
+`committed_step`. No model or answer was affected. Members file their tables by run too, and nobody has tested what a second run of one number does to `reasons`.
 
 **Cause.** Runs are numbered from the ledger's record. The floor that gateways and embedders keep has the version, the revision and the positions, but no run.
 

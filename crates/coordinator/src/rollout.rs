@@ -94,10 +94,15 @@ impl Gateways {
         }
         let (rollout, gateways) = self.look(leader).await?;
         let is_reached = |head| gateways.iter().all(|(_, gateway)| gateway.floor.has_reached(head));
-        let is_served = rollout.lists_every_lease(&leader.record(), began)
-            && is_reached(&head)
-            && answered.as_ref().is_some_and(is_reached);
+        let is_served = is_reached(&head) && answered.as_ref().is_some_and(is_reached);
+        let has_every_lease = rollout.lists_every_lease(&leader.record(), began);
         drop(rollout);
+        // After a restore, this head may have a revision that was used before. The overlay begins again once a
+        // gateway's floor shows that, so the head is read afresh until all gateways are listed and none is beyond it.
+        let announced = leader.hub.overlay.announced();
+        if !has_every_lease || gateways.iter().any(|(_, gateway)| Some(gateway.floor.revision) > announced) {
+            return Ok(true);
+        }
         // A gateway that returns must find this head in the ledger, and a restored one may lack it.
         if ledger.unbroken_since() <= read_at {
             match is_served {

@@ -152,10 +152,10 @@ const DIALS: Rate = Rate::per_second(100).with_burst(256);
 
 /// The requests on one channel that its server has yet to read. Further calls wait. An honest server leaves a
 /// gateway's 16 pings unread at most, while it is paused.
-pub(crate) const UNREAD_CALLS: usize = 256;
+pub(crate) const UNREAD_CALLS: usize = 64;
 
 /// A request counts as one call more for each of these that it holds.
-pub(crate) const UNREAD_CALL_BYTES: usize = 512 << 10;
+pub(crate) const UNREAD_CALL_BYTES: usize = 2 << 20;
 
 /// A server may send a channel on to a new connection, and keep the old one open with a call that it never finishes.
 /// An honest one does so only as it stops.

@@ -8,6 +8,7 @@ use std::{
 
 use charter::{CustomerId, Step};
 use cluster::wire::to_trainer::Body;
+use control::operator::Published;
 use data::synth;
 use lab::{
     attack::Eavesdropper,
@@ -278,15 +279,24 @@ async fn true_labels_change_no_bit_of_the_slopes() {
     for disclosure in ["scores", "rich"] {
         let bank = Bank::disclosing(disclosure).await;
         let (consortium, mut nights) = (&bank.consortium, Vec::new());
-        for label in [false, true] {
-            bank.label_newcomers(|_| Some(label));
-            let model = consortium.train_accepting(&["bank"]).await.model_digest;
+        let refit = ["refresh", "--refit", "--accept-data-change", "bank"];
+        // Towers are not trained on a draw that has lost its meaning, so the greatest change reaches only the heads.
+        for (one_in, trains) in [(None, true), (Some(32), true), (Some(1), false)] {
+            let defaults =
+                |customer: CustomerId| one_in.is_some_and(|it| customer.key().0[31].is_multiple_of(it));
+            bank.label_newcomers(|customer| Some(defaults(customer)));
+            let model = match trains {
+                true => consortium.train_accepting(&["bank"]).await.model_digest,
+                false => consortium.json::<Published>(&refit).await.model_digest,
+            };
             success(consortium.command(&["refresh"]).await);
             let handed_over = consortium.operator().slopes(None, "telecom").await.unwrap();
             nights.push((model, handed_over.slopes, handed_over.typical));
         }
-        assert_ne!(nights[0].0, nights[1].0);
-        assert_eq!((&nights[0].1, &nights[0].2), (&nights[1].1, &nights[1].2));
+        for pair in nights.windows(2) {
+            assert_ne!(pair[0].0, pair[1].0);
+            assert_eq!((&pair[0].1, &pair[0].2), (&pair[1].1, &pair[1].2));
+        }
         assert!(nights[0].1.iter().all(|&slope| slope != 0.0));
     }
 }
