@@ -50,6 +50,7 @@ Of the review's smaller items, these have been neither shown by a test nor fixed
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
 - [R7](R7-restore-loses-updates.md). A store that was put back lost acknowledged updates, which someone had to hand in again.
+- [R8](R8-a-returned-customer-stayed-erased.md). After the bank's repair, a customer who had returned stayed erased.
 - [R11](R11-rollback-to-a-version-that-the-store-lost.md). A rollback to a version that a member's store had lost was served without that member's updates.
 
 ## Tables, updates and clocks
@@ -62,6 +63,7 @@ Of the review's smaller items, these have been neither shown by a test nor fixed
 - [N7](N7-two-readings-of-the-banks-table.md). The bank's roster and its position came from two readings of its table.
 - [N8](N8-too-many-new-customers.md). Too many new customers stopped every erasure, and then scoring.
 - [N9](N9-updates-cut-by-the-wrong-charter.md). After a rollback across an amendment, an update was scored without one of its columns.
+- [N12](N12-erased-cells-outlasted-explain-days.md). An erased customer's cells outlasted `explain_days`.
 - [N13](N13-a-wide-update-served-in-parts.md). A wide CSV of under 8,192 rows was served in parts.
 - [N14](N14-a-column-that-an-update-lacks.md). A column that a pending update lacked counted as null in silence.
 - [N15](N15-retry-refused-after-a-new-column.md). A retry was refused although it had been applied.
@@ -80,6 +82,7 @@ Of the review's smaller items, these have been neither shown by a test nor fixed
 - [V12](V12-a-ledger-went-back-without-breaking-a-connection.md). A ledger went back without breaking a connection.
 - [V13](V13-a-deposed-leader-on-a-restored-ledger.md). A deposed leader's write landed on a restored ledger.
 - [V15](V15-a-leader-refused-for-ever.md). A leader refused for ever if the ledger was put back before the bank's store.
+- [V16](V16-a-leader-with-a-broken-disk.md). A leader whose own disk was full or broken paused the run for ever.
 - [V17](V17-a-damaged-patch-stopped-tidying.md). One damaged patch stopped all tidying of an archive.
 - [V18](V18-train-attached-to-any-run.md). `train` attached to runs that were not trainings.
 - [V19](V19-a-gateway-that-outlived-a-restore-stopped-registering.md). A gateway that outlived a restore stopped registering.
