@@ -15,4 +15,6 @@ Until a connection has shown a token it is also read 256 bytes at a time, and th
 A stranger's request now counts until it is answered, so one that is cancelled counts for good, and the lender was 100% on time again (`strangers::a_stranger_gains_nothing_by_cancelling_each_request`, in `cluster`).
 Floods of 16 requests a connection, of one, and of unknown frames left the lender 100% on time, apart from one round at 57% that came straight after the flood of resets, before this was mended. The console has 14 files, and was not opened in a browser.
 
+**What remains.** The flood still costs processor time. The case holds on a quiet machine, but failed both times that it ran beside many other cases on a saturated one, where the lender's worst rounds were 57% and 84% on time.
+
 **Cost.** A client that opens a connection with many requests and a wrong token may see it closed, where it got 401 for each. A connection's first request, and every request for metrics, takes one read for each 256 bytes of its head.

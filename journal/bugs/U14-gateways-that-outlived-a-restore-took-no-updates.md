@@ -17,3 +17,6 @@ That forgets no erasure, because its floor still holds the positions. A floor co
 
 **Found later.** The test failed in two runs of eight. While the leader waited out forgotten leases, it held on to a head from before the overlay had begun again, and then declared that one served. No gateway answered without
 the update, but `update` named an earlier revision than the one that had it. The leader now reads the head afresh until it lists every lease, and no gateway's floor is beyond what it has announced.
+
+That costs some availability, as an independent review showed. A new leader that cannot read the bank's store has announced nothing, so it declares nothing, and `update` waits until the store is back.
+Before this last change it returned after 9 s during the outage. Nothing is lost. The test shows the race only by chance, and passed eight times of eight with the change.
