@@ -21,6 +21,8 @@ pub mod mirror {
 
 /// Fits the largest batch that a charter allows.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// How many added customers one question about a backlog may name.
+pub const MAX_ASKED_CUSTOMERS: usize = 4096;
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub fn bytes(digest: Digest) -> Bytes {
@@ -93,16 +95,19 @@ impl TryFrom<&SignedVersion> for charter::SignedVersion {
 impl From<&commit::Floor> for Floor {
     fn from(floor: &commit::Floor) -> Self {
         let positions = floor.positions.clone().into_iter().collect();
-        Self { version: floor.version.0, revision: floor.revision.0, positions }
+        let proof = floor.signed_version().as_ref().map(Into::into);
+        Self { version: floor.version.0, revision: floor.revision.0, positions, proof }
     }
 }
 
 impl Floor {
     /// Keeps only the positions of this charter's members, which bounds what a peer can make a node remember.
     pub fn parse(self, charter: &charter::Charter) -> commit::Floor {
+        let signed = self.proof.and_then(|it| charter::SignedVersion::try_from(&it).ok());
         commit::Floor {
             version: Version(self.version),
             contents: None,
+            proof: signed.map(|it| (it.manifest, it.signature)),
             revision: charter::Revision(self.revision),
             positions: self
                 .positions

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use charter::{Digest, MemberId, MemberSet, Publication, Revision, Version};
+use charter::{Digest, MemberId, MemberSet, Publication, Revision, Signature, SignedVersion, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Serving, overlay::Head};
@@ -23,6 +23,9 @@ pub struct Floor {
     pub version: Version,
     /// The digest of that version's contents, if this node has seen it active itself.
     pub contents: Option<Digest>,
+    /// The digest of its manifest, and the bank's signature on both. A member sees those only once it is active.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proof: Option<(Digest, Signature)>,
     pub revision: Revision,
     /// How far the log of each of that version's members had come by that revision.
     pub positions: BTreeMap<String, u64>,
@@ -31,6 +34,14 @@ pub struct Floor {
 impl Floor {
     pub fn position(&self, member: &str) -> u64 {
         self.positions.get(member).copied().unwrap_or(0)
+    }
+
+    pub fn signed_version(&self) -> Option<SignedVersion> {
+        self.proof.clone().map(|(manifest, signature)| SignedVersion {
+            version: self.version,
+            manifest,
+            signature,
+        })
     }
 
     /// Whether serving this would neither go back nor give a number a second meaning.
@@ -69,8 +80,16 @@ impl Floor {
         self.positions.iter_mut().for_each(|(member, at)| *at = head.summary.floor(member).max(*at));
     }
 
+    /// Takes in a ping's floor. A member may have left in a version that this embedder missed, and come back with a new log.
+    pub fn remember(&mut self, gateways: &Self) {
+        if gateways.version.0 > self.version.0.saturating_add(1) {
+            self.positions.clear();
+        }
+        self.follow(gateways);
+    }
+
     /// Takes in a gateway's floor. A member that its version lacks is forgotten, since it may return with a new log.
-    pub fn follow(&mut self, gateways: &Self) {
+    fn follow(&mut self, gateways: &Self) {
         if gateways.version > self.version {
             self.positions.retain(|member, _| gateways.positions.contains_key(member));
         }
@@ -81,7 +100,10 @@ impl Floor {
     fn merge(&mut self, other: &Self) {
         self.revision = self.revision.max(other.revision);
         if other.version > self.version {
-            (self.version, self.contents) = (other.version, other.contents);
+            (self.version, self.contents, self.proof) = (other.version, other.contents, None);
+        }
+        if other.version == self.version && self.proof.is_none() {
+            self.proof.clone_from(&other.proof);
         }
         for (member, &position) in other.positions.iter().filter(|_| other.version == self.version) {
             self.positions.insert(member.clone(), position.max(self.position(member)));
@@ -156,7 +178,7 @@ impl Floors {
 
     /// Takes in a record that the lease has accepted. `bank` is the name of the label holder.
     pub fn on_record(&mut self, serving: &Serving, bank: &str) {
-        let own = &mut self.own;
+        let (own, mut proof) = (&mut self.own, None);
         if let Some(active) = serving.active.as_ref().filter(|active| own.admits(active)) {
             // A member that any version since has lacked may have come back with a new log. The bank never leaves.
             let knows_all_since = serving.kept().any(|it| it.version <= own.version);
@@ -169,9 +191,11 @@ impl Floors {
             let contents = &active.manifest.contents;
             own.positions = contents.members.iter().map(|it| (it.clone(), position(it))).collect();
             (own.version, own.contents) = (active.version, Some(contents.digest()));
+            let signed = contents.place(bank).and_then(|place| active.signed_versions().nth(place.index()));
+            proof = signed.map(|it| (it.manifest, it.signature));
         }
         let positions = own.positions.keys().map(|member| (member.clone(), 0)).collect();
-        self.shared.follow(&Floor { version: own.version, positions, ..Floor::default() });
+        self.shared.follow(&Floor { version: own.version, proof, positions, ..Floor::default() });
         self.has_read = true;
         self.heed_the_members();
     }
@@ -187,7 +211,7 @@ impl Floors {
         self.shared.raise_to(head);
     }
 
-    /// Takes in a reply to a ping. The caller must bound the names in it.
+    /// Takes in a reply to a ping. The caller must bound the names in it, and take out a proof that does not hold.
     pub fn on_reply(&mut self, member: MemberId, remembered: Option<&Floor>) {
         let heard = self.heard.entry(member).or_default();
         if let Some(remembered) = remembered {
@@ -196,18 +220,19 @@ impl Floors {
         }
     }
 
-    /// Believes the second highest of each number, so that one liar stops nothing.
+    /// Believes the second highest of each number, so that one liar stops nothing, and any version with a proof.
     fn heed_the_members(&mut self) {
         if !self.has_read {
             return;
         }
-        let version = second_highest(self.heard.values().map(|it| it.version));
+        let proven = self.heard.values().filter(|it| it.proof.is_some()).map(|it| it.version);
+        let version = proven.fold(second_highest(self.heard.values().map(|it| it.version)), Version::max);
         let revision = second_highest(self.heard.values().map(|it| it.revision));
         let recent = self.heard.values().filter(|it| it.version >= version);
         let position = |member: &String| second_highest(recent.clone().map(|it| it.position(member)));
         let members = recent.clone().flat_map(|it| it.positions.keys());
         let positions = members.map(|it| (it.clone(), position(it))).filter(|&(_, at)| at > 0).collect();
-        let agreed = Floor { version, contents: None, revision, positions };
+        let agreed = Floor { version, revision, positions, ..Floor::default() };
         self.own.merge(&agreed);
         self.shared.merge(&agreed);
     }

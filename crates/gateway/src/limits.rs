@@ -139,6 +139,10 @@ pub const MAX_DIALS_IN_FLIGHT: usize = 4;
 pub const MAX_PINGS_IN_FLIGHT: usize = 16;
 /// A member may be hostile, so no longer reply is read.
 pub const MAX_PING_REPLY_BYTES: usize = 2048;
+/// Between questions about one member's backlog. With the size of a reply, it keeps to the member's quota of bytes.
+pub const BACKLOG_SPACING: Duration = Duration::from_millis(250);
+pub const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
+pub const MAX_BACKLOG_REPLY_BYTES: usize = 50 << 10;
 /// A gateway that has just started tells no embedder which version is served until all members but one have said what
 /// they remember. If they do not, it waits this long after the first reply.
 pub const FLOORS_PATIENCE: Duration = Duration::from_secs(5);

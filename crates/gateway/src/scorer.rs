@@ -4,12 +4,13 @@
 use std::sync::Arc;
 
 use bundle::Snapshot;
-use charter::{Charter, CustomerId, FieldValues, MemberSet};
+use charter::{Charter, CustomerId, FieldValues, MemberSet, Row};
 use commit::presence::Absence;
 use model::scoring::Case;
 
 use crate::{
     answer::{Answer, Refusal},
+    presence::Partly,
     versions::{Served, Versions},
 };
 
@@ -20,10 +21,11 @@ const PINS: usize = 3;
 pub struct Scorer {
     snapshot: Arc<Snapshot>,
     missing: MemberSet,
+    partly: Vec<Partly>,
     /// Whether every missing member was present within the charter's grace.
     recently_present: bool,
-    /// No answer may name the version. Either a member remembers more than it has, or none of the bank's embedders,
-    /// which keep the second copy of each decision, has answered a ping in time.
+    /// No answer may name the version. A member remembers more than it has, or anyone's erasure may be overdue, or none
+    /// of the bank's embedders, which keep the second copy of each decision, has answered a ping in time.
     is_withheld: bool,
 }
 
@@ -42,20 +44,30 @@ impl Scorer {
             if pin == 0 && !objectors.is_empty() {
                 continue;
             }
+            let partly = presence.partly(&absence);
             if let Some((snapshot, behind)) = versions.confirm(&presence) {
-                return Ok(Self::new(snapshot, absence, behind, objectors));
+                return Ok(Self::new(snapshot, absence, partly, behind, objectors));
             }
         }
         Err(Refusal::CatchingUp)
     }
 
     /// A member that is `behind`, whose acknowledged updates the snapshot lacks, is missing too, and has no grace.
-    fn new(snapshot: Arc<Snapshot>, absence: Absence, behind: MemberSet, objectors: MemberSet) -> Self {
-        let charter = &snapshot.bundle.charter;
+    fn new(
+        snapshot: Arc<Snapshot>,
+        absence: Absence,
+        partly: Vec<Partly>,
+        behind: MemberSet,
+        objectors: MemberSet,
+    ) -> Self {
+        let (charter, bank) = (&snapshot.bundle.charter, snapshot.bundle.charter.bank());
+        let unlisted = partly.iter().filter(|it| !it.holds_for(&snapshot)).map(|it| it.member);
+        let behind: MemberSet = unlisted.chain(behind.iter()).collect();
         let missing = MemberSet::from_bits(absence.missing.bits() | behind.bits() | objectors.bits());
         let recently_present = behind.is_empty() && absence.longest < charter.policy.absence_grace();
-        let is_withheld = absence.unheard.contains(charter.bank()) || !objectors.is_empty();
-        Self { snapshot, missing, recently_present, is_withheld }
+        let is_withheld = [absence.unheard, absence.overdue, behind].iter().any(|it| it.contains(bank))
+            || !objectors.is_empty();
+        Self { snapshot, missing, partly, recently_present, is_withheld }
     }
 
     pub fn charter(&self) -> &Charter {
@@ -63,23 +75,36 @@ impl Scorer {
     }
 
     pub fn score(&self, customer: CustomerId, application: FieldValues, explain: bool) -> Answer {
-        let Self { ref snapshot, missing, recently_present, is_withheld } = *self;
+        let Self { ref snapshot, missing, ref partly, recently_present, is_withheld } = *self;
+        let (bundle, version, bank) = (&snapshot.bundle, Some(snapshot.clone()), self.charter().bank());
         // An answer with no version is not logged.
+        let withheld = |missing| Answer {
+            missing,
+            withheld: Some(bundle.clone()),
+            ..Answer::refused(customer, Refusal::TooFewMembers)
+        };
         if is_withheld {
-            let refused = Answer::refused(customer, Refusal::TooFewMembers);
-            return Answer { missing, withheld: Some(snapshot.bundle.clone()), ..refused };
+            return withheld(missing);
         }
-        let (bundle, version) = (&snapshot.bundle, Some(snapshot.clone()));
+        let banks_backlog = partly.iter().find(|it| it.member == bank).map(|it| &it.backlog);
         let Some(row) = snapshot.row(customer) else {
             // The bank may have added them without this gateway, and a client takes "unknown" as final.
-            if missing.contains(bundle.charter.bank()) {
+            if missing.contains(bank) || banks_backlog.is_some() {
                 return Answer::refused(customer, Refusal::CatchingUp);
             }
             return Answer { version, application, ..Answer::refused(customer, Refusal::UnknownCustomer) };
         };
+        // A customer who was erased and added again is listed under the row that they had on the roster.
+        let is_listed = |has: &dyn Fn(Row) -> bool| has(row) || bundle.roster.row(customer).is_some_and(has);
+        if banks_backlog.is_some_and(|backlog| is_listed(&|row| backlog.may_erase(row))) {
+            return withheld(missing.with(bank));
+        }
         let (inputs, fields) = (snapshot.inputs(row), application.of(&bundle.charter));
-        let missing = MemberSet::from_bits(missing.bits() | inputs.awaited.bits());
-        let recently_present = recently_present && inputs.awaited.is_empty();
+        let replaced =
+            partly.iter().filter(|it| is_listed(&|row| it.backlog.concerns(row))).map(|it| it.member);
+        let lacking: MemberSet = replaced.chain(inputs.awaited.iter()).collect();
+        let missing = MemberSet::from_bits(missing.bits() | lacking.bits());
+        let recently_present = recently_present && lacking.is_empty();
         let ruling = {
             let (embeddings, alerts) = (&inputs.embeddings(), inputs.alerts);
             let case = Case { embeddings, alerts, fields, missing, recently_present };

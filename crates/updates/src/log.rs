@@ -487,8 +487,10 @@ impl Log {
             Some((object, segment)) => {
                 self.confirm(known, head).await?;
                 if !known.doubts.is_stale {
-                    self.take_in(known, &mut walk, object, segment, |_| steady_ms()).await;
-                    self.read_on(known, walk, |_| steady_ms()).await?;
+                    // Another embedder may have acknowledged these at any time since this one last looked.
+                    let looked = self.followed_ms.load(Relaxed);
+                    self.take_in(known, &mut walk, object, segment, |_| looked).await;
+                    self.read_on(known, walk, |_| looked).await?;
                 }
             }
         }

@@ -6,7 +6,7 @@ use charter::Role;
 use cluster::{
     net::Channel,
     wire::{
-        self, ChangesReply, ChangesRequest, PresenceReply, PresenceRequest,
+        self, BacklogReply, BacklogRequest, ChangesReply, ChangesRequest, PresenceReply, PresenceRequest,
         embedder_client::EmbedderClient,
         embedder_server::{Embedder, EmbedderServer},
     },
@@ -30,6 +30,12 @@ pub enum Lie {
     Ahead,
     /// Its log of updates is longer than any can be.
     Endless,
+    /// Its store has lost more updates than any log can have.
+    Bereft,
+    /// It has overdue updates, which erase every customer with an even row, and rows that do not exist.
+    Erasing,
+    /// It remembers a later version and revision than have been served, and has forged the proof.
+    Remembering,
     Garbled,
     /// The true reply, padded to the most that the protocol carries.
     Bloated,
@@ -87,11 +93,29 @@ impl Embedder for Service {
             Some(Lie::Disowning) => reply.stands_by.fill(false),
             Some(Lie::Ahead) => reply.head_json = wire::json(&Link { height: u64::MAX, ..Link::default() }),
             Some(Lie::Endless) => reply.head = u64::MAX,
+            Some(Lie::Bereft) => reply.lost_through = u64::MAX,
+            Some(Lie::Erasing) => {
+                reply.waited_ms.fill(u64::MAX);
+                reply.unlisted_ms = u64::MAX;
+            }
+            Some(Lie::Remembering) => {
+                let (manifest, signature) = (vec![1; 32].into(), vec![1; 64].into());
+                let proof = Some(wire::SignedVersion { version: 99, manifest, signature });
+                reply.served = Some(wire::Floor { version: 99, revision: 99, proof, ..Default::default() });
+            }
             Some(Lie::Garbled) => reply.head_json.truncate(9),
             Some(Lie::Bloated) => reply.stands_by.resize(wire::MAX_MESSAGE_BYTES - 1024, true),
             Some(Lie::Late(delay)) => sleep(delay).await,
         }
         Ok(Response::new(reply))
+    }
+
+    async fn backlog(&self, request: Request<BacklogRequest>) -> Result<Response<BacklogReply>, Status> {
+        if *self.told.borrow() == Some(Lie::Erasing) {
+            let erased = (0..4096).map(|it| 2 * it).chain([u32::MAX]).collect();
+            return Ok(Response::new(BacklogReply { through: u64::MAX, erased, ..BacklogReply::default() }));
+        }
+        self.honest.clone().backlog(request.into_inner()).await
     }
 
     async fn changes(&self, request: Request<ChangesRequest>) -> Result<Response<ChangesReply>, Status> {

@@ -124,6 +124,16 @@ fn each_flaw_in_rollout_is_caught() {
 }
 
 #[test]
+fn backlogs_keep_their_promises_and_each_flaw_in_them_is_caught() -> Result<(), Failure> {
+    assert_reached(&run(simulation(Protocol::Backlogs, None), 0..SCHEDULES)?, &["answers beside a backlog"]);
+    for flaw in [Flaw::IgnoredBacklog, Flaw::RetiredHasNoSay, Flaw::WaitFromSighting] {
+        assert!(matches!(catch(Protocol::Backlogs, flaw), Broken::UpdateLost { .. }), "{flaw:?}");
+    }
+    assert!(matches!(catch(Protocol::Backlogs, Flaw::OverdueDisownsAll), Broken::WronglyMissing { .. }));
+    Ok(())
+}
+
+#[test]
 fn each_flaw_in_presence_is_caught() {
     let catch = |flaw| catch(Protocol::Presence, flaw);
     assert!(matches!(

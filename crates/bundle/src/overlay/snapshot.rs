@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use arrayvec::ArrayVec;
@@ -22,6 +25,7 @@ const ALERTS: Column = MAX_MEMBERS as Column;
 const ERASED: Column = ALERTS + 1;
 /// The added customers are spread over this many sets, so that a look-up seldom waits for the writer.
 const ADDED_SHARDS: usize = 256;
+static NUMBERINGS: AtomicU64 = AtomicU64::new(0);
 
 /// One version at one revision. It never changes, and stays readable for as long as it is held.
 pub struct Snapshot {
@@ -38,6 +42,7 @@ pub struct Snapshot {
 
 /// What all the snapshots of a version share.
 struct Changed {
+    numbering: u64,
     cells: Cells,
     /// Added customers are found by their whole key. The roster's salt is public by then, so an attacker could have
     /// prepared two IDs that share a fingerprint.
@@ -74,7 +79,17 @@ impl Snapshot {
         self.row_of_key(customer.key())
     }
 
-    pub(crate) fn fingerprint(&self, row: Row) -> Option<Fingerprint> {
+    /// How many rows there are, with those of added and erased customers.
+    pub fn rows(&self) -> u32 {
+        self.rows
+    }
+
+    /// Snapshots that agree in this give added customers the same rows. An overlay that begins again may not.
+    pub fn numbering(&self) -> u64 {
+        self.changes.numbering
+    }
+
+    pub fn fingerprint(&self, row: Row) -> Option<Fingerprint> {
         let roster = &self.bundle.roster;
         (row.0 < self.rows).then(|| match (row.0 as usize).checked_sub(roster.len()) {
             None => roster.fingerprint(row),
@@ -155,6 +170,7 @@ impl Snapshot {
     pub fn sealed(bundle: Arc<Bundle>) -> Self {
         let (rows, contents) = (bundle.roster.len(), &bundle.publication.manifest.contents);
         let changes = Changed {
+            numbering: NUMBERINGS.fetch_add(1, Relaxed),
             cells: Cells::new(rows, bundle.embedding_bytes().max(Alerts::BYTES)),
             added: (0..ADDED_SHARDS).map(|_| RwLock::default()).collect(),
             fingerprints: RwLock::default(),

@@ -52,7 +52,7 @@ mod tests {
         let (mut memory, at) = (Memory::default(), |ms| Moment(Duration::from_millis(ms)));
         let mut agrees = |height, now, read_began| {
             let head = Link { height, ..Link::default() };
-            memory.hear(&Reply { sent: at(now), stands_by: Vec::new(), head }, at(now));
+            memory.hear(&Reply { sent: at(now), head, ..Reply::default() }, at(now));
             memory.compare_with(&LedgerRead { began: at(read_began), ..LedgerRead::default() });
             memory.agrees_with_ledger(Duration::MAX, at(now))
         };

@@ -8,18 +8,22 @@
 //! Two things qualify that. A reply counts only if the member's [`memory`] of the ledger agrees with what
 //! the gateway has read. And a gateway that has reason to [`doubt`] itself does not put an absence down to
 //! the member: it gives no answer at all.
+//!
+//! A member with an update that has waited too long is present only for the customers outside its [`Backlog`].
 
+mod backlog;
 mod doubt;
 mod memory;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use charter::{MemberId, MemberSet, ServingTerms, Version};
+use charter::{MAX_MEMBERS, MemberId, MemberSet, ServingTerms, Version};
 
+pub use self::backlog::{Applied, Backlog, Listing};
 use self::{doubt::Doubt, memory::Memory};
 use crate::{Chain, Link, Moment};
 
-/// Every time in the protocol. All but the lease follow from the charter's `serving.presence_ms`, and
+/// Every time in the protocol. All but the last two follow from the charter's `serving.presence_ms`, and
 /// the figures here are for its default.
 #[derive(Clone, Copy, Debug)]
 pub struct Timers {
@@ -33,6 +37,8 @@ pub struct Timers {
     /// to recover after the congestion has ended.
     pub recovery: Duration,
     pub lease: Duration,
+    /// How long an update may wait before it is overdue.
+    pub staleness: Duration,
 }
 
 impl Timers {
@@ -44,18 +50,23 @@ impl Timers {
             silence: (limit * 2).max(Duration::from_millis(500)),
             recovery: limit * 8,
             lease: terms.lease(),
+            staleness: terms.staleness(),
         }
     }
 }
 
 /// An embedder's reply to one ping.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Reply {
     /// When the ping was sent.
     pub sent: Moment,
     pub stands_by: Vec<Version>,
     /// The newest link of the ledger's chain that the member remembers.
     pub head: Link,
+    /// The versions that lack an overdue update, each with the [`Backlog::reach`] that the ping stated.
+    pub overdue: BTreeMap<Version, u64>,
+    /// For how long the embedder had not read the member's log in its store.
+    pub unseen: Duration,
 }
 
 /// Who is missing for one version at one moment.
@@ -68,18 +79,32 @@ pub struct Absence {
     pub in_doubt: bool,
     /// Those of them that have answered no ping in time, whether or not they would stand by the version.
     pub unheard: MemberSet,
+    /// Those of them that say that the gateway lacks an overdue update.
+    pub overdue: MemberSet,
+    /// For each member that is present only for the customers outside its backlog, how far that must reach.
+    pub backlogs: [Option<u64>; MAX_MEMBERS],
 }
 
-/// For each member, until when it is present, or last was.
-type PresentUntil = Vec<Option<Moment>>;
+/// What one member has said of one version.
+#[derive(Clone, Copy, Default)]
+struct Standing {
+    /// Until when it is present, or last was.
+    until: Option<Moment>,
+    /// Until when it is present for every customer. After that, its backlog must reach `listed`.
+    whole_until: Moment,
+    listed: u64,
+    overdue_until: Moment,
+}
 
 pub struct Presence {
     timers: Timers,
     /// By member, and then by address.
     embedders: Vec<BTreeMap<String, Embedder>>,
-    versions: BTreeMap<Version, PresentUntil>,
+    /// By member, the addresses that are pinged, each with when it left the directory, if it has.
+    pinged: Vec<BTreeMap<String, Option<Moment>>>,
+    versions: BTreeMap<Version, Vec<Standing>>,
     /// The versions that were last dropped. Requests that had already pinned one still ask about it.
-    dropped: BTreeMap<Version, PresentUntil>,
+    dropped: BTreeMap<Version, Vec<Standing>>,
     ledger: LedgerRead,
     doubt: Doubt,
 }
@@ -92,6 +117,7 @@ struct LedgerRead {
 
 /// An embedder that has replied at least once.
 struct Embedder {
+    latest: Reply,
     last_reply: Moment,
     /// An estimate of its round trip with no queue in the way: roughly its fastest recent reply.
     round_trip: Duration,
@@ -103,6 +129,7 @@ impl Presence {
         Self {
             timers,
             embedders: (0..members).map(|_| BTreeMap::new()).collect(),
+            pinged: vec![BTreeMap::new(); members],
             versions: BTreeMap::new(),
             dropped: BTreeMap::new(),
             ledger: LedgerRead::default(),
@@ -117,7 +144,7 @@ impl Presence {
             self.dropped = dropped;
         }
         for &version in versions {
-            self.versions.entry(version).or_insert_with(|| vec![None; self.embedders.len()]);
+            self.versions.entry(version).or_insert_with(|| vec![Standing::default(); self.embedders.len()]);
         }
         self.ledger = LedgerRead { chain, began };
         for embedder in self.embedders.iter_mut().flat_map(BTreeMap::values_mut) {
@@ -127,27 +154,74 @@ impl Presence {
 
     pub fn on_reply(&mut self, member: MemberId, address: &str, reply: &Reply, now: Moment) {
         let took = now.since(reply.sent);
-        let first = || Embedder { last_reply: now, round_trip: took, memory: Memory::default() };
+        let first = || Embedder {
+            latest: Reply::default(),
+            last_reply: now,
+            round_trip: took,
+            memory: Memory::default(),
+        };
         let embedder = self.embedders[member.index()].entry(address.to_owned()).or_insert_with(first);
         // The estimate rises by at most 10 ms a second, so it follows a longer route but not a growing queue.
         embedder.round_trip = took.min(embedder.round_trip + now.since(embedder.last_reply) / 100);
-        embedder.last_reply = now;
+        (embedder.latest, embedder.last_reply) = (reply.clone(), now);
         embedder.memory.hear(reply, now);
         embedder.memory.compare_with(&self.ledger);
         self.doubt.on_reply(member, reply.sent, embedder.round_trip, now);
-        reply.stands_by.iter().for_each(|&version| self.stand_by(member, address, version, reply.sent, now));
+        let agrees = embedder.memory.agrees_with_ledger(self.timers.lease, now);
+        for version in reply.overdue.keys() {
+            if let Some(members) = self.versions.get_mut(version) {
+                members[member.index()].overdue_until = now + self.timers.limit;
+            }
+        }
+        for &version in reply.stands_by.iter().filter(|_| agrees) {
+            let word = match reply.unseen > self.timers.staleness {
+                true => self.common_word(member, version),
+                false => Some((reply.sent, reply.overdue.get(&version).copied())),
+            };
+            if let Some((sent, listed)) = word {
+                self.stand_by(member, version, sent + self.timers.limit, listed, now);
+            }
+        }
     }
 
-    /// Counts the word of an embedder that has just replied, as if it had been asked at `sent`.
-    pub fn stand_by(&mut self, member: MemberId, address: &str, version: Version, sent: Moment, now: Moment) {
-        let (embedder, until) = (&self.embedders[member.index()][address], sent + self.timers.limit);
-        // A late reply makes its member present for no time at all, so it must not renew the grace either.
-        if now < until
-            && embedder.memory.agrees_with_ledger(self.timers.lease, now)
-            && let Some(members) = self.versions.get_mut(&version)
-        {
-            members[member.index()] = members[member.index()].max(Some(until));
+    /// An embedder that is cut off from its store knows only what it has accepted itself. But if none of them has
+    /// accepted an overdue update, there is none, so an outage of the store need not make the member absent.
+    ///
+    /// If all stand by this version, this gives when the oldest of those pings was sent, and any backlog that they need.
+    fn common_word(&self, member: MemberId, version: Version) -> Option<(Moment, Option<u64>)> {
+        let (embedders, silence) = (&self.embedders[member.index()], self.timers.silence);
+        let store_read = embedders.values().map(|it| it.latest.sent.0.saturating_sub(it.latest.unseen)).max();
+        let (mut sent, mut listed) = (None::<Moment>, None);
+        for (address, left) in &self.pinged[member.index()] {
+            let Embedder { latest, last_reply, .. } = embedders.get(address)?;
+            // One that has retired has no say, once another has read whatever it accepted last.
+            if left.is_some_and(|left| store_read.map(Moment) > Some(left.max(*last_reply) + silence)) {
+                continue;
+            }
+            latest.stands_by.contains(&version).then_some(())?;
+            sent = Some(sent.map_or(latest.sent, |sent| sent.min(latest.sent)));
+            listed = listed.max(latest.overdue.get(&version).copied());
         }
+        Some((sent?, listed))
+    }
+
+    fn stand_by(
+        &mut self,
+        member: MemberId,
+        version: Version,
+        until: Moment,
+        listed: Option<u64>,
+        now: Moment,
+    ) {
+        // A late reply makes its member present for no time at all, so it must not renew the grace either.
+        let Some(members) = self.versions.get_mut(&version).filter(|_| now < until) else { return };
+        let standing = &mut members[member.index()];
+        match listed {
+            None => standing.whole_until = standing.whole_until.max(until),
+            Some(listed) if standing.until < Some(until) => standing.listed = listed,
+            Some(_) => {}
+        }
+        standing.until = standing.until.max(Some(until));
     }
 
     /// The gateway is running. Call this every [`Timers::ping`].
@@ -155,34 +229,50 @@ impl Presence {
         self.doubt.tick(now);
     }
 
-    /// Forgets those of a member's embedders that the gateway no longer pings.
-    pub fn retain(&mut self, member: MemberId, is_pinged: impl Fn(&str) -> bool) {
-        self.embedders[member.index()].retain(|address, _| is_pinged(address));
+    /// Takes in the addresses at which a member is pinged, and those of them that the directory still has.
+    pub fn on_directory(&mut self, member: MemberId, pinged: &[String], listed: &[String], now: Moment) {
+        let before = std::mem::take(&mut self.pinged[member.index()]);
+        let left = |address| {
+            (!listed.contains(address)).then(|| before.get(address).copied().flatten().unwrap_or(now))
+        };
+        self.pinged[member.index()] = pinged.iter().map(|address| (address.clone(), left(address))).collect();
+        self.embedders[member.index()].retain(|address, _| pinged.contains(address));
     }
 
     /// A version needs only the members that made it, and not one that has been admitted since.
     pub fn absence(&self, version: Version, needed: MemberSet, now: Moment) -> Absence {
         let mut absence = Absence::default();
         for member in needed.iter() {
-            let away = match self.present_until(member, version) {
-                Some(until) if now < until => continue,
+            let standing = self.standing(member, version);
+            let away = match standing.until {
+                Some(until) if now < until => {
+                    absence.backlogs[member.index()] =
+                        (now >= standing.whole_until).then_some(standing.listed);
+                    continue;
+                }
                 Some(until) => now.since(until),
                 None => Duration::MAX,
             };
             let is_heard = self.doubt.hears(member, now);
             absence = Absence {
                 unheard: if is_heard { absence.unheard } else { absence.unheard.with(member) },
+                overdue: if now < standing.overdue_until {
+                    absence.overdue.with(member)
+                } else {
+                    absence.overdue
+                },
                 missing: absence.missing.with(member),
                 longest: absence.longest.max(away),
                 in_doubt: absence.in_doubt || self.doubt.excuses(member, now),
+                ..absence
             };
         }
         absence
     }
 
-    /// The moment until which all the `needed` members are sure to be present for this version.
+    /// The moment until which all the `needed` members are sure to be present for every customer of this version.
     pub fn all_present_until(&self, version: Version, needed: MemberSet) -> Moment {
-        needed.iter().map(|member| self.present_until(member, version)).min().flatten().unwrap_or_default()
+        needed.iter().map(|member| self.standing(member, version).whole_until).min().unwrap_or_default()
     }
 
     /// The members that answer, and remember more of the ledger than this gateway has read.
@@ -198,8 +288,9 @@ impl Presence {
         self.embedders[member.index()].get(address).is_some_and(|it| now.since(it.last_reply) < span)
     }
 
-    fn present_until(&self, member: MemberId, version: Version) -> Option<Moment> {
-        self.versions.get(&version).or(self.dropped.get(&version))?[member.index()]
+    fn standing(&self, member: MemberId, version: Version) -> Standing {
+        let members = self.versions.get(&version).or(self.dropped.get(&version));
+        members.map(|members| members[member.index()]).unwrap_or_default()
     }
 
     fn members(&self) -> impl Iterator<Item = MemberId> {

@@ -1,4 +1,4 @@
-use charter::{Contents, Manifest, MemberId, MemberSet, Publication, Revision, RunId, Version};
+use charter::{Contents, Manifest, MemberId, MemberSet, Publication, Revision, RunId, Signature, Version};
 use commit::{
     Floor, Floors, Record, Serving,
     overlay::{Head, Summary},
@@ -110,4 +110,24 @@ fn the_leader_goes_on_above_a_floor_from_entries_that_it_has_lost() {
     assert_eq!(lift(5, 2), Some(head(9, 4)));
     assert_eq!(lift(12, 2), Some(head(12, 4)));
     assert_eq!(lift(9, 5), Some(head(9, 5)), "the gateway has another revision 9");
+}
+
+#[test]
+fn an_embedder_that_slept_through_a_version_holds_no_member_to_what_may_be_a_former_log() {
+    let position_after = |version| {
+        let mut remembered = having_served(1, &head(9, 4)).shared().clone();
+        remembered.remember(having_served(version, &head(12, 0)).shared());
+        remembered.position("payroll")
+    };
+    assert_eq!([2, 3].map(position_after), [4, 0]);
+}
+
+#[test]
+fn one_member_raises_the_version_in_a_floor_if_it_has_the_banks_signature() {
+    let active = Publication { signatures: vec![Signature([7; 64]); 2], ..publication(2, BOTH) };
+    let (mut floors, mut before) = (having_served(1, &head(0, 0)), Floors::default());
+    before.on_record(&Serving { active: Some(active), ..Serving::default() }, "bank");
+    before.on_served(&head(9, 4));
+    floors.on_reply(MemberId(1), Some(before.shared()));
+    assert_eq!((floors.own().version, floors.own().revision), (Version(2), Revision(0)));
 }

@@ -1,9 +1,9 @@
 use std::time::Duration;
 
-use charter::{MemberId, MemberSet, ServingTerms, Version};
+use charter::{MemberId, MemberSet, Row, ServingTerms, Version};
 use commit::{
-    Chain, Link, Moment,
-    presence::{Absence, Presence, Reply, Timers},
+    Chain, Moment,
+    presence::{Absence, Applied, Backlog, Listing, Presence, Reply, Timers},
 };
 
 const VERSION: Version = Version(1);
@@ -23,8 +23,7 @@ fn absence(now_ms: u64, takes_ms: impl Fn(MemberId, u64) -> Option<u64>) -> Abse
         presence.tick(at(ms));
         for (member, ping) in members.iter().flat_map(|it| (0..=ms / PING_MS).map(move |ping| (it, ping))) {
             if takes_ms(member, ping) == Some(ms - ping * PING_MS) {
-                let reply =
-                    Reply { sent: at(ping * PING_MS), stands_by: vec![VERSION], head: Link::default() };
+                let reply = Reply { sent: at(ping * PING_MS), stands_by: vec![VERSION], ..Reply::default() };
                 presence.on_reply(member, "only", &reply, at(ms));
             }
         }
@@ -45,4 +44,46 @@ fn a_queue_that_forms_at_once_is_noticed_before_it_makes_a_distant_member_absent
     let alone = |member, ping| if member == MemberId(2) { queued(member, ping) } else { Some(ROUND_TRIP_MS) };
     let absence = absence(30 * PING_MS + 250, alone);
     assert_eq!((absence.missing, absence.in_doubt), (MemberSet::only(MemberId(2)), false));
+}
+
+/// One member with two embedders. The second falls silent at `silent_ms`, and may leave the directory at 1 s. The first
+/// last reads the store at `read_ms`. Is the member present long after that?
+fn outlasts_its_store(has_left: bool, silent_ms: u64, read_ms: u64) -> bool {
+    let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
+    let (addresses, end_ms) = (["first".to_owned(), "second".to_owned()], 100_000);
+    presence.on_ledger(&[VERSION], Chain::default(), at(0));
+    for ms in (0..=end_ms).step_by(100) {
+        let listed = if has_left && ms >= 1000 { &addresses[..1] } else { &addresses };
+        presence.on_directory(member, &addresses, listed, at(ms));
+        let unseen = at(ms).since(at(read_ms));
+        let reply = Reply { sent: at(ms), stands_by: vec![VERSION], unseen, ..Reply::default() };
+        for address in if ms < silent_ms { &addresses } else { &addresses[..1] } {
+            presence.on_reply(member, address, &reply, at(ms));
+        }
+    }
+    presence.absence(VERSION, MemberSet::only(member), at(end_ms)).missing.is_empty()
+}
+
+#[test]
+fn a_retired_embedder_has_no_say_once_another_has_read_the_store_since() {
+    assert!(outlasts_its_store(false, u64::MAX, 5000));
+    assert!(outlasts_its_store(true, 2000, 5000));
+    assert!(!outlasts_its_store(false, 2000, 5000), "it may only be cut off from this gateway");
+    assert!(!outlasts_its_store(true, 6000, 5000), "it may have accepted an update last of all");
+}
+
+#[test]
+fn a_backlog_begins_afresh_when_it_no_longer_follows_on_from_what_is_applied() {
+    let applied = |position| Applied { position, rows: 10, numbering: 1 };
+    let listing = |through, row| Listing { through, changed: vec![row, 99], ..Listing::default() };
+    let concerned = |backlog: &Backlog| Vec::from_iter((0..100).filter(|&row| backlog.concerns(Row(row))));
+    let mut backlog = Backlog::default();
+    backlog.extend(applied(4), &listing(6, 1));
+    backlog.extend(applied(5), &listing(8, 2));
+    assert_eq!(concerned(&backlog), [1, 2]);
+    assert_eq!([3, 4, 9].map(|position| backlog.reach(applied(position))), [3, 8, 9]);
+    assert_eq!(backlog.reach(Applied { numbering: 2, ..applied(5) }), 5);
+
+    backlog.extend(applied(8), &Listing { has_others: true, ..listing(9, 3) });
+    assert_eq!(concerned(&backlog)[..3], [3, 10, 11], "whoever is added later may be among the others");
 }

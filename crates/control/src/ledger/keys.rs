@@ -91,6 +91,9 @@ pub struct GatewayStatus {
     pub charter: Digest,
     /// It is loading a version, and has met no trouble.
     pub loading: bool,
+    /// The members have had their say in `floor`.
+    #[serde(default)]
+    pub has_heard: bool,
 }
 
 impl GatewayStatus {

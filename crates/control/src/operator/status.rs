@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use charter::{Digest, LabelPrivacy, MemberId, MemberSet, Night, RunId, Step, Version};
-use cluster::{ledger::Revision, quota::Breach};
+use cluster::{
+    ledger::{Entry, Revision},
+    quota::Breach,
+};
 use commit::{Job, Order, Outcome, Record, Rejection, Run, Serving, Stage, overlay::Origin};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -13,7 +16,7 @@ use crate::{
     clock,
     ledger::{
         heartbeat::Heartbeat,
-        keys::{self, HEARTBEATS, ORDER, PULSE, Pause, Pulse, ReadError},
+        keys::{self, GATEWAYS, GatewayStatus, HEARTBEATS, ORDER, PULSE, Pause, Pulse, ReadError},
         mirror,
     },
 };
@@ -22,6 +25,9 @@ use crate::{
 const SUSPECT_PULSE: Duration = Duration::from_millis(700);
 const RESUMING: &str = "resuming after a fault, once every member has loaded and checked its table";
 const WATCH_EVERY: Duration = Duration::from_millis(100);
+/// Gateways register four times a second. This is how long one has to do so, and how often that is looked for.
+const GATEWAY_PATIENCE: Duration = Duration::from_secs(3);
+const GATEWAY_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -97,6 +103,39 @@ impl Operator {
             }
         }
         Ok(Status { quota_breaches, revision: head.revision, ..status })
+    }
+
+    /// The status, with no version unless a gateway is seen to register. The ledger and the bank's store may both be old
+    /// backups, and only a gateway that is running can tell them so. Also returns whether a version was left out.
+    pub async fn confirmed_status(&self) -> Result<(Status, bool), ReadError> {
+        let is_confirmed = self.sees_a_gateway_register().await?;
+        let status = self.status().await?;
+        if is_confirmed || status.version.is_none() {
+            return Ok((status, false));
+        }
+        let (version, revision, model_digest, version_age_seconds) = Default::default();
+        Ok((Status { version, revision, model_digest, version_age_seconds, ..status }, true))
+    }
+
+    async fn sees_a_gateway_register(&self) -> Result<bool, ReadError> {
+        let (before, began) = (self.ledger.list(GATEWAYS).await?, Instant::now());
+        let is_new =
+            |entry: &Entry| before.iter().all(|it| (&it.key, it.revision) != (&entry.key, entry.revision));
+        let mut is_late = before.is_empty();
+        while !is_late {
+            sleep(GATEWAY_POLL).await;
+            is_late = began.elapsed() > GATEWAY_PATIENCE;
+            if self
+                .ledger
+                .list(GATEWAYS)
+                .await?
+                .iter()
+                .any(|it| is_new(it) && GatewayStatus::of(it).has_heard)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn quota_breaches(&self) -> Result<Vec<QuotaBreach>, ReadError> {

@@ -1,6 +1,7 @@
 //! Which members are present. [`commit::presence`] decides that, and this drives it: it finds the members'
 //! embedders, has [`pings`] keep a connection to each, and lets requests read the result.
 
+mod backlogs;
 mod pings;
 
 use std::{
@@ -21,7 +22,7 @@ use charter::{Digest, MAX_MEMBERS, MemberId, MemberSet, Publication, Role, Signe
 use cluster::{FloorFile, Node, wire};
 use commit::{
     Floor, Floors, Moment, Record,
-    presence::{self, Absence, Reply, Timers},
+    presence::{self, Absence, Backlog, Reply, Timers},
 };
 use control::{clock, ledger::directory::Directory};
 use parking_lot::Mutex;
@@ -50,14 +51,33 @@ pub struct Presence {
     machine: watch::Receiver<presence::Presence>,
     /// The newest snapshot, whose positions the pings report. Pings leave the version out until there is one.
     pub applied: watch::Sender<Option<Arc<Snapshot>>>,
+    /// By place in the version.
+    backlogs: Vec<Mutex<Arc<Backlog>>>,
     logs: Arc<[LogNews]>,
+}
+
+/// A member that is present only for the customers outside its backlog.
+pub struct Partly {
+    /// Its place in the version.
+    pub member: MemberId,
+    pub backlog: Arc<Backlog>,
+    /// How far the member took the backlog to reach.
+    listed: u64,
+}
+
+impl Partly {
+    /// Otherwise the member is missing for everyone.
+    pub fn holds_for(&self, snapshot: &Snapshot) -> bool {
+        self.backlog.reach(backlogs::applied(snapshot, self.member)) >= self.listed
+    }
 }
 
 /// The most that one member's embedders have said of its log of updates. A lie here harms only that member.
 #[derive(Default)]
 struct LogNews {
     head: AtomicU64,
-    /// Versions go beyond a loss once it is repaired, so this need never be lowered.
+    /// Versions go beyond a loss once it is repaired, so this need never be lowered. It is no higher than `head`, which
+    /// pings repeat, so a false claim too is either passed in time or becomes a loss that can be repaired.
     lost_through: AtomicU64,
 }
 
@@ -105,10 +125,22 @@ impl Presence {
         short.map(|(place, _)| place).chain(snapshot.behind.iter()).collect()
     }
 
+    /// Call this before taking the snapshot, since a backlog forgets what the newest one has applied.
+    pub fn partly(&self, absence: &Absence) -> Vec<Partly> {
+        let partly = |(member, listed): (MemberId, Option<u64>)| {
+            Some(Partly { member, listed: listed?, backlog: self.backlogs[member.index()].lock().clone() })
+        };
+        (0..).map(MemberId).zip(absence.backlogs).filter_map(partly).collect()
+    }
+
     /// See [`Floors::objectors`]. They are given by place in the version.
     pub fn objectors(&self, floors: &Floors) -> MemberSet {
         let objectors = floors.objectors(self.needed);
         places_where(&self.places, |it| it.is_some_and(|it| objectors.contains(it)))
+    }
+
+    fn place_of(&self, own: MemberId) -> Option<MemberId> {
+        places_where(&self.places, |it| it == Some(own)).iter().next()
     }
 
     fn absence(&self, now: Moment) -> Absence {
@@ -119,13 +151,15 @@ impl Presence {
     }
 
     fn as_the_version_has_it(&self, absence: Absence) -> Absence {
-        if absence.missing.is_empty() && self.expelled.is_empty() {
+        if absence == Absence::default() && self.expelled.is_empty() {
             return absence;
         }
         let missing = places_where(&self.places, |it| it.is_none_or(|it| absence.missing.contains(it)));
         let longest = if self.expelled.is_empty() { absence.longest } else { Duration::MAX };
         let unheard = places_where(&self.places, |it| it.is_some_and(|it| absence.unheard.contains(it)));
-        Absence { missing, longest, unheard, ..absence }
+        let overdue = places_where(&self.places, |it| it.is_some_and(|it| absence.overdue.contains(it)));
+        let backlogs = std::array::from_fn(|place| absence.backlogs[(*self.places.get(place)?)?.index()]);
+        Absence { missing, longest, unheard, overdue, backlogs, ..absence }
     }
 }
 
@@ -161,29 +195,13 @@ struct Pool {
     /// The task that pings each address.
     pinging: Mutex<BTreeMap<String, AbortOnDropHandle<()>>>,
     allowance: Allowance,
-    /// Each address's latest reply.
-    replies: Mutex<BTreeMap<String, Reply>>,
-}
-
-impl Pool {
-    /// If every embedder's latest reply stands by this version, when the oldest of those pings was sent.
-    fn all_stood_by(&self, version: Version) -> Option<Moment> {
-        let (pinging, replies) = (self.pinging.lock(), self.replies.lock());
-        let sent =
-            |address| replies.get(address).filter(|it| it.stands_by.contains(&version)).map(|it| it.sent);
-        pinging.keys().map(sent).min().flatten()
-    }
 }
 
 impl Members {
     pub fn new(node: Arc<Node>, metrics: Arc<Metrics>) -> Self {
         let timers = Timers::new(&node.charter.serving);
         let floor_file = FloorFile::new(&node.data_dir, &node.charter);
-        let pool = |_| Pool {
-            pinging: Mutex::default(),
-            allowance: Allowance::new(timers),
-            replies: Mutex::default(),
-        };
+        let pool = |_| Pool { pinging: Mutex::default(), allowance: Allowance::new(timers) };
         Self {
             machine: watch::Sender::new(presence::Presence::new(node.charter.members.len(), timers)),
             versions: Mutex::default(),
@@ -223,6 +241,7 @@ impl Members {
                 signed: publication.signed_versions().collect(),
                 needed: places.iter().flatten().copied().collect(),
                 expelled: places_where(&places, |own| own.is_none()),
+                backlogs: places.iter().map(|_| Mutex::default()).collect(),
                 places,
                 all_present_until: AtomicU64::default(),
                 machine: self.machine.subscribe(),
@@ -306,8 +325,8 @@ impl Members {
         };
         // A task ends only if it panics, and is then replaced below.
         pinging.retain(|address, task| is_kept(address) && !task.is_finished());
-        self.pools[member.index()].replies.lock().retain(|address, _| pinging.contains_key(address));
-        self.machine.send_modify(|machine| machine.retain(member, |address| pinging.contains_key(address)));
+        let pinged = Vec::from_iter(pinging.keys().chain(listed).cloned());
+        self.machine.send_modify(|machine| machine.on_directory(member, &pinged, listed, clock::now()));
         for address in listed {
             pinging.entry(address.clone()).or_insert_with(|| {
                 AbortOnDropHandle::new(tokio::spawn(pings::keep_pinging(
@@ -344,13 +363,15 @@ impl Members {
         };
         let mut asked = Vec::new();
         for presence in versions.values() {
-            let place = presence.places.iter().position(|&own| own == Some(member));
+            let place = presence.place_of(member);
             let Some((place, snapshot)) = place.zip(presence.applied.borrow().clone()) else { continue };
             if asked.is_empty() {
                 ping.revision = snapshot.revision.0;
+                ping.listed =
+                    presence.backlogs[place.index()].lock().reach(backlogs::applied(&snapshot, place));
             }
-            ping.versions.push((&presence.signed[place]).into());
-            ping.positions.push(snapshot.positions[place]);
+            ping.versions.push((&presence.signed[place.index()]).into());
+            ping.positions.push(snapshot.positions[place.index()]);
             asked.push(presence.version);
         }
         (ping, asked)
@@ -358,7 +379,7 @@ impl Members {
 
     /// Whether the members have had their say on what was served. Until it is told a version, an embedder takes no
     /// submission, which might otherwise be given a position that only the other members know to be spent.
-    fn has_heard_enough(&self, floors: &Floors) -> bool {
+    pub fn has_heard_enough(&self, floors: &Floors) -> bool {
         floors.members_heard() + 1 >= self.pools.len()
             || self.first_reply.get().is_some_and(|&at| clock::now().since(at) > limits::FLOORS_PATIENCE)
     }
@@ -368,9 +389,15 @@ impl Members {
     fn hear_of_the_past(&self, member: MemberId, reply: &mut wire::PresenceReply) {
         let log = &self.logs[member.index()];
         let announced = self.announced.borrow().get(self.node.charter.name(member)).copied().unwrap_or(0);
-        log.head.fetch_max(reply.head.min(announced.saturating_add(limits::LONGEST_BACKLOG)), SeqCst);
-        log.lost_through.fetch_max(reply.lost_through, SeqCst);
-        let remembered = reply.served.take().map(|floor| floor.parse(&self.node.charter));
+        let head = reply.head.min(announced.saturating_add(limits::LONGEST_BACKLOG));
+        log.head.fetch_max(head, SeqCst);
+        log.lost_through.fetch_max(reply.lost_through.min(head), SeqCst);
+        let (charter, known) = (&self.node.charter, self.floors.borrow().own().version);
+        let remembered = reply.served.take().map(|floor| {
+            let (floor, key) = (floor.parse(charter), &charter.members[charter.bank().index()].public_key);
+            let is_proven = floor.signed_version().is_some_and(|it| it.version > known && it.is_by(key));
+            if is_proven { floor } else { Floor { proof: None, ..floor } }
+        });
         self.floors.send_if_modified(|floors| {
             let before = remembered.as_ref().map(|_| floors.own().clone());
             floors.on_reply(member, remembered.as_ref());
@@ -379,20 +406,11 @@ impl Members {
         self.first_reply.get_or_init(clock::now);
     }
 
-    /// Takes in a reply. `unsure` lists the versions for which the embedder cannot rule out an update that has waited
-    /// too long.
-    fn hear(&self, member: MemberId, address: &str, mut reply: Reply, unsure: &[Version]) {
-        // An embedder that is cut off from its store knows only what it has accepted itself. But if none of
-        // them has accepted such an update, there is none, so an outage of the store need not make the member absent.
-        let pool = &self.pools[member.index()];
-        pool.replies.lock().insert(address.to_owned(), reply.clone());
-        let doubtful = reply.stands_by.extract_if(.., |version| unsure.contains(version));
-        let agreed = Vec::from_iter(doubtful.filter_map(|it| Some((it, pool.all_stood_by(it)?))));
+    fn hear(&self, member: MemberId, address: &str, reply: &Reply) {
         let versions = self.versions.lock();
         self.machine.send_if_modified(|machine| {
             let (now, mut is_whole_again) = (clock::now(), false);
-            machine.on_reply(member, address, &reply, now);
-            agreed.iter().for_each(|&(version, sent)| machine.stand_by(member, address, version, sent, now));
+            machine.on_reply(member, address, reply, now);
             for presence in versions.values() {
                 let until = machine.all_present_until(presence.version, presence.needed);
                 let before = presence.all_present_until.swap(until.0.as_nanos() as u64, Relaxed);

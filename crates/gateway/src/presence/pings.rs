@@ -5,7 +5,7 @@
 //! is replaced. But it is kept until its replacement has answered: on a congested link a handshake takes
 //! several slow round trips, and the old connection's late replies are what shows the congestion.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use charter::{MemberId, Role};
 use cluster::{
@@ -17,19 +17,23 @@ use commit::presence::{Reply, Timers};
 use control::clock;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, watch},
     time::{Instant, Interval, MissedTickBehavior, interval, sleep_until, timeout},
 };
 
-use super::Members;
+use super::{
+    Members,
+    backlogs::{self, Due},
+};
 use crate::limits;
 
 type Connection = EmbedderClient<Channel>;
 
-/// Limits the rate of pings and dials to all of one member's embedders together.
+/// Limits the rate of pings, dials and questions about the backlog to all of one member's embedders together.
 pub struct Allowance {
     pings: Mutex<Interval>,
     dials: Mutex<Interval>,
+    pub listings: Mutex<Interval>,
 }
 
 impl Allowance {
@@ -37,17 +41,31 @@ impl Allowance {
         Self {
             pings: ticks(timers.ping / limits::FULLY_PINGED_EMBEDDERS).into(),
             dials: ticks(limits::DIAL_SPACING).into(),
+            listings: ticks(limits::BACKLOG_SPACING).into(),
         }
     }
 }
 
 pub async fn keep_pinging(members: Arc<Members>, member: MemberId, address: String) {
+    let due = watch::Sender::default();
+    tokio::join!(
+        keep_connected(&members, member, &address, &due),
+        backlogs::keep_listing(&members, member, &address, &due)
+    );
+}
+
+async fn keep_connected(
+    members: &Members,
+    member: MemberId,
+    address: &str,
+    due: &watch::Sender<Due>,
+) -> Infallible {
     let (timers, allowance) = (members.timers, &members.pools[member.index()].allowance);
-    let ping = |connection| ping(&members, member, &address, connection);
+    let ping = |connection| ping(members, member, address, connection, due);
     // The first ping has to connect, and takes no turn from the embedders that are answering.
     let dial = async || {
         allowance.dials.lock().await.tick().await;
-        let channel = net::channel(&members.node.identity, &address, Peer { member, role: Role::Embedder });
+        let channel = net::channel(&members.node.identity, address, Peer { member, role: Role::Embedder });
         let connection =
             EmbedderClient::new(channel.ok()?).max_decoding_message_size(limits::MAX_PING_REPLY_BYTES);
         timeout(timers.recovery, ping(connection.clone())).await.ok()?.map(|()| connection)
@@ -101,19 +119,33 @@ pub async fn keep_pinging(members: Arc<Members>, member: MemberId, address: Stri
 }
 
 /// Returns `None` if the connection has failed, or the reply makes no sense.
-async fn ping(members: &Members, member: MemberId, address: &str, mut connection: Connection) -> Option<()> {
+async fn ping(
+    members: &Members,
+    member: MemberId,
+    address: &str,
+    mut connection: Connection,
+    due: &watch::Sender<Due>,
+) -> Option<()> {
     let ((request, asked), sent) = (members.ping_for(member), clock::now());
+    let listed = request.listed;
     let mut reply = connection.ping(request).await.ok()?.into_inner();
     let head = wire::document(&reply.head_json).ok()?;
     members.hear_of_the_past(member, &mut reply);
-    let limit = members.node.charter.serving.staleness();
-    let waits = asked.iter().zip(&reply.waited_ms);
-    let unsure = Vec::from_iter(waits.filter(|&(_, &ms)| Duration::from_millis(ms) > limit).map(|it| *it.0));
-    let stands_by =
-        asked.into_iter().zip(reply.stands_by).filter_map(|(version, yes)| yes.then_some(version));
-    let waited = Duration::from_millis(reply.waited_ms.first().copied().unwrap_or(0));
+    let Timers { staleness, recovery, .. } = members.timers;
+    let waits = Vec::from_iter(reply.waited_ms.iter().map(|&ms| Duration::from_millis(ms)));
+    let overdue =
+        asked.iter().zip(&waits).filter(|&(_, &waited)| waited > staleness).map(|(&it, _)| (it, listed));
+    let stands_by = asked.iter().zip(reply.stands_by).filter_map(|(&version, yes)| yes.then_some(version));
+    let (overdue, stands_by) = (overdue.collect(), stands_by.collect());
+    // The backlog is fetched early, so that it is there when it is needed.
+    let is_due = Duration::from_millis(reply.unlisted_ms) > staleness / 2;
+    if let Some(&version) = asked.first().filter(|_| is_due) {
+        due.send_replace(Some((version, listed)));
+    }
+    let unseen = Duration::from_millis(reply.unseen_ms);
+    let waited = waits.first().copied().max(Some(unseen).filter(|&it| it > recovery)).unwrap_or_default();
     members.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
-    members.hear(member, address, Reply { sent, stands_by: stands_by.collect(), head }, &unsure);
+    members.hear(member, address, &Reply { sent, stands_by, head, overdue, unseen });
     Some(())
 }
 

@@ -177,6 +177,7 @@ impl Versions {
         let announced = self.announced.borrow().clone();
         self.known.send_if_modified(|known| {
             self.members.has_lapsed.store(known.has_lapsed(clock::now()), Relaxed);
+            known.has_heard = self.members.has_heard_enough(&known.floors.borrow());
             let snapshot = known.active().map(|served| &served.snapshot);
             snapshot.inspect(|snapshot| self.metrics.note_freshness(snapshot, announced.revision));
             // It may also have applied the head already, as part of a version that was not yet active.

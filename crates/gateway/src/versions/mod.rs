@@ -92,6 +92,8 @@ struct Known {
     remembered: Result<Version, Version>,
     /// The newest revision announced longer ago than the staleness limit. It may hold an erasure, so answers need it.
     overdue: Revision,
+    /// The members have had their say in the floors.
+    has_heard: bool,
 }
 
 impl Known {
@@ -113,6 +115,7 @@ impl Known {
             floors,
             remembered,
             overdue: Revision(0),
+            has_heard: false,
         })
     }
 
@@ -192,6 +195,7 @@ impl Known {
             lacking: newest.map(|newest| newest.presence.awaited(clock::now())).unwrap_or_default(),
             charter: self.charter,
             loading: !self.loading.is_empty(),
+            has_heard: self.has_heard,
         }
     }
 }

@@ -38,7 +38,7 @@ impl Gateways {
         self.served = self.served.max(Some((told.version, told.revision, told.position(member))));
         self.floor.send_if_modified(|floor| {
             let before = floor.clone();
-            floor.follow(told);
+            floor.remember(told);
             *floor != before
         });
         Some(self.floor.borrow().clone()).filter(|floor| floor != told)

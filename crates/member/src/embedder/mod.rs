@@ -6,6 +6,7 @@
 //!
 //! The member's changed rows come in through [`intake`], wait in its log, and leave as embeddings through [`changes`].
 
+mod backlog;
 mod changes;
 mod gateways;
 mod headroom;
@@ -68,6 +69,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         versions: Versions::new(cache, node.identity.name()),
         gateways: Gateways::new(floor_file.read()).into(),
         told: Arc::default(),
+        listing: Arc::default(),
         metrics: Metrics::of(&node),
         node: node.clone(),
     });
@@ -152,6 +154,8 @@ struct Home {
     gateways: Mutex<Gateways>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
     told: Arc<tokio::sync::Mutex<Told>>,
+    /// The same, for the gateways' questions about the backlog.
+    listing: Arc<tokio::sync::Mutex<()>>,
     metrics: Metrics,
 }
 
@@ -226,7 +230,8 @@ impl embedder_server::Embedder for Embedder {
     async fn ping(&self, request: Request<PresenceRequest>) -> Result<Response<PresenceReply>, Status> {
         let home = &self.0;
         home.admit(&request, Role::Gateway, request.get_ref().versions.len())?;
-        let PresenceRequest { versions, positions, gateway, floor, served, .. } = request.into_inner();
+        let PresenceRequest { versions, positions, gateway, floor, served, listed, .. } =
+            request.into_inner();
         let told = served.map(|served| served.parse(&home.node.charter));
         let remembered = told.and_then(|told| home.gateways().hear(&told, home.node.identity.name()));
         let mut reply = PresenceReply {
@@ -234,26 +239,39 @@ impl embedder_server::Embedder for Embedder {
             head_json: wire::json(&*home.head.borrow()),
             head: home.log.head(),
             lost_through: home.gateways().lost_through,
+            unseen_ms: home.log.unfollowed_for().as_millis() as u64,
             ..PresenceReply::default()
         };
         // A gateway that can load no version may still be the only node to remember a position.
         home.note_position(floor, Role::Gateway);
         for (at, version) in versions.iter().enumerate() {
             let (version, position) = (version.try_into()?, positions.get(at).copied().unwrap_or(0));
-            let (has_signed, waited_ms) = (home.has_signed(&version), home.log.waited_ms(position));
+            let has_signed = home.has_signed(&version);
             if has_signed && at == 0 && !gateway.is_empty() {
                 home.note_position(position, Role::Gateway);
                 home.gateways().version = Some(version);
             } else if has_signed && at > 0 {
                 home.gateways().next_version = Some(version);
             }
-            let is_fresh = Duration::from_millis(waited_ms) <= home.node.charter.serving.staleness();
+            let unlisted_ms = home.log.waited_ms(if at == 0 { position.max(listed) } else { position });
+            if at == 0 {
+                reply.unlisted_ms = unlisted_ms;
+            }
+            let is_fresh = Duration::from_millis(unlisted_ms) <= home.node.charter.serving.staleness();
             reply.stands_by.push(has_signed && is_fresh);
-            reply.waited_ms.push(waited_ms.max(home.unseen_ms()));
+            reply.waited_ms.push(home.log.waited_ms(position));
         }
         home.metrics.pings.inc();
         home.node.note_contact();
         Ok(Response::new(reply))
+    }
+
+    async fn backlog(
+        &self,
+        request: Request<wire::BacklogRequest>,
+    ) -> Result<Response<wire::BacklogReply>, Status> {
+        self.0.admit(&request, Role::Gateway, 1)?;
+        self.0.backlog(request.into_inner()).await.map(Response::new)
     }
 
     async fn changes(

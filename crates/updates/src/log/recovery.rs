@@ -227,7 +227,7 @@ impl Log {
         mem::swap(known, &mut *found);
         self.tip.send_modify(|tip| {
             if afresh.head() > tip.head {
-                tip.note(afresh.head(), steady_ms());
+                tip.note(afresh.head(), steady_ms() - self.unfollowed_for().as_millis() as i64);
             }
             (tip.head, tip.open_loss) = (afresh.head(), customers.losses.open);
         });

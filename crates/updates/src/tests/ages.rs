@@ -55,3 +55,13 @@ async fn a_submission_whose_rows_are_dropped_is_remembered_for_a_day_of_steady_t
         assert_eq!(append(&member.embedder().await, member.rows(id, &[(customer, 1)])).await, position);
     }
 }
+
+#[tokio::test]
+async fn an_entry_has_waited_for_as_long_as_it_may_have_gone_unseen() {
+    let member = Member::new();
+    let (taker, other) = (member.embedder().await, member.embedder().await);
+    append(&taker, member.rows("a", &[(1, 5)])).await;
+    std::thread::sleep(Duration::from_millis(300));
+    other.catch_up().await.unwrap();
+    assert!(other.waited_ms(0) >= 299);
+}

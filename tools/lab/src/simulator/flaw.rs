@@ -70,4 +70,12 @@ pub enum Flaw {
     NoHeadAfterLapse,
     /// A gateway registers what has been announced, and goes on answering without it.
     UnkeptFloor,
+    /// A member that stands by all but its backlog counts as present for everyone.
+    IgnoredBacklog,
+    /// One overdue update makes its member missing for every customer.
+    OverdueDisownsAll,
+    /// An embedder that has left the directory is forgotten, although no other has read what it accepted last.
+    RetiredHasNoSay,
+    /// An embedder counts an update's wait from when it first sees it.
+    WaitFromSighting,
 }

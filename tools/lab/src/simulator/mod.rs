@@ -6,6 +6,7 @@
 //! model checker in `exhaustive` tries every order.
 
 mod agenda;
+mod backlogs;
 #[cfg(test)]
 mod exhaustive;
 mod flaw;
@@ -34,6 +35,8 @@ pub enum Protocol {
     Updates,
     /// A member reports updates as served, while a gateway is paused or cut off, and the ledger is restored.
     Served,
+    /// A member's updates wait for a coordinator, while its embedders lose their store or retire.
+    Backlogs,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +76,7 @@ fn run_one(simulation: Simulation, seed: u64) -> Result<Tally, Failure> {
         Protocol::Training => training::simulate(simulation, seed),
         Protocol::Updates => updates::simulate(simulation, seed),
         Protocol::Presence => presence::simulate(simulation, seed),
+        Protocol::Backlogs => backlogs::simulate(simulation, seed),
         Protocol::Served => served::simulate(simulation, seed),
         Protocol::Rollout | Protocol::Restores => rollout::simulate(simulation, seed),
     };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use charter::{MemberId, MemberSet, ServingTerms, Version};
 use commit::{
-    Chain, Link, Moment,
+    Chain, Moment,
     presence::{Absence, Presence, Reply, Timers},
 };
 use rand::RngExt;
@@ -217,7 +217,7 @@ impl World {
             _ => (sent_ms, now_ms),
         };
         let stands_by = Vec::from_iter(stands_by.then_some(VERSION));
-        let reply = Reply { sent: at(sent_ms), stands_by, head: Link::default() };
+        let reply = Reply { sent: at(sent_ms), stands_by, ..Reply::default() };
         self.machine.on_reply(member, address, &reply, at(now_ms));
     }
 

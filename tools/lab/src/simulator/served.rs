@@ -266,7 +266,7 @@ impl Scene {
                 let embedder = &mut self.embedders[at];
                 if now_ms >= embedder.cut_until_ms {
                     embedder.heard = Some((now_ms, self.gateway.applied));
-                    embedder.told.follow(self.gateway.floors.shared());
+                    embedder.told.remember(self.gateway.floors.shared());
                     self.gateway.floors.on_reply(MemberId(0), Some(&embedder.told));
                 }
                 self.agenda.add(POLL_MS, Event::Ping { embedder: at });
@@ -309,7 +309,7 @@ impl Scene {
                 let mut other = Floors::default();
                 other.on_record(&self.record.serving, MEMBER);
                 other.on_served(&head(served));
-                self.embedders[embedder].told.follow(other.shared());
+                self.embedders[embedder].told.remember(other.shared());
             }
             Event::Weather => self.change_the_weather(),
         }

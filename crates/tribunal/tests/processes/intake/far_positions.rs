@@ -72,3 +72,43 @@ async fn a_false_head_in_a_ping_is_not_blamed_on_the_bank_and_one_repair_mends_i
     consortium.update_with("payroll", customer, customer).await;
     assert!(intake.lost().await.unwrap().is_none());
 }
+
+#[tokio::test]
+async fn a_false_claim_of_a_loss_ends_with_the_lie() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let customer = consortium.customers()[0];
+    let liar = Liar::stand_before(&mut consortium.cluster, "payroll-embedder-0").await.unwrap();
+    liar.tell(Some(Lie::Bereft));
+    let pings =
+        async || consortium.nodes("payroll-embedder")[0].metric("tribunal_embedder_pings_total").await;
+    let before = pings().await.unwrap_or(0.0);
+    eventually("the gateway has heard it", async || pings().await > Some(before + 20.0)).await;
+    liar.tell(None);
+    let is_whole = async || consortium.ask_each(customer).await.iter().all(|it| it.status.is_full());
+    eventually("payroll is present", is_whole).await;
+}
+
+/// U5, a known issue.
+#[tokio::test]
+#[should_panic(expected = "the update is refused")]
+async fn a_false_floor_beside_a_dead_member_does_not_stop_a_restarted_embedder() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let customer = consortium.customers()[0];
+    let liar = Liar::stand_before(&mut consortium.cluster, "telecom-embedder-0").await.unwrap();
+    liar.tell(Some(Lie::Remembering));
+    for part in ["retailer-embedder", "payroll-embedder", "gateway"] {
+        consortium.kill(part).await;
+    }
+    consortium.start("gateway");
+    consortium.ready("gateway").await;
+    let names_the_liar =
+        |answer: &Answer| answer.missing.contains(&"telecom".into()) && answer.version.is_none();
+    eventually("the liar objects", async || consortium.ask_each(customer).await.iter().all(names_the_liar))
+        .await;
+    consortium.start("payroll-embedder");
+    let (intake, rows) = (consortium.intake("payroll"), consortium.lent("payroll", &[(customer, customer)]));
+    let taken = eventually("it is taken", async || intake.update("one", rows.clone()).await.is_ok());
+    tokio::time::timeout(std::time::Duration::from_secs(15), taken).await.expect("the update is refused");
+}

@@ -327,3 +327,57 @@ async fn a_gateway_that_was_away_does_not_believe_a_ledger_that_went_back_withou
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_names_no_version_until_a_gateway_has_spoken_to_a_restored_ledger() {
+    let mut scene = Scene::with_short_leases().await;
+    let ledger = scene.back_up_the_bank();
+    scene.publish(&["refresh"]).await;
+    scene.kill("bank-").await;
+    scene.put_the_bank_back(ledger);
+    scene.start("ledger");
+    scene.ready("ledger").await;
+    assert_eq!(scene.status().await.version, None);
+}
+
+/// After version 2, every disk is lost and every store is put back, except for what the insurer keeps.
+async fn only_the_insurer_remembers(keeps_its_disks: bool) {
+    let mut scene = Scene::with_short_leases().await;
+    let others = || MEMBERS.into_iter().filter(|&member| member != "insurer");
+    others().for_each(|member| disk::snapshot(&scene.cluster.store(member)).unwrap());
+    scene.publish(&["refresh"]).await;
+    scene.until_remembered("insurer-embedder", |it| it.version == Version(2)).await;
+
+    scene.kill("").await;
+    for member in others() {
+        scene.wipe(&format!("{member}-"));
+        Damage::Old.befall(&scene.cluster.store(member)).unwrap();
+    }
+    if !keeps_its_disks {
+        scene.wipe("insurer-");
+    }
+    fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
+    scene.start("");
+    eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
+    for (at, gateway) in scene.nodes("gateway").into_iter().enumerate() {
+        eventually("the insurer is heard", async || gateway.log().contains("memory of insurer")).await;
+        eventually("the gateway has found that it must refuse", async || {
+            let named = scene.ask(at, scene.world.customer(0)).await.and_then(|it| it.version);
+            assert_eq!(named, None, "an older version is served");
+            FloorFile::new(&gateway.data_dir, &scene.operator.charter).read().version == Version(2)
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_disk_of_one_member_keeps_a_version_from_going_back() {
+    only_the_insurer_remembers(true).await;
+}
+
+/// V20, a known issue.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "an older version is served")]
+async fn the_store_of_one_member_keeps_a_version_from_going_back() {
+    only_the_insurer_remembers(false).await;
+}

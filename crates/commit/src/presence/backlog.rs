@@ -1,0 +1,75 @@
+//! Which customers a member's waiting updates are for.
+//!
+//! With no coordinator no update reaches a gateway, and a member cannot stand by rows that it has replaced. But it
+//! still stands by all the others. So the gateway has it list the customers concerned, and counts it as missing for
+//! those alone. The list has a bit for each row of the version, so it is bounded however long the outage lasts.
+//!
+//! A member that lies here makes itself missing for customers of its choice, or present with rows that it had signed.
+
+use charter::Row;
+use fixedbitset::FixedBitSet;
+
+/// What a gateway has applied of one version, as far as one member's backlog depends on it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Applied {
+    /// In the member's log.
+    pub position: u64,
+    /// How many rows there are, with those of the customers whom the bank has added.
+    pub rows: u32,
+    /// Added customers have the same rows wherever this is the same.
+    pub numbering: u64,
+}
+
+/// What a member says of its updates from one position to `through`.
+#[derive(Clone, Debug, Default)]
+pub struct Listing {
+    pub through: u64,
+    pub changed: Vec<u32>,
+    pub erased: Vec<u32>,
+    /// Some are for customers who are not on the sealed roster. Only those that the gateway asked about are listed.
+    pub has_others: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Backlog {
+    /// It lists the updates after `since`, up to `through`.
+    since: u64,
+    through: u64,
+    numbering: u64,
+    changed: FixedBitSet,
+    erased: FixedBitSet,
+    /// Customers from this row on were added too late to be asked about, so any of the updates may be theirs.
+    unasked_from: Option<u32>,
+}
+
+impl Backlog {
+    /// The position up to which every update is either applied or listed.
+    pub fn reach(&self, applied: Applied) -> u64 {
+        let follows_on = self.numbering == applied.numbering && self.since <= applied.position;
+        if follows_on { self.through.max(applied.position) } else { applied.position }
+    }
+
+    /// Takes in what follows [`Self::reach`]. The member must have been asked about every added row in `applied`.
+    pub fn extend(&mut self, applied: Applied, listing: &Listing) {
+        if self.reach(applied) == applied.position {
+            *self = Self { since: applied.position, numbering: applied.numbering, ..Self::default() };
+        }
+        self.through = self.through.max(listing.through);
+        for (set, rows) in [(&mut self.changed, &listing.changed), (&mut self.erased, &listing.erased)] {
+            set.extend(rows.iter().filter(|&&row| row < applied.rows).map(|&row| row as usize));
+        }
+        if listing.has_others {
+            self.unasked_from.get_or_insert(applied.rows);
+        }
+    }
+
+    /// Whether an update may have replaced this row, or erased it.
+    pub fn concerns(&self, row: Row) -> bool {
+        self.changed.contains(row.0 as usize) || self.may_erase(row)
+    }
+
+    /// This has a meaning only in the bank's backlog.
+    pub fn may_erase(&self, row: Row) -> bool {
+        self.erased.contains(row.0 as usize) || self.unasked_from.is_some_and(|first| row.0 >= first)
+    }
+}

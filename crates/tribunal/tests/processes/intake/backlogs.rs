@@ -1,0 +1,98 @@
+//! Updates that no coordinator collects make their members missing for the customers concerned, and for nobody else.
+
+use client::Status;
+use lab::liar::{Liar, Lie};
+
+use super::*;
+
+impl Consortium {
+    /// Who is missing for this customer, and whether the answer has a risk. Every gateway must say the same.
+    async fn lacks(&self, customer: CustomerId, missing: &[&str], is_scored: bool) -> bool {
+        self.ask_each(customer).await.iter().all(|it| it.missing == missing && it.risk.is_some() == is_scored)
+    }
+}
+
+#[tokio::test]
+async fn with_no_coordinator_only_the_customers_with_waiting_updates_lack_a_member() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [donor, other, once, twice, erased, returned] = consortium.customers()[..6].try_into().unwrap();
+    let [added, other_added, erased_added, pending, stranger] =
+        ["added", "other added", "erased added", "pending", "stranger"].map(|it| it.parse().unwrap());
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    let newcomers =
+        consortium.lend("bank", &[added, other_added, erased_added, returned].map(|it| (it, donor)));
+    success(consortium.command(&["update", "--member", "bank", text(&newcomers)]).await);
+    eventually("all have answered", async || consortium.lacks(other_added, &[], true).await).await;
+
+    consortium.kill("coordinator").await;
+    let hand_in = async |member: &str, customers: &[CustomerId]| {
+        let rows = consortium.lent(member, &Vec::from_iter(customers.iter().map(|&it| (it, donor))));
+        consortium.intake(member).update("waiting", rows).await.unwrap()
+    };
+    hand_in("payroll", &[once, twice, added, stranger]).await;
+    hand_in("telecom", &[twice, returned]).await;
+    hand_in("bank", &[pending]).await;
+    let erasure = consortium.intake("bank").erase("erasure", &[erased, erased_added]).await.unwrap();
+    tokio::time::sleep(consortium.operator().charter.serving.staleness() + PRESENCE).await;
+
+    for restarts in [false, true] {
+        if restarts {
+            for part in ["gateway", "embedder"] {
+                consortium.kill(part).await;
+                consortium.start(part);
+            }
+            consortium.ready("gateway").await;
+        }
+        eventually("the others are scored in full", async || {
+            for customer in [erased, erased_added, pending] {
+                let answers = consortium.ask_each(customer).await;
+                assert!(answers.iter().all(|it| it.status == Status::Refused && it.version.is_none()));
+            }
+            assert!(!consortium.lacks(once, &[], true).await);
+            consortium.lacks(other, &[], true).await
+                && consortium.lacks(other_added, &[], true).await
+                && consortium.lacks(once, &["payroll"], true).await
+                && consortium.lacks(added, &["payroll"], true).await
+                && consortium.lacks(returned, &["telecom"], true).await
+                && consortium.lacks(twice, &["payroll", "telecom"], false).await
+        })
+        .await;
+    }
+    let receipts = success(consortium.command(&["score", "--receipt", once.as_str(), other.as_str()]).await);
+    success(consortium.verify(&receipts).await);
+
+    consortium.start("coordinator");
+    consortium.intake("bank").served(erasure.position).await.unwrap();
+    eventually("the updates are served", async || consortium.lacks(twice, &[], true).await).await;
+}
+
+#[tokio::test]
+async fn a_false_backlog_makes_only_the_liar_missing() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let honest = consortium.answers().await;
+    let liar = Liar::stand_before(&mut consortium.cluster, "telecom-embedder-0").await.unwrap();
+    liar.tell(Some(Lie::Erasing));
+    eventually("the liar is missing for half of the customers", async || {
+        let answers = consortium.client().score_all(&consortium.customers(), false).await.unwrap_or_default();
+        let is_unchanged = |(answer, honest): &(&Answer, &Answer)| {
+            (answer.status, answer.risk) == (honest.status, honest.risk)
+        };
+        let degraded = answers.iter().filter(|it| it.status == Status::Degraded && it.missing == ["telecom"]);
+        [degraded.count(), answers.iter().zip(&honest).filter(is_unchanged).count()] == [honest.len() / 2; 2]
+    })
+    .await;
+
+    // Its claim to have listed every update to come does not outlast it.
+    liar.tell(None);
+    consortium.kill("coordinator").await;
+    let customers = consortium.customers();
+    let rows = consortium.lent("telecom", &Vec::from_iter(customers[..40].iter().map(|&it| (it, it))));
+    consortium.intake("telecom").update("waiting", rows).await.unwrap();
+    eventually("the true backlog counts", async || {
+        let answers = consortium.client().score_all(&customers[..80], false).await.unwrap_or_default();
+        answers.iter().map(|it| it.missing == ["telecom"]).eq((0..80).map(|at| at < 40))
+    })
+    .await;
+}

@@ -1,0 +1,180 @@
+//! One gateway and one honest member with a steady feed, while the coordinator and the member's store come and go, and
+//! an embedder retires.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use charter::{MemberId, MemberSet, Row, ServingTerms, Version};
+use commit::{
+    Chain, Moment,
+    presence::{Applied, Backlog, Listing, Presence, Reply, Timers},
+};
+use rand::RngExt;
+
+use super::{Broken, Flaw, Simulation, Tally, agenda::Agenda, promise::require};
+
+const VERSION: Version = Version(1);
+const MEMBER: MemberId = MemberId(0);
+const LONGEST_STORM_MS: u64 = 60_000;
+const TICK_MS: u64 = 100;
+/// The last row is never updated.
+const ROWS: u32 = 12;
+
+#[derive(Debug)]
+enum Event {
+    Tick,
+    Reply(usize, Reply),
+    Listed(Applied, Listing),
+    Weather,
+}
+
+#[derive(Default)]
+struct Embedder {
+    /// For each entry that it knows of, from when it counts that as waiting.
+    arrivals_ms: Vec<u64>,
+    read_ms: u64,
+    is_cut_from_store: bool,
+    has_retired: bool,
+}
+
+struct World {
+    agenda: Agenda<Event, bool>,
+    flaw: Option<Flaw>,
+    timers: Timers,
+    machine: Presence,
+    backlog: Backlog,
+    applied: Applied,
+    /// Each entry's row, and when it was acknowledged.
+    log: Vec<(u32, u64)>,
+    embedders: [Embedder; 2],
+    has_coordinator: bool,
+    /// Since when every embedder that has not retired has had its store.
+    well_since_ms: Option<u64>,
+}
+
+pub(super) fn simulate(Simulation { flaw, trace, .. }: Simulation, seed: u64) -> Result<Tally, Broken> {
+    let timers = Timers::new(&ServingTerms { lease_seconds: 5, ..ServingTerms::default() });
+    let mut world = World {
+        agenda: Agenda::new(seed, LONGEST_STORM_MS, trace),
+        flaw,
+        timers,
+        machine: Presence::new(1, timers),
+        backlog: Backlog::default(),
+        applied: Applied { rows: ROWS, ..Applied::default() },
+        log: Vec::new(),
+        embedders: Default::default(),
+        has_coordinator: true,
+        well_since_ms: Some(0),
+    };
+    world.machine.on_ledger(&[VERSION], Chain::default(), at(0));
+    world.agenda.add(0, Event::Tick);
+    world.agenda.add(0, Event::Weather);
+    while let Some(event) = world.agenda.next(|_| false).filter(|_| world.agenda.is_stormy()) {
+        if trace {
+            eprintln!("{:>7} ms  {event:?}", world.agenda.now_ms);
+        }
+        match event {
+            Event::Tick => world.tick(),
+            Event::Reply(from, reply) => {
+                world.machine.on_reply(MEMBER, &from.to_string(), &reply, at(world.agenda.now_ms))
+            }
+            Event::Listed(applied, listing) => world.backlog.extend(applied, &listing),
+            Event::Weather => world.change_weather(),
+        }
+        world.request()?;
+    }
+    Ok(world.agenda.tally)
+}
+
+fn at(ms: u64) -> Moment {
+    Moment(Duration::from_millis(ms))
+}
+
+impl World {
+    fn change_weather(&mut self) {
+        let (now_ms, rng) = (self.agenda.now_ms, &mut self.agenda.rng);
+        self.has_coordinator = rng.random_bool(0.3);
+        self.embedders.iter_mut().for_each(|it| it.is_cut_from_store = rng.random_bool(0.4));
+        self.embedders[1].has_retired |= rng.random_bool(0.1);
+        let is_well = self.embedders.iter().all(|it| it.has_retired || !it.is_cut_from_store);
+        self.well_since_ms = self.well_since_ms.or(Some(now_ms)).filter(|_| is_well);
+        let after_ms = rng.random_range(1..12_000);
+        self.agenda.add(after_ms, Event::Weather);
+    }
+
+    fn tick(&mut self) {
+        let now_ms = self.agenda.now_ms;
+        let addresses = [0, 1].map(|it| it.to_string());
+        let listed = &addresses[..2 - usize::from(self.embedders[1].has_retired)];
+        let pinged = if self.flaw == Some(Flaw::RetiredHasNoSay) { listed } else { &addresses };
+        self.machine.on_directory(MEMBER, pinged, listed, at(now_ms));
+        for from in 0..listed.len() {
+            self.follow_log(from);
+            self.ping(from);
+        }
+        self.agenda.add(TICK_MS, Event::Tick);
+    }
+
+    fn follow_log(&mut self, from: usize) {
+        let (now_ms, embedder) = (self.agenda.now_ms, &mut self.embedders[from]);
+        if embedder.is_cut_from_store {
+            return;
+        }
+        let since_ms = if self.flaw == Some(Flaw::WaitFromSighting) { now_ms } else { embedder.read_ms };
+        embedder.arrivals_ms.resize(self.log.len(), since_ms);
+        embedder.read_ms = now_ms;
+        if self.has_coordinator {
+            self.applied.position = self.log.len() as u64;
+        }
+        if self.agenda.rng.random_bool(0.02) {
+            self.log.push((self.agenda.rng.random_range(0..ROWS - 1), now_ms));
+            embedder.arrivals_ms.push(now_ms);
+        }
+    }
+
+    fn ping(&mut self, from: usize) {
+        let (now, embedder, limit) = (at(self.agenda.now_ms), &self.embedders[from], self.timers.staleness);
+        let waited = |position: u64| {
+            embedder.arrivals_ms.get(position as usize).map_or(Duration::ZERO, |&ms| now.since(at(ms)))
+        };
+        let listed = self.backlog.reach(self.applied);
+        let reply = Reply {
+            sent: now,
+            stands_by: Vec::from_iter((waited(listed) <= limit).then_some(VERSION)),
+            overdue: BTreeMap::from_iter(
+                (waited(self.applied.position) > limit).then_some((VERSION, listed)),
+            ),
+            unseen: now.since(at(embedder.read_ms)),
+            ..Reply::default()
+        };
+        let took_ms = self.agenda.rng.random_range(1..TICK_MS);
+        if waited(listed) > limit / 2 {
+            let through = embedder.arrivals_ms.len();
+            let changed = self.log[listed as usize..through].iter().map(|&(row, _)| row).collect();
+            let listing = Listing { through: through as u64, changed, ..Listing::default() };
+            self.agenda.add(took_ms, Event::Listed(self.applied, listing));
+        }
+        self.agenda.add(took_ms, Event::Reply(from, reply));
+    }
+
+    fn request(&mut self) -> Result<(), Broken> {
+        let now = at(self.agenda.now_ms);
+        let absence = self.machine.absence(VERSION, MemberSet::only(MEMBER), now);
+        let listed = absence.backlogs[MEMBER.index()];
+        let is_present = |row| {
+            let is_spared = |listed| match self.flaw {
+                Some(Flaw::IgnoredBacklog) => true,
+                Some(Flaw::OverdueDisownsAll) => false,
+                _ => self.backlog.reach(self.applied) >= listed && !self.backlog.concerns(Row(row)),
+            };
+            absence.missing.is_empty() && listed.is_none_or(is_spared)
+        };
+        let Timers { staleness, limit, recovery, .. } = self.timers;
+        let mut waiting = self.log[self.applied.position as usize..].iter();
+        let is_stale = waiting.any(|&(row, ms)| now.since(at(ms)) > staleness + limit && is_present(row));
+        require(!is_stale, Broken::UpdateLost { member: MEMBER })?;
+        let is_well = self.well_since_ms.is_some_and(|ms| now.since(at(ms)) > recovery);
+        require(!is_well || is_present(ROWS - 1), Broken::WronglyMissing { member: MEMBER })?;
+        self.agenda.tally.add("answers beside a backlog", u64::from(listed.is_some()));
+        Ok(())
+    }
+}
