@@ -53,7 +53,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "The updates of {{ $labels.member }} reach no gateway. It is missing once they have waited for 60 s."
+          summary: "The updates of {{ $labels.member }} reach no gateway. It is missing for those customers once they have waited for 60 s."
           runbook: docs/observability.md#updateslate
 
       - alert: GatewayBehind

@@ -19,11 +19,9 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 | L2 | A backup that is older than what gateways and mirrors keep loses the decisions in between. |
 | L3 | A stream that begins while `--check` runs can show as `unclosed` in that one run. |
 | S1 | A dead writer's vote waits while both of a member's embedders are down, and a backup can catch a loser's vote. |
-| U4 | A false claim of a loss in a ping's reply keeps the liar's own member missing until the gateways restart. |
-| U5 | Beside a member that has never replied, one liar makes a gateway refuse, as it could by staying away, and a restarted embedder then takes no submissions. A member that is admitted anew is held to its old log if two members' embedders slept through both changes. |
+| U5 | Beside a member that has never replied, one liar makes a gateway refuse, as it could by staying away, and a restarted embedder then takes no submissions. That has a test, and is a known issue. |
 | V2 | If every store and nearly every gateway's and embedder's disk are lost together, no command can say which version numbers were spent. |
 | V6 | A shard that is in the store but damaged is not noticed at the seal. |
-| V7 | Gateways still refuse for a lease if the ledger restarts before it has acknowledged the decision, or if the leader is lost too. |
 | V13 | The simulator still drops the writes that showed it, so only tests on real ledgers cover it. |
 | M3 | If the bank's store loses a filed charter, `train` is refused until a coordinator runs under that charter again. |
 | M7, M8 | The roster's length still sets a trainer's memory. Only time that is lost in the training stage is charged to the member that lost it. |

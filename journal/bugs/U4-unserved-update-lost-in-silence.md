@@ -15,5 +15,9 @@ The tests are `nothing_is_acknowledged_until_the_journal_has_it`, `a_journal_tha
 
 **Attacked.** An independent review ran random histories of two embedders with journals, under updates, erasures, retries, packs, restarts and repeated restores, and the witness with seed 7341 on `bank-store,member-store`, which was clean. It found that a returning journal could drop its own entries in silence, which is fixed under [R7](R7-restore-loses-updates.md). A bank that sends a false `floor` was only read: it can force a repair, as it could before, and destroys no entry.
 
+**A false claim of a loss.** A gateway never lowers the end of a loss that a ping's reply has stated, so a thief of a member's key could keep that member missing until the gateways restarted.
+It now believes no loss beyond the head in the same reply, which it bounds and tells back. A false claim is then passed as the log is served, or becomes a loss that one repair mends.
+The test is `a_false_claim_of_a_loss_ends_with_the_lie`.
+
 **Cost.** Each acknowledgement waits for one more sync, on the embedder's disk, and an embedder whose disk fails takes no submissions. Every embedder needs a disk that lasts, with about 512 MB of room.
 It keeps 16 more bytes in memory for each entry of the log. `/v1/served` with an ID needs the store.

@@ -17,7 +17,9 @@ A member's position is forgotten when a version lacks that member, since it may 
 **Attacked.** An independent review broke it on real processes. With three members, the bank lost its whole site while one of the two others was down. The one that was up remembered the erasure, but one reply is not believed,
 so the customer was scored, as `degraded`. Now a member that alone remembers more counts as missing until every other has replied once (`Floors::objectors`). The gateway refuses with no version, names both,
 and tells no embedder a version, so that no submission takes the lost position. The test is `an_erasure_that_two_members_remember_holds_while_one_of_them_is_down`, which was seen to fail without that.
-A member that is expelled and admitted with a new log was not held to its old one. From reading alone, it would be if embedders of two members slept through both changes, and would then have to repair a loss that never was.
+A member that is expelled and admitted with a new log was not held to its old one. It was if embedders of two members slept through both changes, and would then have had to repair a loss that never was.
+So an embedder that is told of a version more than one beyond its own now takes the gateway's positions in place of its own (`Floor::remember`).
+The test is the story `an_embedder_that_slept_through_a_version_holds_no_member_to_what_may_be_a_former_log`.
 
 **Attacked again.** A second review ran `Floors::objectors` and `Floor::forbidding` on real processes, with one member dead since before the gateways started, a steady feed from two others, and three rollbacks.
 No answer of 29,600 was refused, and no update or rollback failed. A liar beside that dead member did make the gateways refuse, and the bank's restarted embedders report no erasure, as the cost below says.
@@ -27,3 +29,5 @@ It also checked `no_old_disk_lost_store_or_forged_entry_makes_a_gateway_serve_wh
 
 **Cost.** After such a restore nothing is scored until the bank has repaired its log. Each member now learns from the pings how far the other members' logs have come, though nothing of what is in them.
 While one member has been away since a gateway started, a liar can make that gateway refuse, as it could by staying away, and is named. If that is so at every gateway, an embedder that restarts meanwhile takes no submissions.
+That is still open, and `a_false_floor_beside_a_dead_member_does_not_stop_a_restarted_embedder` is expected to fail. The gateway cannot tell the liar from the one honest member that remembers an erasure,
+and a submission would then take the lost position. It could if the bank signed the positions in a floor, as it does [the version](V20-one-members-memory-was-not-believed.md).

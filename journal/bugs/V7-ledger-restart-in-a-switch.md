@@ -11,6 +11,11 @@ The activation is fenced by the record's value, so it cannot land on an earlier 
 **What still waits.** A leader that inherits the decision waits, and so does one whose connection broke before the ledger had acknowledged it. Either may be looking at a backup, after which another
 leader put the switch off and leases were given again. Nothing that they can read rules that out.
 
+**Why no fix removes that.** Take two histories. In the first, the ledger restarts just after the decision. In the second, the ledger and the bank's store are backed up just after the decision, and are put back to before it.
+A leader then puts the switch off, a gateway takes a lease on the old version and is cut off, and the backups are restored. Every node that can be reached may hold the same in both, but in the second that gateway
+answers from the old version until its lease ends. So whoever activates sooner in the first lets a version go backwards in the second. Nor may the gateways go on with the old version, since in a third history the activation
+was written, served and lost. The brief puts the order of versions before availability, so they refuse for one lease. A shorter `lease_seconds` shortens that.
+
 **The test** is `only_the_leader_that_saw_every_yield_and_wrote_the_decision_activates_straight_after_a_restart`, in `crates/commit/tests/stories/rollout.rs`.
 
 **Attacked.** An independent review killed the ledger at the decision on real processes: alone, twice, with a gateway paused, with a gateway killed, and with the coordinators killed. None of 14,494 answers went back a version.
